@@ -1,0 +1,1 @@
+//! History checker for Gust's delivery properties.

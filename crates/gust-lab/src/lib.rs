@@ -1,0 +1,1 @@
+//! Scenarios, simulator and benchmarks for Gust.

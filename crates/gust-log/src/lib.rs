@@ -1,0 +1,1 @@
+//! Keys, signed records and verification of Gust's segment log.

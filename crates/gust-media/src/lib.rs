@@ -1,0 +1,1 @@
+//! RTMP ingest, fragmented MP4 and HLS for Gust.

@@ -1,0 +1,1 @@
+//! Gust's relay server and client library.

@@ -1,0 +1,1 @@
+//! Sans-IO state machines that publish a Gust channel.

@@ -1,0 +1,1 @@
+//! Segment files and control records of a Gust relay.

@@ -1,0 +1,1 @@
+//! Sans-IO state machines that watch and fetch a Gust channel.

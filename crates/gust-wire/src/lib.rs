@@ -1,0 +1,1 @@
+//! Gust's messages, framing and sans-IO node interface.

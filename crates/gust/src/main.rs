@@ -1,0 +1,3 @@
+//! Peer-to-peer relay network for verified live video.
+
+fn main() {}
