@@ -1,1 +1,4 @@
 //! Scenarios, simulator and benchmarks for Gust.
+
+pub mod scenario;
+pub mod workload;

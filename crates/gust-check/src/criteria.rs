@@ -1,0 +1,108 @@
+//! The bounds that decide a run, and the goals that are only reported.
+
+use serde::{Deserialize, Serialize};
+
+/// A checked property. `docs/lab.md` defines each one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Property {
+    /// Authenticity.
+    P1,
+    /// Order and gaps.
+    P2,
+    /// Conflicting signatures.
+    P3,
+    /// Saved segments.
+    P4,
+    /// Stale video is never reported as live.
+    P5a,
+    /// A viewer with an honest path is live.
+    P5b,
+    /// Revocation spreads.
+    P6,
+    /// A raid does not reach the streamer.
+    P7,
+    /// Any one honest relay is enough.
+    P8,
+    /// No honest process exits unless an event tells it to. Always judged.
+    Stability,
+}
+
+impl Property {
+    /// Every property, in report order.
+    pub const ALL: [Self; 10] = [
+        Self::P1,
+        Self::P2,
+        Self::P3,
+        Self::P4,
+        Self::P5a,
+        Self::P5b,
+        Self::P6,
+        Self::P7,
+        Self::P8,
+        Self::Stability,
+    ];
+}
+
+/// A scenario's `[pass]` table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Criteria {
+    /// The properties that decide the run.
+    pub properties: Vec<Property>,
+    /// The largest lag that may be called live (P5).
+    pub live_lag_max_s: f64,
+    /// The share of honest-path viewer time that must be live (P5b).
+    pub live_share_min: f64,
+    /// The same share within each cohort.
+    pub cohort_live_share_min: f64,
+    /// Any one viewer's longest breach of P5b.
+    pub outage_max_s: f64,
+    /// From the first honest holder of two rivals to the last node's proof (P3).
+    pub proof_max_s: f64,
+    /// From connected nodes holding one branch each to one node holding both (P3).
+    pub fork_detect_max_s: f64,
+    /// From the request to the last node's revocation (P6).
+    pub revocation_max_s: f64,
+    /// From a segment's last offer to `saved` (P4).
+    pub save_max_s: f64,
+    /// The share of segments that must meet `save_max_s`.
+    pub saved_share_min: f64,
+    /// The time that a cold client gets to fetch a saved segment (P4).
+    pub fetch_max_s: f64,
+    /// The streamer's traffic per byte offered in a raid, relative to before it (P7).
+    pub streamer_growth_max: f64,
+}
+
+impl Default for Criteria {
+    /// The bounds that Gust promises, with a share of 0.1% for noise.
+    fn default() -> Self {
+        Self {
+            properties: Property::ALL.to_vec(),
+            live_lag_max_s: 5.0,
+            live_share_min: 0.999,
+            cohort_live_share_min: 0.99,
+            outage_max_s: 5.0,
+            proof_max_s: 10.0,
+            fork_detect_max_s: 10.0,
+            revocation_max_s: 10.0,
+            save_max_s: 10.0,
+            saved_share_min: 0.999,
+            fetch_max_s: 10.0,
+            streamer_growth_max: 1.5,
+        }
+    }
+}
+
+/// A scenario's `[goals]` table: upper bounds on report figures.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Goals {
+    /// Bound on `latency_p99_ms`.
+    pub latency_p99_ms: Option<f64>,
+    /// Bound on `join_p99_ms`.
+    pub join_p99_ms: Option<f64>,
+    /// Bound on `overhead`.
+    pub overhead_max: Option<f64>,
+    /// Bound on `saved_lost_share`.
+    pub saved_lost_share_max: Option<f64>,
+}

@@ -1,0 +1,44 @@
+//! The `gust-lab` command line.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+use gust_lab::scenario::Scenario;
+use gust_lab::workload::Plan;
+use tracing_subscriber::EnvFilter;
+
+/// Runs Gust under load, faults and malicious relays, and checks its properties.
+#[derive(Parser)]
+#[command(version)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Validate a scenario file and print the size of its workload.
+    Validate {
+        /// The scenario file.
+        scenario: PathBuf,
+    },
+}
+
+fn main() -> ExitCode {
+    tracing_subscriber::fmt()
+        .with_env_filter(EnvFilter::from_default_env())
+        .with_writer(std::io::stderr)
+        .init();
+    run_command(Arguments::parse().command).unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ExitCode::FAILURE
+    })
+}
+
+fn run_command(command: Command) -> anyhow::Result<ExitCode> {
+    match command {
+        Command::Validate { scenario } => println!("{}", Plan::new(Scenario::load(&scenario)?)),
+    }
+    Ok(ExitCode::SUCCESS)
+}

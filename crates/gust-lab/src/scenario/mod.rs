@@ -1,0 +1,210 @@
+//! The scenario file. `docs/lab.md` defines every field.
+#![allow(
+    missing_docs,
+    reason = "the fields mirror the file format, which docs/lab.md defines"
+)]
+
+mod event;
+mod validate;
+
+use std::path::{Path, PathBuf};
+
+use gust_check::{ChannelRank, Criteria, Goals, SECOND, SiteIndex, Time};
+use serde::{Deserialize, Serialize};
+
+pub use event::{
+    Behaviour, EquivocateMode, Event, EventKind, LeakMode, Pick, Role, StopMode, Target, Trigger,
+    TriggerKind,
+};
+pub use gust_check::CrashMode;
+
+/// Why a scenario cannot be run.
+#[derive(Debug, thiserror::Error)]
+pub enum ScenarioError {
+    #[error("cannot read scenario {path:?}")]
+    Read {
+        path: PathBuf,
+        source: std::io::Error,
+    },
+    #[error("invalid scenario: {0}")]
+    Syntax(String),
+    #[error("invalid scenario: `{field}` {problem}")]
+    Invalid { field: String, problem: String },
+}
+
+/// A parsed scenario.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Scenario {
+    pub name: String,
+    pub seed: u64,
+    #[serde(default)]
+    pub tier: Tier,
+    #[serde(default)]
+    pub min_cores: usize,
+    pub duration_s: f64,
+    #[serde(default)]
+    pub warmup_s: f64,
+    #[serde(default)]
+    pub drain_s: f64,
+    #[serde(default = "get_default::<7200, _>")]
+    pub retention_s: f64,
+    #[serde(default = "get_default::<600, _>")]
+    pub key_lifetime_s: f64,
+    #[serde(default)]
+    pub clock_error_ms: f64,
+    pub late_audit_age_s: Option<f64>,
+    pub cluster: Option<Cluster>,
+    pub network: Network,
+    pub relays: Vec<RelayGroup>,
+    pub channels: Channels,
+    pub viewers: Viewers,
+    #[serde(default)]
+    pub events: Vec<Event>,
+    #[serde(default)]
+    pub pass: Criteria,
+    #[serde(default)]
+    pub goals: Goals,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Tier {
+    #[default]
+    Machine,
+    Cluster,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Cluster {
+    pub relay_nodes: u32,
+    pub load_nodes: u32,
+    pub mtu: Option<u32>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Network {
+    pub sites: Vec<String>,
+    pub rtt_ms: Vec<Vec<f64>>,
+    #[serde(default)]
+    pub jitter_ms: f64,
+    #[serde(default)]
+    pub loss_percent: f64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RelayGroup {
+    pub group: String,
+    pub count: u32,
+    pub site: String,
+    pub domain: String,
+    pub mbit_s: f64,
+    pub disk_mib: u64,
+    #[serde(default)]
+    pub start_s: f64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Channels {
+    pub count: u32,
+    pub zipf_s: f64,
+    pub site_weights: Vec<f64>,
+    #[serde(default = "get_default::<1000, _>")]
+    pub segment_ms: u32,
+    #[serde(default = "get_default::<200, _>")]
+    pub part_ms: u32,
+    pub size_kb: Vec<f64>,
+    pub size_weights: Vec<f64>,
+    #[serde(default)]
+    pub size_sigma: f64,
+    /// 0 means no bursts.
+    #[serde(default)]
+    pub burst_every: u32,
+    #[serde(default = "get_default::<1, _>")]
+    pub burst_factor: f64,
+    pub size_max_kb: Option<f64>,
+    /// `None` leaves the streamer's link unlimited.
+    pub uplink_factor: Option<f64>,
+    #[serde(default)]
+    pub pinned: Vec<PinnedChannel>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PinnedChannel {
+    pub rank: ChannelRank,
+    pub size_kb: Option<f64>,
+    pub site: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Viewers {
+    pub count: u32,
+    pub site_weights: Vec<f64>,
+    pub stay_median_s: f64,
+    #[serde(default)]
+    pub stay_sigma: f64,
+    #[serde(default)]
+    pub switch_share: f64,
+    #[serde(default = "get_default::<5, _>")]
+    pub bootstrap_relays: u32,
+    pub link_mbit_s: Vec<f64>,
+    pub link_rtt_ms: Vec<f64>,
+    pub link_weights: Vec<f64>,
+    #[serde(default)]
+    pub rewind_share: f64,
+}
+
+impl Scenario {
+    /// Reads, parses and validates a scenario file.
+    pub fn load(path: &Path) -> Result<Self, ScenarioError> {
+        let text = std::fs::read_to_string(path).map_err(|source| ScenarioError::Read {
+            path: path.to_owned(),
+            source,
+        })?;
+        Self::parse(&text)
+    }
+
+    /// Parses and validates the text of a scenario file.
+    pub fn parse(text: &str) -> Result<Self, ScenarioError> {
+        let scenario: Self =
+            toml::from_str(text).map_err(|error| ScenarioError::Syntax(error.to_string()))?;
+        scenario.validate()?;
+        Ok(scenario)
+    }
+
+    /// Returns the index of the site called `name`. Every site that a validated scenario names exists.
+    pub fn find_site(&self, name: &str) -> Option<SiteIndex> {
+        self.network
+            .sites
+            .iter()
+            .position(|site| site == name)
+            .map(|index| index as SiteIndex)
+    }
+
+    /// Returns the index of the event whose `id` is `id`.
+    pub fn find_event(&self, id: &str) -> Option<usize> {
+        self.events
+            .iter()
+            .position(|event| event.id.as_deref() == Some(id))
+    }
+}
+
+/// Converts the value of an `_s` field.
+pub fn convert_seconds(seconds: f64) -> Time {
+    (seconds * SECOND as f64).round() as Time
+}
+
+/// Converts the value of an `_ms` field.
+pub fn convert_milliseconds(milliseconds: f64) -> Time {
+    convert_seconds(milliseconds / 1000.0)
+}
+
+fn get_default<const VALUE: u32, T: From<u32>>() -> T {
+    VALUE.into()
+}

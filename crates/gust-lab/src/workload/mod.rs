@@ -1,0 +1,211 @@
+//! The seeded, open-loop workload of a scenario.
+//!
+//! A [`Plan`] is a pure function of the scenario, so every shard and host computes the same one
+//! and takes its share. Sessions take 40 bytes each; offers, payloads, bootstrap lists and clock
+//! offsets are computed on demand.
+
+mod channel;
+mod session;
+
+use gust_check::{ChannelRank, Digest, RelayIndex, SessionIndex, SessionInfo, SiteIndex, Time};
+use rand::prelude::*;
+
+pub use channel::{ChannelPlan, Offer};
+pub use session::SessionPlan;
+
+use crate::scenario::{Scenario, convert_milliseconds, convert_seconds};
+
+/// The generator behind every draw. Its output is the same on every platform.
+pub type SeededRng = rand_xoshiro::Xoshiro256PlusPlus;
+
+/// Returns the independent random stream number `index` for `purpose`.
+pub fn derive_rng(seed: u64, purpose: &str, index: u64) -> SeededRng {
+    let fields = [seed, Digest::from_bytes(purpose.as_bytes()).0, index];
+    SeededRng::seed_from_u64(Digest::from_bytes(fields.map(u64::to_le_bytes).as_flattened()).0)
+}
+
+/// Anything that has a clock and a bootstrap list.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize,
+)]
+pub enum Party {
+    /// A relay.
+    Relay(RelayIndex),
+    /// A channel's encoder.
+    Streamer(ChannelRank),
+    /// A viewing client, by [`SessionPlan::client`].
+    Viewer(u32),
+    /// The thief, second encoder or revoker of the event with this index.
+    EventClient(u32),
+    /// The cold client of one fetch.
+    Auditor(u32),
+}
+
+impl Party {
+    /// Returns a number that no other party has, for use as the `index` of [`derive_rng`].
+    pub fn to_index(self) -> u64 {
+        let (kind, index) = match self {
+            Self::Relay(index) => (0, index),
+            Self::Streamer(index) => (1, index),
+            Self::Viewer(index) => (2, index),
+            Self::EventClient(index) => (3, index),
+            Self::Auditor(index) => (4, index),
+        };
+        kind << 32 | u64::from(index)
+    }
+}
+
+/// One relay of the scenario.
+#[derive(Clone, Debug, PartialEq)]
+pub struct RelayPlan {
+    /// The index of its group in `scenario.relays`.
+    pub group: usize,
+    /// Its site.
+    pub site: SiteIndex,
+    /// Its true failure domain.
+    pub domain: String,
+    /// Its link capacity, each way.
+    pub mbit_s: f64,
+    /// Its disk quota.
+    pub disk_bytes: u64,
+    /// When it first starts. With 0 it is ready before the load starts.
+    pub start_time: Time,
+}
+
+/// Everything about a run that is fixed before it starts.
+#[derive(Debug, PartialEq)]
+pub struct Plan {
+    /// The validated scenario.
+    pub scenario: Scenario,
+    /// Relays, by [`RelayIndex`].
+    pub relays: Vec<RelayPlan>,
+    /// Channels in rank order. See [`Plan::get_channel`].
+    pub channels: Vec<ChannelPlan>,
+    /// Viewer sessions, by [`SessionIndex`]; not in time order. Shard them by `client`.
+    pub sessions: Vec<SessionPlan>,
+    /// For each event, the sessions that its viewer target selects; empty for other events.
+    pub viewer_targets: Vec<Vec<SessionIndex>>,
+    /// The relays that run from the start. Bootstrap lists are drawn from them.
+    initial_relays: Vec<RelayIndex>,
+}
+
+impl Plan {
+    /// Draws the workload of a validated `scenario`.
+    pub fn new(scenario: Scenario) -> Self {
+        let relays = plan_relays(&scenario);
+        let initial_relays = (0..)
+            .zip(&relays)
+            .filter(|(_, relay)| relay.start_time == 0)
+            .map(|(index, _)| index)
+            .collect();
+        let channels = channel::plan_channels(&scenario);
+        let (sessions, viewer_targets) = session::plan_sessions(&scenario);
+        Self {
+            scenario,
+            relays,
+            channels,
+            sessions,
+            viewer_targets,
+            initial_relays,
+        }
+    }
+
+    /// Returns the channel with popularity `rank`, counted from 1.
+    pub fn get_channel(&self, rank: ChannelRank) -> &ChannelPlan {
+        &self.channels[rank as usize - 1]
+    }
+
+    /// Returns the end of load: the last offers are due and the last viewers leave.
+    pub fn get_load_end_time(&self) -> Time {
+        convert_seconds(self.scenario.duration_s)
+    }
+
+    /// Returns the end of the drain period.
+    pub fn get_end_time(&self) -> Time {
+        convert_seconds(self.scenario.duration_s + self.scenario.drain_s)
+    }
+
+    /// Returns the distinct random relays whose addresses `party` is given.
+    pub fn draw_bootstrap_relays(&self, party: Party) -> Vec<RelayIndex> {
+        let mut rng = derive_rng(self.scenario.seed, "bootstrap", party.to_index());
+        let count = self
+            .initial_relays
+            .len()
+            .min(self.scenario.viewers.bootstrap_relays as usize);
+        let indices = rand::seq::index::sample(&mut rng, self.initial_relays.len(), count);
+        indices
+            .iter()
+            .map(|index| self.initial_relays[index])
+            .collect()
+    }
+
+    /// Returns the error of the wall clock of `party`, before any `clock_step`.
+    pub fn draw_clock_offset(&self, party: Party) -> Time {
+        let bound = convert_milliseconds(self.scenario.clock_error_ms);
+        derive_rng(self.scenario.seed, "clock", party.to_index()).random_range(-bound..=bound)
+    }
+
+    /// Returns the attributes with which the log of `session` starts.
+    pub fn build_session_info(&self, session: SessionIndex) -> SessionInfo {
+        let SessionPlan {
+            client,
+            channel,
+            site,
+            link_class,
+            is_raider,
+            is_rewind,
+            join_time,
+            ..
+        } = self.sessions[session as usize];
+        let bootstrap_relays = self.draw_bootstrap_relays(Party::Viewer(client));
+        SessionInfo {
+            session,
+            client,
+            channel,
+            site,
+            link_class,
+            is_raider,
+            is_rewind,
+            join_time,
+            bootstrap_relays,
+        }
+    }
+}
+
+impl std::fmt::Display for Plan {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Scenario {
+            name,
+            duration_s,
+            events,
+            ..
+        } = &self.scenario;
+        write!(
+            formatter,
+            "{name:?}: {} relays, {} channels, {} viewer sessions, {} events, {duration_s} s of load",
+            self.relays.len(),
+            self.channels.len(),
+            self.sessions.len(),
+            events.len(),
+        )
+    }
+}
+
+fn plan_relays(scenario: &Scenario) -> Vec<RelayPlan> {
+    let groups = scenario.relays.iter().enumerate();
+    groups
+        .flat_map(|(index, group)| {
+            let relay = RelayPlan {
+                group: index,
+                site: scenario
+                    .find_site(&group.site)
+                    .expect("the scenario is validated"),
+                domain: group.domain.clone(),
+                mbit_s: group.mbit_s,
+                disk_bytes: group.disk_mib << 20,
+                start_time: convert_seconds(group.start_s),
+            };
+            std::iter::repeat_n(relay, group.count as usize)
+        })
+        .collect()
+}

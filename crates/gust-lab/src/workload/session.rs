@@ -1,0 +1,257 @@
+//! Viewer sessions: the steady audience, raids, and the viewers that events target.
+
+use gust_check::{ChannelRank, SECOND, SessionIndex, SiteIndex, Time};
+use rand::distr::weighted::WeightedIndex;
+use rand::prelude::*;
+use rand_distr::LogNormal;
+
+use super::{SeededRng, derive_rng};
+use crate::scenario::{Event, EventKind, Role, Scenario, Target, convert_seconds};
+
+/// A raider stays this long plus a drawn session.
+const RAIDER_MIN_STAY: Time = 20 * SECOND;
+/// A targeted viewer stays this long after its event ends.
+const TARGET_EXTRA_STAY: Time = 15 * SECOND;
+/// `front_share` of the raiders arrive in this share of the raid's duration.
+const RAID_FRONT: f64 = 0.2;
+
+/// One viewer session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SessionPlan {
+    /// The client, named by the index of its first session. That session is its only cold one.
+    pub client: u32,
+    /// The session to which the same client switches at `leave_time`.
+    pub next_session: Option<SessionIndex>,
+    /// The channel watched.
+    pub channel: ChannelRank,
+    /// The client's site.
+    pub site: SiteIndex,
+    /// The client's index into `viewers.link_mbit_s` and `viewers.link_rtt_ms`.
+    pub link_class: u8,
+    /// The session is part of a raid.
+    pub is_raider: bool,
+    /// The session plays from a random saved segment. Never set during the warm-up.
+    pub is_rewind: bool,
+    /// The scheduled start.
+    pub join_time: Time,
+    /// The scheduled end, at most the end of load.
+    pub leave_time: Time,
+}
+
+/// Returns all sessions, and for each event the sessions that it targets.
+pub(super) fn plan_sessions(scenario: &Scenario) -> (Vec<SessionPlan>, Vec<Vec<SessionIndex>>) {
+    let mut planner = Planner::new(scenario);
+    planner.add_steady_audience();
+    let mut events: Vec<_> = scenario.events.iter().enumerate().collect();
+    events.sort_by_key(|(_, event)| convert_seconds(event.at_s));
+    for (index, event) in events {
+        planner.replace_leavers(convert_seconds(event.at_s));
+        planner.add_raid(event);
+        if let Some(target) = event
+            .kind
+            .get_target()
+            .filter(|target| target.role == Role::Viewer)
+        {
+            planner.targets[index] = planner.select_targets(event, target);
+        }
+    }
+    planner.replace_leavers(planner.end_time);
+    (planner.sessions, planner.targets)
+}
+
+struct Planner<'a> {
+    scenario: &'a Scenario,
+    end_time: Time,
+    rng: SeededRng,
+    channels: WeightedIndex<f64>,
+    sites: WeightedIndex<f64>,
+    link_classes: WeightedIndex<f64>,
+    stay_s: LogNormal<f64>,
+    sessions: Vec<SessionPlan>,
+    /// The newest session of each member of the steady audience.
+    slots: Vec<SessionIndex>,
+    targets: Vec<Vec<SessionIndex>>,
+}
+
+impl<'a> Planner<'a> {
+    fn new(scenario: &'a Scenario) -> Self {
+        const VALIDATED: &str = "the scenario is validated";
+        let viewers = &scenario.viewers;
+        let popularity = (1..=scenario.channels.count)
+            .map(|rank| f64::from(rank).powf(-scenario.channels.zipf_s));
+        Self {
+            scenario,
+            end_time: convert_seconds(scenario.duration_s),
+            rng: derive_rng(scenario.seed, "sessions", 0),
+            channels: WeightedIndex::new(popularity).expect(VALIDATED),
+            sites: WeightedIndex::new(&viewers.site_weights).expect(VALIDATED),
+            link_classes: WeightedIndex::new(&viewers.link_weights).expect(VALIDATED),
+            stay_s: LogNormal::new(viewers.stay_median_s.ln(), viewers.stay_sigma)
+                .expect(VALIDATED),
+            sessions: Vec::new(),
+            slots: Vec::new(),
+            targets: vec![Vec::new(); scenario.events.len()],
+        }
+    }
+
+    fn add_steady_audience(&mut self) {
+        let warmup = convert_seconds(self.scenario.warmup_s);
+        for _ in 0..self.scenario.viewers.count {
+            let join_time = self.rng.random_range(0..warmup.max(1));
+            let session = self.draw_session(join_time);
+            let index = self.add_session(session, None);
+            self.slots.push(index);
+        }
+    }
+
+    /// Replaces every member of the steady audience that leaves up to `time`.
+    fn replace_leavers(&mut self, time: Time) {
+        let viewers = &self.scenario.viewers;
+        let warmup = convert_seconds(self.scenario.warmup_s);
+        for slot in 0..self.slots.len() {
+            loop {
+                let leaver = self.slots[slot];
+                let leave_time = self.sessions[leaver as usize].leave_time;
+                if leave_time > time || leave_time >= self.end_time {
+                    break;
+                }
+                let mut session = self.draw_session(leave_time);
+                session.is_rewind =
+                    self.rng.random_bool(viewers.rewind_share) && leave_time >= warmup;
+                let predecessor = self.rng.random_bool(viewers.switch_share).then_some(leaver);
+                self.slots[slot] = self.add_session(session, predecessor);
+            }
+        }
+    }
+
+    /// Adds the raiders of `event`, if it is a raid.
+    fn add_raid(&mut self, event: &Event) {
+        let EventKind::Raid {
+            from_channel,
+            channel,
+            moved,
+            new,
+            over_s,
+            front_share,
+        } = event.kind
+        else {
+            return;
+        };
+        let mut movable_slots: Vec<usize> = (0..self.slots.len())
+            .filter(|&slot| {
+                let index = self.slots[slot];
+                let session = &self.sessions[index as usize];
+                Some(session.channel) == from_channel
+                    && session.join_time < convert_seconds(event.at_s)
+                    && self
+                        .targets
+                        .iter()
+                        .all(|targets| targets.binary_search(&index).is_err())
+            })
+            .collect();
+        movable_slots.shuffle(&mut self.rng);
+        movable_slots.truncate(moved as usize);
+        for _ in 0..moved + new {
+            let is_in_front = self.rng.random_bool(front_share.unwrap_or(RAID_FRONT));
+            let fraction = self.rng.random_range(if is_in_front {
+                0.0..RAID_FRONT
+            } else {
+                RAID_FRONT..1.0
+            });
+            let join_time = convert_seconds(event.at_s + fraction * over_s);
+            if join_time >= self.end_time {
+                continue;
+            }
+            let drawn = self.draw_session(join_time);
+            let leave_time = (drawn.leave_time + RAIDER_MIN_STAY).min(self.end_time);
+            let session = SessionPlan {
+                channel,
+                is_raider: true,
+                leave_time,
+                ..drawn
+            };
+            let slot = movable_slots.pop();
+            let index = self.add_session(session, slot.map(|slot| self.slots[slot]));
+            if let Some(slot) = slot {
+                self.slots[slot] = index;
+            }
+        }
+    }
+
+    /// Selects live viewers that are present at the event, in index order, and extends their stay.
+    fn select_targets(&mut self, event: &Event, target: &Target) -> Vec<SessionIndex> {
+        let time = convert_seconds(event.at_s);
+        let site = target
+            .site
+            .as_ref()
+            .and_then(|name| self.scenario.find_site(name));
+        let mut selected = match target
+            .of
+            .as_ref()
+            .and_then(|id| self.scenario.find_event(id))
+        {
+            Some(earlier) => self.targets[earlier].clone(),
+            None => (0..self.sessions.len() as SessionIndex).collect(),
+        };
+        selected.retain(|&index| {
+            let session = &self.sessions[index as usize];
+            (session.join_time..session.leave_time).contains(&time)
+                && !session.is_rewind
+                && session.next_session.is_none()
+                && site.is_none_or(|site| site == session.site)
+                && target
+                    .channel
+                    .is_none_or(|channel| channel == session.channel)
+        });
+        selected.shuffle(&mut self.rng);
+        selected.truncate(target.count.map_or(usize::MAX, |count| count as usize));
+        selected.sort_unstable();
+        let stay_until = event.for_s.map_or(self.end_time, |for_s| {
+            time + convert_seconds(for_s) + TARGET_EXTRA_STAY
+        });
+        for &index in &selected {
+            let session = &mut self.sessions[index as usize];
+            session.leave_time = session.leave_time.max(stay_until).min(self.end_time);
+        }
+        selected
+    }
+
+    /// Draws the next session as that of a new client.
+    fn draw_session(&mut self, join_time: Time) -> SessionPlan {
+        let stay =
+            convert_seconds(self.rng.sample(self.stay_s).min(self.scenario.duration_s)).max(1);
+        SessionPlan {
+            client: self.sessions.len() as u32,
+            next_session: None,
+            channel: self.rng.sample(&self.channels) as ChannelRank + 1,
+            site: self.rng.sample(&self.sites) as SiteIndex,
+            link_class: self.rng.sample(&self.link_classes) as u8,
+            is_raider: false,
+            is_rewind: false,
+            join_time,
+            leave_time: (join_time + stay).min(self.end_time),
+        }
+    }
+
+    /// Adds `session`. With a `predecessor`, that session's client switches to it.
+    fn add_session(
+        &mut self,
+        mut session: SessionPlan,
+        predecessor: Option<SessionIndex>,
+    ) -> SessionIndex {
+        let index = self.sessions.len() as SessionIndex;
+        if let Some(predecessor) = predecessor {
+            let previous = &mut self.sessions[predecessor as usize];
+            previous.next_session = Some(index);
+            previous.leave_time = session.join_time;
+            session = SessionPlan {
+                client: previous.client,
+                site: previous.site,
+                link_class: previous.link_class,
+                ..session
+            };
+        }
+        self.sessions.push(session);
+        index
+    }
+}
