@@ -1,1 +1,51 @@
-//! Keys, signed records and verification of Gust's segment log.
+//! Keys, signed records and verification of Gust's segment log. No I/O.
+//!
+//! A channel's identity key signs [`Delegation`]s to session keys, and a session key signs one
+//! [`PartHeader`] per part. Only [`ChannelVerifier`] constructs a [`VerifiedPart`].
+//! `docs/log-format.md` specifies the encoding.
+
+mod conflict;
+mod control;
+mod delegation;
+#[cfg(feature = "fixtures")]
+pub mod fixtures;
+mod freshness;
+mod hash;
+mod header;
+mod keys;
+mod membership;
+mod notice;
+mod part;
+mod placement;
+mod rejection;
+mod signed;
+mod verifier;
+mod writer;
+
+pub use conflict::{ConflictProof, is_conflict};
+pub use control::{ChannelControl, ControlRecord, RecordKey, RecordKind, Revocation};
+pub use delegation::{Delegated, Delegation, MAX_DELEGATION_SEQUENCES, SessionRecord};
+pub use freshness::{FreshnessStatement, MAX_PATH_LENGTH, NonceTree, PathStep, compute_root};
+pub use hash::Hash;
+pub use header::{
+    BroadcastId, Continuity, Link, MAX_INIT_LENGTH, MAX_PART_LENGTH, MAX_PARTS_PER_SEGMENT,
+    MAX_SEQUENCE, PartFlags, PartHeader, Position, SignedHeader,
+};
+pub use keys::{ChannelId, KeyParseError, PublicKey, RelayId, SecretKey};
+pub use membership::{
+    Advertisement, ChannelGrant, Denial, MAX_ADDRESS_LENGTH, MAX_DOMAIN_LENGTH, RelayAdvertisement,
+    RelayCertificate,
+};
+pub use notice::{RaidNotice, StorageReceipt};
+pub use part::{Part, Payload};
+pub use placement::{
+    HOME_COUNT, MAX_RANK_WEIGHT_MBIT, RankKey, SAVED_DOMAIN_COUNT, compute_rank_order,
+    compute_storage_order,
+};
+pub use rejection::Rejection;
+pub use signed::{FORMAT_VERSION, Record, Signed};
+pub use verifier::{ChannelVerifier, VerifiedHeader, VerifiedPart};
+pub use writer::{LogWriter, PartDraft, SessionKey};
+
+/// Largest wall-clock error that key expiry tolerates, in seconds.
+pub const CLOCK_TOLERANCE_SECONDS: u64 = 60;

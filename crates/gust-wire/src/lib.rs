@@ -1,1 +1,26 @@
-//! Gust's messages, framing and sans-IO node interface.
+//! Gust's messages, framing and sans-IO node interface. No I/O.
+//!
+//! Every role is a [`Node`], so the same state machine runs on sockets, in the simulator and in
+//! a browser. `docs/wire-protocol.md` specifies the encoding.
+
+mod frame;
+mod link;
+mod message;
+mod network;
+mod node;
+mod rate;
+mod time;
+
+pub use frame::{
+    FRAME_PREFIX_LENGTH, FrameError, MAX_FRAME_LENGTH, decode_frame, encode_frame,
+    get_frame_length, measure_frame,
+};
+pub use link::{LinkError, ShareLink};
+pub use message::*;
+pub use network::{Admission, Contact, ContactError, NETWORK_FILE_VERSION, Network, Transport};
+pub use node::{CloseReason, Command, ConnectionId, Input, Node, Outbox, Priority};
+pub use rate::TokenBucket;
+pub use time::{Instant, Now};
+
+/// The wire protocol and its version, negotiated by TLS ALPN or as the WebSocket subprotocol.
+pub const PROTOCOL_NAME: &str = "gust.1";

@@ -1,0 +1,192 @@
+//! Control records, and the revocation state that they produce for one channel.
+//!
+//! Each record has a key and a version, and a node keeps the highest version of each key. The
+//! state is therefore bounded and independent of arrival order.
+
+use serde::{Deserialize, Serialize};
+
+use crate::rejection::ensure;
+use crate::{
+    Advertisement, ChannelGrant, ChannelId, ConflictProof, Delegation, Denial, PublicKey, Record,
+    Rejection, Signed,
+};
+
+/// Revokes every delegation whose serial is below `floor`. Signed by the identity key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revocation {
+    /// The channel.
+    pub channel: ChannelId,
+    /// Lowest serial that stays valid. `u64::MAX` retires the channel.
+    pub floor: u64,
+}
+
+impl Record for Revocation {
+    const DOMAIN_TAG: &'static str = "gust/revocation";
+}
+
+/// A record that every relay holds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ControlRecord {
+    /// Raises a channel's floor.
+    Revocation(Signed<Revocation>),
+    /// Raises a channel's floor to the one that the delegation carries.
+    Delegation(Signed<Delegation>),
+    /// Marks a channel compromised.
+    Conflict(ConflictProof),
+    /// Admits a channel.
+    Grant(Signed<ChannelGrant>),
+    /// Adds a channel or relay to the deny list, or removes it.
+    Denial(Signed<Denial>),
+    /// Adds a relay to the roster, or updates its addresses.
+    Advertisement(Advertisement),
+}
+
+/// The register that a record writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RecordKey {
+    /// The channel or relay that the record concerns.
+    pub subject: PublicKey,
+    /// Which of the subject's registers.
+    pub kind: RecordKind,
+}
+
+/// A subject's registers, ordered so that a record follows those that admit it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum RecordKind {
+    /// The deny-list entry. The version is its serial.
+    Denial,
+    /// The channel grant. The version is 1.
+    Grant,
+    /// The revocation floor. The version is the floor.
+    Floor,
+    /// The conflict proof. The version is its lower serial.
+    Conflict,
+    /// The roster entry. The version is its serial.
+    Advertisement,
+}
+
+impl ControlRecord {
+    /// Returns the register that this record writes.
+    pub fn key(&self) -> RecordKey {
+        let (subject, kind) = match self {
+            Self::Revocation(revocation) => (revocation.channel.into(), RecordKind::Floor),
+            Self::Delegation(delegation) => (delegation.channel.into(), RecordKind::Floor),
+            Self::Conflict(proof) => (proof.channel().into(), RecordKind::Conflict),
+            Self::Grant(grant) => (grant.channel.into(), RecordKind::Grant),
+            Self::Denial(denial) => (denial.subject, RecordKind::Denial),
+            Self::Advertisement(advertisement) => {
+                (advertisement.id().into(), RecordKind::Advertisement)
+            }
+        };
+        RecordKey { subject, kind }
+    }
+
+    /// Returns the version. A record replaces only one of the same key with a lower version.
+    pub fn version(&self) -> u64 {
+        match self {
+            Self::Revocation(revocation) => revocation.floor,
+            Self::Delegation(delegation) => delegation.revocation_floor,
+            Self::Conflict(proof) => proof.lower_serial(),
+            Self::Grant(_) => 1,
+            Self::Denial(denial) => denial.serial,
+            Self::Advertisement(advertisement) => advertisement.serial,
+        }
+    }
+
+    /// Returns the channel of a revocation, delegation or conflict proof.
+    pub fn channel(&self) -> Option<ChannelId> {
+        let RecordKey { subject, kind } = self.key();
+        matches!(kind, RecordKind::Floor | RecordKind::Conflict).then(|| subject.into())
+    }
+
+    /// Checks the signatures. `authorities` is used only for membership records.
+    pub fn verify(&self, authorities: &[PublicKey]) -> Result<(), Rejection> {
+        match self {
+            Self::Revocation(revocation) => revocation.verify_signature(revocation.channel),
+            Self::Delegation(delegation) => delegation.verify(delegation.channel),
+            Self::Conflict(proof) => proof.verify(proof.channel()),
+            Self::Grant(grant) => grant.verify_authority(grant.authority, authorities),
+            Self::Denial(denial) => denial.verify_authority(denial.authority, authorities),
+            Self::Advertisement(advertisement) => advertisement.verify(authorities),
+        }
+    }
+}
+
+/// One channel's revocation floor and conflict proof.
+#[derive(Clone, Debug)]
+pub struct ChannelControl {
+    channel: ChannelId,
+    floor: u64,
+    floor_record: Option<ControlRecord>,
+    proof: Option<ConflictProof>,
+}
+
+impl ChannelControl {
+    /// Creates the state of a channel with no records.
+    pub fn new(channel: ChannelId) -> Self {
+        Self {
+            channel,
+            floor: 0,
+            floor_record: None,
+            proof: None,
+        }
+    }
+
+    /// Verifies and stores `record` if it improves the state, and returns whether it did.
+    /// A record that improves nothing costs no signature check.
+    pub fn apply_record(&mut self, record: &ControlRecord) -> Result<bool, Rejection> {
+        ensure(
+            record.channel() == Some(self.channel),
+            Rejection::WrongChannel,
+        )?;
+        let current_version = match record {
+            ControlRecord::Conflict(_) => self.proof.as_ref().map(ConflictProof::lower_serial),
+            _ => Some(self.floor),
+        };
+        if Some(record.version()) <= current_version {
+            return Ok(false);
+        }
+        record.verify(&[])?;
+        if let ControlRecord::Conflict(proof) = record {
+            self.proof = Some(proof.clone());
+        } else {
+            self.floor = record.version();
+            self.floor_record = Some(record.clone());
+        }
+        Ok(true)
+    }
+
+    /// Returns the channel.
+    pub fn channel(&self) -> ChannelId {
+        self.channel
+    }
+
+    /// Returns the revocation floor, or 0 if there is none.
+    pub fn floor(&self) -> u64 {
+        self.floor
+    }
+
+    /// Returns the proof with the highest lower serial, even if a revocation has cleared it.
+    pub fn proof(&self) -> Option<&ConflictProof> {
+        self.proof.as_ref()
+    }
+
+    /// Returns whether the delegation with `serial` is revoked.
+    pub fn is_revoked(&self, serial: u64) -> bool {
+        serial < self.floor
+    }
+
+    /// Returns whether a proof exists in which neither key is revoked.
+    pub fn is_compromised(&self) -> bool {
+        self.proof
+            .as_ref()
+            .is_some_and(|proof| !self.is_revoked(proof.lower_serial()))
+    }
+
+    /// Returns the records that reproduce this state, the floor first.
+    pub fn to_records(&self) -> Vec<ControlRecord> {
+        let proof = self.proof.clone().map(ControlRecord::Conflict);
+        self.floor_record.clone().into_iter().chain(proof).collect()
+    }
+}

@@ -1,0 +1,119 @@
+//! Delegations from an identity key to a session key.
+
+use std::ops::Deref;
+
+use serde::{Deserialize, Serialize};
+
+use crate::rejection::ensure;
+use crate::{
+    CLOCK_TOLERANCE_SECONDS, ChannelId, Hash, MAX_SEQUENCE, PublicKey, Record, Rejection, Signed,
+};
+
+/// Most sequences in one delegation: 24 hours, plus the clock tolerance at both ends.
+pub const MAX_DELEGATION_SEQUENCES: u64 = 24 * 3600 + 2 * CLOCK_TOLERANCE_SECONDS;
+
+/// Authorizes a session key to sign a range of sequences. Signed by the identity key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Delegation {
+    /// The channel, whose identity key signs this record.
+    pub channel: ChannelId,
+    /// The authorized key.
+    pub session_key: PublicKey,
+    /// Issue time in Unix milliseconds, forced above every known serial and floor.
+    pub serial: u64,
+    /// First sequence that the key may sign.
+    pub first_sequence: u64,
+    /// Last sequence that the key may sign, inclusive.
+    pub last_sequence: u64,
+    /// Highest revocation floor known at issue, or 0.
+    pub revocation_floor: u64,
+}
+
+impl Record for Delegation {
+    const DOMAIN_TAG: &'static str = "gust/delegation";
+}
+
+impl Delegation {
+    /// Returns whether the key may sign `sequence`.
+    pub fn covers_sequence(&self, sequence: u64) -> bool {
+        (self.first_sequence..=self.last_sequence).contains(&sequence)
+    }
+
+    /// Returns whether the key is too old for live play at `unix_ms`, clock tolerance included.
+    pub fn is_expired(&self, unix_ms: u64) -> bool {
+        unix_ms / 1000 > self.last_sequence.saturating_add(CLOCK_TOLERANCE_SECONDS)
+    }
+}
+
+impl Signed<Delegation> {
+    /// Checks the field limits and the signature of the identity key of `channel`.
+    pub fn verify(&self, channel: ChannelId) -> Result<(), Rejection> {
+        ensure(self.channel == channel, Rejection::WrongChannel)?;
+        let span = self.last_sequence.checked_sub(self.first_sequence);
+        ensure(
+            span.is_some_and(|span| span < MAX_DELEGATION_SEQUENCES)
+                && self.last_sequence <= MAX_SEQUENCE,
+            Rejection::Malformed("the delegation's sequence range is empty or too long"),
+        )?;
+        ensure(
+            (self.revocation_floor..u64::MAX).contains(&self.serial),
+            Rejection::Malformed("the delegation's serial is below its floor or is the maximum"),
+        )?;
+        self.verify_signature(channel)
+    }
+}
+
+/// Content that a session key signs.
+pub trait SessionRecord: Record {
+    /// Returns the channel.
+    fn channel(&self) -> ChannelId;
+    /// Returns the hash of the delegation that authorizes the signer.
+    fn delegation_hash(&self) -> Hash;
+    /// Returns the sequence that the delegation must cover.
+    fn sequence(&self) -> u64;
+    /// Checks the rules between the record's own fields.
+    fn check_fields(&self) -> Result<(), Rejection> {
+        Ok(())
+    }
+}
+
+/// A session-signed record with its delegation. It verifies from the identity key alone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delegated<T: Record> {
+    /// The record, signed by the session key.
+    pub record: Signed<T>,
+    /// The delegation, signed by the identity key.
+    pub delegation: Signed<Delegation>,
+}
+
+impl<T: SessionRecord> Delegated<T> {
+    /// Checks that the signatures chain to `channel`. Revocation and expiry are not checked.
+    pub fn verify(&self, channel: ChannelId) -> Result<(), Rejection> {
+        ensure(self.record.channel() == channel, Rejection::WrongChannel)?;
+        ensure(
+            self.record.delegation_hash() == self.delegation.hash(),
+            Rejection::WrongDelegation,
+        )?;
+        ensure(
+            self.delegation.covers_sequence(self.record.sequence()),
+            Rejection::OutsideDelegation,
+        )?;
+        self.record.check_fields()?;
+        self.delegation.verify(channel)?;
+        self.record.verify_signature(self.delegation.session_key)
+    }
+
+    /// Returns the serial of the delegation.
+    pub fn serial(&self) -> u64 {
+        self.delegation.serial
+    }
+}
+
+impl<T: Record> Deref for Delegated<T> {
+    type Target = Signed<T>;
+
+    fn deref(&self) -> &Signed<T> {
+        &self.record
+    }
+}

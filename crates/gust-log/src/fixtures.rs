@@ -1,0 +1,90 @@
+//! Deterministic keys, streams and rosters for tests and simulations. The keys are not secret.
+
+use std::ops::RangeInclusive;
+
+use crate::{
+    Advertisement, BroadcastId, Delegation, Hash, LogWriter, Part, PartDraft, PartFlags, Payload,
+    RelayAdvertisement, RelayCertificate, SecretKey, SessionKey, Signed,
+};
+
+/// Derives a key from `label` and `index`.
+pub fn derive_key(label: &str, index: u64) -> SecretKey {
+    SecretKey::from_seed(Hash::compute(format!("{label}/{index}").as_bytes()).0)
+}
+
+/// Delegates `sequences` to a key derived from `identity` and `serial`.
+pub fn create_session_key(
+    identity: &SecretKey,
+    serial: u64,
+    sequences: RangeInclusive<u64>,
+) -> SessionKey {
+    let secret_key = derive_key(&identity.public_key().to_string(), serial);
+    let delegation = Delegation {
+        channel: identity.public_key().into(),
+        session_key: secret_key.public_key(),
+        serial,
+        first_sequence: *sequences.start(),
+        last_sequence: *sequences.end(),
+        revocation_floor: 0,
+    };
+    SessionKey {
+        secret_key,
+        delegation: Signed::sign(delegation, identity),
+    }
+}
+
+/// Signs a broadcast of five short parts per sequence, with a keyframe at each part 0. Different
+/// values of `variant` give different payloads. Panics if `key` does not cover `sequences`.
+pub fn create_stream(key: &SessionKey, sequences: RangeInclusive<u64>, variant: u32) -> Vec<Part> {
+    let mut writer = LogWriter::new(
+        BroadcastId {
+            first_sequence: *sequences.start(),
+            nonce: 0,
+        },
+        None,
+    );
+    sequences
+        .flat_map(|sequence| (0..5).map(move |part| (sequence, part)))
+        .map(|(sequence, part)| {
+            let draft = PartDraft {
+                payload: Payload::new(format!("variant {variant} part {sequence}.{part}")),
+                init: None,
+                flags: PartFlags {
+                    is_keyframe: part == 0,
+                    is_last: part == 4,
+                    ..PartFlags::default()
+                },
+                capture_time_ms: sequence * 1000 + part * 200,
+            };
+            writer
+                .append_part(key, draft)
+                .expect("the key covers the sequences")
+        })
+        .collect()
+}
+
+/// Certifies a relay at the address `relay-{index}:1`, and returns its key and roster entry.
+pub fn create_relay(
+    authority: &SecretKey,
+    index: u64,
+    domain: &str,
+    weight_mbit: u32,
+) -> (SecretKey, Advertisement) {
+    let key = derive_key("relay", index);
+    let certificate = RelayCertificate {
+        authority: authority.public_key(),
+        relay: key.public_key().into(),
+        domain: domain.into(),
+        weight_mbit,
+        rank_salt: u64::from_le_bytes(key.public_key().0.as_chunks::<8>().0[0]) >> 1,
+        expires_at_seconds: crate::MAX_SEQUENCE,
+    };
+    let advertisement = RelayAdvertisement {
+        certificate: Signed::sign(certificate, authority),
+        serial: 1,
+        address: format!("relay-{index}:1").into(),
+        browser_url: None,
+    };
+    let advertisement = Signed::sign(advertisement, &key);
+    (key, advertisement)
+}

@@ -1,0 +1,142 @@
+//! Records that admit relays and channels to a network.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::rejection::ensure;
+use crate::{ChannelId, PublicKey, Record, Rejection, RelayId, Signed};
+
+/// Longest failure-domain name, in bytes.
+pub const MAX_DOMAIN_LENGTH: usize = 64;
+/// Longest address or URL, in bytes: a DNS name of 253 bytes with scheme, port and a short path.
+pub const MAX_ADDRESS_LENGTH: usize = 320;
+
+/// Admits a relay and fixes its failure domain. Signed by an authority.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RelayCertificate {
+    /// The signer.
+    pub authority: PublicKey,
+    /// The relay.
+    pub relay: RelayId,
+    /// The failure domain, usually one per operator.
+    pub domain: Arc<str>,
+    /// Capacity in Mbit/s. Ranking caps it at [`crate::MAX_RANK_WEIGHT_MBIT`].
+    pub weight_mbit: u32,
+    /// Chosen at random by the authority and kept across renewals, so that an operator cannot
+    /// choose the relay's ranks.
+    pub rank_salt: u64,
+    /// Expiry in Unix seconds.
+    pub expires_at_seconds: u64,
+}
+
+/// A relay's addresses. Signed by the relay.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RelayAdvertisement {
+    /// The relay's certificate.
+    pub certificate: Signed<RelayCertificate>,
+    /// Issue time in Unix milliseconds, forced above the relay's previous serial.
+    pub serial: u64,
+    /// `host:port` of the TLS listener.
+    pub address: Arc<str>,
+    /// WebSocket URL, if browsers can reach the relay.
+    pub browser_url: Option<Arc<str>>,
+}
+
+/// A roster entry.
+pub type Advertisement = Signed<RelayAdvertisement>;
+
+/// Admits a channel. Signed by an authority, and never expires.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ChannelGrant {
+    /// The signer.
+    pub authority: PublicKey,
+    /// The channel.
+    pub channel: ChannelId,
+}
+
+/// One entry of the deny list. Signed by an authority.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Denial {
+    /// The signer.
+    pub authority: PublicKey,
+    /// The key of the relay or channel.
+    pub subject: PublicKey,
+    /// Issue time in Unix milliseconds. The highest serial decides.
+    pub serial: u64,
+    /// `false` lifts an earlier denial.
+    pub is_denied: bool,
+}
+
+impl Record for RelayCertificate {
+    const DOMAIN_TAG: &'static str = "gust/relay-certificate";
+}
+
+impl Record for RelayAdvertisement {
+    const DOMAIN_TAG: &'static str = "gust/relay-advertisement";
+}
+
+impl Record for ChannelGrant {
+    const DOMAIN_TAG: &'static str = "gust/channel-grant";
+}
+
+impl Record for Denial {
+    const DOMAIN_TAG: &'static str = "gust/denial";
+}
+
+impl<T> Signed<T> {
+    pub(crate) fn verify_authority(
+        &self,
+        signer: PublicKey,
+        authorities: &[PublicKey],
+    ) -> Result<(), Rejection> {
+        ensure(authorities.contains(&signer), Rejection::UnknownAuthority)?;
+        self.verify_signature(signer)
+    }
+}
+
+impl RelayCertificate {
+    /// Returns whether the certificate has expired at `unix_ms`.
+    pub fn is_expired(&self, unix_ms: u64) -> bool {
+        unix_ms / 1000 > self.expires_at_seconds
+    }
+}
+
+impl Signed<RelayCertificate> {
+    /// Checks the field limits and the signature of one of `authorities`, but not expiry.
+    pub fn verify(&self, authorities: &[PublicKey]) -> Result<(), Rejection> {
+        ensure(
+            (1..=MAX_DOMAIN_LENGTH).contains(&self.domain.len()),
+            Rejection::Malformed("the domain name is empty or longer than 64 bytes"),
+        )?;
+        self.verify_authority(self.authority, authorities)
+    }
+}
+
+impl RelayAdvertisement {
+    /// Returns the relay's ID.
+    pub fn id(&self) -> RelayId {
+        self.certificate.relay
+    }
+
+    /// Returns the certified failure domain.
+    pub fn domain(&self) -> &Arc<str> {
+        &self.certificate.domain
+    }
+}
+
+impl Advertisement {
+    /// Checks the field limits, the certificate and the relay's signature, but not expiry.
+    pub fn verify(&self, authorities: &[PublicKey]) -> Result<(), Rejection> {
+        let mut addresses = self.browser_url.iter().chain([&self.address]);
+        ensure(
+            addresses.all(|address| address.len() <= MAX_ADDRESS_LENGTH),
+            Rejection::Oversized,
+        )?;
+        self.certificate.verify(authorities)?;
+        self.verify_signature(self.id())
+    }
+}

@@ -1,0 +1,120 @@
+//! Weighted rendezvous hashing: the order of relays for each channel.
+
+use crate::{ChannelId, Hash, RelayCertificate};
+
+/// Relays that store a channel and root its swarm.
+pub const HOME_COUNT: usize = 5;
+/// Certified domains whose receipts make a segment saved.
+pub const SAVED_DOMAIN_COUNT: usize = 3;
+/// Largest weight that affects ranks. Inflated claims would otherwise capture the top ranks.
+pub const MAX_RANK_WEIGHT_MBIT: u32 = 1000;
+/// Most homes in one domain, so that five homes span three domains.
+const MAX_HOMES_PER_DOMAIN: usize = 2;
+
+/// The fields of a certificate that ranking reads, packed for a linear scan.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RankKey {
+    salt: u64,
+    weight: u32,
+    domain_hash: u32,
+}
+
+impl From<&RelayCertificate> for RankKey {
+    fn from(certificate: &RelayCertificate) -> Self {
+        Self {
+            salt: certificate.rank_salt,
+            weight: certificate.weight_mbit.clamp(1, MAX_RANK_WEIGHT_MBIT),
+            domain_hash: hash_to_u64(certificate.domain.as_bytes()) as u32,
+        }
+    }
+}
+
+/// Returns the indices into `relays` of the first `count` ranks of `channel`: the homes, then
+/// the other relays by score. Swarm tiers follow this order.
+pub fn compute_rank_order(channel: ChannelId, relays: &[RankKey], count: usize) -> Vec<usize> {
+    let mut candidates = score_relays(channel, relays);
+    let mut order = take_group(&mut candidates, relays);
+    let remaining_count = count.saturating_sub(order.len());
+    if remaining_count < candidates.len() {
+        candidates.select_nth_unstable(remaining_count);
+        candidates.truncate(remaining_count);
+    }
+    candidates.sort_unstable();
+    order.extend(candidates.iter().map(|candidate| candidate.index));
+    order.truncate(count);
+    order
+}
+
+/// Returns the indices into `relays` of the first `count` storage candidates of `channel`: the
+/// homes, then further groups of five chosen like them. Unlike the rank order, it reaches a
+/// substitute in a small domain within a few entries.
+pub fn compute_storage_order(channel: ChannelId, relays: &[RankKey], count: usize) -> Vec<usize> {
+    let mut candidates = score_relays(channel, relays);
+    let mut order = Vec::new();
+    while order.len() < count && !candidates.is_empty() {
+        order.extend(take_group(&mut candidates, relays));
+    }
+    order.truncate(count);
+    order
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Candidate {
+    score: u64,
+    index: usize,
+}
+
+/// The score is a uniform draw divided by the weight, and the lowest ranks first.
+fn score_relays(channel: ChannelId, relays: &[RankKey]) -> Vec<Candidate> {
+    let seed = hash_to_u64(&channel.0);
+    relays
+        .iter()
+        .enumerate()
+        .map(|(index, relay)| Candidate {
+            score: mix_bits(seed ^ relay.salt) / u64::from(relay.weight),
+            index,
+        })
+        .collect()
+}
+
+/// Removes the five best candidates with at most two per domain. If too few domains remain, the
+/// best candidates of any domain complete the group.
+fn take_group(candidates: &mut Vec<Candidate>, relays: &[RankKey]) -> Vec<usize> {
+    let mut group: Vec<usize> = Vec::with_capacity(HOME_COUNT);
+    while group.len() < HOME_COUNT {
+        let is_domain_available = |index: usize| {
+            let domain_hash = relays[index].domain_hash;
+            group
+                .iter()
+                .filter(|&&member| relays[member].domain_hash == domain_hash)
+                .count()
+                < MAX_HOMES_PER_DOMAIN
+        };
+        let best =
+            find_best(candidates, is_domain_available).or_else(|| find_best(candidates, |_| true));
+        let Some(best) = best else { break };
+        group.push(candidates.swap_remove(best).index);
+    }
+    group
+}
+
+fn find_best(candidates: &[Candidate], is_eligible: impl Fn(usize) -> bool) -> Option<usize> {
+    let mut best: Option<(usize, u64)> = None;
+    for (offset, candidate) in candidates.iter().enumerate() {
+        if best.is_none_or(|(_, score)| candidate.score < score) && is_eligible(candidate.index) {
+            best = Some((offset, candidate.score));
+        }
+    }
+    best.map(|(offset, _)| offset)
+}
+
+/// The SplitMix64 finalizer. Relays cannot choose their salts, so it need not be cryptographic.
+fn mix_bits(mut value: u64) -> u64 {
+    value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    value ^ (value >> 31)
+}
+
+fn hash_to_u64(bytes: &[u8]) -> u64 {
+    u64::from_le_bytes(Hash::compute(bytes).0.as_chunks::<8>().0[0])
+}

@@ -1,0 +1,127 @@
+//! Authenticity checks, and the types that only they construct.
+
+use std::ops::Deref;
+
+use crate::rejection::ensure;
+use crate::{ChannelId, MAX_INIT_LENGTH, Part, Payload, Rejection, SignedHeader};
+
+/// Headers remembered per channel: 1.6 s of 200 ms parts, which covers the delay between a
+/// header from a standby and the same header from the source.
+const HEADER_CACHE_SIZE: usize = 8;
+
+/// A header whose signatures chain to the identity key. It may still be revoked or expired.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct VerifiedHeader(SignedHeader);
+
+/// A part whose every byte chains to the identity key. It may still be revoked or expired.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct VerifiedPart(Part);
+
+/// Verifies one channel's headers and parts, checking each distinct signature once.
+///
+/// Order is checked by [`crate::Signed::check_continuity`] and revocation by
+/// [`crate::ChannelControl`], since both depend on when a part is played.
+#[derive(Clone, Debug)]
+pub struct ChannelVerifier {
+    channel: ChannelId,
+    cache: [Option<SignedHeader>; HEADER_CACHE_SIZE],
+    next_cache_index: usize,
+}
+
+impl ChannelVerifier {
+    /// Creates a verifier that trusts the identity key of `channel` alone.
+    pub fn new(channel: ChannelId) -> Self {
+        Self {
+            channel,
+            cache: Default::default(),
+            next_cache_index: 0,
+        }
+    }
+
+    /// Returns the channel.
+    pub fn channel(&self) -> ChannelId {
+        self.channel
+    }
+
+    /// Verifies a header and its delegation.
+    pub fn verify_header(&mut self, header: SignedHeader) -> Result<VerifiedHeader, Rejection> {
+        self.check_header(&header)?;
+        Ok(VerifiedHeader(header))
+    }
+
+    /// Verifies a part's header, delegation, payload and codec init.
+    pub fn verify_part(&mut self, part: Part) -> Result<VerifiedPart, Rejection> {
+        let Part {
+            header,
+            init,
+            payload,
+        } = &part;
+        self.check_header(header)?;
+        ensure(
+            payload.len() == header.length as usize && payload.hash() == header.payload_hash,
+            Rejection::AlteredPayload,
+        )?;
+        ensure(
+            init.as_ref()
+                .is_none_or(|init| init.len() <= MAX_INIT_LENGTH),
+            Rejection::Oversized,
+        )?;
+        let expected_init_hash = header.init_hash.filter(|_| header.carries_init());
+        ensure(
+            init.as_ref().map(Payload::hash) == expected_init_hash,
+            Rejection::AlteredInit,
+        )?;
+        Ok(VerifiedPart(part))
+    }
+
+    fn check_header(&mut self, header: &SignedHeader) -> Result<(), Rejection> {
+        if !header.record.is_verified() {
+            for cached in self.cache.iter().flatten() {
+                header.record.copy_verification(&cached.record);
+                header.delegation.copy_verification(&cached.delegation);
+            }
+        }
+        let is_new = !header.record.is_verified();
+        header.verify(self.channel)?;
+        if is_new {
+            self.cache[self.next_cache_index] = Some(header.clone());
+            self.next_cache_index = (self.next_cache_index + 1) % HEADER_CACHE_SIZE;
+        }
+        Ok(())
+    }
+}
+
+impl VerifiedHeader {
+    /// Returns the header for sending.
+    pub fn to_signed(&self) -> SignedHeader {
+        self.0.clone()
+    }
+}
+
+impl VerifiedPart {
+    /// Returns the part for sending.
+    pub fn to_part(&self) -> Part {
+        self.0.clone()
+    }
+
+    /// Returns the part's header.
+    pub fn to_verified_header(&self) -> VerifiedHeader {
+        VerifiedHeader(self.0.header.clone())
+    }
+}
+
+impl Deref for VerifiedHeader {
+    type Target = SignedHeader;
+
+    fn deref(&self) -> &SignedHeader {
+        &self.0
+    }
+}
+
+impl Deref for VerifiedPart {
+    type Target = Part;
+
+    fn deref(&self) -> &Part {
+        &self.0
+    }
+}

@@ -1,0 +1,70 @@
+//! Framing: a little-endian `u32` body length, then the postcard encoding of one [`Message`].
+
+use gust_log::Rejection;
+
+use crate::Message;
+
+/// Length of the prefix that holds the body length.
+pub const FRAME_PREFIX_LENGTH: usize = 4;
+/// Largest frame, prefix included. A part with its codec init takes at most 81 KiB.
+pub const MAX_FRAME_LENGTH: usize = 256 * 1024;
+
+/// Why bytes are not a frame. The connection cannot continue after either error.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the error messages document the variants")]
+pub enum FrameError {
+    #[error("the frame length {0} exceeds the limit of {MAX_FRAME_LENGTH} bytes")]
+    Oversized(usize),
+    #[error("the frame is truncated or is not a message")]
+    Malformed,
+}
+
+impl From<FrameError> for Rejection {
+    fn from(error: FrameError) -> Self {
+        match error {
+            FrameError::Oversized(_) => Self::Oversized,
+            FrameError::Malformed => Self::Malformed("the frame is truncated or is not a message"),
+        }
+    }
+}
+
+/// Encodes `message` as one frame.
+pub fn encode_frame(message: &Message) -> Vec<u8> {
+    let length = measure_frame(message);
+    let mut frame = Vec::with_capacity(length);
+    frame.extend_from_slice(&((length - FRAME_PREFIX_LENGTH) as u32).to_le_bytes());
+    postcard::to_extend(message, &mut frame)
+        .expect("messages contain only types that postcard encodes");
+    frame
+}
+
+/// Returns the length of the frame for `message` without encoding it.
+pub fn measure_frame(message: &Message) -> usize {
+    FRAME_PREFIX_LENGTH
+        + postcard::serialized_size(message)
+            .expect("messages contain only types that postcard encodes")
+}
+
+/// Returns the length, prefix included, of the frame that starts `buffer`, or `None` if the
+/// prefix is incomplete.
+pub fn get_frame_length(buffer: &[u8]) -> Result<Option<usize>, FrameError> {
+    let Some(prefix) = buffer.first_chunk() else {
+        return Ok(None);
+    };
+    let length = (u32::from_le_bytes(*prefix) as usize).saturating_add(FRAME_PREFIX_LENGTH);
+    if length > MAX_FRAME_LENGTH {
+        return Err(FrameError::Oversized(length));
+    }
+    Ok(Some(length))
+}
+
+/// Decodes the frame that starts `buffer`. Returns the message and the frame's length, or `None`
+/// if the frame is incomplete.
+pub fn decode_frame(buffer: &[u8]) -> Result<Option<(Message, usize)>, FrameError> {
+    let Some(frame) = get_frame_length(buffer)?.and_then(|length| buffer.get(..length)) else {
+        return Ok(None);
+    };
+    let message = postcard::from_bytes_exact(&frame[FRAME_PREFIX_LENGTH..])
+        .map_err(|_| FrameError::Malformed)?;
+    Ok(Some((message, frame.len())))
+}

@@ -1,0 +1,28 @@
+//! A publisher's link to a home.
+//!
+//! After `Accepted`, the link carries [`crate::LiveMessage`]s with the publisher as the upstream
+//! (`Part` or `Header` out; `GetParts`, `Challenge` and `Witness` in), the channel's control
+//! records, and [`crate::ArchiveMessage::Receipt`]s.
+
+use gust_log::{ChannelId, SignedHeader};
+use serde::{Deserialize, Serialize};
+
+use crate::ReferralReason;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum IngestMessage {
+    /// Asks a relay to act as a home, whatever its rank. The request is unauthenticated: the link
+    /// gains standing only by delivering new, validly signed headers.
+    Publish(ChannelId),
+    /// Accepts `Publish`, after the channel's control records. `head` is the newest header that
+    /// the relay holds in memory or on disk.
+    Accepted {
+        channel: ChannelId,
+        head: Option<SignedHeader>,
+    },
+    /// Declines `Publish`. The publisher walks on in the storage order.
+    Refused {
+        channel: ChannelId,
+        reason: ReferralReason,
+    },
+}

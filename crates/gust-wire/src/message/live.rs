@@ -1,0 +1,111 @@
+//! Live delivery between relays, and from relays to viewers.
+
+use gust_log::{
+    Advertisement, ChannelId, Delegated, FreshnessStatement, Hash, Part, PathStep, Position,
+    RaidNotice, SignedHeader,
+};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LiveMessage {
+    /// Creates or replaces this connection's subscription to a channel. The relay sends the
+    /// channel's control records, if any, then `Subscribed` or `Referral`.
+    Subscribe(Subscription),
+    /// Ends a subscription, control records included.
+    Unsubscribe(ChannelId),
+    /// Accepts a subscription. `head` is the newest header that the relay holds.
+    Subscribed {
+        channel: ChannelId,
+        mode: SubscriptionMode,
+        head: Option<SignedHeader>,
+    },
+    /// Declines or ends media delivery, and names other relays. The subscription stays in
+    /// `Control` mode.
+    Referral {
+        channel: ChannelId,
+        reason: ReferralReason,
+        relays: Vec<Advertisement>,
+    },
+    /// A part: pushed, requested, or sent by a publisher.
+    Part(Part),
+    /// Announces a part that the sender can supply.
+    Header(SignedHeader),
+    /// Requests an inclusive range from the sender's memory. Answered by `Part`s, and by
+    /// `Unavailable` if `first` is not held.
+    GetParts {
+        channel: ChannelId,
+        first: Position,
+        last: Position,
+    },
+    /// `position` is not in memory; `oldest` is the oldest part that is. The archive may hold it.
+    Unavailable {
+        channel: ChannelId,
+        position: Position,
+        oldest: Option<Position>,
+    },
+    /// Requests the header at `position`, to turn a broken backlink into a proof. Answered by
+    /// `Witness` if it is held.
+    GetHeader {
+        channel: ChannelId,
+        position: Position,
+    },
+    /// Shows a header for comparison, in any direction. It offers no payload. A relay that did
+    /// not know it forwards it toward the homes, and homes forward it to the publisher.
+    Witness(SignedHeader),
+    /// Requests a freshness proof for a nonce or a root of nonces.
+    Challenge { channel: ChannelId, nonce: Hash },
+    /// Answers `Challenge`: `path` leads from `nonce` to the statement's root.
+    Freshness {
+        nonce: Hash,
+        path: Vec<PathStep>,
+        statement: Delegated<FreshnessStatement>,
+    },
+    /// A raid notice, sent to the homes and from there to every subscriber.
+    Raid(Delegated<RaidNotice>),
+}
+
+/// A standing request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Subscription {
+    pub channel: ChannelId,
+    pub mode: SubscriptionMode,
+    /// Where `Push` starts.
+    pub start: Start,
+    /// The subscriber cannot use a referral, so a relay with capacity fetches the channel for it.
+    pub is_insisting: bool,
+    /// Referrals must name relays that browsers can reach.
+    pub is_browser: bool,
+}
+
+/// What a subscription delivers. Each mode includes control records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum SubscriptionMode {
+    /// Revocations and proofs only. The relay need not carry the channel.
+    Control,
+    /// A `Header` for each new part.
+    Headers,
+    /// Each new `Part`.
+    Push,
+}
+
+/// The first part of a push subscription.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Start {
+    /// The newest keyframe, or the first part of a broadcast that has not started.
+    Keyframe,
+    /// This position. If it is no longer in memory: `Unavailable`, then the later parts that are.
+    Position(Position),
+}
+
+/// Why a relay sends a subscriber elsewhere.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReferralReason {
+    /// It does not carry the channel. Insisting makes it do so.
+    NotCarried,
+    /// It has no free capacity.
+    Full,
+    /// It has not caught up on control records. Retry shortly.
+    Unsynchronized,
+    /// The network or the operator does not admit the channel.
+    NotAdmitted,
+}

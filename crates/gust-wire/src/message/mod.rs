@@ -1,0 +1,49 @@
+//! Messages, grouped by protocol. Decoding checks structure only: receivers verify every signature.
+#![allow(missing_docs, reason = "each variant documents its fields")]
+
+mod archive;
+mod control;
+mod ingest;
+mod live;
+mod session;
+
+pub use archive::*;
+pub use control::*;
+pub use ingest::*;
+pub use live::*;
+pub use session::*;
+
+use serde::{Deserialize, Serialize};
+
+/// The content of one frame.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message {
+    /// Connection set-up and relay discovery.
+    Session(SessionMessage),
+    /// Revocations, proofs and membership.
+    Control(ControlMessage),
+    /// Live delivery.
+    Live(LiveMessage),
+    /// A publisher's link to a home.
+    Ingest(IngestMessage),
+    /// Saving, fetching and repair.
+    Archive(ArchiveMessage),
+}
+
+macro_rules! impl_from_message {
+    ($($variant:ident($message:ty)),*) => {$(
+        impl From<$message> for Message {
+            fn from(message: $message) -> Self {
+                Self::$variant(message)
+            }
+        }
+    )*};
+}
+
+impl_from_message!(
+    Session(SessionMessage),
+    Control(ControlMessage),
+    Live(LiveMessage),
+    Ingest(IngestMessage),
+    Archive(ArchiveMessage)
+);

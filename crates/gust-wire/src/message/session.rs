@@ -1,0 +1,67 @@
+//! Connection set-up and relay discovery.
+
+use gust_log::{Advertisement, ChannelId, PublicKey, Rejection, RelayId};
+use serde::{Deserialize, Serialize};
+
+/// Most roster entries in one reply.
+pub const MAX_RELAYS_PER_MESSAGE: usize = 64;
+
+/// A client sends its requests right after connecting, without waiting for `Welcome`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SessionMessage {
+    /// First message from a relay that dials another. Its key must be the one that TLS
+    /// authenticated. A connection without it belongs to a client.
+    Hello(Advertisement),
+    /// First message from a relay on every accepted connection.
+    Welcome(Welcome),
+    /// Requests up to `count` roster entries.
+    GetRelays { query: RelayQuery, count: u16 },
+    /// Answers `GetRelays`. A relay that is not synchronized may know only part of the roster.
+    Relays {
+        query: RelayQuery,
+        relays: Vec<Advertisement>,
+        is_synchronized: bool,
+    },
+    /// Requests a `Pong`.
+    Ping,
+    /// Answers `Ping` with the relay's wall clock.
+    Pong { unix_ms: u64 },
+    /// The relay is shutting down. It keeps serving for a few seconds while clients move.
+    Draining,
+}
+
+/// A relay's introduction.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Welcome {
+    /// The relay's roster entry.
+    pub advertisement: Advertisement,
+    /// The relay's wall clock.
+    pub unix_ms: u64,
+}
+
+/// Which roster entries to return.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RelayQuery {
+    /// A random sample.
+    Random,
+    /// A random sample of the relays that browsers can reach.
+    RandomBrowser,
+    /// The channel's storage order, from index `offset`. A client merges the answers of several
+    /// relays and computes the order itself.
+    StorageOrder { channel: ChannelId, offset: u16 },
+}
+
+impl Welcome {
+    /// Checks that the relay is certified by one of `authorities` and is the authenticated
+    /// `peer`, if the transport authenticated one.
+    pub fn verify(
+        &self,
+        authorities: &[PublicKey],
+        peer: Option<RelayId>,
+    ) -> Result<(), Rejection> {
+        if peer.is_some_and(|peer| peer != self.advertisement.id()) {
+            return Err(Rejection::WrongRelay);
+        }
+        self.advertisement.verify(authorities)
+    }
+}
