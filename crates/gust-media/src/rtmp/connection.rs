@@ -1,0 +1,165 @@
+//! Drives one RTMP session and its transmuxer on a socket.
+
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::timeout;
+
+use super::{IngestConfig, IngestEvent, Session, SessionError, SessionEvent};
+use crate::transmux::{TransmuxError, Transmuxer};
+
+/// Encoders present the stream key within a few round trips.
+const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
+/// Pending frames are published after this much silence, before they become stale.
+const FLUSH_TIMEOUT: Duration = Duration::from_millis(500);
+/// Bounds a write to a client that does not read, and the wait for a refused client to close.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(1);
+const READ_BUFFER_SIZE: usize = 32 << 10;
+
+/// Why a connection was closed.
+#[derive(Debug, thiserror::Error)]
+pub enum ConnectionError {
+    /// The client violated the protocol or was not authorized.
+    #[error(transparent)]
+    Session(#[from] SessionError),
+    /// The stream cannot be carried.
+    #[error(transparent)]
+    Transmux(#[from] TransmuxError),
+    /// The socket failed.
+    #[error(transparent)]
+    Io(#[from] std::io::Error),
+}
+
+pub(super) struct Connection {
+    socket: TcpStream,
+    address: SocketAddr,
+    read_buffer: Vec<u8>,
+    session: Session,
+    transmuxer: Transmuxer,
+    events: mpsc::Sender<IngestEvent>,
+}
+
+impl Connection {
+    pub fn new(
+        socket: TcpStream,
+        address: SocketAddr,
+        config: &IngestConfig,
+        events: mpsc::Sender<IngestEvent>,
+    ) -> Self {
+        Self {
+            socket,
+            address,
+            read_buffer: vec![0; READ_BUFFER_SIZE],
+            session: Session::new(&config.stream_key),
+            transmuxer: Transmuxer::new(config.fragment_duration),
+            events,
+        }
+    }
+
+    /// Returns the connection once it has presented the stream key.
+    pub async fn authenticate(mut self) -> Option<Self> {
+        match timeout(AUTHENTICATION_TIMEOUT, self.wait_for_publish())
+            .await
+            .ok()?
+        {
+            Ok(is_publishing) => is_publishing.then_some(self),
+            Err(error) => {
+                let reason = error.to_string();
+                self.emit_event(IngestEvent::Refused(self.address, error))
+                    .await;
+                self.refuse_client(&reason).await;
+                None
+            }
+        }
+    }
+
+    /// Emits the stream's chunks until it ends or `stop` resolves.
+    pub async fn forward_stream(mut self, stop: oneshot::Receiver<()>) {
+        self.emit_event(IngestEvent::Connected(self.address)).await;
+        let result = self.transmux_until(stop).await;
+        let error = result
+            .and(self.transmuxer.flush().map_err(Into::into))
+            .err();
+        self.emit_chunks().await;
+        let reason = error.as_ref().map(ToString::to_string);
+        self.emit_event(IngestEvent::Disconnected(error)).await;
+        if let Some(reason) = reason {
+            self.refuse_client(&reason).await;
+        }
+    }
+
+    async fn wait_for_publish(&mut self) -> Result<bool, ConnectionError> {
+        self.socket.set_nodelay(true)?;
+        loop {
+            if let Some(event) = self.session.poll_event()? {
+                return Ok(event == SessionEvent::Published);
+            }
+            self.write_output().await?;
+            if self.read_input().await? == 0 {
+                return Ok(false);
+            }
+        }
+    }
+
+    async fn transmux_until(
+        &mut self,
+        mut stop: oneshot::Receiver<()>,
+    ) -> Result<(), ConnectionError> {
+        loop {
+            while let Some(event) = self.session.poll_event()? {
+                let SessionEvent::Tag(tag) = event else {
+                    return Ok(());
+                };
+                self.transmuxer.push_tag(tag, Instant::now())?;
+            }
+            self.emit_chunks().await;
+            self.write_output().await?;
+            tokio::select! {
+                _ = &mut stop => return Ok(()),
+                result = timeout(FLUSH_TIMEOUT, self.read_input()) => match result {
+                    Ok(length) => if length? == 0 { return Ok(()) },
+                    Err(_) => self.transmuxer.flush()?,
+                },
+            }
+        }
+    }
+
+    async fn read_input(&mut self) -> std::io::Result<usize> {
+        let length = self.socket.read(&mut self.read_buffer).await?;
+        self.session.push_input(&self.read_buffer[..length]);
+        Ok(length)
+    }
+
+    async fn write_output(&mut self) -> std::io::Result<()> {
+        timeout(
+            WRITE_TIMEOUT,
+            self.socket.write_all(&self.session.take_output()),
+        )
+        .await?
+    }
+
+    /// Sends `reason`, then discards input: closing with unread input would reset the connection
+    /// before the client has read the reason.
+    async fn refuse_client(&mut self, reason: &str) {
+        self.session.send_refusal(reason);
+        if self.write_output().await.is_ok() {
+            let mut sink = tokio::io::sink();
+            let _ = timeout(WRITE_TIMEOUT, tokio::io::copy(&mut self.socket, &mut sink)).await;
+        }
+    }
+
+    async fn emit_chunks(&mut self) {
+        while let Some(chunk) = self.transmuxer.poll_chunk() {
+            self.emit_event(IngestEvent::Chunk(chunk, self.transmuxer.get_format()))
+                .await;
+        }
+    }
+
+    async fn emit_event(&self, event: IngestEvent) {
+        // The server stops this connection when it sees that the receiver is gone.
+        let _ = self.events.send(event).await;
+    }
+}

@@ -1,0 +1,302 @@
+//! The server side of one publish-only RTMP connection, without I/O.
+//!
+//! The handshake, chunking and AMF encoding come from `rtmp-rs`. Metadata and command objects are
+//! never decoded, so an encoder's private extensions cannot fail a stream.
+
+use std::collections::BTreeSet;
+
+use bytes::{Buf, Bytes, BytesMut};
+use rtmp_rs::amf::AmfValue;
+use rtmp_rs::protocol::chunk::{ChunkDecoder, ChunkEncoder, RtmpChunk};
+use rtmp_rs::protocol::constants as rtmp;
+use rtmp_rs::protocol::handshake::{Handshake, HandshakeRole};
+use rtmp_rs::protocol::message::{Command, ConnectResponseBuilder, RtmpMessage, UserControlEvent};
+use subtle::ConstantTimeEq;
+
+use crate::transmux::{Tag, TagKind};
+
+/// Input accepted before the stream key: a 3 KiB handshake and a few short commands.
+const MAX_UNAUTHENTICATED_SIZE: u64 = 64 << 10;
+/// Encoders use up to six chunk streams. Each can buffer a message of 16 MiB.
+const MAX_CHUNK_STREAM_COUNT: usize = 16;
+/// Every reply fits in one chunk; some clients cannot reassemble a split command.
+const OUTPUT_CHUNK_SIZE: u32 = 4096;
+/// The one message stream that a connection gets.
+const STREAM_ID: u32 = 1;
+const AMF0_NUMBER: u8 = 0;
+const AMF0_STRING: u8 = 2;
+
+/// Why a connection must be closed.
+#[derive(Debug, thiserror::Error)]
+pub enum SessionError {
+    /// The stream name of the `publish` command is not the stream key.
+    #[error("wrong stream key")]
+    WrongStreamKey,
+    /// The client sent a `play` command.
+    #[error("RTMP playback is not available; use `gust watch`")]
+    PlaybackRefused,
+    /// The client sent media, or too much input, before a stream key.
+    #[error("no stream key before media or within {MAX_UNAUTHENTICATED_SIZE} bytes")]
+    Unauthenticated,
+    /// The client opened too many chunk streams.
+    #[error("more than {MAX_CHUNK_STREAM_COUNT} RTMP chunk streams")]
+    TooManyChunkStreams,
+    /// The handshake, a chunk or a control message is malformed.
+    #[error("invalid RTMP: {0}")]
+    Protocol(#[from] rtmp_rs::error::Error),
+}
+
+/// What the encoder did.
+#[derive(Debug, PartialEq, Eq)]
+pub enum SessionEvent {
+    /// It presented the correct stream key.
+    Published,
+    /// It sent audio or video.
+    Tag(Tag),
+    /// It closed its stream.
+    Unpublished,
+}
+
+/// Call [`push_input`](Self::push_input), then [`poll_event`](Self::poll_event) until it returns
+/// `None`, then send [`take_output`](Self::take_output) to the client.
+pub struct Session {
+    stream_key: String,
+    handshake: Handshake,
+    decoder: ChunkDecoder,
+    encoder: ChunkEncoder,
+    chunk_stream_ids: BTreeSet<[u8; 3]>,
+    input: BytesMut,
+    output: BytesMut,
+    received_size: u64,
+    acknowledged_size: u64,
+    /// Acknowledgements are sent only to a client that announced a window. ffmpeg can exit with one
+    /// unread, which resets the connection and discards the end of its stream.
+    window_size: Option<u32>,
+    is_publishing: bool,
+}
+
+impl Session {
+    /// Creates a session that accepts only `stream_key`.
+    pub fn new(stream_key: &str) -> Self {
+        let mut handshake = Handshake::new(HandshakeRole::Server);
+        handshake.generate_initial();
+        Self {
+            stream_key: stream_key.to_owned(),
+            handshake,
+            decoder: ChunkDecoder::new(),
+            encoder: ChunkEncoder::new(),
+            chunk_stream_ids: BTreeSet::new(),
+            input: BytesMut::new(),
+            output: BytesMut::new(),
+            received_size: 0,
+            acknowledged_size: 0,
+            window_size: None,
+            is_publishing: false,
+        }
+    }
+
+    /// Buffers bytes from the client.
+    pub fn push_input(&mut self, data: &[u8]) {
+        self.input.extend_from_slice(data);
+        self.received_size += data.len() as u64;
+        let unacknowledged_size = self.received_size - self.acknowledged_size;
+        if self
+            .window_size
+            .is_some_and(|size| unacknowledged_size >= u64::from(size))
+        {
+            self.acknowledged_size = self.received_size;
+            // The 32-bit sequence number wraps.
+            self.send_control(RtmpMessage::Acknowledgement {
+                sequence: self.received_size as u32,
+            });
+        }
+    }
+
+    /// Processes buffered input up to the next event.
+    pub fn poll_event(&mut self) -> Result<Option<SessionEvent>, SessionError> {
+        loop {
+            let previous_length = self.input.len();
+            if !self.handshake.is_done() {
+                self.advance_handshake()?;
+            } else if let Some(event) = self.decode_chunk()? {
+                return Ok(Some(event));
+            }
+            if self.input.len() == previous_length {
+                break;
+            }
+        }
+        if !self.is_publishing && self.received_size > MAX_UNAUTHENTICATED_SIZE {
+            return Err(SessionError::Unauthenticated);
+        }
+        Ok(None)
+    }
+
+    /// Queues an error status, which encoders show to their user.
+    pub fn send_refusal(&mut self, reason: &str) {
+        self.send_command(Command::on_status(
+            STREAM_ID,
+            "error",
+            rtmp::NS_PUBLISH_BAD_NAME,
+            reason,
+        ));
+    }
+
+    /// Returns the bytes to send to the client.
+    pub fn take_output(&mut self) -> Bytes {
+        self.output.split().freeze()
+    }
+
+    fn advance_handshake(&mut self) -> Result<(), SessionError> {
+        if self.input.len() >= self.handshake.bytes_needed() {
+            let mut remainder = Bytes::copy_from_slice(&self.input);
+            let response = self.handshake.process(&mut remainder)?;
+            self.input.advance(self.input.len() - remainder.len());
+            self.output.extend(response);
+        }
+        Ok(())
+    }
+
+    fn decode_chunk(&mut self) -> Result<Option<SessionEvent>, SessionError> {
+        self.chunk_stream_ids
+            .extend(peek_chunk_stream_id(&self.input));
+        if self.chunk_stream_ids.len() > MAX_CHUNK_STREAM_COUNT {
+            return Err(SessionError::TooManyChunkStreams);
+        }
+        let Some(message) = self.decoder.decode(&mut self.input)? else {
+            return Ok(None);
+        };
+        let kind = match message.message_type {
+            rtmp::MSG_AUDIO => TagKind::Audio,
+            rtmp::MSG_VIDEO => TagKind::Video,
+            rtmp::MSG_COMMAND_AMF0 => return self.handle_command(&message.payload),
+            // A format selector byte precedes the AMF0 values.
+            rtmp::MSG_COMMAND_AMF3 => {
+                return self.handle_command(message.payload.get(1..).unwrap_or_default());
+            }
+            rtmp::MSG_SET_CHUNK_SIZE..=rtmp::MSG_WINDOW_ACK_SIZE => {
+                self.handle_control(RtmpMessage::from_chunk(&message)?);
+                return Ok(None);
+            }
+            _ => return Ok(None),
+        };
+        if !self.is_publishing {
+            return Err(SessionError::Unauthenticated);
+        }
+        let tag = Tag {
+            kind,
+            timestamp_ms: message.timestamp,
+            body: message.payload,
+        };
+        Ok(Some(SessionEvent::Tag(tag)))
+    }
+
+    fn handle_control(&mut self, message: RtmpMessage) {
+        match message {
+            RtmpMessage::SetChunkSize(size) => self.decoder.set_chunk_size(size),
+            RtmpMessage::Abort { csid } => self.decoder.abort(csid),
+            RtmpMessage::WindowAckSize(size) => self.window_size = Some(size),
+            RtmpMessage::UserControl(UserControlEvent::PingRequest(time)) => {
+                self.send_control(RtmpMessage::UserControl(UserControlEvent::PingResponse(
+                    time,
+                )));
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_command(&mut self, mut values: &[u8]) -> Result<Option<SessionEvent>, SessionError> {
+        let name = read_amf0_string(&mut values).unwrap_or_default();
+        let transaction_id = read_amf0_number(&mut values).unwrap_or_default();
+        match name {
+            b"connect" => {
+                self.send_control(RtmpMessage::SetChunkSize(OUTPUT_CHUNK_SIZE));
+                self.encoder.set_chunk_size(OUTPUT_CHUNK_SIZE);
+                self.send_command(ConnectResponseBuilder::new().build(transaction_id));
+            }
+            b"createStream" => {
+                let stream_id = AmfValue::Number(STREAM_ID.into());
+                self.send_command(Command::result(transaction_id, AmfValue::Null, stream_id));
+            }
+            // A one-byte null command object precedes the stream name.
+            b"publish" if !self.is_publishing => {
+                let name = values
+                    .get(1..)
+                    .and_then(|mut rest| read_amf0_string(&mut rest));
+                return self
+                    .authenticate_publisher(name.unwrap_or_default())
+                    .map(Some);
+            }
+            b"play" | b"play2" => return Err(SessionError::PlaybackRefused),
+            b"deleteStream" | b"closeStream" => return Ok(Some(SessionEvent::Unpublished)),
+            _ => {}
+        }
+        Ok(None)
+    }
+
+    fn authenticate_publisher(&mut self, stream_name: &[u8]) -> Result<SessionEvent, SessionError> {
+        if !bool::from(stream_name.trim_ascii().ct_eq(self.stream_key.as_bytes())) {
+            return Err(SessionError::WrongStreamKey);
+        }
+        self.is_publishing = true;
+        self.send_control(RtmpMessage::UserControl(UserControlEvent::StreamBegin(
+            STREAM_ID,
+        )));
+        self.send_command(Command::on_status(
+            STREAM_ID,
+            "status",
+            rtmp::NS_PUBLISH_START,
+            "Publishing",
+        ));
+        Ok(SessionEvent::Published)
+    }
+
+    fn send_control(&mut self, message: RtmpMessage) {
+        self.send_message(rtmp::CSID_PROTOCOL_CONTROL, 0, message);
+    }
+
+    fn send_command(&mut self, command: Command) {
+        self.send_message(
+            rtmp::CSID_COMMAND,
+            command.stream_id,
+            RtmpMessage::Command(command),
+        );
+    }
+
+    fn send_message(&mut self, csid: u32, stream_id: u32, message: RtmpMessage) {
+        let (message_type, payload) = message.encode();
+        let chunk = RtmpChunk {
+            csid,
+            timestamp: 0,
+            message_type,
+            stream_id,
+            payload,
+        };
+        self.encoder.encode(&chunk, &mut self.output);
+    }
+}
+
+/// Returns the chunk stream ID bytes of the basic header (RTMP 1.0 section 5.3.1.1), if complete.
+fn peek_chunk_stream_id(input: &[u8]) -> Option<[u8; 3]> {
+    Some(match input.first()? & 0x3f {
+        0 => [0, *input.get(1)?, 0],
+        1 => [0, *input.get(1)?, *input.get(2)?],
+        id => [id, 0, 0],
+    })
+}
+
+fn read_amf0_string<'a>(values: &mut &'a [u8]) -> Option<&'a [u8]> {
+    values
+        .try_get_u8()
+        .ok()
+        .filter(|marker| *marker == AMF0_STRING)?;
+    let length = usize::from(values.try_get_u16().ok()?);
+    values.split_off(..length)
+}
+
+fn read_amf0_number(values: &mut &[u8]) -> Option<f64> {
+    values
+        .try_get_u8()
+        .ok()
+        .filter(|marker| *marker == AMF0_NUMBER)?;
+    values.try_get_f64().ok()
+}

@@ -1,0 +1,91 @@
+use std::net::SocketAddr;
+
+use gust_media::hls::{HlsGateway, PLAYLIST_PATH};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+
+use crate::support::*;
+
+async fn start_gateway() -> (HlsGateway, SocketAddr) {
+    let gateway = HlsGateway::default();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    tokio::spawn(axum::serve(listener, gateway.build_router()).into_future());
+    (gateway, address)
+}
+
+fn push_clip(gateway: &mut HlsGateway, clip: &bytes::Bytes) {
+    for part in split_into_parts(&transmux_tags(read_tags(clip))) {
+        gateway.push_part(part).unwrap();
+    }
+}
+
+async fn fetch_response(address: SocketAddr, path: &str) -> String {
+    let mut socket = TcpStream::connect(address).await.unwrap();
+    socket
+        .write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes())
+        .await
+        .unwrap();
+    let mut response = Vec::new();
+    socket.read_to_end(&mut response).await.unwrap();
+    String::from_utf8_lossy(&response).into_owned()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn ffmpeg_decodes_identical_frames_within_the_target_duration() {
+    for options in ["", "-g 250 -t 10"] {
+        let (mut gateway, address) = start_gateway().await;
+        let clip = encode_clip(options);
+        push_clip(&mut gateway, &clip);
+        gateway.end_stream();
+        let frames = decode_input(&format!("-i http://{address}{PLAYLIST_PATH}"), &[]);
+        assert_eq!(frames, decode_frames(&clip));
+        let playlist = fetch_response(address, PLAYLIST_PATH).await;
+        for duration in playlist
+            .lines()
+            .filter_map(|line| line.strip_prefix("#EXTINF:"))
+        {
+            assert!(
+                duration.trim_end_matches(',').parse::<f64>().unwrap() < 2.5,
+                "{playlist}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn the_window_slides_and_counts_removed_discontinuities() {
+    let (mut gateway, address) = start_gateway().await;
+    let clip = encode_clip("");
+    for _ in 0..10 {
+        push_clip(&mut gateway, &clip);
+    }
+    let playlist = fetch_response(address, PLAYLIST_PATH).await;
+    assert!(
+        playlist.contains("MEDIA-SEQUENCE:29\n#EXT-X-DISCONTINUITY-SEQUENCE:8\n"),
+        "{playlist}"
+    );
+    assert_eq!(playlist.matches("#EXT-X-DISCONTINUITY\n").count(), 2);
+    assert!(fetch_response(address, "/20.m4s").await.contains("200 OK"));
+    assert!(
+        fetch_response(address, "/0.m4s")
+            .await
+            .contains("404 Not Found")
+    );
+}
+
+#[tokio::test]
+async fn discarded_segments_are_no_longer_served() {
+    let (mut gateway, address) = start_gateway().await;
+    push_clip(&mut gateway, &encode_clip(""));
+    assert!(fetch_response(address, "/2.m4s").await.contains("200 OK"));
+    gateway.discard_segments();
+    gateway.end_stream();
+    for path in ["/2.m4s", "/3.m4s", "/1.mp4"] {
+        assert!(
+            fetch_response(address, path)
+                .await
+                .contains("404 Not Found")
+        );
+    }
+}

@@ -1,0 +1,108 @@
+use gust_media::{FragmentAssembler, InitSegment, OutputAssembler, PlayedPart};
+
+use crate::support::*;
+
+/// Returns the parts of the default clip and the hashes of its video frames.
+fn create_stream() -> (Vec<PlayedPart>, Vec<String>) {
+    let clip = encode_clip("");
+    (
+        split_into_parts(&transmux_tags(read_tags(&clip))),
+        decode_frames(&clip).video,
+    )
+}
+
+fn list_keyframe_indexes(parts: &[PlayedPart]) -> Vec<usize> {
+    (0..parts.len())
+        .filter(|&index| parts[index].is_keyframe)
+        .collect()
+}
+
+#[test]
+fn a_stream_without_codec_init_passes_through() {
+    let parts = [("abc", true), ("def", false)].map(|(text, is_keyframe)| PlayedPart {
+        payload: text.into(),
+        is_keyframe,
+        init: None,
+    });
+    assert_eq!(
+        write_parts(&mut OutputAssembler::default(), &parts),
+        b"abcdef"
+    );
+}
+
+#[test]
+fn a_complete_stream_is_the_init_and_the_unchanged_payloads() {
+    let (parts, _) = create_stream();
+    let mut expected = parts[0].init.clone().unwrap().to_vec();
+    expected.extend(parts.iter().flat_map(|part| part.payload.clone()));
+    assert!(write_parts(&mut OutputAssembler::default(), &parts) == expected);
+}
+
+#[test]
+fn a_late_join_decodes_from_its_keyframe() {
+    let (parts, frames) = create_stream();
+    let joined = &parts[list_keyframe_indexes(&parts)[2]..];
+    let output = write_parts(&mut OutputAssembler::default(), joined);
+    assert_eq!(decode_frames(&output).video, frames[60..]);
+}
+
+#[test]
+fn a_gap_inside_a_fragment_resumes_at_the_next_keyframe() {
+    let (parts, frames) = create_stream();
+    let missing_index = list_keyframe_indexes(&parts)[1] + 1;
+    let mut assembler = OutputAssembler::default();
+    let mut output = write_parts(&mut assembler, &parts[..missing_index]);
+    assembler.handle_gap();
+    output.extend(write_parts(&mut assembler, &parts[missing_index + 1..]));
+    assert_eq!(
+        decode_frames(&output).video,
+        [&frames[..30], &frames[60..]].concat()
+    );
+}
+
+#[test]
+fn a_restart_with_reset_timestamps_continues_the_timeline() {
+    let (parts, frames) = create_stream();
+    let second_keyframe_index = list_keyframe_indexes(&parts)[1];
+    // The first broadcast stops between two fragments, or inside one.
+    for end in [second_keyframe_index, second_keyframe_index + 1] {
+        let restarted = [&parts[..end], &parts].concat();
+        let output = write_parts(&mut OutputAssembler::default(), &restarted);
+        assert_eq!(
+            decode_frames(&output).video,
+            [&frames[..30], &frames].concat()
+        );
+    }
+}
+
+#[test]
+fn the_mime_type_names_each_track() {
+    for (options, expected) in [
+        ("-t 0.2", r#"video/mp4; codecs="avc1.64000b,mp4a.40.2""#),
+        ("-t 0.2 -vn", r#"audio/mp4; codecs="mp4a.40.2""#),
+    ] {
+        let init = transmux_tags(read_tags(&encode_clip(options)))
+            .remove(0)
+            .init;
+        assert_eq!(InitSegment::parse(init).unwrap().mime_type, expected);
+    }
+}
+
+#[test]
+fn corrupted_parts_never_cause_a_panic() {
+    let (parts, _) = create_stream();
+    let mut error_count = 0;
+    for seed in 0..2_000 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let mut assembler = FragmentAssembler::default();
+        for mut part in parts.iter().cloned() {
+            for field in part.init.iter_mut().chain([&mut part.payload]) {
+                let mut bytes = field.to_vec();
+                bytes[random.usize(..field.len())] = random.u8(..);
+                *field = bytes.into();
+            }
+            error_count += u32::from(assembler.push_part(part).is_err());
+        }
+    }
+    assert!(error_count > 0);
+}

@@ -1,0 +1,176 @@
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bytes::Bytes;
+use gust_media::rtmp::{IngestConfig, IngestEvent, spawn_ingest};
+use gust_media::transmux::MediaChunk;
+use rtmp_rs::client::{ClientConfig, RtmpConnector};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc;
+use tokio::task::{JoinHandle, spawn_blocking};
+
+use crate::support::*;
+
+const STREAM_KEY: &str = "correct-key";
+
+struct Server {
+    address: SocketAddr,
+    events: mpsc::Receiver<IngestEvent>,
+}
+
+impl Server {
+    async fn start() -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let config = IngestConfig {
+            stream_key: STREAM_KEY.into(),
+            fragment_duration: FRAGMENT_DURATION,
+        };
+        Self {
+            address,
+            events: spawn_ingest(listener, config, std::future::pending()),
+        }
+    }
+
+    fn format_url(&self, stream_key: &str) -> String {
+        format!("rtmp://{}/live/{stream_key}", self.address)
+    }
+
+    fn publish_clip(&self, clip: Bytes, options: &str, stream_key: &str) -> JoinHandle<String> {
+        spawn_ffmpeg(
+            format!(
+                "-i - -c copy {options} -f flv {}",
+                self.format_url(stream_key)
+            ),
+            clip,
+        )
+    }
+
+    async fn receive_event(&mut self) -> IngestEvent {
+        tokio::time::timeout(Duration::from_secs(60), self.events.recv())
+            .await
+            .unwrap()
+            .unwrap()
+    }
+
+    /// Returns the chunks of the next encoder, or the message of the error that closed it.
+    async fn receive_stream(&mut self) -> Result<Vec<MediaChunk>, String> {
+        let mut chunks = Vec::new();
+        loop {
+            match self.receive_event().await {
+                IngestEvent::Connected(_) => {}
+                IngestEvent::Chunk(chunk, _) => chunks.push(chunk),
+                IngestEvent::Disconnected(None) => return Ok(chunks),
+                IngestEvent::Disconnected(Some(error)) | IngestEvent::Refused(_, error) => {
+                    return Err(error.to_string());
+                }
+            }
+        }
+    }
+}
+
+/// The task returns ffmpeg's error output.
+fn spawn_ffmpeg(arguments: String, input: Bytes) -> JoinHandle<String> {
+    spawn_blocking(move || String::from_utf8(run_ffmpeg(&arguments, &input).stderr).unwrap())
+}
+
+#[tokio::test]
+async fn consecutive_encoders_decode_to_identical_frames() {
+    let mut server = Server::start().await;
+    let clip = encode_clip("");
+    // The offsets cross and exceed 2^24 ms, where chunk headers switch to extended timestamps.
+    for options in [
+        "-metadata vendor_field=1",
+        "-output_ts_offset 16775",
+        "-output_ts_offset 900000",
+    ] {
+        let encoder = server.publish_clip(clip.clone(), options, STREAM_KEY);
+        let chunks = server.receive_stream().await.unwrap();
+        assert_eq!(encoder.await.unwrap(), "");
+        assert!(chunks[0].is_discontinuity && !chunks[1].is_discontinuity);
+        assert_eq!(decode_chunks(&chunks), decode_frames(&clip));
+    }
+}
+
+#[tokio::test]
+async fn an_encoder_that_sends_faster_than_real_time_loses_no_frame() {
+    let mut server = Server::start().await;
+    // 8 MB exceed the acknowledgement window. An encoder that exits with an unread
+    // acknowledgement resets the connection, which discards the data in flight.
+    let clip = encode_clip("-t 16 -b:v 4M -maxrate 4M -bufsize 4M -x264-params nal-hrd=cbr");
+    server.publish_clip(clip.clone(), "", STREAM_KEY);
+    let mut chunks = Vec::new();
+    loop {
+        match server.receive_event().await {
+            IngestEvent::Chunk(chunk, _) => chunks.push(chunk),
+            IngestEvent::Disconnected(_) => break,
+            _ => {}
+        }
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    assert!(
+        decode_chunks(&chunks) == decode_frames(&clip),
+        "{} chunks",
+        chunks.len()
+    );
+}
+
+#[tokio::test]
+async fn a_wrong_stream_key_is_refused() {
+    let mut server = Server::start().await;
+    let encoder = server.publish_clip(encode_clip("-t 1"), "", "correct-kez");
+    assert_eq!(
+        server.receive_stream().await.unwrap_err(),
+        "wrong stream key"
+    );
+    assert!(encoder.await.unwrap().contains("wrong stream key"));
+}
+
+#[tokio::test]
+async fn playback_is_refused_even_with_the_stream_key() {
+    let mut server = Server::start().await;
+    let player = spawn_ffmpeg(
+        format!("-i {} -f null -", server.format_url(STREAM_KEY)),
+        Bytes::new(),
+    );
+    assert!(
+        server
+            .receive_stream()
+            .await
+            .unwrap_err()
+            .contains("playback")
+    );
+    assert!(player.await.unwrap().contains("gust watch"));
+}
+
+#[tokio::test]
+async fn an_unsupported_codec_is_refused_by_name() {
+    let mut server = Server::start().await;
+    server.publish_clip(encode_clip("-t 1"), "-c:v flv1", STREAM_KEY);
+    assert!(
+        server
+            .receive_stream()
+            .await
+            .unwrap_err()
+            .contains("Sorenson H.263")
+    );
+}
+
+#[tokio::test]
+async fn an_encoder_connects_despite_half_open_and_idle_sockets() {
+    let mut server = Server::start().await;
+    let config = ClientConfig::new(server.format_url(STREAM_KEY));
+    let mut silent_encoder = RtmpConnector::connect(config).await.unwrap();
+    silent_encoder.publish(STREAM_KEY).await.unwrap();
+    let mut idle_sockets = Vec::new();
+    for _ in 0..64 {
+        idle_sockets.push(TcpStream::connect(server.address).await.unwrap());
+    }
+    let clip = encode_clip("");
+    server.publish_clip(clip.clone(), "", STREAM_KEY);
+    assert!(server.receive_stream().await.unwrap().is_empty());
+    assert_eq!(
+        decode_chunks(&server.receive_stream().await.unwrap()),
+        decode_frames(&clip)
+    );
+}
