@@ -1,1 +1,9 @@
 //! Sans-IO state machines that watch and fetch a Gust channel.
+
+mod config;
+mod event;
+mod viewer;
+
+pub use config::{Playback, StartAt, ViewerConfig};
+pub use event::{Gap, GapReason, Play, ViewerEvent, ViewerState, ViewerWarning};
+pub use viewer::Viewer;

@@ -1,0 +1,83 @@
+//! Settings of a viewer and of one session.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use gust_log::PublicKey;
+use gust_wire::{Contact, Network, Transport};
+
+/// With a fifth of the relays malicious, 0.03% of viewers draw five malicious ones.
+const DEFAULT_CONTROL_RELAY_COUNT: u8 = 5;
+
+/// Settings that last for the life of a [`crate::Viewer`].
+#[derive(Clone, Debug)]
+pub struct ViewerConfig {
+    /// Keys that certify relays.
+    pub authorities: Arc<[PublicKey]>,
+    /// Relays to contact first. Those that do not use `transport` are ignored.
+    pub bootstrap: Vec<Contact>,
+    /// How relays are reached. With [`Transport::WebSocket`], only browser URLs are dialled.
+    pub transport: Transport,
+    /// Contact no relay outside `bootstrap`.
+    pub is_pinned: bool,
+    /// How the application consumes parts.
+    pub playback: Playback,
+    /// Independently chosen relays that stay connected for revocations and conflict proofs.
+    pub control_relay_count: u8,
+    /// Emit [`crate::ViewerEvent::Header`] for every validly signed header, for audits.
+    pub reports_headers: bool,
+}
+
+/// How the application consumes parts. It decides where lag is judged, and whether a viewer that
+/// has fallen behind skips ahead.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Playback {
+    /// A file or a pipe. Every part that a relay or the archive still holds is released, however
+    /// late. Lag is judged at release.
+    #[default]
+    Lossless,
+    /// A player that displays each part at real speed, from its release or from the end of the
+    /// preceding part. The viewer models that buffer, and skips ahead when it is too far behind.
+    Paced,
+    /// A player that seeks by itself and calls [`crate::Viewer::handle_displayed`]. The viewer
+    /// skips ahead when delivery is too far behind.
+    Reported,
+}
+
+/// Where a session starts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum StartAt {
+    /// The newest keyframe, or the first part of a broadcast that has not started.
+    #[default]
+    Live,
+    /// Part 0 of this sequence, from the archive. The session then catches up to the live edge.
+    Sequence(u64),
+    /// Like `Sequence`, this long before the channel's head.
+    Behind(Duration),
+}
+
+impl ViewerConfig {
+    /// Returns the default settings for `network`.
+    pub fn new(network: &Network) -> Self {
+        Self {
+            authorities: network.authorities.clone(),
+            bootstrap: network.bootstrap.clone(),
+            transport: Transport::default(),
+            is_pinned: false,
+            playback: Playback::default(),
+            control_relay_count: DEFAULT_CONTROL_RELAY_COUNT,
+            reports_headers: false,
+        }
+    }
+
+    /// Restricts the viewer to `relay`.
+    #[must_use]
+    pub fn with_only_relay(self, relay: Contact) -> Self {
+        Self {
+            transport: relay.transport(),
+            bootstrap: vec![relay],
+            is_pinned: true,
+            ..self
+        }
+    }
+}
