@@ -3,7 +3,12 @@
 use serde::{Deserialize, Serialize};
 
 use crate::rejection::ensure;
-use crate::{ChannelId, PartHeader, Rejection, Signed, SignedHeader, VerifiedHeader};
+use crate::{
+    ChannelId, FORMAT_VERSION, PartHeader, Rejection, Signed, SignedHeader, VerifiedHeader,
+};
+
+/// The first bytes of a proof file. The format version follows.
+pub const PROOF_FILE_MAGIC: &[u8; 8] = b"GUSTPROF";
 
 /// Two validly signed headers that no single log contains.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,6 +52,25 @@ impl ConflictProof {
             .delegation
             .copy_verification(&self.first.delegation);
         self.second.verify(channel)
+    }
+
+    /// Encodes the proof as a file.
+    pub fn to_file_bytes(&self) -> Vec<u8> {
+        postcard::to_vec(&(PROOF_FILE_MAGIC, FORMAT_VERSION, self))
+            .expect("records contain only types that postcard encodes")
+    }
+
+    /// Decodes a proof file without verifying the proof.
+    pub fn from_file_bytes(bytes: &[u8]) -> Result<Self, Rejection> {
+        let body = bytes
+            .strip_prefix(PROOF_FILE_MAGIC)
+            .ok_or(Rejection::Malformed("the file is not a conflict proof"))?
+            .strip_prefix(&[FORMAT_VERSION])
+            .ok_or(Rejection::Malformed(
+                "the proof file's format version is unsupported",
+            ))?;
+        postcard::from_bytes_exact(body)
+            .map_err(|_| Rejection::Malformed("the proof file is truncated or corrupt"))
     }
 
     /// Returns the channel that the proof names.

@@ -22,7 +22,7 @@ mod signed;
 mod verifier;
 mod writer;
 
-pub use conflict::{ConflictProof, is_conflict};
+pub use conflict::{ConflictProof, PROOF_FILE_MAGIC, is_conflict};
 pub use control::{ChannelControl, ControlRecord, RecordKey, RecordKind, Revocation};
 pub use delegation::{Delegated, Delegation, MAX_DELEGATION_SEQUENCES, SessionRecord};
 pub use freshness::{FreshnessStatement, MAX_PATH_LENGTH, NonceTree, PathStep, compute_root};

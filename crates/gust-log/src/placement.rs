@@ -19,6 +19,17 @@ pub struct RankKey {
     domain_hash: u32,
 }
 
+impl RankKey {
+    /// Returns the key with its weight and domain erased, for an order that depends on salts alone.
+    pub fn to_uniform(&self) -> Self {
+        Self {
+            salt: self.salt,
+            weight: 1,
+            domain_hash: 0,
+        }
+    }
+}
+
 impl From<&RelayCertificate> for RankKey {
     fn from(certificate: &RelayCertificate) -> Self {
         Self {

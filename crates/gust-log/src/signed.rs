@@ -34,6 +34,7 @@ struct Inner<T> {
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Envelope<T> {
+    #[serde(rename = "record_version")]
     version: u8,
     content: T,
     /// `R` and `S`.

@@ -1,1 +1,3 @@
 //! Sans-IO state machine of a Gust relay.
+
+pub mod control;

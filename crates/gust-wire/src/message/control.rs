@@ -1,6 +1,6 @@
 //! Control records: delivery to clients, submission, and reconciliation between relays.
 
-use gust_log::{ChannelId, ControlRecord, RecordKey};
+use gust_log::{Advertisement, ChannelId, ControlRecord, RecordKey};
 use serde::{Deserialize, Serialize};
 
 /// Most records in one message. The largest record takes about 1 KB.
@@ -28,6 +28,49 @@ pub enum ControlMessage {
         records: Vec<ControlRecord>,
         is_synchronized: bool,
     },
+    /// First message on a connection that a relay dials for the control overlay.
+    JoinOverlay(Advertisement),
+    /// The digest of the sender's whole record set, sent to each overlay neighbour every second.
+    Digest(Digest),
+    /// One step of the requester's reconciliation number `session`.
+    Query { session: u32, query: RecordQuery },
+    /// Answers `Query`, in request order.
+    Answer { session: u32, answer: RecordAnswer },
+}
+
+/// A truncated BLAKE3 hash of a subtree of the record set.
+pub type Digest = [u8; 16];
+
+/// A request for one node of the record tree: the root, 64 branches, and 64 buckets in each.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RecordQuery {
+    /// Requests the digests of the branches.
+    Root,
+    /// Requests the digests of one branch's buckets.
+    Branch(u8),
+    /// Requests a bucket's records from key `start` on, except those at or below a `known` version.
+    Bucket {
+        index: u16,
+        start: Option<RecordKey>,
+        known: Vec<(RecordKey, u64)>,
+    },
+}
+
+/// The answer to a [`RecordQuery`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RecordAnswer {
+    /// The digests of the node's children, and whether the sender has caught up itself.
+    Digests {
+        digests: Vec<Digest>,
+        is_synchronized: bool,
+    },
+    /// One page of a bucket, and the start of the next page.
+    Records {
+        records: Vec<ControlRecord>,
+        next: Option<RecordKey>,
+    },
+    /// The sender is over its rate limit. Repeat the query later.
+    Busy,
 }
 
 /// Why a relay did not store a submitted record.
@@ -39,4 +82,6 @@ pub enum SubmitRefusal {
     NotAdmitted,
     #[error("the relay is over its record rate or count limit")]
     Overloaded,
+    #[error("the relay could not write the record to disk")]
+    StorageFailed,
 }

@@ -1,0 +1,267 @@
+//! Verifies incoming records at bounded cost, and floods the improvements.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use gust_log::{ControlRecord, RecordKey};
+use gust_wire::{
+    Admission, ConnectionId, ControlMessage, Instant, MAX_RECORDS_PER_MESSAGE, Now, Outbox,
+    Priority, SubmitRefusal, TokenBucket,
+};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::{ControlEvent, ControlPlane};
+
+/// One key is forwarded at most this often. Later versions are coalesced, never dropped.
+const FORWARD_INTERVAL: Duration = Duration::from_millis(500);
+/// Signature-checked records a second from one client, and repeated improvements of one key from
+/// one neighbour: at most 1% of a core.
+const VERIFICATION_RATE: u64 = 50;
+const VERIFICATION_BURST: u64 = 256;
+/// Reconciled records forwarded a second. Neighbours pull the rest, so a relay that catches up
+/// does not echo the whole set to relays that have it.
+const RECONCILED_FORWARD_RATE: u64 = 64;
+/// An open network accepts no new key from an ungranted channel beyond this many records.
+const MAX_OPEN_RECORD_COUNT: usize = 400_000;
+
+#[derive(Debug)]
+pub(super) struct FloodState {
+    recent: BTreeMap<RecordKey, RecentRecord>,
+    verification_budgets: FxHashMap<ConnectionId, TokenBucket>,
+    /// Connections that sent an invalid record. Their later records are not read, so a flood
+    /// costs one signature check per TLS handshake.
+    muted: FxHashSet<ConnectionId>,
+    reconciled_forward_budget: TokenBucket,
+}
+
+#[derive(Debug)]
+struct RecentRecord {
+    forwarded_at: Instant,
+    has_newer_version: bool,
+}
+
+/// How a record arrived.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Arrival {
+    Pushed,
+    Reconciled,
+}
+
+impl FloodState {
+    pub fn new() -> Self {
+        Self {
+            recent: BTreeMap::new(),
+            verification_budgets: FxHashMap::default(),
+            muted: FxHashSet::default(),
+            reconciled_forward_budget: TokenBucket::new(
+                RECONCILED_FORWARD_RATE,
+                RECONCILED_FORWARD_RATE,
+            ),
+        }
+    }
+
+    pub fn remove_connection(&mut self, connection: ConnectionId) {
+        self.verification_budgets.remove(&connection);
+        self.muted.remove(&connection);
+    }
+
+    fn acquire_verification(
+        &mut self,
+        now: Instant,
+        connection: ConnectionId,
+    ) -> Result<(), SubmitRefusal> {
+        let budget = self
+            .verification_budgets
+            .entry(connection)
+            .or_insert_with(|| TokenBucket::new(VERIFICATION_RATE, VERIFICATION_BURST));
+        if budget.try_acquire(now, 1) {
+            Ok(())
+        } else {
+            Err(SubmitRefusal::Overloaded)
+        }
+    }
+}
+
+impl ControlPlane {
+    /// Verifies, stores and floods a record that this relay found, and returns whether it
+    /// improved the set. A record that improves nothing costs no signature check.
+    pub fn submit_record(&mut self, now: Now, outbox: &mut Outbox, record: ControlRecord) -> bool {
+        let is_accepted = self.records.is_improved_by(&record)
+            && self.check_admission(&record).is_ok()
+            && record.verify(&self.network.authorities).is_ok();
+        if is_accepted {
+            self.accept_record(now, outbox, record, None, Arrival::Pushed);
+        }
+        is_accepted
+    }
+
+    /// Applies records from `connection`, and returns whether any improved the set.
+    pub(super) fn receive_records(
+        &mut self,
+        now: Now,
+        outbox: &mut Outbox,
+        connection: ConnectionId,
+        records: &[ControlRecord],
+        arrival: Arrival,
+    ) -> bool {
+        let mut is_improved = false;
+        for record in records.iter().take(MAX_RECORDS_PER_MESSAGE) {
+            match self.receive_record(now, outbox, connection, record, arrival) {
+                Ok(is_accepted) => is_improved |= is_accepted,
+                Err(SubmitRefusal::Invalid) => break,
+                // Reconciliation offers the record again once it is admissible.
+                Err(_) => {}
+            }
+        }
+        is_improved
+    }
+
+    /// Handles `Submit`. The held record is written again even if it is unchanged, since its
+    /// first write may still be queued or may have failed.
+    pub(super) fn receive_submission(
+        &mut self,
+        now: Now,
+        outbox: &mut Outbox,
+        connection: ConnectionId,
+        record: &ControlRecord,
+    ) -> Result<(), SubmitRefusal> {
+        match self.receive_record(now, outbox, connection, record, Arrival::Pushed) {
+            Ok(true) => {}
+            Ok(false) => self.flood.acquire_verification(now.instant, connection)?,
+            Err(SubmitRefusal::NotAdmitted) if !self.is_synchronized(now) => {
+                return Err(SubmitRefusal::Overloaded);
+            }
+            Err(refusal) => return Err(refusal),
+        }
+        let held = self
+            .records
+            .get(record.key())
+            .ok_or(SubmitRefusal::Invalid)?;
+        self.persist.push_submission(connection, held.clone())
+    }
+
+    /// Forwards the coalesced versions that are due.
+    pub(super) fn forward_coalesced(&mut self, now: Instant, outbox: &mut Outbox) {
+        let due: Vec<_> = self
+            .flood
+            .recent
+            .extract_if(.., |_, recent| {
+                now - recent.forwarded_at >= FORWARD_INTERVAL
+            })
+            .collect();
+        for (key, _) in due
+            .into_iter()
+            .filter(|(_, recent)| recent.has_newer_version)
+        {
+            if let Some(record) = self.records.get(key).cloned() {
+                self.flood.recent.insert(
+                    key,
+                    RecentRecord {
+                        forwarded_at: now,
+                        has_newer_version: false,
+                    },
+                );
+                self.forward_record(outbox, record, None);
+            }
+        }
+    }
+
+    fn receive_record(
+        &mut self,
+        now: Now,
+        outbox: &mut Outbox,
+        connection: ConnectionId,
+        record: &ControlRecord,
+        arrival: Arrival,
+    ) -> Result<bool, SubmitRefusal> {
+        if self.flood.muted.contains(&connection) {
+            return Err(SubmitRefusal::Invalid);
+        }
+        if !self.records.is_improved_by(record) {
+            return Ok(false);
+        }
+        self.check_admission(record)?;
+        let is_neighbour = self.is_overlay_connection(connection);
+        if !is_neighbour || self.flood.recent.contains_key(&record.key()) {
+            self.flood.acquire_verification(now.instant, connection)?;
+        }
+        if let Err(reason) = record.verify(&self.network.authorities) {
+            self.flood.muted.insert(connection);
+            self.reject_peer(now, outbox, connection, reason);
+            return Err(SubmitRefusal::Invalid);
+        }
+        self.accept_record(now, outbox, record.clone(), Some(connection), arrival);
+        Ok(true)
+    }
+
+    /// Ignores the deny list, which changes over time: the set must not depend on arrival order.
+    fn check_admission(&self, record: &ControlRecord) -> Result<(), SubmitRefusal> {
+        if record
+            .channel()
+            .is_none_or(|channel| self.records.is_granted(channel))
+        {
+            Ok(())
+        } else if self.network.admission == Admission::Granted {
+            Err(SubmitRefusal::NotAdmitted)
+        } else if self.records.record_count() >= MAX_OPEN_RECORD_COUNT
+            && self.records.get(record.key()).is_none()
+        {
+            Err(SubmitRefusal::Overloaded)
+        } else {
+            Ok(())
+        }
+    }
+
+    pub(super) fn accept_record(
+        &mut self,
+        now: Now,
+        outbox: &mut Outbox,
+        record: ControlRecord,
+        source: Option<ConnectionId>,
+        arrival: Arrival,
+    ) {
+        let key = record.key();
+        self.records.insert_verified(record.clone());
+        self.persist.push_record(record.clone());
+        self.events
+            .push_back(ControlEvent::RecordAccepted(record.clone()));
+        if let Some(recent) = self.flood.recent.get_mut(&key) {
+            recent.has_newer_version = true;
+            return;
+        }
+        self.flood.recent.insert(
+            key,
+            RecentRecord {
+                forwarded_at: now.instant,
+                has_newer_version: false,
+            },
+        );
+        if arrival == Arrival::Pushed
+            || self
+                .flood
+                .reconciled_forward_budget
+                .try_acquire(now.instant, 1)
+        {
+            self.forward_record(outbox, record, source);
+        }
+    }
+
+    fn forward_record(
+        &self,
+        outbox: &mut Outbox,
+        record: ControlRecord,
+        source: Option<ConnectionId>,
+    ) {
+        let connections: Arc<[ConnectionId]> = self
+            .overlay
+            .established_connections()
+            .filter(|&connection| Some(connection) != source)
+            .collect();
+        outbox.broadcast(
+            connections,
+            ControlMessage::Records(vec![record]),
+            Priority::Control,
+        );
+    }
+}

@@ -1,0 +1,502 @@
+//! The control plane: revocations, conflict proofs and membership.
+//!
+//! Records flood over an overlay of their own, on connections that carry no media. Digests
+//! repair what flooding misses, and a relay that starts or resumes catches up before it serves.
+
+mod catch_up;
+mod flood;
+mod neighbour;
+mod overlay;
+mod persist;
+mod reconcile;
+mod record_set;
+mod roster;
+mod tree;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use gust_log::{
+    Advertisement, ChannelId, ControlRecord, RecordKind, Rejection, RelayAdvertisement, RelayId,
+    SecretKey, Signed,
+};
+use gust_wire::{
+    Admission, ConnectionId, ControlMessage, Input, Instant, MAX_RELAYS_PER_MESSAGE, Message,
+    Network, Now, Outbox, Priority, RelayQuery, SessionMessage, TokenBucket,
+};
+use rustc_hash::FxHashMap;
+
+use catch_up::{CatchUp, MAX_REQUESTED_CHANNELS, Quorum};
+use flood::{Arrival, FloodState};
+use overlay::Overlay;
+use persist::PersistQueue;
+pub use record_set::RecordSet;
+pub use roster::Roster;
+
+/// Period of link maintenance.
+const TICK_INTERVAL: Duration = Duration::from_millis(250);
+/// A tick that is this late means that the process was paused and may have missed records.
+const PAUSE_THRESHOLD: Duration = Duration::from_secs(1);
+/// Period of digests, which also serve as keep-alives.
+const DIGEST_INTERVAL: Duration = Duration::from_secs(1);
+/// Period of certificate expiry checks. Certificates last a year.
+const EXPIRY_INTERVAL: Duration = Duration::from_secs(60);
+/// Records a second that all neighbours together may pull beyond their own allowance: about
+/// 8 MB/s, or the whole set of 30,000 channels in 4 s.
+const SHARED_ANSWER_RATE: u64 = 20_000;
+/// Deepest index of a storage order that clients can query. The cost is linear in it.
+const MAX_STORAGE_ORDER_DEPTH: usize = 256;
+
+/// The identity and network of a [`ControlPlane`].
+#[derive(Clone, Debug)]
+pub struct ControlConfig {
+    /// The relay's key, for signing its advertisement again with a higher serial.
+    pub key: SecretKey,
+    /// The relay's certificate and current addresses.
+    pub advertisement: Advertisement,
+    /// The authorities, admission policy and bootstrap relays.
+    pub network: Network,
+    /// Seed of every random choice.
+    pub seed: u64,
+}
+
+/// What the control plane reports to the relay.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "each variant documents its fields")]
+pub enum ControlEvent {
+    /// A verified record improved the set.
+    RecordAccepted(ControlRecord),
+    /// The relay has caught up on every record.
+    Synchronized,
+    /// The relay has caught up on a channel from [`ControlPlane::request_channel`].
+    ChannelSynchronized(ChannelId),
+    /// Write `records` durably, then call [`ControlPlane::handle_persisted`] or
+    /// [`ControlPlane::handle_persist_failed`] with `batch`.
+    Persist {
+        batch: u64,
+        records: Vec<ControlRecord>,
+    },
+    /// A peer sent an invalid control message.
+    Rejected {
+        connection: ConnectionId,
+        reason: Rejection,
+    },
+    /// The control plane closed an accepted connection.
+    ConnectionClosed(ConnectionId),
+}
+
+/// Holds the record set and keeps it equal to that of every connected honest relay.
+#[derive(Debug)]
+pub struct ControlPlane {
+    key: SecretKey,
+    advertisement: Advertisement,
+    network: Network,
+    records: RecordSet,
+    overlay: Overlay,
+    flood: FloodState,
+    persist: PersistQueue,
+    /// `None` once synchronized.
+    catch_up: Option<CatchUp>,
+    /// The relay lost every neighbour while running. It serves on, and catches up on contact.
+    is_isolated: bool,
+    /// Keys that TLS authenticated on accepted connections.
+    authenticated_peers: FxHashMap<ConnectionId, RelayId>,
+    shared_answer_budget: TokenBucket,
+    events: VecDeque<ControlEvent>,
+    rng: fastrand::Rng,
+    next_tick_at: Instant,
+    next_digest_at: Instant,
+    next_expiry_at: Instant,
+}
+
+impl ControlPlane {
+    /// Creates an unsynchronized control plane from the `records` on disk.
+    pub fn new(config: ControlConfig, records: RecordSet, now: Now) -> Self {
+        let ControlConfig {
+            key,
+            advertisement,
+            network,
+            seed,
+        } = config;
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let mut plane = Self {
+            overlay: Overlay::new(&advertisement, &network.bootstrap, &mut rng),
+            key,
+            advertisement,
+            network,
+            records,
+            flood: FloodState::new(),
+            persist: PersistQueue::default(),
+            catch_up: Some(CatchUp::new(now.instant)),
+            is_isolated: false,
+            authenticated_peers: FxHashMap::default(),
+            shared_answer_budget: TokenBucket::new(SHARED_ANSWER_RATE, SHARED_ANSWER_RATE),
+            events: VecDeque::new(),
+            rng,
+            next_tick_at: now.instant,
+            next_digest_at: now.instant,
+            next_expiry_at: now.instant,
+        };
+        // No link exists yet, so nothing is sent.
+        plane.publish_advertisement(now, &mut Outbox::default());
+        plane
+    }
+
+    /// Returns the record set.
+    pub fn records(&self) -> &RecordSet {
+        &self.records
+    }
+
+    /// Returns this relay's current roster entry.
+    pub fn advertisement(&self) -> &Advertisement {
+        &self.advertisement
+    }
+
+    /// Returns the number of established overlay links.
+    pub fn neighbour_count(&self) -> usize {
+        self.overlay.established_connections().count()
+    }
+
+    /// Returns whether `connection` belongs to the overlay, which applies its own timeouts.
+    pub fn is_overlay_connection(&self, connection: ConnectionId) -> bool {
+        self.overlay.links.contains_key(&connection)
+    }
+
+    /// Returns whether the network carries `channel`.
+    pub fn is_admitted(&self, channel: ChannelId) -> bool {
+        !self.records.is_denied(channel)
+            && (self.network.admission == Admission::Open || self.records.is_granted(channel))
+    }
+
+    /// Returns whether the relay has caught up since it last started or resumed.
+    pub fn is_synchronized(&self, now: Now) -> bool {
+        self.catch_up.is_none() && !self.was_paused(now)
+    }
+
+    /// Returns whether the relay has caught up on `channel`.
+    pub fn is_channel_synchronized(&self, now: Now, channel: ChannelId) -> bool {
+        self.catch_up
+            .as_ref()
+            .is_none_or(|catch_up| catch_up.synchronized_channels.contains(&channel))
+            && !self.was_paused(now)
+    }
+
+    /// Fetches the records of `channel` ahead of the rest, if the relay is catching up.
+    pub fn request_channel(&mut self, now: Now, outbox: &mut Outbox, channel: ChannelId) {
+        self.detect_pause(now, outbox);
+        if let Some(catch_up) = &mut self.catch_up
+            && catch_up.requested_channels.len() + catch_up.synchronized_channels.len()
+                < MAX_REQUESTED_CHANNELS
+            && !catch_up.synchronized_channels.contains(&channel)
+            && !catch_up.requested_channels.contains_key(&channel)
+        {
+            catch_up
+                .requested_channels
+                .insert(channel, Quorum::default());
+            self.broadcast_message(outbox, ControlMessage::GetChannel(channel));
+        }
+    }
+
+    /// Consumes control messages, roster queries and all input on connections that the control
+    /// plane dialled. Returns any other input.
+    pub fn handle_input(&mut self, now: Now, outbox: &mut Outbox, input: Input) -> Option<Input> {
+        self.detect_pause(now, outbox);
+        let connection = input.connection();
+        let is_dialled = self.is_dialled(connection);
+        match input {
+            Input::Message {
+                message: Message::Control(message),
+                ..
+            } => {
+                self.handle_message(now, outbox, connection, message);
+                return None;
+            }
+            Input::Message {
+                message: Message::Session(SessionMessage::GetRelays { query, count }),
+                ..
+            } => {
+                let relays = self.find_relays(query, count.into());
+                outbox.send_control(
+                    connection,
+                    SessionMessage::Relays {
+                        query,
+                        relays,
+                        is_synchronized: self.catch_up.is_none(),
+                    },
+                );
+                return None;
+            }
+            Input::Message {
+                message: Message::Session(SessionMessage::Welcome(ref welcome)),
+                ..
+            } if is_dialled => {
+                self.establish_link(now, outbox, connection, welcome.advertisement.clone());
+            }
+            Input::Connected { peer, .. } => self.handle_connected(outbox, connection, peer),
+            Input::Accepted {
+                peer: Some(peer), ..
+            } => {
+                self.authenticated_peers.insert(connection, peer);
+            }
+            Input::Closed { .. } => {
+                self.remove_connection(connection);
+                // Redial at once, or a quorum would not wait for this neighbour.
+                if is_dialled && self.catch_up.is_some() {
+                    self.update_catch_up(now, outbox);
+                }
+            }
+            _ => {}
+        }
+        (!is_dialled).then_some(input)
+    }
+
+    /// Discards the state of a connection. The relay calls it for each one that it closes itself.
+    pub fn remove_connection(&mut self, connection: ConnectionId) {
+        self.overlay.remove_link(connection);
+        self.authenticated_peers.remove(&connection);
+        self.flood.remove_connection(connection);
+    }
+
+    /// Runs the timers that are due.
+    pub fn handle_timeout(&mut self, now: Now, outbox: &mut Outbox) {
+        self.detect_pause(now, outbox);
+        if now.instant < self.next_tick_at {
+            return;
+        }
+        self.next_tick_at = now.instant + TICK_INTERVAL;
+        // A clock at which this relay's own certificate has expired is not trusted to expire others.
+        if now.instant >= self.next_expiry_at
+            && !self.advertisement.certificate.is_expired(now.unix_ms)
+        {
+            self.next_expiry_at = now.instant + EXPIRY_INTERVAL;
+            self.records.update_expiry(now.unix_ms);
+        }
+        for connection in self.overlay.find_timed_out(now.instant) {
+            self.close_link(outbox, connection);
+        }
+        let connections: Vec<ConnectionId> = self.overlay.established_connections().collect();
+        self.is_isolated =
+            connections.is_empty() && self.catch_up.is_none() && !self.is_only_relay();
+        for connection in connections {
+            self.advance_reconciliation(now, outbox, connection);
+        }
+        self.forward_coalesced(now.instant, outbox);
+        self.update_catch_up(now, outbox);
+        if now.instant >= self.next_digest_at {
+            self.next_digest_at = now.instant + DIGEST_INTERVAL;
+            self.publish_advertisement(now, outbox);
+            self.broadcast_message(outbox, ControlMessage::Digest(self.records.digest()));
+            self.persist.resume_writes();
+        }
+    }
+
+    /// Returns when [`Self::handle_timeout`] is next due.
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        Some(self.next_tick_at)
+    }
+
+    /// Returns the next event.
+    pub fn poll_event(&mut self) -> Option<ControlEvent> {
+        self.events
+            .pop_front()
+            .or_else(|| self.persist.poll_write())
+    }
+
+    /// Reports that the records of [`ControlEvent::Persist`] are durable.
+    pub fn handle_persisted(&mut self, outbox: &mut Outbox, batch: u64) {
+        self.persist.complete_write(outbox, batch, true);
+    }
+
+    /// Reports that [`ControlEvent::Persist`] failed. The records stay in force and are retried.
+    pub fn handle_persist_failed(&mut self, outbox: &mut Outbox, batch: u64) {
+        self.persist.complete_write(outbox, batch, false);
+    }
+
+    fn handle_message(
+        &mut self,
+        now: Now,
+        outbox: &mut Outbox,
+        connection: ConnectionId,
+        message: ControlMessage,
+    ) {
+        if let Some(link) = self
+            .overlay
+            .links
+            .get_mut(&connection)
+            .filter(|link| link.is_established())
+        {
+            link.last_heard_at = now.instant;
+        }
+        match message {
+            ControlMessage::Records(records) => {
+                self.receive_records(now, outbox, connection, &records, Arrival::Pushed);
+            }
+            ControlMessage::Submit(record) => {
+                if let Err(reason) = self.receive_submission(now, outbox, connection, &record) {
+                    outbox.send_control(
+                        connection,
+                        ControlMessage::Refused {
+                            key: record.key(),
+                            reason,
+                        },
+                    );
+                }
+            }
+            ControlMessage::GetChannel(channel) => {
+                let kinds = [
+                    RecordKind::Denial,
+                    RecordKind::Grant,
+                    RecordKind::Floor,
+                    RecordKind::Conflict,
+                ];
+                let records = self.records.collect_registers(channel, &kinds);
+                let is_synchronized = self.is_channel_synchronized(now, channel);
+                outbox.send_control(
+                    connection,
+                    ControlMessage::Channel {
+                        channel,
+                        records,
+                        is_synchronized,
+                    },
+                );
+            }
+            ControlMessage::Channel {
+                channel,
+                records,
+                is_synchronized,
+            } => {
+                self.receive_records(now, outbox, connection, &records, Arrival::Reconciled);
+                self.handle_channel_answer(now, connection, channel, is_synchronized);
+            }
+            ControlMessage::JoinOverlay(relay) => self.handle_join(now, outbox, connection, relay),
+            ControlMessage::Digest(digest) => self.handle_digest(now, outbox, connection, digest),
+            ControlMessage::Query { session, query } => {
+                self.handle_query(now, outbox, connection, session, &query)
+            }
+            ControlMessage::Answer { session, answer } => {
+                self.handle_answer(now, outbox, connection, session, &answer)
+            }
+            ControlMessage::Stored { .. } | ControlMessage::Refused { .. } => {}
+        }
+    }
+
+    fn find_relays(&mut self, query: RelayQuery, count: usize) -> Vec<Advertisement> {
+        let (roster, count) = (self.records.roster(), count.min(MAX_RELAYS_PER_MESSAGE));
+        match query {
+            RelayQuery::Random => roster.sample_relays(&mut self.rng, count, |_| true),
+            RelayQuery::RandomBrowser => {
+                roster.sample_relays(&mut self.rng, count, |relay| relay.browser_url.is_some())
+            }
+            RelayQuery::StorageOrder { channel, offset } => {
+                let depth = (usize::from(offset) + count).min(MAX_STORAGE_ORDER_DEPTH);
+                roster
+                    .storage_order(channel, depth)
+                    .into_iter()
+                    .skip(offset.into())
+                    .collect()
+            }
+        }
+    }
+
+    /// Makes the set hold this relay's current addresses, above any serial that it issued before
+    /// a clock step or disk loss. An unchanged entry is kept, so a restart floods nothing.
+    fn publish_advertisement(&mut self, now: Now, outbox: &mut Outbox) {
+        let key = ControlRecord::Advertisement(self.advertisement.clone()).key();
+        if let Some(ControlRecord::Advertisement(held)) = self.records.get(key) {
+            let mut content = RelayAdvertisement {
+                serial: held.serial,
+                ..self.advertisement.content().clone()
+            };
+            if content == *held.content() {
+                self.advertisement = held.clone();
+                return;
+            }
+            content.serial = self.advertisement.serial.max(held.serial.saturating_add(1));
+            self.advertisement = Signed::sign(content, &self.key);
+        }
+        let record = ControlRecord::Advertisement(self.advertisement.clone());
+        self.accept_record(now, outbox, record, None, Arrival::Pushed);
+    }
+
+    fn was_paused(&self, now: Now) -> bool {
+        now.instant >= self.next_tick_at + PAUSE_THRESHOLD
+    }
+
+    fn detect_pause(&mut self, now: Now, outbox: &mut Outbox) {
+        if self.was_paused(now) {
+            self.next_tick_at = now.instant;
+            // The neighbours were not silent: their messages are still in the socket buffers.
+            for link in self.overlay.links.values_mut() {
+                link.last_heard_at = now.instant;
+            }
+            self.begin_catch_up(now, outbox);
+        }
+    }
+
+    /// Only answers to queries sent from now on count, since buffered ones may predate a record.
+    fn begin_catch_up(&mut self, now: Now, outbox: &mut Outbox) {
+        self.catch_up = Some(CatchUp::new(now.instant));
+        self.overlay.reset_backoff();
+        for connection in self.overlay.established_connections().collect::<Vec<_>>() {
+            self.begin_reconciliation(now, outbox, connection);
+        }
+        self.update_catch_up(now, outbox);
+    }
+
+    /// Dials first, so that the quorum waits for neighbours that a grown roster has revealed.
+    fn update_catch_up(&mut self, now: Now, outbox: &mut Outbox) {
+        self.overlay.maintain_links(
+            now.instant,
+            outbox,
+            &self.advertisement,
+            self.records.roster(),
+        );
+        let Some(catch_up) = &self.catch_up else {
+            return;
+        };
+        if self.is_only_relay() || catch_up.whole_set.is_reached(now.instant, &self.overlay) {
+            self.catch_up = None;
+            self.events.push_back(ControlEvent::Synchronized);
+        } else {
+            self.complete_channels(now);
+        }
+    }
+
+    fn complete_channels(&mut self, now: Now) {
+        let Some(catch_up) = &mut self.catch_up else {
+            return;
+        };
+        for (channel, _) in catch_up.requested_channels.extract_if(.., |_, quorum| {
+            quorum.is_reached(now.instant, &self.overlay)
+        }) {
+            catch_up.synchronized_channels.insert(channel);
+            self.events
+                .push_back(ControlEvent::ChannelSynchronized(channel));
+        }
+    }
+
+    fn is_only_relay(&self) -> bool {
+        !self.overlay.has_bootstrap()
+            && self
+                .records
+                .roster()
+                .relays()
+                .iter()
+                .all(|relay| relay.id() == self.advertisement.id())
+    }
+
+    fn is_dialled(&self, connection: ConnectionId) -> bool {
+        self.overlay
+            .links
+            .get(&connection)
+            .is_some_and(overlay::Link::is_outbound)
+    }
+
+    fn broadcast_message(&self, outbox: &mut Outbox, message: ControlMessage) {
+        outbox.broadcast(
+            self.overlay.established_connections().collect(),
+            message,
+            Priority::Control,
+        );
+    }
+}

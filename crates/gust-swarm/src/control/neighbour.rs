@@ -1,0 +1,274 @@
+//! The protocol on one overlay link: authentication, digests and reconciliation.
+
+use gust_log::{Advertisement, ChannelId, ControlRecord, Rejection, RelayId};
+use gust_wire::{ConnectionId, ControlMessage, Digest, Now, Outbox, RecordAnswer, RecordQuery};
+
+use super::flood::Arrival;
+use super::reconcile::{Reconciliation, answer_query};
+use super::{ControlEvent, ControlPlane};
+
+impl ControlPlane {
+    pub(super) fn handle_connected(
+        &mut self,
+        outbox: &mut Outbox,
+        connection: ConnectionId,
+        peer: Option<RelayId>,
+    ) {
+        let Some(link) = self.overlay.links.get_mut(&connection) else {
+            return;
+        };
+        link.contact.id = peer;
+        if peer == Some(self.advertisement.id()) {
+            let address = link.contact.address.clone();
+            self.overlay.remove_bootstrap(&address);
+            self.close_link(outbox, connection);
+        }
+    }
+
+    pub(super) fn handle_join(
+        &mut self,
+        now: Now,
+        outbox: &mut Outbox,
+        connection: ConnectionId,
+        relay: Advertisement,
+    ) {
+        if self.authenticated_peers.remove(&connection) != Some(relay.id()) {
+            self.reject_peer(now, outbox, connection, Rejection::WrongRelay);
+        } else if self.overlay.accept_link(now.instant, connection, &relay) {
+            self.establish_link(now, outbox, connection, relay);
+        } else {
+            self.close_link(outbox, connection);
+        }
+    }
+
+    /// Checks the neighbour's membership, then starts pulling its records.
+    pub(super) fn establish_link(
+        &mut self,
+        now: Now,
+        outbox: &mut Outbox,
+        connection: ConnectionId,
+        relay: Advertisement,
+    ) {
+        let Some(link) = self
+            .overlay
+            .links
+            .get(&connection)
+            .filter(|link| !link.is_established())
+        else {
+            return;
+        };
+        if link.contact.id != Some(relay.id()) {
+            return self.reject_peer(now, outbox, connection, Rejection::WrongRelay);
+        }
+        self.receive_records(
+            now,
+            outbox,
+            connection,
+            &[ControlRecord::Advertisement(relay.clone())],
+            Arrival::Pushed,
+        );
+        let Some(link) = self.overlay.links.get_mut(&connection) else {
+            return;
+        };
+        let Some(member) = self.records.roster().get(relay.id()) else {
+            return self.close_link(outbox, connection);
+        };
+        link.domain = Some(member.domain().clone());
+        link.last_heard_at = now.instant;
+        if std::mem::take(&mut self.is_isolated) {
+            return self.begin_catch_up(now, outbox);
+        }
+        for &channel in self
+            .catch_up
+            .iter()
+            .flat_map(|catch_up| catch_up.requested_channels.keys())
+        {
+            outbox.send_control(connection, ControlMessage::GetChannel(channel));
+        }
+        self.begin_reconciliation(now, outbox, connection);
+    }
+
+    pub(super) fn handle_digest(
+        &mut self,
+        now: Now,
+        outbox: &mut Outbox,
+        connection: ConnectionId,
+        digest: Digest,
+    ) {
+        let is_idle = self
+            .overlay
+            .links
+            .get(&connection)
+            .is_some_and(|link| link.is_established() && link.reconciliation.is_none());
+        if is_idle && digest != self.records.digest() {
+            self.begin_reconciliation(now, outbox, connection);
+        }
+    }
+
+    pub(super) fn handle_query(
+        &mut self,
+        now: Now,
+        outbox: &mut Outbox,
+        connection: ConnectionId,
+        session: u32,
+        query: &RecordQuery,
+    ) {
+        let Some(link) = self.overlay.links.get_mut(&connection) else {
+            return;
+        };
+        let Some(mut answer) = answer_query(&self.records.tree, query, self.catch_up.is_none())
+        else {
+            return self.reject_peer(
+                now,
+                outbox,
+                connection,
+                Rejection::Malformed("the branch index exceeds 63"),
+            );
+        };
+        let cost = match &answer {
+            RecordAnswer::Records { records, .. } => records.len().max(1) as u64,
+            _ => 2,
+        };
+        if !link.answer_budget.try_acquire(now.instant, cost)
+            && !self.shared_answer_budget.try_acquire(now.instant, cost)
+        {
+            answer = RecordAnswer::Busy;
+        }
+        outbox.send_control(connection, ControlMessage::Answer { session, answer });
+    }
+
+    pub(super) fn handle_answer(
+        &mut self,
+        now: Now,
+        outbox: &mut Outbox,
+        connection: ConnectionId,
+        session: u32,
+        answer: &RecordAnswer,
+    ) {
+        let reconciliation = self
+            .overlay
+            .links
+            .get_mut(&connection)
+            .and_then(|link| link.reconciliation.as_mut());
+        let Some(reconciliation) =
+            reconciliation.filter(|reconciliation| reconciliation.session == session)
+        else {
+            return;
+        };
+        if reconciliation.handle_answer(answer, &mut self.rng).is_err() {
+            return self.reject_peer(
+                now,
+                outbox,
+                connection,
+                Rejection::Malformed("the answer does not fit the query"),
+            );
+        }
+        if let RecordAnswer::Records { records, .. } = answer
+            && self.receive_records(now, outbox, connection, records, Arrival::Reconciled)
+            && let Some(catch_up) = &mut self.catch_up
+        {
+            catch_up.record_progress(now.instant);
+        }
+        // After `Busy`, the next tick continues.
+        if !matches!(answer, RecordAnswer::Busy) {
+            self.advance_reconciliation(now, outbox, connection);
+        }
+    }
+
+    pub(super) fn handle_channel_answer(
+        &mut self,
+        now: Now,
+        connection: ConnectionId,
+        channel: ChannelId,
+        is_peer_synchronized: bool,
+    ) {
+        if let Some(domain) = self
+            .overlay
+            .links
+            .get(&connection)
+            .and_then(|link| link.domain.clone())
+            && let Some(catch_up) = &mut self.catch_up
+            && let Some(quorum) = catch_up.requested_channels.get_mut(&channel)
+        {
+            quorum.add_answer(now.instant, connection, domain, is_peer_synchronized);
+            if quorum.is_reached(now.instant, &self.overlay) {
+                self.complete_channels(now);
+            }
+        }
+    }
+
+    pub(super) fn begin_reconciliation(
+        &mut self,
+        now: Now,
+        outbox: &mut Outbox,
+        connection: ConnectionId,
+    ) {
+        if let Some(link) = self.overlay.links.get_mut(&connection) {
+            link.reconciliation = Some(Reconciliation::new(self.rng.u32(..)));
+            self.advance_reconciliation(now, outbox, connection);
+        }
+    }
+
+    pub(super) fn advance_reconciliation(
+        &mut self,
+        now: Now,
+        outbox: &mut Outbox,
+        connection: ConnectionId,
+    ) {
+        let Some(link) = self.overlay.links.get_mut(&connection) else {
+            return;
+        };
+        let Some(reconciliation) = &mut link.reconciliation else {
+            return;
+        };
+        while let Some(query) = reconciliation.poll_query(&self.records.tree) {
+            outbox.send_control(
+                connection,
+                ControlMessage::Query {
+                    session: reconciliation.session,
+                    query,
+                },
+            );
+        }
+        if let Some(completed) = link
+            .reconciliation
+            .take_if(|reconciliation| reconciliation.is_complete())
+            && let (Some(catch_up), Some(domain)) = (&mut self.catch_up, link.domain.clone())
+        {
+            catch_up.whole_set.add_answer(
+                now.instant,
+                connection,
+                domain,
+                completed.is_peer_synchronized,
+            );
+            self.update_catch_up(now, outbox);
+        }
+    }
+
+    /// Reports misbehaviour. An overlay neighbour is also disconnected and banned.
+    pub(super) fn reject_peer(
+        &mut self,
+        now: Now,
+        outbox: &mut Outbox,
+        connection: ConnectionId,
+        reason: Rejection,
+    ) {
+        self.events
+            .push_back(ControlEvent::Rejected { connection, reason });
+        if let Some(link) = self.overlay.links.get(&connection) {
+            if let Some(relay) = link.contact.id {
+                self.overlay.ban_relay(now.instant, relay);
+            }
+            self.close_link(outbox, connection);
+        }
+    }
+
+    pub(super) fn close_link(&mut self, outbox: &mut Outbox, connection: ConnectionId) {
+        outbox.close(connection);
+        if !self.is_dialled(connection) {
+            self.events
+                .push_back(ControlEvent::ConnectionClosed(connection));
+        }
+        self.remove_connection(connection);
+    }
+}

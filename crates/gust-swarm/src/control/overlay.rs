@@ -1,0 +1,290 @@
+//! Chooses, dials and replaces the neighbours of the control overlay.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use gust_log::{Advertisement, RelayId};
+use gust_wire::{ConnectionId, Contact, ControlMessage, Instant, Outbox, TokenBucket, Transport};
+
+use super::Roster;
+use super::reconcile::Reconciliation;
+
+/// Neighbours that a relay dials. As many dial it, which gives a mean degree of 16.
+const OUTBOUND_COUNT: usize = 8;
+/// Most concurrent dials, reached while searching a small side of a partition.
+const MAX_PENDING_DIALS: usize = 64;
+/// Most accepted neighbours. Only a bootstrap relay of a starting network comes near it.
+const MAX_INBOUND_COUNT: usize = 256;
+/// Three missed digests close a link.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Covers a handshake and a first answer, three round trips, on a 600 ms path.
+const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
+/// Shortest time between two dials of one address.
+const REDIAL_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a relay that sent an invalid record is neither dialled nor accepted.
+const BAN_DURATION: Duration = Duration::from_secs(60);
+/// Records a second that each neighbour can always pull, whatever the others request.
+const LINK_ANSWER_RATE: u64 = 200;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum LinkKind {
+    /// A hash-chosen neighbour. It is redialled forever, which joins the overlay after a partition.
+    Preferred,
+    /// A bootstrap relay, or a replacement for an unreachable preferred neighbour.
+    Substitute,
+    Inbound,
+}
+
+#[derive(Debug)]
+pub(super) struct Link {
+    pub kind: LinkKind,
+    pub contact: Contact,
+    /// The certified domain, known once the link is established.
+    pub domain: Option<Arc<str>>,
+    pub last_heard_at: Instant,
+    pub reconciliation: Option<Reconciliation>,
+    pub answer_budget: TokenBucket,
+}
+
+impl Link {
+    fn new(now: Instant, kind: LinkKind, contact: Contact) -> Self {
+        let answer_budget = TokenBucket::new(LINK_ANSWER_RATE, LINK_ANSWER_RATE);
+        Self {
+            kind,
+            contact,
+            domain: None,
+            last_heard_at: now,
+            reconciliation: None,
+            answer_budget,
+        }
+    }
+
+    pub fn is_established(&self) -> bool {
+        self.domain.is_some()
+    }
+
+    pub fn is_outbound(&self) -> bool {
+        self.kind != LinkKind::Inbound
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Overlay {
+    pub links: BTreeMap<ConnectionId, Link>,
+    bootstrap: Vec<Contact>,
+    preferred: Vec<Contact>,
+    roster_generation: Option<u64>,
+    dialled_at: BTreeMap<Arc<str>, Instant>,
+    banned_at: BTreeMap<RelayId, Instant>,
+    /// Failed dials since the relay last had all its outbound links.
+    failure_count: usize,
+    /// Roster index of the next substitute.
+    cursor: usize,
+}
+
+impl Overlay {
+    pub fn new(own: &Advertisement, bootstrap: &[Contact], rng: &mut fastrand::Rng) -> Self {
+        let mut bootstrap = bootstrap.to_vec();
+        bootstrap.retain(|contact| {
+            contact.transport() == Transport::Tls
+                && contact.id != Some(own.id())
+                && contact.address != own.address
+        });
+        rng.shuffle(&mut bootstrap);
+        Self {
+            links: BTreeMap::new(),
+            bootstrap,
+            preferred: Vec::new(),
+            roster_generation: None,
+            dialled_at: BTreeMap::new(),
+            banned_at: BTreeMap::new(),
+            failure_count: 0,
+            cursor: rng.u32(..) as usize,
+        }
+    }
+
+    pub fn has_bootstrap(&self) -> bool {
+        !self.bootstrap.is_empty()
+    }
+
+    pub fn established_connections(&self) -> impl Iterator<Item = ConnectionId> {
+        self.links
+            .iter()
+            .filter(|(_, link)| link.is_established())
+            .map(|(&connection, _)| connection)
+    }
+
+    /// Returns the links that have been silent for too long.
+    pub fn find_timed_out(&self, now: Instant) -> Vec<ConnectionId> {
+        let is_timed_out = |link: &Link| {
+            now - link.last_heard_at
+                >= if link.is_established() {
+                    SILENCE_TIMEOUT
+                } else {
+                    DIAL_TIMEOUT
+                }
+        };
+        self.links
+            .iter()
+            .filter(|(_, link)| is_timed_out(link))
+            .map(|(&connection, _)| connection)
+            .collect()
+    }
+
+    /// Registers an inbound link, unless its relay is banned or there are too many. A relay may
+    /// have two, since it redials before this side notices that the old one is dead.
+    pub fn accept_link(
+        &mut self,
+        now: Instant,
+        connection: ConnectionId,
+        relay: &Advertisement,
+    ) -> bool {
+        let inbound = || self.links.values().filter(|link| !link.is_outbound());
+        let is_accepted = !self.banned_at.contains_key(&relay.id())
+            && inbound().count() < MAX_INBOUND_COUNT
+            && inbound()
+                .filter(|link| link.contact.id == Some(relay.id()))
+                .count()
+                < 2;
+        if is_accepted {
+            self.links.insert(
+                connection,
+                Link::new(now, LinkKind::Inbound, Contact::from_relay(relay)),
+            );
+        }
+        is_accepted
+    }
+
+    pub fn remove_link(&mut self, connection: ConnectionId) -> Option<Link> {
+        let link = self.links.remove(&connection)?;
+        self.failure_count += usize::from(!link.is_established());
+        Some(link)
+    }
+
+    pub fn ban_relay(&mut self, now: Instant, relay: RelayId) {
+        self.banned_at.insert(relay, now);
+    }
+
+    /// Removes a bootstrap address that turned out to be this relay's own.
+    pub fn remove_bootstrap(&mut self, address: &str) {
+        self.bootstrap
+            .retain(|contact| &*contact.address != address);
+    }
+
+    /// Makes every address dialable at once.
+    pub fn reset_backoff(&mut self) {
+        self.dialled_at.clear();
+    }
+
+    /// Dials the preferred neighbours, and substitutes until enough relays answer.
+    pub fn maintain_links(
+        &mut self,
+        now: Instant,
+        outbox: &mut Outbox,
+        own: &Advertisement,
+        roster: &Roster,
+    ) {
+        self.dialled_at
+            .retain(|_, &mut dialled_at| now - dialled_at < REDIAL_INTERVAL);
+        self.banned_at
+            .retain(|_, &mut banned_at| now - banned_at < BAN_DURATION);
+        self.update_preferred(own.id(), roster);
+        for index in 0..self.preferred.len() {
+            self.dial_contact(
+                now,
+                outbox,
+                own,
+                self.preferred[index].clone(),
+                LinkKind::Preferred,
+            );
+        }
+        let outbound = || self.links.values().filter(|link| link.is_outbound());
+        let established_count = outbound().filter(|link| link.is_established()).count();
+        if established_count >= OUTBOUND_COUNT {
+            self.failure_count = 0;
+            return self.close_substitutes(outbox, established_count - OUTBOUND_COUNT);
+        }
+        // Each round of failures multiplies the search width.
+        let width = (OUTBOUND_COUNT - established_count) * (1 + self.failure_count.div_ceil(2));
+        let mut dial_count = width
+            .min(MAX_PENDING_DIALS)
+            .saturating_sub(outbound().count() - established_count);
+        for _ in 0..roster.len() + self.bootstrap.len() {
+            if dial_count == 0 {
+                break;
+            }
+            self.cursor = (self.cursor + 1) % (roster.len() + self.bootstrap.len());
+            let contact = match roster.relays().get(self.cursor) {
+                Some(relay) => Contact::from_relay(relay),
+                None => self.bootstrap[self.cursor - roster.len()].clone(),
+            };
+            dial_count -=
+                usize::from(self.dial_contact(now, outbox, own, contact, LinkKind::Substitute));
+        }
+    }
+
+    fn dial_contact(
+        &mut self,
+        now: Instant,
+        outbox: &mut Outbox,
+        own: &Advertisement,
+        contact: Contact,
+        kind: LinkKind,
+    ) -> bool {
+        let is_same_relay = |link: &Link| {
+            link.contact.address == contact.address
+                || (link.is_established() && link.contact.id == contact.id)
+        };
+        if contact
+            .id
+            .is_some_and(|id| id == own.id() || self.banned_at.contains_key(&id))
+            || self
+                .links
+                .values()
+                .any(|link| link.is_outbound() && is_same_relay(link))
+            || self.dialled_at.contains_key(&contact.address)
+        {
+            return false;
+        }
+        let connection = outbox.connect(contact.clone());
+        outbox.send_control(connection, ControlMessage::JoinOverlay(own.clone()));
+        self.dialled_at.insert(contact.address.clone(), now);
+        self.links.insert(connection, Link::new(now, kind, contact));
+        true
+    }
+
+    fn close_substitutes(&mut self, outbox: &mut Outbox, count: usize) {
+        let is_idle_substitute = |_: &ConnectionId, link: &mut Link| {
+            link.kind == LinkKind::Substitute
+                && link.is_established()
+                && link.reconciliation.is_none()
+        };
+        for (connection, _) in self.links.extract_if(.., is_idle_substitute).take(count) {
+            outbox.close(connection);
+        }
+    }
+
+    /// Orders relays by a hash of this relay's ID and their salts, which they cannot choose.
+    fn update_preferred(&mut self, own_id: RelayId, roster: &Roster) {
+        if self.roster_generation.replace(roster.generation()) == Some(roster.generation()) {
+            return;
+        }
+        self.preferred = roster
+            .choose_neighbours(own_id, OUTBOUND_COUNT)
+            .iter()
+            .map(|relay| Contact::from_relay(relay))
+            .collect();
+        for link in self.links.values_mut().filter(|link| link.is_outbound()) {
+            let is_preferred = self
+                .preferred
+                .iter()
+                .any(|contact| contact.id == link.contact.id);
+            link.kind = if is_preferred {
+                LinkKind::Preferred
+            } else {
+                LinkKind::Substitute
+            };
+        }
+    }
+}

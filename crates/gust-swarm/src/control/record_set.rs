@@ -1,0 +1,165 @@
+//! The network-wide state that every relay holds.
+
+use std::sync::Arc;
+
+use gust_log::{ChannelId, ControlRecord, PublicKey, RecordKey, RecordKind};
+use gust_wire::Digest;
+
+use super::Roster;
+use super::tree::RecordTree;
+
+/// The highest version of every control record, and the roster derived from them. Cloning is cheap.
+#[derive(Clone, Debug, Default)]
+pub struct RecordSet {
+    pub(super) tree: RecordTree,
+    roster: Arc<Roster>,
+    record_count: usize,
+    /// The time at which certificate expiry was last evaluated.
+    expiry_time_ms: u64,
+}
+
+impl RecordSet {
+    /// Stores a record that the caller has verified, and returns whether it improved the set.
+    pub fn insert_verified(&mut self, record: ControlRecord) -> bool {
+        if !self.is_improved_by(&record) {
+            return false;
+        }
+        let key = record.key();
+        self.record_count += usize::from(self.tree.insert(record));
+        if matches!(key.kind, RecordKind::Advertisement | RecordKind::Denial) {
+            self.update_roster_entry(key.subject);
+        }
+        true
+    }
+
+    /// Returns whether `record`, if valid, would change the set.
+    pub fn is_improved_by(&self, record: &ControlRecord) -> bool {
+        let key = record.key();
+        let default_version = (key.kind == RecordKind::Floor).then_some(0);
+        Some(record.version())
+            > self
+                .get(key)
+                .map(ControlRecord::version)
+                .or(default_version)
+    }
+
+    /// Returns the record with `key`.
+    pub fn get(&self, key: RecordKey) -> Option<&ControlRecord> {
+        self.tree.get(key)
+    }
+
+    /// Returns every record.
+    pub fn iter(&self) -> impl Iterator<Item = &ControlRecord> {
+        self.tree.iter()
+    }
+
+    /// Returns the number of records.
+    pub fn record_count(&self) -> usize {
+        self.record_count
+    }
+
+    /// Returns a hash of every key and version.
+    pub fn digest(&self) -> Digest {
+        self.tree.root_digest()
+    }
+
+    /// Returns the roster.
+    pub fn roster(&self) -> &Roster {
+        &self.roster
+    }
+
+    /// Returns the revocation floor of `channel`, or 0.
+    pub fn floor(&self, channel: ChannelId) -> u64 {
+        self.get_register(channel, RecordKind::Floor)
+            .map_or(0, ControlRecord::version)
+    }
+
+    /// Returns whether `channel` has a proof in which neither key is revoked.
+    pub fn is_compromised(&self, channel: ChannelId) -> bool {
+        self.get_register(channel, RecordKind::Conflict)
+            .is_some_and(|proof| proof.version() >= self.floor(channel))
+    }
+
+    /// Returns the floor record and proof of `channel`, as its subscribers receive them.
+    pub fn channel_records(&self, channel: ChannelId) -> Vec<ControlRecord> {
+        self.collect_registers(channel, &[RecordKind::Floor, RecordKind::Conflict])
+    }
+
+    /// Returns whether an authority has admitted `channel`.
+    pub fn is_granted(&self, channel: ChannelId) -> bool {
+        self.get_register(channel, RecordKind::Grant).is_some()
+    }
+
+    /// Returns whether a channel or relay is on the deny list.
+    pub fn is_denied(&self, subject: impl Into<PublicKey>) -> bool {
+        matches!(self.get_register(subject, RecordKind::Denial), Some(ControlRecord::Denial(denial)) if denial.is_denied)
+    }
+
+    pub(super) fn collect_registers(
+        &self,
+        channel: ChannelId,
+        kinds: &[RecordKind],
+    ) -> Vec<ControlRecord> {
+        kinds
+            .iter()
+            .filter_map(|&kind| self.get_register(channel, kind))
+            .cloned()
+            .collect()
+    }
+
+    /// Re-evaluates certificate expiry. Entries return if the clock is corrected backward.
+    pub(super) fn update_expiry(&mut self, unix_ms: u64) {
+        let subjects: Vec<PublicKey> = if unix_ms < self.expiry_time_ms {
+            let keys = self.iter().map(ControlRecord::key);
+            keys.filter(|key| key.kind == RecordKind::Advertisement)
+                .map(|key| key.subject)
+                .collect()
+        } else {
+            let relays = self.roster.relays().iter();
+            relays
+                .filter(|relay| relay.certificate.is_expired(unix_ms))
+                .map(|relay| relay.id().into())
+                .collect()
+        };
+        self.expiry_time_ms = unix_ms;
+        for subject in subjects {
+            self.update_roster_entry(subject);
+        }
+    }
+
+    fn get_register(
+        &self,
+        subject: impl Into<PublicKey>,
+        kind: RecordKind,
+    ) -> Option<&ControlRecord> {
+        self.get(RecordKey {
+            subject: subject.into(),
+            kind,
+        })
+    }
+
+    fn update_roster_entry(&mut self, subject: PublicKey) {
+        let Some(ControlRecord::Advertisement(relay)) = self
+            .get_register(subject, RecordKind::Advertisement)
+            .cloned()
+        else {
+            return;
+        };
+        if self.is_denied(subject) || relay.certificate.is_expired(self.expiry_time_ms) {
+            Arc::make_mut(&mut self.roster).remove(relay.id());
+        } else {
+            Arc::make_mut(&mut self.roster).insert(relay);
+        }
+    }
+}
+
+impl FromIterator<ControlRecord> for RecordSet {
+    /// Collects records that the caller has verified or stored itself.
+    fn from_iter<I: IntoIterator<Item = ControlRecord>>(records: I) -> Self {
+        let mut set = Self::default();
+        for record in records {
+            set.insert_verified(record);
+        }
+        set
+    }
+}
