@@ -1,1 +1,3 @@
 //! Gust's relay server and client library.
+
+pub mod files;

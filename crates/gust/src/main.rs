@@ -1,3 +1,54 @@
-//! Peer-to-peer relay network for verified live video.
+//! The `gust` command.
+#![allow(
+    dead_code,
+    reason = "shared options precede the commands that use them"
+)]
 
-fn main() {}
+mod commands;
+mod events;
+mod exit;
+mod options;
+mod shutdown;
+
+use std::io::IsTerminal;
+
+use clap::{CommandFactory, Parser, Subcommand};
+use tracing_subscriber::EnvFilter;
+
+/// Peer-to-peer relay network for verified live video.
+#[derive(Parser)]
+#[command(name = "gust", version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Print a shell completion script
+    Completions { shell: clap_complete::Shell },
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() {
+    let cli = Cli::parse();
+    tracing_subscriber::fmt()
+        .with_env_filter(
+            EnvFilter::try_from_env("GUST_LOG").unwrap_or_else(|_| "warn,gust=info".into()),
+        )
+        .with_writer(std::io::stderr)
+        .with_ansi(std::io::stderr().is_terminal())
+        .with_target(false)
+        .init();
+    // Exits without dropping the runtime, which would wait for a blocked read of standard input.
+    std::process::exit(exit::report_result(run_command(cli.command).await))
+}
+
+async fn run_command(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Completions { shell } => {
+            clap_complete::generate(shell, &mut Cli::command(), "gust", &mut std::io::stdout());
+            Ok(())
+        }
+    }
+}

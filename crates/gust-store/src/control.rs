@@ -1,0 +1,124 @@
+//! Durable control records, in a redb database.
+
+use std::path::Path;
+
+use gust_log::ControlRecord;
+pub use redb::StorageBackend as ControlStorageBackend;
+use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
+
+/// Name of the database in the data directory.
+pub const CONTROL_FILE_NAME: &str = "control.redb";
+/// Version of the table layout and record encoding.
+const FORMAT_VERSION: u32 = 1;
+/// The relay holds every record in memory and reads the database only at start.
+const CACHE_SIZE: usize = 1 << 20;
+
+/// Maps an encoded `RecordKey` to its encoded `ControlRecord`.
+const RECORDS: TableDefinition<&[u8], &[u8]> = TableDefinition::new("records");
+const METADATA: TableDefinition<&str, u32> = TableDefinition::new("metadata");
+
+/// The newest version of every control record.
+#[derive(Debug)]
+pub struct ControlStore {
+    database: Database,
+}
+
+/// A failed operation on the control store.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the error messages document the variants")]
+pub enum ControlStoreError {
+    #[error("{CONTROL_FILE_NAME} is locked: another relay uses this data directory")]
+    Locked,
+    #[error(
+        "{CONTROL_FILE_NAME} has format version {0} and this program reads version {FORMAT_VERSION}"
+    )]
+    UnsupportedVersion(u32),
+    #[error("cannot access {CONTROL_FILE_NAME}: {0}")]
+    Database(redb::Error),
+}
+
+impl<E: Into<redb::Error>> From<E> for ControlStoreError {
+    fn from(error: E) -> Self {
+        match error.into() {
+            redb::Error::DatabaseAlreadyOpen => Self::Locked,
+            error => Self::Database(error),
+        }
+    }
+}
+
+impl ControlStore {
+    /// Opens or creates the store in `directory`.
+    pub fn open(directory: &Path) -> Result<Self, ControlStoreError> {
+        std::fs::create_dir_all(directory)?;
+        let store = Self::initialize(
+            Database::builder()
+                .set_cache_size(CACHE_SIZE)
+                .create(directory.join(CONTROL_FILE_NAME))?,
+        )?;
+        std::fs::File::open(directory)?.sync_all()?;
+        Ok(store)
+    }
+
+    /// Opens or creates the store on `backend`, for fault injection.
+    pub fn open_with_backend(
+        backend: impl ControlStorageBackend,
+    ) -> Result<Self, ControlStoreError> {
+        Self::initialize(
+            Database::builder()
+                .set_cache_size(CACHE_SIZE)
+                .create_with_backend(backend)?,
+        )
+    }
+
+    /// Returns every record. A corrupt one is skipped, and reconciliation restores it.
+    pub fn load_records(&self) -> Result<Vec<ControlRecord>, ControlStoreError> {
+        let table = self.database.begin_read()?.open_table(RECORDS)?;
+        let mut records = Vec::new();
+        for entry in table.iter()? {
+            records.extend(decode_record(entry?.1.value()));
+        }
+        Ok(records)
+    }
+
+    /// Replaces the records with the same keys as `records`. They are durable on return.
+    pub fn write_records(&mut self, records: &[ControlRecord]) -> Result<(), ControlStoreError> {
+        let transaction = self.database.begin_write()?;
+        let mut table = transaction.open_table(RECORDS)?;
+        for record in records {
+            let key = record.key();
+            table.insert(
+                &[&key.subject.0[..], &[key.kind as u8]].concat()[..],
+                &encode_record(record)[..],
+            )?;
+        }
+        drop(table);
+        Ok(transaction.commit()?)
+    }
+
+    fn initialize(database: Database) -> Result<Self, ControlStoreError> {
+        let transaction = database.begin_write()?;
+        transaction.open_table(RECORDS)?;
+        let previous_version = transaction
+            .open_table(METADATA)?
+            .insert("version", FORMAT_VERSION)?
+            .map(|version| version.value());
+        if let Some(version) = previous_version.filter(|&version| version != FORMAT_VERSION) {
+            return Err(ControlStoreError::UnsupportedVersion(version));
+        }
+        transaction.commit()?;
+        Ok(Self { database })
+    }
+}
+
+/// Prefixes a checksum, since signatures are not checked again at start.
+fn encode_record(record: &ControlRecord) -> Vec<u8> {
+    let body = postcard::to_vec(record).expect("records contain only types that postcard encodes");
+    [&gust_log::Hash::compute(&body).0[..], &body].concat()
+}
+
+fn decode_record(bytes: &[u8]) -> Option<ControlRecord> {
+    let (checksum, body) = bytes.split_first_chunk()?;
+    postcard::from_bytes_exact(body)
+        .ok()
+        .filter(|_| gust_log::Hash::compute(body).0 == *checksum)
+}

@@ -1,0 +1,140 @@
+//! Options and defaults that several commands share.
+
+use std::path::PathBuf;
+use std::str::FromStr;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use anyhow::Context;
+use clap::Args;
+use gust_log::ChannelId;
+use gust_net::files::TomlFile;
+use gust_wire::{LinkError, Network, ShareLink, Transport};
+
+use crate::exit::UsageError;
+
+/// Relays per transport in a share link: as many as a viewer races.
+const LINK_RELAY_COUNT: usize = 5;
+
+/// The `--network` option.
+#[derive(Args, Clone, Debug)]
+pub struct NetworkOption {
+    /// Network file [default: ~/.config/gust/network.toml]
+    #[arg(long, env = "GUST_NETWORK", value_name = "FILE")]
+    pub network: Option<PathBuf>,
+}
+
+impl NetworkOption {
+    /// Reads the given network file, or the default one.
+    pub fn read_network(&self) -> anyhow::Result<Network> {
+        let path = resolve_config_path(self.network.clone(), "network.toml", "--network FILE")?;
+        let network = Network::read_file(&path)?;
+        anyhow::ensure!(
+            !network.bootstrap.is_empty(),
+            "{} lists no bootstrap relays",
+            path.display()
+        );
+        Ok(network)
+    }
+}
+
+/// `CHANNEL --network FILE`, or a share link.
+#[derive(Args, Clone, Debug)]
+pub struct ChannelOptions {
+    /// Channel ID (did:key:...) or share link (gust://...)
+    pub channel: ChannelArgument,
+    #[command(flatten)]
+    pub network: NetworkOption,
+}
+
+impl ChannelOptions {
+    /// Returns the channel and its network. A link's relays take precedence over a network file.
+    pub fn resolve_link(&self) -> anyhow::Result<ShareLink> {
+        match &self.channel {
+            ChannelArgument::Link(link) => Ok(link.clone()),
+            ChannelArgument::Id(channel) => Ok(ShareLink {
+                channel: *channel,
+                network: self.network.read_network()?,
+            }),
+        }
+    }
+}
+
+/// A channel ID or a share link.
+#[derive(Clone, Debug)]
+pub enum ChannelArgument {
+    Id(ChannelId),
+    Link(ShareLink),
+}
+
+impl ChannelArgument {
+    /// Returns the channel ID.
+    pub fn id(&self) -> ChannelId {
+        match self {
+            Self::Id(channel) | Self::Link(ShareLink { channel, .. }) => *channel,
+        }
+    }
+}
+
+impl FromStr for ChannelArgument {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        match text.parse() {
+            Err(LinkError::MissingScheme) => Ok(Self::Id(text.parse()?)),
+            link => Ok(Self::Link(link?)),
+        }
+    }
+}
+
+/// Returns a link with a random sample of the network's bootstrap relays.
+pub fn create_share_link(channel: ChannelId, network: &Network) -> ShareLink {
+    let sample_contacts = |transport: Transport| {
+        let contacts = network
+            .bootstrap
+            .iter()
+            .filter(|contact| contact.transport() == transport);
+        fastrand::choose_multiple(contacts.cloned(), LINK_RELAY_COUNT)
+    };
+    let bootstrap = [Transport::Tls, Transport::WebSocket]
+        .into_iter()
+        .flat_map(sample_contacts)
+        .collect();
+    ShareLink {
+        channel,
+        network: Network {
+            bootstrap,
+            ..network.clone()
+        },
+    }
+}
+
+/// Returns `path`, or else `file_name` in the XDG config directories. `option` names the missing
+/// option in the error.
+pub fn resolve_config_path(
+    path: Option<PathBuf>,
+    file_name: &str,
+    option: &str,
+) -> anyhow::Result<PathBuf> {
+    path.or_else(|| xdg::BaseDirectories::with_prefix("gust").find_config_file(file_name))
+        .ok_or_else(|| {
+            UsageError(format!(
+                "pass {option}, or save the file as ~/.config/gust/{file_name}"
+            ))
+            .into()
+        })
+}
+
+/// Returns Gust's XDG state directory, which may not exist yet.
+pub fn get_state_home() -> anyhow::Result<PathBuf> {
+    xdg::BaseDirectories::with_prefix("gust")
+        .get_state_home()
+        .context("cannot find a home directory; pass --state-directory DIR")
+}
+
+/// Returns the wall clock in Unix milliseconds.
+pub fn get_unix_ms() -> u64 {
+    SystemTime::now()
+        .duration_since(UNIX_EPOCH)
+        .unwrap_or_default()
+        .as_millis() as u64
+}
