@@ -1,3 +1,10 @@
 //! Sans-IO state machine of a Gust relay.
+//!
+//! [`Relay`] is a [`gust_wire::Node`] that composes the control plane, live delivery and the
+//! archive. `docs/swarm.md` describes the topology.
 
 pub mod control;
+
+mod relay;
+
+pub use relay::{ChannelPolicy, ChannelStats, Relay, RelayEvent, RelaySettings, RelayStats};

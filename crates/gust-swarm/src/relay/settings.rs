@@ -1,0 +1,63 @@
+//! The settings of a relay.
+
+use std::collections::BTreeSet;
+
+use gust_log::{Advertisement, ChannelId, SecretKey};
+use gust_wire::Network;
+
+/// Holds 10 s of 50 channels at 2 Mbit/s, twice a relay's share at the target scale.
+const DEFAULT_CACHE_BYTES: u64 = 128 * 1024 * 1024;
+
+/// The identity, network and limits of a [`crate::Relay`].
+#[derive(Clone, Debug)]
+pub struct RelaySettings {
+    /// The relay's key.
+    pub key: SecretKey,
+    /// The relay's certificate, TLS address and WebSocket URL.
+    pub advertisement: Advertisement,
+    /// The authorities, admission policy and bootstrap relays.
+    pub network: Network,
+    /// Seed of every random choice.
+    pub seed: u64,
+    /// Egress capacity in Mbit/s, which admission control keeps the load below.
+    pub bandwidth_mbit: u32,
+    /// Limit on the payload bytes that live delivery holds in memory.
+    pub cache_bytes: u64,
+    /// The channels that the operator carries.
+    pub channel_policy: ChannelPolicy,
+}
+
+/// An operator's allow list and block list. Control records spread for every channel regardless.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ChannelPolicy {
+    /// If present, only these channels are carried and stored.
+    pub allowed: Option<BTreeSet<ChannelId>>,
+    /// These channels are never carried or stored.
+    pub blocked: BTreeSet<ChannelId>,
+}
+
+impl RelaySettings {
+    /// Returns the default settings, with the certified weight as the bandwidth.
+    pub fn new(key: SecretKey, advertisement: Advertisement, network: Network, seed: u64) -> Self {
+        Self {
+            bandwidth_mbit: advertisement.certificate.weight_mbit,
+            key,
+            advertisement,
+            network,
+            seed,
+            cache_bytes: DEFAULT_CACHE_BYTES,
+            channel_policy: ChannelPolicy::default(),
+        }
+    }
+}
+
+impl ChannelPolicy {
+    /// Returns whether the operator carries `channel`.
+    pub fn is_allowed(&self, channel: ChannelId) -> bool {
+        !self.blocked.contains(&channel)
+            && self
+                .allowed
+                .as_ref()
+                .is_none_or(|allowed| allowed.contains(&channel))
+    }
+}

@@ -1,0 +1,73 @@
+//! Counters and gauges of a relay.
+
+use std::collections::BTreeMap;
+
+use gust_log::{ChannelId, Position, Rejection};
+
+/// A snapshot of a relay. Fields that end in `_total` only rise; the others are gauges.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RelayStats {
+    /// Relays in the roster.
+    pub roster_size: usize,
+    /// Established links of the control overlay.
+    pub neighbour_count: usize,
+    /// Control records held.
+    pub record_count: usize,
+    /// Accepted connections.
+    pub connection_count: usize,
+    /// Channels whose headers or parts the relay receives.
+    pub channel_count: usize,
+    /// Viewer subscriptions that receive payloads.
+    pub viewer_count: usize,
+    /// Relay subscriptions that receive payloads.
+    pub child_count: usize,
+    /// Payload bytes held in memory.
+    pub cache_bytes: u64,
+    /// Egress that the current subscriptions need.
+    pub committed_bytes_per_second: u64,
+    /// Distinct parts received and verified.
+    pub parts_total: u64,
+    /// Payload bytes of those parts.
+    pub payload_bytes_total: u64,
+    /// Payload bytes of parts that were already held.
+    pub duplicate_bytes_total: u64,
+    /// Subscriptions referred elsewhere because the relay does not carry the channel.
+    pub referrals_total: u64,
+    /// Subscriptions referred elsewhere for lack of capacity.
+    pub refusals_total: u64,
+    /// Changes of a channel's push upstream.
+    pub failovers_total: u64,
+    /// Conflict proofs that this relay constructed.
+    pub conflicts_total: u64,
+    /// Messages dropped because their connection exceeded its rate limit.
+    pub rate_limited_total: u64,
+    /// Rejected messages, by [`Rejection::as_str`].
+    pub rejections_total: BTreeMap<&'static str, u64>,
+}
+
+/// A snapshot of one carried channel.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ChannelStats {
+    /// The channel.
+    pub channel: ChannelId,
+    /// This relay's tier. Tier 0 holds the homes.
+    pub tier: usize,
+    /// Whether a publisher delivers to this relay.
+    pub has_publisher: bool,
+    /// Position of the newest header.
+    pub head: Option<Position>,
+    /// Measured media rate.
+    pub bytes_per_second: u64,
+    /// Viewer subscriptions that receive payloads.
+    pub viewer_count: usize,
+    /// Relay subscriptions that receive payloads.
+    pub child_count: usize,
+    /// Relays that this one subscribes to.
+    pub upstream_count: usize,
+}
+
+impl RelayStats {
+    pub(crate) fn count_rejection(&mut self, reason: Rejection) {
+        *self.rejections_total.entry(reason.as_str()).or_default() += 1;
+    }
+}
