@@ -1,3 +1,15 @@
 //! Gust's relay server and client library.
+//!
+//! The state machines of the other crates perform no I/O. [`Driver`] runs a client's on tokio, and
+//! [`server::Server`] runs a relay's on all cores.
 
+mod clock;
+mod driver;
 pub mod files;
+pub mod server;
+mod transport;
+
+pub use clock::{Clock, SystemClock};
+pub use driver::{ConnectionFailure, Driver, DriverOptions};
+pub use transport::socket::{ByteStream, Dialer, connect_stream};
+pub use transport::{TransportError, WebSocketDecoder};

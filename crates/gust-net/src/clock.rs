@@ -1,0 +1,31 @@
+//! The source of the time passed to state machines.
+
+use std::sync::LazyLock;
+use std::time::{self, SystemTime};
+
+use gust_wire::{Instant, Now};
+
+/// A monotonic clock and a wall clock. Tests replace it to skew or step the wall clock.
+pub trait Clock: Send + Sync {
+    /// Reads both clocks.
+    fn now(&self) -> Now;
+}
+
+/// The operating system's clocks. Instants are comparable across the whole process.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SystemClock;
+
+static ORIGIN: LazyLock<time::Instant> = LazyLock::new(time::Instant::now);
+
+/// The first reading: one day, so that subtracting a timeout from an instant does not saturate.
+const INITIAL_INSTANT: Instant = Instant::from_micros(86_400_000_000);
+
+impl Clock for SystemClock {
+    fn now(&self) -> Now {
+        let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        Now {
+            instant: INITIAL_INSTANT + ORIGIN.elapsed(),
+            unix_ms: unix_time.as_millis() as u64,
+        }
+    }
+}

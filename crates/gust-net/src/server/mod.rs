@@ -1,0 +1,219 @@
+//! A multi-core server for any [`Node`].
+//!
+//! ```text
+//!  listeners ─▶ main loop: the node, and the first connections ◀─ ServerHandle (disk, admin)
+//!                  │ commands        ▲ events
+//!                  ▼                 │
+//!               worker threads: TLS, framing and send queues of all other connections
+//! ```
+//!
+//! The node runs on one thread and never waits for I/O. A broadcast is encoded once, and every
+//! worker encrypts it from the same buffer. A lightly loaded server starts no worker thread.
+
+mod address_limit;
+mod main_loop;
+mod metrics;
+mod pool;
+mod rate_limit;
+mod worker;
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::{Arc, mpsc};
+use std::thread;
+
+use gust_log::SecretKey;
+use gust_wire::{Node, Now};
+use mio::Waker;
+use rustls::ServerConfig;
+use tokio::sync::oneshot;
+
+pub use metrics::TransportMetrics;
+
+use crate::transport::{Connection, TransportError, socket, tls};
+use crate::{Clock, Dialer, SystemClock};
+use main_loop::{MainLoop, Request};
+
+/// A bound socket and the protocol spoken on it.
+pub struct Listener {
+    socket: mio::net::TcpListener,
+    address: SocketAddr,
+    tls: Option<Arc<ServerConfig>>,
+    is_websocket: bool,
+}
+
+impl Listener {
+    /// Binds a listener for native clients and relays, authenticated by `key`.
+    pub fn bind_native(address: SocketAddr, key: &SecretKey) -> io::Result<Self> {
+        Self::bind(address, Some(tls::build_relay_server_config(key)), false)
+    }
+
+    /// Binds a listener for unencrypted WebSocket connections.
+    pub fn bind_websocket(address: SocketAddr) -> io::Result<Self> {
+        Self::bind(address, None, true)
+    }
+
+    pub(crate) fn bind(
+        address: SocketAddr,
+        tls: Option<Arc<ServerConfig>>,
+        is_websocket: bool,
+    ) -> io::Result<Self> {
+        let socket = mio::net::TcpListener::from_std(socket::bind_listener(address)?);
+        Ok(Self {
+            address: socket.local_addr()?,
+            socket,
+            tls,
+            is_websocket,
+        })
+    }
+
+    /// The bound address, with the port that the system chose if 0 was requested.
+    pub fn local_address(&self) -> SocketAddr {
+        self.address
+    }
+
+    fn create_connection(&self) -> Result<Connection, TransportError> {
+        Connection::accept(self.tls.clone(), self.is_websocket)
+    }
+}
+
+/// A server's limits and environment.
+#[derive(Clone)]
+pub struct ServerOptions {
+    /// The time passed to the node.
+    pub clock: Arc<dyn Clock>,
+    /// Opens outgoing connections.
+    pub dialer: Dialer<tokio::net::TcpStream>,
+    /// Cores to use. With 1, everything runs on the node's thread.
+    pub core_count: usize,
+    /// Connections that each thread holds before another thread starts.
+    pub connections_per_thread: usize,
+    /// Open connections beyond which incoming ones are closed at once.
+    pub max_connections: usize,
+    /// The same, for one IPv4 address or IPv6 /64. Loopback is exempt.
+    pub max_connections_per_address: usize,
+    /// Cap on the bytes sent per second, served in priority order.
+    pub egress_bytes_per_second: Option<u64>,
+}
+
+impl Default for ServerOptions {
+    fn default() -> Self {
+        Self {
+            clock: Arc::new(SystemClock),
+            dialer: Arc::new(|address| Box::pin(socket::connect_stream(address))),
+            core_count: thread::available_parallelism().map_or(1, usize::from),
+            // Writing a part to this many viewers takes about 5 ms.
+            connections_per_thread: 256,
+            max_connections: 100_000,
+            // A carrier-grade NAT puts hundreds of subscribers behind one address.
+            max_connections_per_address: 256,
+            egress_bytes_per_second: None,
+        }
+    }
+}
+
+/// A running server. Dropping it closes every connection at once, as a crash would.
+pub struct Server<N> {
+    handle: ServerHandle<N>,
+    metrics: TransportMetrics,
+    exit: Option<oneshot::Receiver<io::Result<()>>>,
+}
+
+impl<N: Node + Send + 'static> Server<N> {
+    /// Starts serving the node that `create_node` returns. `key` authenticates outgoing
+    /// connections. Call this inside a tokio runtime, which resolves names and dials.
+    pub fn start(
+        key: &SecretKey,
+        listeners: Vec<Listener>,
+        options: ServerOptions,
+        create_node: impl FnOnce(&ServerHandle<N>) -> N,
+    ) -> io::Result<Self> {
+        let metrics = TransportMetrics::default();
+        let main_loop = MainLoop::new(key, listeners, options, metrics.clone(), create_node)?;
+        let handle = main_loop.handle().clone();
+        let (exit_sender, exit) = oneshot::channel();
+        thread::Builder::new()
+            .name("gust-main".into())
+            .spawn(|| exit_sender.send(main_loop.run()))?;
+        Ok(Self {
+            handle,
+            metrics,
+            exit: Some(exit),
+        })
+    }
+}
+
+impl<N> Server<N> {
+    /// The handle through which other threads reach the node.
+    pub fn handle(&self) -> &ServerHandle<N> {
+        &self.handle
+    }
+
+    /// The transport counters.
+    pub fn metrics(&self) -> &TransportMetrics {
+        &self.metrics
+    }
+
+    /// Waits until the server's threads exit, which without [`Self::close`] means a failure.
+    /// Cancel-safe.
+    pub async fn wait_for_exit(&mut self) -> io::Result<()> {
+        let Some(exit) = &mut self.exit else {
+            return Ok(());
+        };
+        let result = exit.await;
+        self.exit = None;
+        result.map_err(|_| io::Error::other("the server's main thread panicked"))?
+    }
+
+    /// Stops accepting, delivers what is queued (for at most 5 s), and drops the node.
+    pub async fn close(mut self) -> io::Result<()> {
+        self.handle.send_request(Request::Close);
+        self.wait_for_exit().await
+    }
+}
+
+impl<N> Drop for Server<N> {
+    fn drop(&mut self) {
+        self.handle.send_request(Request::Abort);
+    }
+}
+
+/// Runs closures on the node's thread. They must not block.
+pub struct ServerHandle<N> {
+    requests: mpsc::Sender<Request<N>>,
+    waker: Arc<Waker>,
+}
+
+impl<N> Clone for ServerHandle<N> {
+    fn clone(&self) -> Self {
+        Self {
+            requests: self.requests.clone(),
+            waker: Arc::clone(&self.waker),
+        }
+    }
+}
+
+impl<N> ServerHandle<N> {
+    /// Queues `task` for the node. Tasks run in order; none runs after the server has stopped.
+    pub fn submit_task(&self, task: impl FnOnce(&mut N, Now) + Send + 'static) {
+        self.send_request(Request::Task(Box::new(task)));
+    }
+
+    /// Runs `query` on the node and returns its result, or `None` if the server has stopped.
+    pub async fn query_node<T: Send + 'static>(
+        &self,
+        query: impl FnOnce(&mut N, Now) -> T + Send + 'static,
+    ) -> Option<T> {
+        let (sender, receiver) = oneshot::channel();
+        self.submit_task(|node, now| drop(sender.send(query(node, now))));
+        receiver.await.ok()
+    }
+
+    fn send_request(&self, request: Request<N>) {
+        if self.requests.send(request).is_ok()
+            && let Err(error) = self.waker.wake()
+        {
+            tracing::error!(%error, "cannot wake the server's main thread");
+        }
+    }
+}

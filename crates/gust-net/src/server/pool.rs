@@ -1,0 +1,238 @@
+//! Distributes connections and commands over the main loop's own worker and worker threads.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, Sender, SyncSender, TryRecvError};
+use std::thread::{self, JoinHandle};
+
+use gust_wire::{ConnectionId, Priority};
+use mio::Waker;
+
+use super::worker::{WAKER_TOKEN, Worker, WorkerCommand, WorkerEvent};
+use crate::transport::OutgoingFrame;
+
+/// Event batches that one thread may have waiting. A full channel blocks the thread, which stops
+/// its reading: peers can send no faster than the node processes.
+const EVENT_BATCH_CAPACITY: usize = 256;
+
+type EventBatch = Vec<(ConnectionId, WorkerEvent)>;
+
+/// Identifies the worker that owns a connection.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum WorkerIndex {
+    /// The worker on the node's own thread, which needs no cross-thread wake-up.
+    Local,
+    Thread(usize),
+}
+
+pub(super) struct WorkerPool {
+    pub local: Worker,
+    local_connection_count: usize,
+    threads: Vec<WorkerThread>,
+    max_thread_count: usize,
+    connections_per_thread: usize,
+    main_waker: Arc<Waker>,
+}
+
+struct WorkerThread {
+    commands: Sender<Vec<WorkerCommand>>,
+    pending_commands: Vec<WorkerCommand>,
+    events: Receiver<EventBatch>,
+    waker: Waker,
+    connection_count: usize,
+    handle: JoinHandle<()>,
+}
+
+impl WorkerPool {
+    pub fn new(
+        local: Worker,
+        main_waker: Arc<Waker>,
+        core_count: usize,
+        connections_per_thread: usize,
+    ) -> Self {
+        Self {
+            local,
+            local_connection_count: 0,
+            threads: Vec::new(),
+            max_thread_count: if core_count > 1 { core_count } else { 0 },
+            connections_per_thread,
+            main_waker,
+        }
+    }
+
+    /// Chooses the worker for a new connection, and starts a thread once the others are occupied.
+    pub fn assign_connection(&mut self) -> WorkerIndex {
+        if self.local_connection_count >= self.connections_per_thread {
+            self.grow_if_occupied();
+            let threads = self.threads.iter_mut().enumerate();
+            if let Some((index, thread)) = threads.min_by_key(|(_, thread)| thread.connection_count)
+            {
+                thread.connection_count += 1;
+                return WorkerIndex::Thread(index);
+            }
+        }
+        self.assign_locally()
+    }
+
+    pub fn assign_locally(&mut self) -> WorkerIndex {
+        self.local_connection_count += 1;
+        WorkerIndex::Local
+    }
+
+    pub fn release_connection(&mut self, worker: WorkerIndex) {
+        match worker {
+            WorkerIndex::Local => self.local_connection_count -= 1,
+            WorkerIndex::Thread(index) => self.threads[index].connection_count -= 1,
+        }
+    }
+
+    fn grow_if_occupied(&mut self) {
+        let is_occupied =
+            |thread: &WorkerThread| thread.connection_count >= self.connections_per_thread;
+        if self.threads.len() < self.max_thread_count && self.threads.iter().all(is_occupied) {
+            match self.spawn_thread() {
+                Ok(thread) => self.threads.push(thread),
+                Err(error) => tracing::warn!(%error, "cannot start another worker thread"),
+            }
+        }
+    }
+
+    fn spawn_thread(&self) -> io::Result<WorkerThread> {
+        let worker = self.local.create_sibling()?;
+        let waker = Waker::new(worker.registry(), WAKER_TOKEN)?;
+        let (commands, command_receiver) = mpsc::channel();
+        let (event_sender, events) = mpsc::sync_channel(EVENT_BATCH_CAPACITY);
+        let main_waker = Arc::clone(&self.main_waker);
+        let handle = thread::Builder::new()
+            .name(format!("gust-worker-{}", self.threads.len()))
+            .spawn(move || {
+                if let Err(error) =
+                    run_worker(worker, &command_receiver, &event_sender, &main_waker)
+                {
+                    tracing::error!(%error, "worker thread failed");
+                }
+            })?;
+        Ok(WorkerThread {
+            commands,
+            pending_commands: Vec::new(),
+            events,
+            waker,
+            connection_count: 0,
+            handle,
+        })
+    }
+
+    /// Applies `command` locally, or buffers it for its thread until [`Self::flush_commands`].
+    pub fn dispatch_command(&mut self, worker: WorkerIndex, command: WorkerCommand) {
+        match worker {
+            WorkerIndex::Local => self.local.apply_command(command),
+            WorkerIndex::Thread(index) => self.threads[index].pending_commands.push(command),
+        }
+    }
+
+    /// Gives each worker the `recipients` that it owns, with a reference to `frame`.
+    pub fn dispatch_broadcast(
+        &mut self,
+        recipients: impl Iterator<Item = (ConnectionId, WorkerIndex)>,
+        frame: &OutgoingFrame,
+        priority: Priority,
+    ) {
+        let mut partitions = vec![Vec::new(); self.threads.len()];
+        for (id, worker) in recipients {
+            match worker {
+                WorkerIndex::Local => {
+                    self.local
+                        .apply_command(WorkerCommand::Send(id, frame.clone(), priority))
+                }
+                WorkerIndex::Thread(index) => partitions[index].push(id),
+            }
+        }
+        for (thread, ids) in self.threads.iter_mut().zip(partitions) {
+            if !ids.is_empty() {
+                thread.pending_commands.push(WorkerCommand::Broadcast(
+                    ids,
+                    frame.clone(),
+                    priority,
+                ));
+            }
+        }
+    }
+
+    /// Sends each thread its buffered commands, with one wake-up.
+    pub fn flush_commands(&mut self) -> io::Result<()> {
+        for thread in self
+            .threads
+            .iter_mut()
+            .filter(|thread| !thread.pending_commands.is_empty())
+        {
+            let commands = std::mem::take(&mut thread.pending_commands);
+            thread
+                .commands
+                .send(commands)
+                .map_err(|_| io::Error::other("a worker thread has exited"))?;
+            thread.waker.wake()?;
+        }
+        Ok(())
+    }
+
+    /// Collects the events of all workers.
+    pub fn take_events(&mut self) -> EventBatch {
+        let mut events = self.local.take_events();
+        for thread in &self.threads {
+            events.extend(
+                thread
+                    .events
+                    .try_iter()
+                    .take(EVENT_BATCH_CAPACITY)
+                    .flatten(),
+            );
+        }
+        events
+    }
+}
+
+impl Drop for WorkerPool {
+    fn drop(&mut self) {
+        for WorkerThread {
+            commands,
+            events,
+            waker,
+            handle,
+            ..
+        } in self.threads.drain(..)
+        {
+            drop((commands, events));
+            if waker.wake().is_ok() {
+                // A thread that panicked has already printed its message.
+                let _ = handle.join();
+            }
+        }
+    }
+}
+
+/// Runs `worker` until the pool is dropped.
+fn run_worker(
+    mut worker: Worker,
+    commands: &Receiver<Vec<WorkerCommand>>,
+    events: &SyncSender<EventBatch>,
+    main_waker: &Waker,
+) -> io::Result<()> {
+    loop {
+        worker.wait_for_work(None)?;
+        loop {
+            match commands.try_recv() {
+                Ok(batch) => batch
+                    .into_iter()
+                    .for_each(|command| worker.apply_command(command)),
+                Err(TryRecvError::Empty) => break,
+                Err(TryRecvError::Disconnected) => return Ok(()),
+            }
+        }
+        worker.read_connections();
+        let batch = worker.take_events();
+        if !batch.is_empty() && events.send(batch).is_ok() {
+            main_waker.wake()?;
+        }
+        worker.write_connections();
+    }
+}

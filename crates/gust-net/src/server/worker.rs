@@ -1,0 +1,489 @@
+//! One thread's event loop over its share of the connections.
+//!
+//! A worker alternates short time slices of reading, handshaking and writing, so a burst of joins
+//! cannot starve delivery and a large fan-out cannot delay a control message for long.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::io::{self, Read, Write};
+use std::net::{IpAddr, Shutdown};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use gust_log::RelayId;
+use gust_wire::{ConnectionId, Message, Priority};
+use mio::net::TcpStream;
+use mio::{Events, Interest, Poll, Registry, Token};
+use rustc_hash::FxHashMap;
+use slab::Slab;
+
+use super::metrics::TransportMetrics;
+use super::rate_limit::{EgressLimiter, MessageLimiter};
+use crate::transport::{
+    Buffers, Connection, HANDSHAKE_TIMEOUT, LINGER_TIMEOUT, OutgoingFrame, PRIORITIES, PushOutcome,
+    TransportError,
+};
+
+/// Tokens outside the range of slab slots.
+pub(super) const WAKER_TOKEN: Token = Token(usize::MAX);
+pub(super) const LISTENER_TOKEN: Token = Token(usize::MAX - 1);
+
+const EVENT_CAPACITY: usize = 1024;
+/// Under overload, established connections keep at least three quarters of the thread.
+const READ_SLICE: Duration = Duration::from_micros(500);
+const HANDSHAKE_SLICE: Duration = Duration::from_micros(500);
+const WRITE_SLICE: Duration = Duration::from_micros(1500);
+
+/// Messages read per second from a client. A 20 Mbit/s publisher sends about 60.
+const CLIENT_MESSAGE_RATE: u32 = 2_000;
+/// Messages read per second from a peer with a key. One link carries five per channel.
+const RELAY_MESSAGE_RATE: u32 = 20_000;
+
+/// What the main loop asks of a worker.
+pub(super) enum WorkerCommand {
+    /// Adds a connection, whose socket follows in `Attach`.
+    Add(ConnectionId, Box<Connection>),
+    Attach(ConnectionId, io::Result<TcpStream>),
+    Send(ConnectionId, OutgoingFrame, Priority),
+    Broadcast(Vec<ConnectionId>, OutgoingFrame, Priority),
+    /// Delivers what is queued, then closes.
+    Close(ConnectionId),
+}
+
+/// What a worker reports about a connection. `Removed` is always its last event.
+pub(super) enum WorkerEvent {
+    Established {
+        peer: Option<RelayId>,
+        forwarded_for: Option<IpAddr>,
+    },
+    Message(Message),
+    Overflowed,
+    Removed {
+        error: TransportError,
+        was_established: bool,
+    },
+}
+
+pub(super) struct Worker {
+    poll: Poll,
+    poll_events: Events,
+    entries: Slab<Entry>,
+    slots: FxHashMap<ConnectionId, usize>,
+    run_queues: RunQueues,
+    /// When to check a slot's deadline and read pause. Stale timers are harmless.
+    timers: BinaryHeap<Reverse<(Instant, usize)>>,
+    buffers: Buffers,
+    received_messages: Vec<Message>,
+    events: Vec<(ConnectionId, WorkerEvent)>,
+    egress: Option<Arc<EgressLimiter>>,
+    metrics: TransportMetrics,
+}
+
+struct Entry {
+    id: ConnectionId,
+    /// `None` while the TCP connection is being dialled.
+    stream: Option<TcpStream>,
+    connection: Box<Connection>,
+    /// When the handshake or the close times out.
+    deadline: Option<Instant>,
+    read_state: ReadState,
+    /// The peer has closed: a short read does not mean that the end of the stream was seen.
+    has_hangup: bool,
+    message_limiter: MessageLimiter,
+    is_writable: bool,
+    /// The write queue that holds this entry. Its slot in any other queue is stale.
+    write_priority: Option<Priority>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum ReadState {
+    Idle,
+    Scheduled,
+    PausedUntil(Instant),
+}
+
+/// Slots with work to do, each served round-robin.
+#[derive(Default)]
+struct RunQueues {
+    reads: VecDeque<usize>,
+    handshakes: VecDeque<usize>,
+    writes: [VecDeque<usize>; PRIORITIES.len()],
+}
+
+impl RunQueues {
+    fn schedule_read(&mut self, slot: usize, entry: &mut Entry) {
+        if entry.read_state == ReadState::Idle {
+            entry.read_state = ReadState::Scheduled;
+            let is_established = entry.connection.is_established();
+            let queue = if is_established {
+                &mut self.reads
+            } else {
+                &mut self.handshakes
+            };
+            queue.push_back(slot);
+        }
+    }
+
+    fn schedule_write(&mut self, slot: usize, entry: &mut Entry) {
+        let priority = entry
+            .connection
+            .pending_priority()
+            .filter(|_| entry.is_writable);
+        if let Some(changed) = priority.filter(|_| priority != entry.write_priority) {
+            self.writes[changed as usize].push_back(slot);
+        }
+        entry.write_priority = priority;
+    }
+
+    fn next_write_priority(&self) -> Option<Priority> {
+        PRIORITIES
+            .into_iter()
+            .find(|&priority| !self.writes[priority as usize].is_empty())
+    }
+}
+
+impl Worker {
+    pub fn new(egress: Option<Arc<EgressLimiter>>, metrics: TransportMetrics) -> io::Result<Self> {
+        Ok(Self {
+            poll: Poll::new()?,
+            poll_events: Events::with_capacity(EVENT_CAPACITY),
+            entries: Slab::new(),
+            slots: FxHashMap::default(),
+            run_queues: RunQueues::default(),
+            timers: BinaryHeap::new(),
+            buffers: Buffers::new(),
+            received_messages: Vec::new(),
+            events: Vec::new(),
+            egress,
+            metrics,
+        })
+    }
+
+    /// Creates an empty worker that shares this one's egress cap and metrics.
+    pub fn create_sibling(&self) -> io::Result<Self> {
+        Self::new(self.egress.clone(), self.metrics.clone())
+    }
+
+    pub fn registry(&self) -> &Registry {
+        self.poll.registry()
+    }
+
+    pub fn take_events(&mut self) -> Vec<(ConnectionId, WorkerEvent)> {
+        std::mem::take(&mut self.events)
+    }
+
+    /// Waits until there is work or `timeout` elapses. Returns whether a listener became readable.
+    pub fn wait_for_work(&mut self, timeout: Option<Duration>) -> io::Result<bool> {
+        let timeout = timeout.into_iter().chain(self.compute_timeout()).min();
+        match self.poll.poll(&mut self.poll_events, timeout) {
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => return Ok(false),
+            result => result?,
+        }
+        let mut is_listener_readable = false;
+        for event in &self.poll_events {
+            let Token(slot) = event.token();
+            is_listener_readable |= event.token() == LISTENER_TOKEN;
+            let Some(entry) = self.entries.get_mut(slot) else {
+                continue;
+            };
+            entry.has_hangup |= event.is_read_closed() || event.is_error();
+            if event.is_readable() || entry.has_hangup {
+                self.run_queues.schedule_read(slot, entry);
+            }
+            if event.is_writable() && !entry.is_writable {
+                entry.is_writable = true;
+                self.run_queues.schedule_write(slot, entry);
+            }
+        }
+        self.fire_timers();
+        Ok(is_listener_readable)
+    }
+
+    fn compute_timeout(&self) -> Option<Duration> {
+        let queues = &self.run_queues;
+        if !(queues.reads.is_empty() && queues.handshakes.is_empty() && self.events.is_empty()) {
+            return Some(Duration::ZERO);
+        }
+        let now = Instant::now();
+        let write = queues
+            .next_write_priority()
+            .map(|priority| self.compute_egress_delay(priority, now));
+        let timer = self
+            .timers
+            .peek()
+            .map(|Reverse((time, _))| time.saturating_duration_since(now));
+        write.into_iter().chain(timer).min()
+    }
+
+    fn compute_egress_delay(&self, priority: Priority, now: Instant) -> Duration {
+        self.egress
+            .as_ref()
+            .map_or(Duration::ZERO, |egress| egress.compute_delay(priority, now))
+    }
+
+    fn fire_timers(&mut self) {
+        let now = Instant::now();
+        while let Some(&Reverse((time, slot))) = self.timers.peek()
+            && time <= now
+        {
+            self.timers.pop();
+            let Some(entry) = self.entries.get_mut(slot) else {
+                continue;
+            };
+            if entry.deadline == Some(time) {
+                self.remove_entry(slot, TransportError::Timeout);
+            } else if entry.read_state == ReadState::PausedUntil(time) {
+                entry.read_state = ReadState::Idle;
+                self.run_queues.schedule_read(slot, entry);
+            }
+        }
+    }
+
+    pub fn apply_command(&mut self, command: WorkerCommand) {
+        match command {
+            WorkerCommand::Add(id, connection) => self.add_entry(id, connection),
+            WorkerCommand::Attach(id, stream) => {
+                self.update_entry(id, |worker, slot| worker.attach_stream(slot, stream?));
+            }
+            WorkerCommand::Send(id, frame, priority) => {
+                self.update_entry(id, |worker, slot| worker.queue_frame(slot, frame, priority));
+            }
+            WorkerCommand::Broadcast(ids, frame, priority) => {
+                for id in ids {
+                    self.update_entry(id, |worker, slot| {
+                        worker.queue_frame(slot, frame.clone(), priority)
+                    });
+                }
+            }
+            WorkerCommand::Close(id) => self.update_entry(id, Self::begin_close),
+        }
+    }
+
+    fn add_entry(&mut self, id: ConnectionId, connection: Box<Connection>) {
+        let slot = self.entries.insert(Entry {
+            id,
+            stream: None,
+            connection,
+            deadline: None,
+            read_state: ReadState::Idle,
+            has_hangup: false,
+            message_limiter: MessageLimiter::new(Instant::now()),
+            is_writable: false,
+            write_priority: None,
+        });
+        self.slots.insert(id, slot);
+        self.set_deadline(slot, HANDSHAKE_TIMEOUT);
+    }
+
+    /// Runs `update` on the connection, if it still exists, and removes it on error.
+    fn update_entry(
+        &mut self,
+        id: ConnectionId,
+        update: impl FnOnce(&mut Self, usize) -> Result<(), TransportError>,
+    ) {
+        if let Some(&slot) = self.slots.get(&id) {
+            let result = update(self, slot);
+            self.finish_update(slot, result);
+        }
+    }
+
+    fn finish_update(&mut self, slot: usize, result: Result<(), TransportError>) {
+        match result {
+            Ok(()) => self
+                .run_queues
+                .schedule_write(slot, &mut self.entries[slot]),
+            Err(error) => self.remove_entry(slot, error),
+        }
+    }
+
+    fn remove_entry(&mut self, slot: usize, error: TransportError) {
+        let entry = self.entries.remove(slot);
+        self.slots.remove(&entry.id);
+        let was_established = entry.connection.is_established();
+        self.events.push((
+            entry.id,
+            WorkerEvent::Removed {
+                error,
+                was_established,
+            },
+        ));
+    }
+
+    /// Sets the deadline unless one is already running.
+    fn set_deadline(&mut self, slot: usize, timeout: Duration) {
+        let entry = &mut self.entries[slot];
+        if entry.deadline.is_none() {
+            let deadline = Instant::now() + timeout;
+            entry.deadline = Some(deadline);
+            self.timers.push(Reverse((deadline, slot)));
+        }
+    }
+
+    fn attach_stream(&mut self, slot: usize, mut stream: TcpStream) -> Result<(), TransportError> {
+        self.registry().register(
+            &mut stream,
+            Token(slot),
+            Interest::READABLE | Interest::WRITABLE,
+        )?;
+        self.entries[slot].stream = Some(stream);
+        Ok(())
+    }
+
+    fn queue_frame(
+        &mut self,
+        slot: usize,
+        frame: OutgoingFrame,
+        priority: Priority,
+    ) -> Result<(), TransportError> {
+        let entry = &mut self.entries[slot];
+        if entry.connection.push_frame(frame, priority)? == PushOutcome::Overflowed {
+            self.events.push((entry.id, WorkerEvent::Overflowed));
+        }
+        Ok(())
+    }
+
+    fn begin_close(&mut self, slot: usize) -> Result<(), TransportError> {
+        let connection = &mut self.entries[slot].connection;
+        if !connection.is_established() {
+            return Err(io::Error::from(io::ErrorKind::ConnectionAborted).into());
+        }
+        connection.begin_close();
+        self.set_deadline(slot, LINGER_TIMEOUT);
+        Ok(())
+    }
+
+    /// Runs one time slice of reads and one of handshakes.
+    pub fn read_connections(&mut self) {
+        self.run_read_slice(READ_SLICE, |queues| queues.reads.pop_front());
+        self.run_read_slice(HANDSHAKE_SLICE, |queues| queues.handshakes.pop_front());
+    }
+
+    fn run_read_slice(&mut self, slice: Duration, pop_slot: fn(&mut RunQueues) -> Option<usize>) {
+        let mut now = Instant::now();
+        let end = now + slice;
+        while now < end
+            && let Some(slot) = pop_slot(&mut self.run_queues)
+        {
+            if self
+                .entries
+                .get(slot)
+                .is_some_and(|entry| entry.read_state == ReadState::Scheduled)
+            {
+                let result = self.read_entry(slot, now);
+                self.finish_update(slot, result);
+                now = Instant::now();
+            }
+        }
+    }
+
+    fn read_entry(&mut self, slot: usize, now: Instant) -> Result<(), TransportError> {
+        let entry = &mut self.entries[slot];
+        let Some(stream) = &mut entry.stream else {
+            return Ok(());
+        };
+        let connection = &mut entry.connection;
+        let was_established = connection.is_established();
+        let messages = &mut self.received_messages;
+        let result =
+            connection.read_from(&mut self.buffers, messages, |buffer| stream.read(buffer));
+
+        let (peer, forwarded_for) = (connection.peer(), connection.forwarded_for());
+        if !was_established && connection.is_established() {
+            entry.deadline = None;
+            self.events.push((
+                entry.id,
+                WorkerEvent::Established {
+                    peer,
+                    forwarded_for,
+                },
+            ));
+        }
+        let message_count = messages.len();
+        self.events.extend(
+            messages
+                .drain(..)
+                .map(|message| (entry.id, WorkerEvent::Message(message))),
+        );
+
+        let transfer = result?;
+        self.metrics
+            .received_bytes
+            .inc_by(transfer.byte_count as u64);
+        let rate = if peer.is_some() {
+            RELAY_MESSAGE_RATE
+        } else {
+            CLIENT_MESSAGE_RATE
+        };
+        entry.read_state = ReadState::Idle;
+        if let Some(resume_time) = entry
+            .message_limiter
+            .record_messages(message_count, rate, now)
+        {
+            entry.read_state = ReadState::PausedUntil(resume_time);
+            self.timers.push(Reverse((resume_time, slot)));
+        } else if !transfer.is_blocked || (entry.has_hangup && transfer.byte_count > 0) {
+            self.run_queues.schedule_read(slot, entry);
+        }
+        if entry.connection.is_closing() {
+            self.set_deadline(slot, LINGER_TIMEOUT);
+        }
+        Ok(())
+    }
+
+    /// Runs one time slice of writes, highest priority first.
+    pub fn write_connections(&mut self) {
+        let mut now = Instant::now();
+        let end = now + WRITE_SLICE;
+        while now < end
+            && let Some(priority) = self.run_queues.next_write_priority()
+            && let Some(lowest_priority) = self.find_lowest_permitted(priority, now)
+            && let Some(slot) = self.run_queues.writes[priority as usize].pop_front()
+        {
+            if self
+                .entries
+                .get(slot)
+                .is_some_and(|entry| entry.write_priority == Some(priority))
+            {
+                let result = self.write_entry(slot, lowest_priority, now);
+                self.finish_update(slot, result);
+                now = Instant::now();
+            }
+        }
+    }
+
+    /// Returns the lowest priority, from `highest` down, that the egress cap lets write now.
+    fn find_lowest_permitted(&self, highest: Priority, now: Instant) -> Option<Priority> {
+        let mut candidates = PRIORITIES[highest as usize..].iter().copied();
+        candidates.rfind(|&priority| self.compute_egress_delay(priority, now).is_zero())
+    }
+
+    fn write_entry(
+        &mut self,
+        slot: usize,
+        lowest_priority: Priority,
+        now: Instant,
+    ) -> Result<(), TransportError> {
+        let entry = &mut self.entries[slot];
+        entry.write_priority = None;
+        let Some(stream) = &mut entry.stream else {
+            return Ok(());
+        };
+        let transfer = entry
+            .connection
+            .write_to(&mut self.buffers, lowest_priority, |bytes| {
+                stream.write(bytes)
+            })?;
+        entry.is_writable = !transfer.is_blocked;
+        self.metrics.sent_bytes.inc_by(transfer.byte_count as u64);
+        self.metrics.writes.inc();
+        if let Some(egress) = &self.egress {
+            egress.record_bytes(transfer.byte_count, now);
+        }
+        if entry.connection.is_finished() {
+            // Closing with unread input would send a reset that discards the data in flight, so
+            // the socket stays open until the peer closes its side.
+            stream.shutdown(Shutdown::Write)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,114 @@
+//! Frames on their way to a socket, and the reassembly of frames from one.
+
+use std::sync::Arc;
+
+use gust_wire::{
+    FRAME_PREFIX_LENGTH, Message, decode_frame, encode_frame, get_frame_length, measure_frame,
+};
+
+use super::TransportError;
+
+/// A queued message.
+#[derive(Clone)]
+pub(crate) enum OutgoingFrame {
+    /// Encoded once for all recipients of a broadcast.
+    Encoded(Arc<Vec<u8>>),
+    /// Encoded when it is written. Until then its payload stays shared with the node's cache, so
+    /// the backlogs of thousands of joiners cost one copy.
+    Deferred {
+        message: Box<Message>,
+        length: usize,
+    },
+}
+
+impl OutgoingFrame {
+    pub fn encode(message: &Message) -> Self {
+        Self::Encoded(Arc::new(encode_frame(message)))
+    }
+
+    pub fn defer(message: Message) -> Self {
+        Self::Deferred {
+            length: measure_frame(&message),
+            message: Box::new(message),
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        match self {
+            Self::Encoded(bytes) => bytes.len(),
+            Self::Deferred { length, .. } => *length,
+        }
+    }
+
+    pub fn into_bytes(self) -> Arc<Vec<u8>> {
+        match self {
+            Self::Encoded(bytes) => bytes,
+            Self::Deferred { message, .. } => Arc::new(encode_frame(&message)),
+        }
+    }
+}
+
+/// Reassembles messages from a byte stream. It holds memory only while a frame is incomplete.
+#[derive(Default)]
+pub(super) struct FrameAssembler {
+    incomplete_frame: Vec<u8>,
+}
+
+impl FrameAssembler {
+    /// Consumes `bytes` and appends the messages that they complete to `messages`.
+    pub fn push(
+        &mut self,
+        mut bytes: &[u8],
+        messages: &mut Vec<Message>,
+    ) -> Result<(), TransportError> {
+        let frame = &mut self.incomplete_frame;
+        while !bytes.is_empty() {
+            if frame.is_empty()
+                && let Some((message, length)) = decode_frame(bytes)?
+            {
+                messages.push(message);
+                bytes = &bytes[length..];
+                continue;
+            }
+            let missing_length =
+                get_frame_length(frame)?.unwrap_or(FRAME_PREFIX_LENGTH) - frame.len();
+            let fragment;
+            (fragment, bytes) = bytes.split_at(missing_length.min(bytes.len()));
+            frame.reserve_exact(missing_length);
+            frame.extend_from_slice(fragment);
+            if let Some((message, _)) = decode_frame(frame)? {
+                messages.push(message);
+                *frame = Vec::new();
+            }
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gust_wire::SessionMessage;
+
+    use super::*;
+
+    #[test]
+    fn every_fragment_length_yields_the_same_messages() {
+        let expected: Vec<Message> = (0..20)
+            .map(|shift| {
+                SessionMessage::Pong {
+                    unix_ms: 1 << (3 * shift),
+                }
+                .into()
+            })
+            .collect();
+        let stream: Vec<u8> = expected.iter().flat_map(encode_frame).collect();
+        for fragment_length in 1..=stream.len() {
+            let (mut assembler, mut messages) = (FrameAssembler::default(), Vec::new());
+            for fragment in stream.chunks(fragment_length) {
+                assembler.push(fragment, &mut messages).unwrap();
+            }
+            assert_eq!(messages, expected);
+            assert_eq!(assembler.incomplete_frame.capacity(), 0);
+        }
+    }
+}

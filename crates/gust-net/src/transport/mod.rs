@@ -1,0 +1,103 @@
+//! Turns a TCP byte stream into messages: TLS, WebSocket, framing and priority queues.
+//!
+//! [`Connection`] performs no I/O itself, so the tokio client driver and the relay's event loops
+//! share it.
+
+mod connection;
+mod frame;
+mod send_queue;
+pub(crate) mod socket;
+pub(crate) mod tls;
+mod websocket;
+
+use std::io;
+use std::time::Duration;
+
+use gust_log::RelayId;
+use gust_wire::{CloseReason, MAX_FRAME_LENGTH};
+
+pub(crate) use connection::{Buffers, Connection};
+pub(crate) use frame::OutgoingFrame;
+pub(crate) use send_queue::{PRIORITIES, PushOutcome};
+pub use websocket::WebSocketDecoder;
+
+/// Limit on DNS resolution, the TCP handshake, the TLS handshake and the WebSocket upgrade
+/// together. It allows three SYN retransmissions; nodes that need less set their own timers.
+pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Limit on the time a closed connection spends delivering what was queued before the close.
+pub(crate) const LINGER_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Why a connection ended.
+#[derive(Debug, thiserror::Error)]
+pub enum TransportError {
+    /// The peer closed the connection.
+    #[error("connection closed by the peer")]
+    ClosedByPeer,
+    /// Name resolution or the socket failed.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    /// The handshake, or the delivery of queued messages after a close, did not finish in time.
+    #[error("connection timed out")]
+    Timeout,
+    /// The TLS handshake or a record's authentication failed.
+    #[error("TLS error: {0}")]
+    Tls(#[from] rustls::Error),
+    /// The peer violated the TLS record protocol.
+    #[error("invalid TLS record: {0}")]
+    InvalidRecord(&'static str),
+    /// The server proved a different key than the contact names.
+    #[error("the server does not hold the key of relay {expected}")]
+    WrongRelay {
+        /// The relay that was dialled.
+        expected: RelayId,
+    },
+    /// The peer violated the WebSocket protocol.
+    #[error("WebSocket error: {0}")]
+    WebSocket(&'static str),
+    /// A frame was oversized or did not hold a message.
+    #[error(transparent)]
+    Frame(#[from] gust_wire::FrameError),
+    /// The local node sent a message that no peer would accept.
+    #[error("cannot send a frame of {0} bytes: the limit is {MAX_FRAME_LENGTH}")]
+    OversizedMessage(usize),
+    /// The peer reads too slowly for its control messages, which are never dropped.
+    #[error("the control queue is full")]
+    ControlQueueFull,
+}
+
+impl TransportError {
+    /// Logs the end of the connection with `peer`: a protocol violation as information, anything
+    /// routine for debugging only.
+    pub(crate) fn log_closure(&self, peer: &dyn std::fmt::Debug) {
+        match self {
+            Self::ClosedByPeer | Self::Io(_) | Self::Timeout => {
+                tracing::debug!(?peer, error = %self, "connection ended");
+            }
+            _ => tracing::info!(?peer, error = %self, "connection failed"),
+        }
+    }
+
+    /// Returns the reason that is reported to the node.
+    pub(crate) fn to_close_reason(&self, was_established: bool) -> CloseReason {
+        match self {
+            Self::Frame(error) => CloseReason::InvalidFrame((*error).into()),
+            Self::ControlQueueFull => CloseReason::QueueFull,
+            _ if was_established => CloseReason::Disconnected,
+            _ => CloseReason::ConnectFailed,
+        }
+    }
+
+    /// Returns the `reason` label of the closed-connections metric.
+    pub(crate) fn as_label(&self) -> &'static str {
+        match self {
+            Self::ClosedByPeer => "closed_by_peer",
+            Self::Io(_) => "io",
+            Self::Timeout => "timeout",
+            Self::Tls(_) | Self::InvalidRecord(_) => "tls",
+            Self::WrongRelay { .. } => "wrong_relay",
+            Self::WebSocket(_) => "websocket",
+            Self::Frame(_) | Self::OversizedMessage(_) => "invalid_frame",
+            Self::ControlQueueFull => "control_queue_full",
+        }
+    }
+}

@@ -1,0 +1,227 @@
+//! The TLS 1.3 record layer (RFC 8446 section 5) of an established connection.
+//!
+//! rustls copies each record into its own allocation before it encrypts. This layer encrypts from
+//! a buffer shared by all viewers straight into the buffer passed to `write`, and keeps no buffer
+//! per connection. rustls still derives every key. See `journal/relay-io.md`.
+
+use aws_lc_rs::aead::{self, Aad, LessSafeKey, Nonce, UnboundKey};
+use rustls::client::ClientConnectionData;
+use rustls::crypto::cipher::{self, Iv};
+use rustls::kernel::KernelConnection;
+use rustls::server::ServerConnectionData;
+use rustls::{ConnectionTrafficSecrets, ExtractedSecrets};
+
+use crate::transport::TransportError;
+
+const HEADER_LENGTH: usize = 5;
+const TAG_LENGTH: usize = 16;
+const MAX_PLAINTEXT_LENGTH: usize = 1 << 14;
+const MAX_CIPHERTEXT_LENGTH: usize = MAX_PLAINTEXT_LENGTH + 256;
+
+/// Records sealed under one key. RFC 8446 section 5.5 allows AES-GCM 2^24.5.
+const RECORDS_PER_KEY: u64 = 1 << 23;
+
+const ALERT: u8 = 21;
+const HANDSHAKE: u8 = 22;
+const APPLICATION_DATA: u8 = 23;
+
+/// Type and length of a `KeyUpdate` message. One byte follows: 1 if the peer must update too.
+const KEY_UPDATE_HEADER: [u8; 4] = [24, 0, 0, 1];
+const CLOSE_NOTIFY: u8 = 0;
+const ALERT_LEVEL_WARNING: u8 = 1;
+
+/// Returns the length, header included, of the record that starts `bytes`, if it is complete.
+pub(crate) fn measure_record(bytes: &[u8]) -> Result<Option<usize>, TransportError> {
+    let Some(&[_, major_version, _, high, low]) = bytes.first_chunk() else {
+        return Ok(None);
+    };
+    let body_length = usize::from(u16::from_be_bytes([high, low]));
+    if major_version != 3 || body_length > MAX_CIPHERTEXT_LENGTH {
+        return Err(TransportError::InvalidRecord(
+            "the header is not a TLS record header",
+        ));
+    }
+    Ok(Some(HEADER_LENGTH + body_length).filter(|&length| length <= bytes.len()))
+}
+
+/// Encrypts and decrypts the records of one connection.
+pub(crate) struct RecordLayer {
+    send_key: TrafficKey,
+    receive_key: TrafficKey,
+    schedule: Box<KeySchedule>,
+    /// The send sequence number at which the send key is replaced.
+    key_update_sequence: u64,
+    /// Bytes received of a `KeyUpdate` message, which a peer may fragment.
+    key_update_offset: usize,
+}
+
+impl RecordLayer {
+    pub(super) fn new(
+        secrets: ExtractedSecrets,
+        schedule: KeySchedule,
+    ) -> Result<Self, rustls::Error> {
+        Ok(Self {
+            send_key: TrafficKey::new(secrets.tx)?,
+            receive_key: TrafficKey::new(secrets.rx)?,
+            schedule: Box::new(schedule),
+            key_update_sequence: RECORDS_PER_KEY,
+            key_update_offset: 0,
+        })
+    }
+
+    /// Appends `plaintext` to `output` as application data records.
+    pub fn seal(&mut self, plaintext: &[u8], output: &mut Vec<u8>) -> Result<(), rustls::Error> {
+        for fragment in plaintext.chunks(MAX_PLAINTEXT_LENGTH) {
+            if self.send_key.sequence >= self.key_update_sequence {
+                self.update_send_key(output)?;
+            }
+            self.send_key.seal(APPLICATION_DATA, fragment, output)?;
+        }
+        Ok(())
+    }
+
+    /// Appends a `close_notify` alert to `output`.
+    pub fn seal_close_notify(&mut self, output: &mut Vec<u8>) -> Result<(), rustls::Error> {
+        self.send_key
+            .seal(ALERT, &[ALERT_LEVEL_WARNING, CLOSE_NOTIFY], output)
+    }
+
+    /// Decrypts one complete `record` in place and returns its application data, possibly empty.
+    pub fn open<'a>(&mut self, record: &'a mut [u8]) -> Result<&'a mut [u8], TransportError> {
+        match self.receive_key.open(record)? {
+            (HANDSHAKE, content) if !content.is_empty() => {
+                self.handle_key_update(content)?;
+                Ok(&mut [])
+            }
+            (APPLICATION_DATA, content) if self.key_update_offset == 0 => Ok(content),
+            (ALERT, [_, CLOSE_NOTIFY]) => Err(TransportError::ClosedByPeer),
+            (ALERT, [_, description]) => {
+                Err(rustls::Error::AlertReceived((*description).into()).into())
+            }
+            _ => Err(TransportError::InvalidRecord("unexpected content type")),
+        }
+    }
+
+    fn update_send_key(&mut self, output: &mut Vec<u8>) -> Result<(), rustls::Error> {
+        let update_not_requested = [&KEY_UPDATE_HEADER[..], &[0]].concat();
+        self.send_key
+            .seal(HANDSHAKE, &update_not_requested, output)?;
+        self.send_key = TrafficKey::new(self.schedule.derive_send_secret()?)?;
+        self.key_update_sequence = RECORDS_PER_KEY;
+        Ok(())
+    }
+
+    /// `KeyUpdate` is the only legal post-handshake message: relays issue no session tickets and
+    /// do not offer post-handshake authentication.
+    fn handle_key_update(&mut self, fragment: &[u8]) -> Result<(), TransportError> {
+        let expected = &KEY_UPDATE_HEADER[self.key_update_offset..];
+        if expected.starts_with(fragment) {
+            self.key_update_offset += fragment.len();
+            return Ok(());
+        }
+        match fragment.strip_prefix(expected) {
+            Some([0]) => {}
+            // Requests coalesce into one update, sent before the next application data.
+            Some([1]) => self.key_update_sequence = 0,
+            _ => {
+                return Err(TransportError::InvalidRecord(
+                    "unexpected post-handshake message",
+                ));
+            }
+        }
+        self.key_update_offset = 0;
+        self.receive_key = TrafficKey::new(self.schedule.derive_receive_secret()?)?;
+        Ok(())
+    }
+}
+
+/// rustls's key schedule, which derives the next traffic secrets.
+pub(super) enum KeySchedule {
+    Client(KernelConnection<ClientConnectionData>),
+    Server(KernelConnection<ServerConnectionData>),
+}
+
+/// The next record's sequence number, and the key material.
+type Secret = (u64, ConnectionTrafficSecrets);
+
+impl KeySchedule {
+    fn derive_send_secret(&mut self) -> Result<Secret, rustls::Error> {
+        match self {
+            Self::Client(schedule) => schedule.update_tx_secret(),
+            Self::Server(schedule) => schedule.update_tx_secret(),
+        }
+    }
+
+    fn derive_receive_secret(&mut self) -> Result<Secret, rustls::Error> {
+        match self {
+            Self::Client(schedule) => schedule.update_rx_secret(),
+            Self::Server(schedule) => schedule.update_rx_secret(),
+        }
+    }
+}
+
+/// The key and sequence number of one direction.
+struct TrafficKey {
+    key: LessSafeKey,
+    iv: Iv,
+    sequence: u64,
+}
+
+impl TrafficKey {
+    fn new((sequence, secrets): Secret) -> Result<Self, rustls::Error> {
+        let (algorithm, key, iv) = match secrets {
+            ConnectionTrafficSecrets::Aes128Gcm { key, iv } => (&aead::AES_128_GCM, key, iv),
+            ConnectionTrafficSecrets::Aes256Gcm { key, iv } => (&aead::AES_256_GCM, key, iv),
+            ConnectionTrafficSecrets::Chacha20Poly1305 { key, iv } => {
+                (&aead::CHACHA20_POLY1305, key, iv)
+            }
+            _ => return Err(rustls::Error::General("unsupported cipher suite".into())),
+        };
+        let key =
+            UnboundKey::new(algorithm, key.as_ref()).map_err(|_| rustls::Error::EncryptError)?;
+        Ok(Self {
+            key: LessSafeKey::new(key),
+            iv,
+            sequence,
+        })
+    }
+
+    fn seal(
+        &mut self,
+        content_type: u8,
+        content: &[u8],
+        output: &mut Vec<u8>,
+    ) -> Result<(), rustls::Error> {
+        let [high, low] = ((content.len() + 1 + TAG_LENGTH) as u16).to_be_bytes();
+        let header = [APPLICATION_DATA, 3, 3, high, low];
+        output.extend_from_slice(&header);
+        let nonce = self.take_nonce();
+        self.key
+            .seal_out_of_place_append(nonce, Aad::from(header), content, &[content_type], output)
+            .map_err(|_| rustls::Error::EncryptError)
+    }
+
+    /// Returns the inner content type and the content, without padding.
+    fn open<'a>(&mut self, record: &'a mut [u8]) -> Result<(u8, &'a mut [u8]), TransportError> {
+        let (header, ciphertext) = record.split_at_mut(HEADER_LENGTH);
+        let nonce = self.take_nonce();
+        let plaintext = self
+            .key
+            .open_in_place(nonce, Aad::from(&*header), ciphertext)
+            .map_err(|_| rustls::Error::DecryptError)?;
+        if plaintext.len() > MAX_PLAINTEXT_LENGTH + 1 {
+            return Err(rustls::Error::PeerSentOversizedRecord.into());
+        }
+        let type_index = plaintext
+            .iter()
+            .rposition(|&byte| byte != 0)
+            .ok_or(TransportError::InvalidRecord("missing content type"))?;
+        Ok((plaintext[type_index], &mut plaintext[..type_index]))
+    }
+
+    fn take_nonce(&mut self) -> Nonce {
+        let nonce = cipher::Nonce::new(&self.iv, self.sequence);
+        self.sequence += 1;
+        Nonce::assume_unique_for_key(nonce.0)
+    }
+}

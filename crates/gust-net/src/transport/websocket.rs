@@ -1,0 +1,297 @@
+//! The server side of WebSocket (RFC 6455), without I/O.
+//!
+//! One binary message holds one frame, length prefix included. Server messages are not masked, so
+//! browsers are served from the same shared buffers as native viewers.
+
+use aws_lc_rs::digest;
+use gust_wire::PROTOCOL_NAME;
+
+use super::TransportError;
+
+/// Limit on the upgrade request. nginx's default limit on one header line is 8 KiB.
+const MAX_REQUEST_LENGTH: usize = 16 * 1024;
+const MAX_REQUEST_HEADERS: usize = 64;
+/// RFC 6455 section 1.3.
+const ACCEPT_GUID: &[u8] = b"258EAFA5-E914-47DA-95CA-C5AB0DC85B11";
+const UPGRADE_REQUIRED: &[u8] = b"HTTP/1.1 426 Upgrade Required\r\nUpgrade: websocket\r\n\
+    Sec-WebSocket-Version: 13\r\nConnection: close\r\nContent-Type: text/plain\r\n\
+    Content-Length: 48\r\n\r\nThis is the WebSocket endpoint of a Gust relay.\n";
+
+const FINAL: u8 = 0x80;
+const MASKED: u8 = 0x80;
+const CONTINUATION: u8 = 0;
+const BINARY: u8 = 2;
+const CLOSE: u8 = 8;
+const PING: u8 = 9;
+const PONG: u8 = 10;
+const MAX_CONTROL_PAYLOAD: u64 = 125;
+const MAX_HEADER_LENGTH: usize = 14;
+
+/// A close message with status 1000, normal closure.
+pub(super) const CLOSE_MESSAGE: [u8; 4] = [FINAL | CLOSE, 2, 0x03, 0xe8];
+
+/// Appends the header of a binary message of `length` bytes.
+pub(super) fn append_binary_header(length: usize, output: &mut Vec<u8>) {
+    output.push(FINAL | BINARY);
+    match u16::try_from(length) {
+        Ok(length @ ..=125) => output.push(length as u8),
+        Ok(length) => {
+            output.push(126);
+            output.extend_from_slice(&length.to_be_bytes());
+        }
+        Err(_) => {
+            output.push(127);
+            output.extend_from_slice(&(length as u64).to_be_bytes());
+        }
+    }
+}
+
+/// Parses what a WebSocket client sends: the upgrade request, then masked fragments.
+#[derive(Debug, Default)]
+pub struct WebSocketDecoder {
+    state: State,
+    /// The incomplete request, fragment header or control payload, depending on `state`.
+    buffer: Vec<u8>,
+    /// The HTTP response, until it is taken.
+    response: Vec<u8>,
+    /// Only the latest ping is answered (RFC 6455 section 5.5.3), which bounds memory.
+    ping_payload: Option<Vec<u8>>,
+    forwarded_for: Option<std::net::IpAddr>,
+    is_upgraded: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+enum State {
+    #[default]
+    Request,
+    Header,
+    Payload(Fragment),
+    Finished,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Fragment {
+    opcode: u8,
+    remaining_length: u64,
+    /// Rotated so that its first byte applies to the next payload byte.
+    mask: [u8; 4],
+}
+
+impl WebSocketDecoder {
+    /// Consumes `input` and passes the unmasked payload of binary messages to `handle_payload`.
+    pub fn decode(
+        &mut self,
+        mut input: &mut [u8],
+        mut handle_payload: impl FnMut(&[u8]) -> Result<(), TransportError>,
+    ) -> Result<(), TransportError> {
+        while !input.is_empty() {
+            let consumed = match self.state {
+                State::Request => self.decode_request(input)?,
+                State::Header => self.decode_header(input)?,
+                State::Payload(fragment) => {
+                    self.decode_payload(fragment, input, &mut handle_payload)?
+                }
+                State::Finished => input.len(),
+            };
+            input = &mut input[consumed..];
+        }
+        Ok(())
+    }
+
+    /// Whether the upgrade request was accepted.
+    pub(super) fn is_upgraded(&self) -> bool {
+        self.is_upgraded
+    }
+
+    /// Whether the client closed the WebSocket, or its request was refused.
+    pub(super) fn is_finished(&self) -> bool {
+        matches!(self.state, State::Finished)
+    }
+
+    /// The last address in `X-Forwarded-For`: the one that the nearest proxy appended.
+    pub(super) fn forwarded_for(&self) -> Option<std::net::IpAddr> {
+        self.forwarded_for
+    }
+
+    pub(super) fn has_reply(&self) -> bool {
+        !self.response.is_empty() || self.ping_payload.is_some()
+    }
+
+    /// Appends the pending HTTP response and pong to `output`.
+    pub(super) fn take_reply(&mut self, output: &mut Vec<u8>) {
+        output.extend(std::mem::take(&mut self.response));
+        if let Some(payload) = self.ping_payload.take() {
+            output.extend([FINAL | PONG, payload.len() as u8]);
+            output.extend(payload);
+        }
+    }
+
+    fn decode_request(&mut self, input: &[u8]) -> Result<usize, TransportError> {
+        let previous_length = self.buffer.len();
+        let input = &input[..input.len().min(MAX_REQUEST_LENGTH - previous_length)];
+        self.buffer.extend_from_slice(input);
+        let mut headers = [httparse::EMPTY_HEADER; MAX_REQUEST_HEADERS];
+        let mut request = httparse::Request::new(&mut headers);
+        let request_length = match request.parse(&self.buffer) {
+            Ok(httparse::Status::Complete(length)) => length,
+            Ok(httparse::Status::Partial) if self.buffer.len() < MAX_REQUEST_LENGTH => {
+                return Ok(input.len());
+            }
+            _ => {
+                return Err(TransportError::WebSocket(
+                    "the request is malformed or exceeds 16 KiB",
+                ));
+            }
+        };
+        self.forwarded_for = list_header_values(&request, "x-forwarded-for")
+            .last()
+            .and_then(|address| address.parse().ok());
+        let response = build_upgrade_response(&request);
+        self.is_upgraded = response.is_some();
+        self.state = if self.is_upgraded {
+            State::Header
+        } else {
+            State::Finished
+        };
+        self.response = response.unwrap_or_else(|| UPGRADE_REQUIRED.to_vec());
+        self.buffer = Vec::new();
+        Ok(request_length - previous_length)
+    }
+
+    fn decode_header(&mut self, input: &[u8]) -> Result<usize, TransportError> {
+        let previous_length = self.buffer.len();
+        let input = &input[..input.len().min(MAX_HEADER_LENGTH - previous_length)];
+        self.buffer.extend_from_slice(input);
+        let Some((fragment, header_length)) = parse_header(&self.buffer)? else {
+            return Ok(input.len());
+        };
+        self.buffer.clear();
+        self.continue_fragment(fragment);
+        Ok(header_length - previous_length)
+    }
+
+    fn decode_payload(
+        &mut self,
+        mut fragment: Fragment,
+        input: &mut [u8],
+        handle_payload: &mut impl FnMut(&[u8]) -> Result<(), TransportError>,
+    ) -> Result<usize, TransportError> {
+        let length = fragment.remaining_length.min(input.len() as u64) as usize;
+        let payload = &mut input[..length];
+        for (byte, mask) in payload.iter_mut().zip(fragment.mask.iter().cycle()) {
+            *byte ^= mask;
+        }
+        match fragment.opcode {
+            BINARY | CONTINUATION => handle_payload(payload)?,
+            _ => self.buffer.extend_from_slice(payload),
+        }
+        fragment.mask.rotate_left(length % 4);
+        fragment.remaining_length -= length as u64;
+        self.continue_fragment(fragment);
+        Ok(length)
+    }
+
+    /// Waits for the rest of `fragment`, or acts on it if it is complete.
+    fn continue_fragment(&mut self, fragment: Fragment) {
+        if fragment.remaining_length > 0 {
+            self.state = State::Payload(fragment);
+            return;
+        }
+        if fragment.opcode == PING {
+            self.ping_payload = Some(self.buffer.clone());
+        }
+        self.buffer.clear();
+        self.state = if fragment.opcode == CLOSE {
+            State::Finished
+        } else {
+            State::Header
+        };
+    }
+}
+
+/// Returns the 101 response, or `None` if `request` is not a version 13 upgrade.
+fn build_upgrade_response(request: &httparse::Request<'_, '_>) -> Option<Vec<u8>> {
+    let has_value = |name, expected| {
+        list_header_values(request, name).any(|value| value.eq_ignore_ascii_case(expected))
+    };
+    let is_upgrade = request.method == Some("GET")
+        && has_value("upgrade", "websocket")
+        && has_value("connection", "upgrade")
+        && has_value("sec-websocket-version", "13");
+    let key = list_header_values(request, "sec-websocket-key")
+        .next()
+        .filter(|_| is_upgrade)?;
+    let hash = digest::digest(
+        &digest::SHA1_FOR_LEGACY_USE_ONLY,
+        &[key.as_bytes(), ACCEPT_GUID].concat(),
+    );
+    let protocol_header = match list_header_values(request, "sec-websocket-protocol").next() {
+        None => String::new(),
+        Some(_) if has_value("sec-websocket-protocol", PROTOCOL_NAME) => {
+            format!("Sec-WebSocket-Protocol: {PROTOCOL_NAME}\r\n")
+        }
+        Some(_) => return None,
+    };
+    let response = format!(
+        "HTTP/1.1 101 Switching Protocols\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n\
+         {protocol_header}Sec-WebSocket-Accept: {}\r\n\r\n",
+        data_encoding::BASE64.encode(hash.as_ref())
+    );
+    Some(response.into_bytes())
+}
+
+/// Lists the comma-separated values of every header called `name`.
+fn list_header_values<'a>(
+    request: &'a httparse::Request<'_, '_>,
+    name: &'a str,
+) -> impl Iterator<Item = &'a str> {
+    request
+        .headers
+        .iter()
+        .filter(move |header| header.name.eq_ignore_ascii_case(name))
+        .filter_map(|header| str::from_utf8(header.value).ok())
+        .flat_map(|values| values.split(',').map(str::trim))
+}
+
+/// Returns the fragment that `bytes` starts and its header's length, if the header is complete.
+fn parse_header(bytes: &[u8]) -> Result<Option<(Fragment, usize)>, TransportError> {
+    let Some((&[first, second], rest)) = bytes.split_first_chunk() else {
+        return Ok(None);
+    };
+    if second & MASKED == 0 {
+        return Err(TransportError::WebSocket("a client fragment is not masked"));
+    }
+    let (short_length, extension_length) = match second & !MASKED {
+        126 => (0, 2),
+        127 => (0, 8),
+        length => (u64::from(length), 0),
+    };
+    let Some((extension, &mask)) = rest
+        .get(..extension_length + 4)
+        .and_then(<[u8]>::split_last_chunk)
+    else {
+        return Ok(None);
+    };
+    let length = extension
+        .iter()
+        .fold(short_length, |sum, &byte| sum << 8 | u64::from(byte));
+    // The reserved bits stay in `opcode`, so a fragment that sets one is refused.
+    let opcode = first & !FINAL;
+    match opcode {
+        BINARY | CONTINUATION => {}
+        CLOSE | PING | PONG if first & FINAL != 0 && length <= MAX_CONTROL_PAYLOAD => {}
+        _ => {
+            return Err(TransportError::WebSocket(
+                "expected a binary, ping, pong or close message",
+            ));
+        }
+    }
+    Ok(Some((
+        Fragment {
+            opcode,
+            remaining_length: length,
+            mask,
+        },
+        2 + extension_length + 4,
+    )))
+}
