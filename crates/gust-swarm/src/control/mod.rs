@@ -11,6 +11,8 @@ mod persist;
 mod reconcile;
 mod record_set;
 mod roster;
+#[cfg(test)]
+mod tests;
 mod tree;
 
 use std::collections::VecDeque;

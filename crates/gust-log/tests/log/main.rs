@@ -1,0 +1,5 @@
+//! Tests of the signed log.
+
+mod placement;
+mod vectors;
+mod verification;

@@ -1,0 +1,267 @@
+//! Control planes joined by an in-memory network with 50 ms links.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use gust_log::fixtures::{create_relay, create_session_key, create_stream, derive_key};
+use gust_log::{ChannelId, ConflictProof, ControlRecord, Revocation, Signed};
+use gust_wire::*;
+
+use crate::control::*;
+
+const STEP: Duration = Duration::from_millis(50);
+pub const START: Now = Now {
+    instant: Instant::from_micros(0),
+    unix_ms: 1_800_000_000_000,
+};
+
+pub fn get_channel(index: u64) -> ChannelId {
+    derive_key("identity", index).public_key().into()
+}
+
+pub fn create_revocation(index: u64, floor: u64) -> ControlRecord {
+    let identity = derive_key("identity", index);
+    ControlRecord::Revocation(Signed::sign(
+        Revocation {
+            channel: identity.public_key().into(),
+            floor,
+        },
+        &identity,
+    ))
+}
+
+pub fn create_proof(index: u64, serials: [u64; 2]) -> ControlRecord {
+    let [first, second] = [0, 1].map(|variant| {
+        let key = create_session_key(&derive_key("identity", index), serials[variant], 1..=9);
+        create_stream(&key, 1..=1, variant as u32).remove(0).header
+    });
+    ControlRecord::Conflict(ConflictProof { first, second })
+}
+
+pub fn create_config(index: usize, admission: Admission) -> ControlConfig {
+    let authority = derive_key("authority", 0);
+    let (key, advertisement) =
+        create_relay(&authority, index as u64, &format!("d{}", index % 5), 100);
+    let network = Network {
+        authorities: [authority.public_key()].into(),
+        admission,
+        bootstrap: vec!["relay-0:1".parse().unwrap()],
+    };
+    ControlConfig {
+        key,
+        advertisement,
+        network,
+        seed: index as u64,
+    }
+}
+
+pub struct TestRelay {
+    pub plane: ControlPlane,
+    pub outbox: Outbox,
+    pub is_paused: bool,
+    pub drops_records: bool,
+    /// Relays on different sides lose each other's messages.
+    pub side: usize,
+    pub received_bytes: usize,
+    inbox: VecDeque<Input>,
+    peers: BTreeMap<ConnectionId, (usize, ConnectionId)>,
+}
+
+impl TestRelay {
+    fn new(index: usize, records: RecordSet, now: Now) -> Self {
+        Self {
+            plane: ControlPlane::new(create_config(index, Admission::Open), records, now),
+            outbox: Outbox::default(),
+            is_paused: false,
+            drops_records: false,
+            side: 0,
+            received_bytes: 0,
+            inbox: VecDeque::new(),
+            peers: BTreeMap::new(),
+        }
+    }
+
+    fn process_inputs(&mut self, now: Now) {
+        while let Some(mut input) = self.inbox.pop_front() {
+            if let Input::Message { message, .. } = &mut input {
+                self.received_bytes += measure_frame(message);
+                if self.drops_records
+                    && let Message::Control(
+                        ControlMessage::Records(records)
+                        | ControlMessage::Answer {
+                            answer: RecordAnswer::Records { records, .. },
+                            ..
+                        },
+                    ) = message
+                {
+                    records.retain(|record| record.channel().is_none());
+                }
+            }
+            self.plane.handle_input(now, &mut self.outbox, input);
+        }
+        self.plane.handle_timeout(now, &mut self.outbox);
+        while self.plane.poll_event().is_some() {}
+    }
+}
+
+pub struct TestNetwork {
+    pub relays: Vec<TestRelay>,
+    pub now: Now,
+    next_accepted: u64,
+}
+
+impl TestNetwork {
+    /// Starts relays that know only relay 0's address, and waits for a common roster.
+    pub fn start(relay_count: usize) -> Self {
+        let relays = (0..relay_count)
+            .map(|index| TestRelay::new(index, RecordSet::default(), START))
+            .collect();
+        let mut network = Self {
+            relays,
+            now: START,
+            next_accepted: 1,
+        };
+        network.run_until(|network| {
+            network.relays.iter().all(|relay| {
+                relay.plane.is_synchronized(network.now)
+                    && relay.plane.records().roster().len() == relay_count
+            })
+        });
+        network.run_for(Duration::from_secs(2));
+        network
+    }
+
+    pub fn restart_relay(&mut self, index: usize, records: RecordSet) {
+        for connection in self.relays[index].peers.keys().copied().collect::<Vec<_>>() {
+            self.execute_command(index, Command::Close { connection });
+        }
+        self.relays[index] = TestRelay::new(index, records, self.now);
+    }
+
+    pub fn submit_record(&mut self, index: usize, record: ControlRecord) {
+        let relay = &mut self.relays[index];
+        assert!(
+            relay
+                .plane
+                .submit_record(self.now, &mut relay.outbox, record)
+        );
+    }
+
+    /// Returns the virtual time until `condition` holds, and panics after the promised 10 s.
+    pub fn run_until(&mut self, condition: impl Fn(&Self) -> bool) -> Duration {
+        let start = self.now.instant;
+        while !condition(self) {
+            assert!(
+                self.now.instant - start < Duration::from_secs(10),
+                "the condition does not hold after 10 s"
+            );
+            self.run_for(STEP);
+        }
+        self.now.instant - start
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        for _ in 0..duration.as_millis() / STEP.as_millis() {
+            for relay in self.relays.iter_mut().filter(|relay| !relay.is_paused) {
+                relay.process_inputs(self.now);
+            }
+            for index in 0..self.relays.len() {
+                while let Some(command) = self.relays[index].outbox.poll_command() {
+                    self.execute_command(index, command);
+                }
+            }
+            self.now = self.now + STEP;
+        }
+    }
+
+    fn execute_command(&mut self, source: usize, command: Command) {
+        match command {
+            Command::Connect {
+                connection,
+                contact,
+            } => {
+                let target = self
+                    .relays
+                    .iter()
+                    .position(|relay| relay.plane.advertisement().address == contact.address)
+                    .unwrap();
+                if self.relays[target].side != self.relays[source].side {
+                    return;
+                }
+                let accepted = ConnectionId(self.next_accepted);
+                self.next_accepted += 2;
+                let [dialler, advertisement] =
+                    [source, target].map(|index| self.relays[index].plane.advertisement().clone());
+                self.relays[source]
+                    .peers
+                    .insert(connection, (target, accepted));
+                self.relays[target]
+                    .peers
+                    .insert(accepted, (source, connection));
+                self.relays[source].inbox.push_back(Input::Connected {
+                    connection,
+                    peer: Some(advertisement.id()),
+                });
+                self.relays[target].inbox.push_back(Input::Accepted {
+                    connection: accepted,
+                    peer: Some(dialler.id()),
+                });
+                self.send_message(
+                    target,
+                    accepted,
+                    SessionMessage::Welcome(Welcome {
+                        advertisement,
+                        unix_ms: self.now.unix_ms,
+                    })
+                    .into(),
+                );
+            }
+            Command::Send {
+                connection,
+                message,
+                ..
+            } => self.send_message(source, connection, message),
+            Command::Broadcast {
+                connections,
+                message,
+                ..
+            } => {
+                connections
+                    .iter()
+                    .for_each(|&connection| self.send_message(source, connection, message.clone()));
+            }
+            Command::Close { connection } => {
+                if let Some((target, connection)) = self.relays[source].peers.remove(&connection) {
+                    self.relays[target].peers.remove(&connection);
+                    self.deliver_input(
+                        source,
+                        target,
+                        Input::Closed {
+                            connection,
+                            reason: CloseReason::Disconnected,
+                        },
+                    );
+                }
+            }
+        }
+    }
+
+    fn send_message(&mut self, source: usize, connection: ConnectionId, message: Message) {
+        if let Some(&(target, connection)) = self.relays[source].peers.get(&connection) {
+            self.deliver_input(
+                source,
+                target,
+                Input::Message {
+                    connection,
+                    message,
+                },
+            );
+        }
+    }
+
+    fn deliver_input(&mut self, source: usize, target: usize, input: Input) {
+        if self.relays[source].side == self.relays[target].side {
+            self.relays[target].inbox.push_back(input);
+        }
+    }
+}

@@ -1,0 +1,3 @@
+mod harness;
+mod overlay;
+mod record_set;

@@ -1,0 +1,307 @@
+use std::time::Duration;
+
+use gust_log::fixtures::derive_key;
+use gust_log::{ChannelGrant, ControlRecord, Revocation, Signed};
+use gust_wire::*;
+
+use super::harness::*;
+use crate::control::*;
+
+fn is_revoked_everywhere(network: &TestNetwork, floor: u64) -> bool {
+    let channel = get_channel(0);
+    network
+        .relays
+        .iter()
+        .all(|relay| relay.drops_records || relay.plane.records().floor(channel) == floor)
+}
+
+fn start_with_droppers(relay_count: usize) -> TestNetwork {
+    let mut network = TestNetwork::start(relay_count);
+    network
+        .relays
+        .iter_mut()
+        .rev()
+        .take(relay_count / 5)
+        .for_each(|relay| relay.drops_records = true);
+    network
+}
+
+fn preload_revocations(network: &mut TestNetwork, channel_count: u64) {
+    for record in (0..channel_count).map(|index| create_revocation(index, 5)) {
+        for relay in &mut network.relays {
+            relay.plane.records.insert_verified(record.clone());
+        }
+    }
+}
+
+#[test]
+fn records_reach_200_relays_while_a_fifth_drop_them() {
+    let mut network = start_with_droppers(200);
+    network.submit_record(7, create_revocation(0, 5));
+    assert!(
+        network.run_until(|network| is_revoked_everywhere(network, 5))
+            <= Duration::from_millis(300)
+    );
+    network.submit_record(9, create_proof(0, [5, 6]));
+    network.run_for(Duration::from_millis(300));
+    assert!(
+        network.relays.iter().all(
+            |relay| relay.drops_records != relay.plane.records().is_compromised(get_channel(0))
+        )
+    );
+}
+
+#[test]
+fn a_small_side_of_a_partition_finds_itself_and_rejoins() {
+    let mut network = TestNetwork::start(100);
+    let side = [13, 41, 77];
+    side.iter()
+        .for_each(|&index| network.relays[index].side = 1);
+    network.submit_record(13, create_revocation(0, 5));
+    network.run_until(|network| {
+        side.iter()
+            .all(|&index| network.relays[index].plane.records().floor(get_channel(0)) == 5)
+    });
+    network.relays.iter_mut().for_each(|relay| relay.side = 0);
+    assert!(
+        network.run_until(|network| is_revoked_everywhere(network, 5)) <= Duration::from_secs(3)
+    );
+}
+
+#[test]
+fn two_complete_overlays_merge_after_a_partition() {
+    let mut network = TestNetwork::start(60);
+    network.relays[30..]
+        .iter_mut()
+        .for_each(|relay| relay.side = 1);
+    network.submit_record(0, create_revocation(0, 5));
+    network.run_for(Duration::from_secs(30));
+    assert!(
+        network
+            .relays
+            .iter()
+            .all(|relay| relay.plane.neighbour_count() >= 8)
+    );
+    network.relays.iter_mut().for_each(|relay| relay.side = 0);
+    assert!(
+        network.run_until(|network| is_revoked_everywhere(network, 5)) <= Duration::from_secs(3)
+    );
+}
+
+#[test]
+fn a_returning_relay_is_synchronized_only_with_the_revocation() {
+    let mut network = start_with_droppers(30);
+    for index in 1..=12 {
+        let floor = index as u64;
+        let old_records = network.relays[index].plane.records().clone();
+        network.relays[index].is_paused = true;
+        network.run_for(Duration::from_secs(5));
+        network.submit_record(0, create_revocation(0, floor));
+        network.run_for(Duration::from_secs(1));
+        match index % 3 {
+            0 => network.relays[index].is_paused = false,
+            1 => network.restart_relay(index, old_records),
+            _ => network.restart_relay(index, RecordSet::default()),
+        }
+        network.run_until(|network| network.relays[index].plane.is_synchronized(network.now));
+        assert_eq!(
+            network.relays[index].plane.records().floor(get_channel(0)),
+            floor
+        );
+    }
+}
+
+#[test]
+fn a_restarted_relay_that_reaches_nobody_stays_unsynchronized() {
+    let mut network = TestNetwork::start(5);
+    network.restart_relay(0, network.relays[0].plane.records().clone());
+    network.relays[0].side = 1;
+    network.run_for(Duration::from_secs(20));
+    assert!(!network.relays[0].plane.is_synchronized(network.now));
+}
+
+#[test]
+fn a_requested_channel_is_synchronized_before_the_whole_set() {
+    let mut network = TestNetwork::start(10);
+    preload_revocations(&mut network, 5000);
+    network.restart_relay(3, RecordSet::default());
+    let TestRelay { plane, outbox, .. } = &mut network.relays[3];
+    plane.request_channel(network.now, outbox, get_channel(0));
+    network.run_until(|network| {
+        network.relays[3]
+            .plane
+            .is_channel_synchronized(network.now, get_channel(0))
+    });
+    assert_eq!(network.relays[3].plane.records().floor(get_channel(0)), 5);
+    assert!(network.relays[3].plane.records().record_count() < 5000);
+    network.run_until(|network| network.relays[3].plane.is_synchronized(network.now));
+    assert_eq!(
+        network.relays[3].plane.records().digest(),
+        network.relays[0].plane.records().digest()
+    );
+}
+
+#[test]
+fn reconciliation_traffic_follows_the_difference() {
+    let [small_set_bytes, large_set_bytes] = [100, 10_000].map(|channel_count| {
+        let mut network = TestNetwork::start(2);
+        preload_revocations(&mut network, channel_count);
+        network.relays[0]
+            .plane
+            .records
+            .insert_verified(create_revocation(0, 9));
+        network.relays[1].received_bytes = 0;
+        network.run_until(|network| is_revoked_everywhere(network, 9));
+        network.relays[1].received_bytes
+    });
+    assert!(
+        large_set_bytes <= small_set_bytes * 11 / 10 && large_set_bytes < 5000,
+        "{small_set_bytes} {large_set_bytes}"
+    );
+}
+
+#[test]
+fn a_burst_of_improvements_is_coalesced_and_the_last_one_arrives() {
+    let mut network = TestNetwork::start(10);
+    network.relays[1].received_bytes = 0;
+    (1..=500).for_each(|floor| network.submit_record(0, create_revocation(0, floor)));
+    network.run_until(|network| is_revoked_everywhere(network, 500));
+    let uncoalesced_bytes =
+        500 * measure_frame(&ControlMessage::Records(vec![create_revocation(0, 1)]).into());
+    assert!(network.relays[1].received_bytes < uncoalesced_bytes / 2);
+}
+
+fn send_submission(
+    plane: &mut ControlPlane,
+    outbox: &mut Outbox,
+    connection: u64,
+    record: ControlRecord,
+) {
+    plane.handle_input(
+        START,
+        outbox,
+        Input::Message {
+            connection: ConnectionId(connection),
+            message: ControlMessage::Submit(record).into(),
+        },
+    );
+}
+
+fn poll_reply(outbox: &mut Outbox) -> Option<ControlMessage> {
+    match outbox.poll_command()? {
+        Command::Send {
+            message: Message::Control(message),
+            ..
+        } => Some(message),
+        command => panic!("unexpected {command:?}"),
+    }
+}
+
+/// Completes every write, and returns the other events.
+fn drain_events(
+    plane: &mut ControlPlane,
+    outbox: &mut Outbox,
+    is_disk_working: bool,
+) -> Vec<ControlEvent> {
+    let mut events = Vec::new();
+    while let Some(event) = plane.poll_event() {
+        match event {
+            ControlEvent::Persist { batch, .. } if is_disk_working => {
+                plane.handle_persisted(outbox, batch)
+            }
+            ControlEvent::Persist { batch, .. } => plane.handle_persist_failed(outbox, batch),
+            event => events.push(event),
+        }
+    }
+    events
+}
+
+fn start_single_relay(admission: Admission) -> (ControlPlane, Outbox) {
+    let (mut plane, mut outbox) = (
+        ControlPlane::new(create_config(0, admission), RecordSet::default(), START),
+        Outbox::default(),
+    );
+    plane.handle_timeout(START, &mut outbox);
+    assert!(drain_events(&mut plane, &mut outbox, true).contains(&ControlEvent::Synchronized));
+    (plane, outbox)
+}
+
+#[test]
+fn a_submission_is_acknowledged_only_once_durable() {
+    let (mut plane, mut outbox) = start_single_relay(Admission::Open);
+    let key = create_revocation(0, 5).key();
+    send_submission(&mut plane, &mut outbox, 1, create_revocation(0, 5));
+    assert_eq!(poll_reply(&mut outbox), None);
+    drain_events(&mut plane, &mut outbox, false);
+    assert_eq!(
+        poll_reply(&mut outbox),
+        Some(ControlMessage::Refused {
+            key,
+            reason: SubmitRefusal::StorageFailed
+        })
+    );
+    assert_eq!(plane.records().floor(get_channel(0)), 5);
+
+    send_submission(&mut plane, &mut outbox, 1, create_revocation(0, 4));
+    assert_eq!(poll_reply(&mut outbox), None);
+    plane.handle_timeout(START + Duration::from_secs(1), &mut outbox);
+    drain_events(&mut plane, &mut outbox, true);
+    assert_eq!(
+        poll_reply(&mut outbox),
+        Some(ControlMessage::Stored { key, version: 5 })
+    );
+}
+
+#[test]
+fn a_flood_of_forged_records_costs_one_check_and_blocks_no_other_connection() {
+    let (mut plane, mut outbox) = start_single_relay(Admission::Open);
+    for floor in 100..1100 {
+        let forged = Signed::from_parts(
+            Revocation {
+                channel: get_channel(0),
+                floor,
+            },
+            [7; 64],
+        );
+        send_submission(
+            &mut plane,
+            &mut outbox,
+            1,
+            ControlRecord::Revocation(forged),
+        );
+    }
+    send_submission(&mut plane, &mut outbox, 3, create_revocation(0, 5));
+    let events = drain_events(&mut plane, &mut outbox, true);
+    assert!(
+        matches!(
+            events[..],
+            [
+                ControlEvent::Rejected { .. },
+                ControlEvent::RecordAccepted(_)
+            ]
+        ),
+        "{events:?}"
+    );
+    assert_eq!(plane.records().floor(get_channel(0)), 5);
+}
+
+#[test]
+fn a_closed_network_stores_records_of_granted_channels_only() {
+    let (mut plane, mut outbox) = start_single_relay(Admission::Granted);
+    let create_grant = |label| {
+        let signer = derive_key(label, 0);
+        ControlRecord::Grant(Signed::sign(
+            ChannelGrant {
+                authority: signer.public_key(),
+                channel: get_channel(0),
+            },
+            &signer,
+        ))
+    };
+    assert!(!plane.submit_record(START, &mut outbox, create_grant("identity")));
+    assert!(!plane.submit_record(START, &mut outbox, create_revocation(0, 5)));
+    assert!(!plane.is_admitted(get_channel(0)));
+    assert!(plane.submit_record(START, &mut outbox, create_grant("authority")));
+    assert!(plane.submit_record(START, &mut outbox, create_revocation(0, 5)));
+    assert!(plane.is_admitted(get_channel(0)));
+}
