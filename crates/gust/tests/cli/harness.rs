@@ -1,0 +1,352 @@
+//! Starts clusters and client processes, and reads their events.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::process::{Child, ChildStdin, Command, Output, Stdio};
+use std::sync::{Condvar, Mutex};
+use std::time::{Duration, Instant};
+
+pub use rustix::process::Signal;
+use rustix::process::{Pid, kill_process};
+use serde::Deserialize;
+use serde_json::Value;
+use tempfile::TempDir;
+
+/// Bounds waits that no promise bounds, generously enough for a busy two-core machine.
+pub const TIMEOUT: Duration = Duration::from_secs(60);
+
+pub fn create_command(arguments: &[&str]) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_gust"));
+    command.args(arguments).stdin(Stdio::null());
+    command
+}
+
+/// Creates a command that runs in `directory` and has its XDG directories there.
+pub fn create_command_in(directory: &Path, arguments: &[&str]) -> Command {
+    let mut command = create_command(arguments);
+    command
+        .current_dir(directory)
+        .env("XDG_CONFIG_HOME", directory.join("config"))
+        .env("XDG_STATE_HOME", directory.join("state"));
+    command
+}
+
+/// Asserts success and returns the trimmed standard output.
+#[track_caller]
+pub fn assert_success(output: Output) -> String {
+    assert!(
+        output.status.success(),
+        "{}: {}",
+        output.status,
+        String::from_utf8_lossy(&output.stderr)
+    );
+    String::from_utf8(output.stdout).unwrap().trim().to_owned()
+}
+
+/// Asserts the exit code and that standard error contains `expected`.
+#[track_caller]
+pub fn assert_failure(output: Output, exit_code: i32, expected: &str) {
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert_eq!(output.status.code(), Some(exit_code), "{stderr}");
+    assert!(stderr.contains(expected), "{stderr}");
+}
+
+#[track_caller]
+pub fn wait_until(description: &str, timeout: Duration, mut condition: impl FnMut() -> bool) {
+    let start = Instant::now();
+    while !condition() {
+        assert!(
+            start.elapsed() < timeout,
+            "timeout after {timeout:?}: {description}"
+        );
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+pub fn generate_bytes(seed: u64, length: usize) -> Vec<u8> {
+    let mut bytes = vec![0; length];
+    fastrand::Rng::with_seed(seed).fill(&mut bytes);
+    bytes
+}
+
+pub fn send_signal(pid: u32, signal: Signal) {
+    let _ = kill_process(Pid::from_raw(pid as i32).unwrap(), signal);
+}
+
+/// A background process, killed on drop. Its standard error is printed if the test fails.
+pub struct Process {
+    pub child: Child,
+    /// `DIRECTORY/NAME`, to which `.log`, `.out` and `.jsonl` are appended.
+    path_stem: PathBuf,
+}
+
+impl Process {
+    /// Starts `gust` with piped standard input, and standard output in `NAME.out`.
+    pub fn spawn(directory: &Path, name: &str, arguments: &[&str]) -> Self {
+        let path_stem = directory.join(name);
+        let [stdout, stderr] = ["out", "log"]
+            .map(|extension| File::create(path_stem.with_extension(extension)).unwrap());
+        let child = create_command_in(directory, arguments)
+            .stdin(Stdio::piped())
+            .stdout(stdout)
+            .stderr(stderr)
+            .spawn()
+            .unwrap();
+        Self { child, path_stem }
+    }
+
+    pub fn take_stdin(&mut self) -> ChildStdin {
+        self.child.stdin.take().unwrap()
+    }
+
+    /// Writes `bytes` to standard input at `bytes_per_second` on a thread, then closes it.
+    pub fn feed_stdin(&mut self, bytes: &[u8], bytes_per_second: usize) {
+        let (mut stdin, bytes) = (self.take_stdin(), bytes.to_vec());
+        std::thread::spawn(move || {
+            bytes
+                .chunks(bytes_per_second.div_ceil(20))
+                .try_for_each(|chunk| {
+                    std::thread::sleep(Duration::from_millis(50));
+                    stdin.write_all(chunk)
+                })
+        });
+    }
+
+    pub fn read_stdout(&self) -> Vec<u8> {
+        fs::read(self.path_stem.with_extension("out")).unwrap()
+    }
+
+    pub fn read_stderr(&self) -> String {
+        fs::read_to_string(self.path_stem.with_extension("log")).unwrap_or_default()
+    }
+
+    /// Returns the events named `name` that have been written so far.
+    pub fn read_events(&self, name: &str) -> Vec<Value> {
+        let text = fs::read_to_string(self.path_stem.with_extension("jsonl")).unwrap_or_default();
+        let lines = text
+            .split_inclusive('\n')
+            .filter(|line| line.ends_with('\n'));
+        lines
+            .map(|line| serde_json::from_str::<Value>(line).unwrap())
+            .filter(|event| event["event"] == name)
+            .collect()
+    }
+
+    /// Waits for `count` events named `name`, and returns the newest.
+    #[track_caller]
+    pub fn wait_for_events(&self, name: &str, count: usize) -> Value {
+        wait_until(&format!("{count} {name} events"), TIMEOUT, || {
+            self.read_events(name).len() >= count
+        });
+        self.read_events(name).pop().unwrap()
+    }
+
+    /// Waits until the viewer's newest state is `state`.
+    #[track_caller]
+    pub fn wait_for_state(&self, state: &str, timeout: Duration) {
+        wait_until(&format!("state {state}"), timeout, || {
+            self.read_events("state")
+                .last()
+                .is_some_and(|event| event["state"] == state)
+        });
+    }
+
+    #[track_caller]
+    pub fn wait_for_exit(&mut self) -> Option<i32> {
+        wait_until("process exit", TIMEOUT, || {
+            self.child.try_wait().unwrap().is_some()
+        });
+        self.child.wait().unwrap().code()
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+        if std::thread::panicking() {
+            eprintln!(
+                "--- {} ---\n{}",
+                self.path_stem.display(),
+                self.read_stderr()
+            );
+        }
+    }
+}
+
+/// One entry of `cluster.json`.
+#[derive(Clone, Deserialize)]
+pub struct RelayEntry {
+    pub id: String,
+    pub domain: String,
+    pub address: String,
+    pub admin_address: String,
+    pub pid: u32,
+    pub config: String,
+    pub data_directory: PathBuf,
+}
+
+/// `gust cluster up` in a temporary directory that also holds `network.toml` and `identity.key`.
+/// Commands run in that directory, so arguments can be relative paths.
+pub struct Cluster {
+    pub relays: Vec<RelayEntry>,
+    /// The channel ID of `identity.key`.
+    pub channel: String,
+    supervisor: Process,
+    restarted_relays: Vec<Process>,
+    directory: TempDir,
+    _permit: CorePermit,
+}
+
+impl Cluster {
+    pub fn start(relay_count: usize, domain_count: usize) -> Self {
+        let _permit = CorePermit::acquire(1 + relay_count / 10);
+        let directory = TempDir::new().unwrap();
+        let counts = [relay_count, domain_count].map(|count| count.to_string());
+        let supervisor = Process::spawn(
+            directory.path(),
+            "cluster",
+            &[
+                "cluster",
+                "up",
+                "--relays",
+                &counts[0],
+                "--domains",
+                &counts[1],
+                "--directory",
+                ".",
+            ],
+        );
+        let mut cluster = Self {
+            relays: Vec::new(),
+            channel: String::new(),
+            supervisor,
+            restarted_relays: Vec::new(),
+            directory,
+            _permit,
+        };
+        wait_until("cluster.json", TIMEOUT, || {
+            cluster.path("cluster.json").exists()
+        });
+        let mut manifest: Value =
+            serde_json::from_slice(&fs::read(cluster.path("cluster.json")).unwrap()).unwrap();
+        cluster.relays = serde_json::from_value(manifest["relays"].take()).unwrap();
+        cluster.channel =
+            assert_success(cluster.run(&["key", "generate", "--output", "identity.key"]));
+        cluster
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name)
+    }
+
+    /// Runs `gust` to completion.
+    pub fn run(&self, arguments: &[&str]) -> Output {
+        create_command_in(self.directory.path(), arguments)
+            .output()
+            .unwrap()
+    }
+
+    /// Starts `gust ARGUMENTS --network network.toml --events NAME.jsonl`.
+    pub fn spawn_client(&self, name: &str, arguments: &[&str]) -> Process {
+        let events = format!("{name}.jsonl");
+        Process::spawn(
+            self.directory.path(),
+            name,
+            &[
+                arguments,
+                &["--network", "network.toml", "--events", &events],
+            ]
+            .concat(),
+        )
+    }
+
+    /// Starts `gust publish --identity identity.key ARGUMENTS`.
+    pub fn spawn_publisher(&self, name: &str, arguments: &[&str]) -> Process {
+        self.spawn_client(
+            name,
+            &[&["publish", "--identity", "identity.key"], arguments].concat(),
+        )
+    }
+
+    /// Starts `gust watch CHANNEL --output - ARGUMENTS`.
+    pub fn spawn_viewer(&self, name: &str, arguments: &[&str]) -> Process {
+        self.spawn_client(
+            name,
+            &[&["watch", &self.channel, "--output", "-"], arguments].concat(),
+        )
+    }
+
+    /// Returns the index of the relay with this ID or address.
+    pub fn find_relay(&self, id_or_address: &Value) -> usize {
+        self.relays
+            .iter()
+            .position(|relay| *id_or_address == relay.id || *id_or_address == relay.address)
+            .unwrap()
+    }
+
+    pub fn signal_relay(&self, index: usize, signal: Signal) {
+        send_signal(self.relays[index].pid, signal);
+    }
+
+    /// Kills a relay and waits until its port is closed.
+    pub fn kill_relay(&self, index: usize) {
+        self.signal_relay(index, Signal::KILL);
+        wait_until("relay exit", TIMEOUT, || {
+            std::net::TcpStream::connect(&self.relays[index].address).is_err()
+        });
+    }
+
+    /// Starts a killed relay from its config, without waiting for readiness.
+    pub fn restart_relay(&mut self, index: usize) {
+        let name = format!("restart-{}", self.restarted_relays.len());
+        let process = Process::spawn(
+            self.directory.path(),
+            &name,
+            &["relay", "run", "--config", &self.relays[index].config],
+        );
+        self.relays[index].pid = process.child.id();
+        self.restarted_relays.push(process);
+    }
+
+    /// Returns the HTTP response, headers included, from a relay's admin address.
+    pub fn request_admin(&self, index: usize, path: &str) -> std::io::Result<String> {
+        let mut stream = std::net::TcpStream::connect(&self.relays[index].admin_address)?;
+        stream.write_all(format!("GET {path} HTTP/1.0\r\nHost: localhost\r\n\r\n").as_bytes())?;
+        std::io::read_to_string(stream)
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        send_signal(self.supervisor.child.id(), Signal::TERM);
+        let _ = self.supervisor.child.wait();
+    }
+}
+
+/// Reserves cores, so that concurrent clusters do not starve each other.
+struct CorePermit(usize);
+
+static RESERVED_CORE_COUNT: Mutex<usize> = Mutex::new(0);
+static CORES_RELEASED: Condvar = Condvar::new();
+
+impl CorePermit {
+    fn acquire(core_count: usize) -> Self {
+        let total_count = std::thread::available_parallelism().unwrap().get();
+        let is_full = |reserved_count: &mut usize| {
+            *reserved_count > 0 && *reserved_count + core_count > total_count
+        };
+        *CORES_RELEASED
+            .wait_while(RESERVED_CORE_COUNT.lock().unwrap(), is_full)
+            .unwrap() += core_count;
+        Self(core_count)
+    }
+}
+
+impl Drop for CorePermit {
+    fn drop(&mut self) {
+        *RESERVED_CORE_COUNT.lock().unwrap() -= self.0;
+        CORES_RELEASED.notify_all();
+    }
+}
