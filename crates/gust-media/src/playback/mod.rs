@@ -26,6 +26,16 @@ pub struct PlayedPart {
     pub init: Option<Bytes>,
 }
 
+impl From<&gust_log::VerifiedPart> for PlayedPart {
+    fn from(part: &gust_log::VerifiedPart) -> Self {
+        Self {
+            payload: part.payload.bytes().clone(),
+            is_keyframe: part.header.flags.is_keyframe,
+            init: part.init.as_ref().map(|init| init.bytes().clone()),
+        }
+    }
+}
+
 /// A complete fragment whose preceding frames, back to a keyframe, have all been emitted.
 #[derive(Debug, Clone)]
 pub struct Fragment {
