@@ -3,6 +3,7 @@
 //! The state machines of the other crates perform no I/O. [`Driver`] runs a client's on tokio, and
 //! [`server::Server`] runs a relay's on all cores.
 
+pub mod client;
 mod clock;
 mod driver;
 pub mod files;

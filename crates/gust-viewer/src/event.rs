@@ -1,5 +1,7 @@
 //! What a viewer tells its application.
 
+use std::ops::Range;
+
 use gust_log::{
     ChannelId, ConflictProof, ControlRecord, Position, Rejection, RelayId, VerifiedHeader,
     VerifiedPart,
@@ -113,6 +115,20 @@ pub enum ViewerWarning {
 impl Gap {
     /// The part index that stands for a segment's last part, whichever that is.
     pub const END_OF_SEGMENT: u16 = u16::MAX;
+
+    /// Creates the gap that covers the non-empty range `positions`.
+    pub(crate) fn from_range(positions: Range<Position>, reason: GapReason) -> Self {
+        let Position { sequence, part } = positions.end;
+        let last = match part.checked_sub(1) {
+            Some(part) => Position::new(sequence, part),
+            None => Position::new(sequence.saturating_sub(1), Self::END_OF_SEGMENT),
+        };
+        Self {
+            first: positions.start,
+            last,
+            reason,
+        }
+    }
 }
 
 impl GapReason {

@@ -6,4 +6,4 @@ mod viewer;
 
 pub use config::{Playback, StartAt, ViewerConfig};
 pub use event::{Gap, GapReason, Play, ViewerEvent, ViewerState, ViewerWarning};
-pub use viewer::Viewer;
+pub use viewer::{ChannelState, ChannelStatus, StatusQuery, Viewer};

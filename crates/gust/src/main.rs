@@ -25,6 +25,10 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Watch a channel, writing its verified payload in order
+    Watch(commands::watch::WatchArgs),
+    /// Print a channel's verified state
+    Status(commands::status::StatusArgs),
     /// Print a shell completion script
     Completions { shell: clap_complete::Shell },
 }
@@ -46,6 +50,8 @@ async fn main() {
 
 async fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
+        Command::Watch(args) => commands::watch::run_watch(args).await,
+        Command::Status(args) => commands::status::run_status(args).await,
         Command::Completions { shell } => {
             clap_complete::generate(shell, &mut Cli::command(), "gust", &mut std::io::stdout());
             Ok(())

@@ -1,79 +1,269 @@
 //! The viewer state machine.
+//!
+//! [`Viewer`] owns what outlives a channel switch: the [`pool`] of connections and the revocation
+//! state. A [`session`] owns the rest. It verifies messages in [`receive`], orders parts in the
+//! [`timeline`], picks relays in [`search`] and [`supply`], and judges liveness in [`state`].
 
-use std::collections::VecDeque;
+mod backfill;
+mod clock;
+mod display;
+mod events;
+mod link;
+mod pool;
+mod receive;
+mod search;
+mod session;
+mod state;
+mod status;
+mod supply;
+mod timeline;
+mod window;
 
-use gust_log::ChannelId;
-use gust_wire::{Command, Input, Instant, Node, Now, Outbox};
+use std::collections::BTreeMap;
 
+use gust_log::{ChannelControl, ChannelId, Hash, Rejection};
+use gust_wire::{
+    CloseReason, Command, Input, Instant, LiveMessage, Message, Node, Now, SessionMessage,
+};
+
+use self::clock::PublisherClock;
+use self::events::EventQueue;
+use self::pool::{Pool, REDIAL_DELAY};
+use self::search::REJECTION_BACKOFF;
+use self::session::{Session, Urgency};
+pub use self::status::{ChannelState, ChannelStatus, StatusQuery};
+use self::timeline::Timeline;
 use crate::{StartAt, ViewerConfig, ViewerEvent, ViewerState};
 
 /// Watches one channel at a time through untrusted relays.
+///
+/// Drive it as a [`Node`], and drain [`Viewer::poll_event`] after every call that takes `&mut self`.
 #[derive(Debug)]
 pub struct Viewer {
-    outbox: Outbox,
-    events: VecDeque<ViewerEvent>,
-    channel: Option<ChannelId>,
+    pool: Pool,
+    events: EventQueue,
+    session: Option<Session>,
+    /// The records of channels watched earlier, if they have any.
+    controls: BTreeMap<ChannelId, Box<ChannelControl>>,
+    /// Hashed for each session, so that no nonce is valid in two.
+    secret: Hash,
 }
 
 impl Viewer {
     /// Creates an idle viewer. `seed` must be secret and random: freshness nonces derive from it.
-    pub fn new(_config: ViewerConfig, _seed: [u8; 32]) -> Self {
+    pub fn new(config: ViewerConfig, seed: [u8; 32]) -> Self {
+        // Relays can observe the generator's output, so it gets a one-way derivative of the seed.
+        let rng_seed = Hash::compute(&[b"gust/viewer-rng", &seed[..]].concat());
+        let rng = fastrand::Rng::with_seed(u64::from_le_bytes(rng_seed.0.as_chunks().0[0]));
         Self {
-            outbox: Outbox::default(),
-            events: VecDeque::new(),
-            channel: None,
+            pool: Pool::new(config, rng),
+            events: EventQueue::default(),
+            session: None,
+            controls: BTreeMap::new(),
+            secret: Hash(seed),
         }
     }
 
     /// Starts a session, ending the current one. Connections and revocation state are kept.
-    pub fn watch(&mut self, _now: Now, channel: ChannelId, _start: StartAt) {
-        self.channel = Some(channel);
-        self.events
-            .push_back(ViewerEvent::State(ViewerState::Starting));
+    pub fn watch(&mut self, now: Now, channel: ChannelId, start: StartAt) {
+        let is_raid = self
+            .session
+            .as_ref()
+            .is_some_and(|session| session.raid_target.as_deref() == Some(&channel));
+        let previous_source = self.pool.find_source();
+        self.end_session();
+        let control = self.controls.remove(&channel);
+        let control = control.map_or_else(|| ChannelControl::new(channel), |control| *control);
+        self.secret = Hash::compute(&self.secret.0);
+        let clock = PublisherClock::new(now, self.secret);
+        let timeline = Timeline::new(now, clock, self.pool.config.playback, start);
+        self.events.push(ViewerEvent::State(ViewerState::Starting));
+        for record in control.to_records() {
+            self.events.push_record(record);
+        }
+        let session = self
+            .session
+            .insert(Session::new(now, control, timeline, start));
+        session.subscribe_open_links(now, &mut self.pool, previous_source.filter(|_| is_raid));
+        self.advance_session(now, Urgency::Maintain);
     }
 
     /// Ends the session and closes every connection. Revocation state is kept.
     pub fn leave(&mut self) {
-        self.channel = None;
+        self.pool.close_all_links();
+        self.end_session();
     }
 
     /// Reports the capture time of the frame on display, for [`crate::Playback::Reported`].
-    pub fn handle_displayed(&mut self, _now: Now, _capture_time_ms: u64) {}
+    pub fn handle_displayed(&mut self, now: Now, capture_time_ms: u64) {
+        if let Some(session) = &mut self.session {
+            session.timeline.display.handle_report(capture_time_ms);
+        }
+        self.advance_session(now, Urgency::Release);
+    }
 
     /// Stops or resumes the release of parts. Control records keep arriving, and memory is bounded.
-    pub fn set_paused(&mut self, _now: Now, _is_paused: bool) {}
+    /// While paused, [`Viewer::poll_event`] holds back `Play`, `Gap` and `State(Ended)`.
+    pub fn set_paused(&mut self, now: Now, is_paused: bool) {
+        if std::mem::replace(&mut self.events.is_paused, is_paused) != is_paused {
+            self.advance_session(now, Urgency::Release);
+        }
+    }
 
     /// Returns the next event.
     pub fn poll_event(&mut self) -> Option<ViewerEvent> {
-        self.events.pop_front()
+        self.events.pop()
     }
 
     /// Returns the channel of the current session.
     pub fn channel(&self) -> Option<ChannelId> {
-        self.channel
+        self.session.as_ref().map(Session::channel)
     }
 
     /// Returns the state of the current session.
     pub fn state(&self) -> ViewerState {
-        ViewerState::Starting
+        self.session
+            .as_ref()
+            .map_or(ViewerState::Starting, |session| session.state)
     }
 
     /// Returns the age of the media on display.
-    pub fn lag_ms(&self, _now: Now) -> Option<u64> {
-        None
+    pub fn lag_ms(&self, now: Now) -> Option<u64> {
+        let lag_ms = self
+            .session
+            .as_ref()?
+            .get_display_lag_ms(now, &self.events)?;
+        Some(lag_ms.max(0) as u64)
+    }
+
+    fn end_session(&mut self) {
+        let Some(mut session) = self.session.take() else {
+            return;
+        };
+        let channel = session.channel();
+        session.stop_backfill(&mut self.pool);
+        for link in &mut self.pool.links {
+            if std::mem::take(&mut link.feed).mode.is_some() {
+                link.has_switched = true;
+                self.pool
+                    .outbox
+                    .send_control(link.connection, LiveMessage::Unsubscribe(channel));
+            }
+        }
+        if !session.control.to_records().is_empty() {
+            self.controls.insert(channel, Box::new(session.control));
+        }
+        self.events.remove_media();
+    }
+
+    fn advance_session(&mut self, now: Now, urgency: Urgency) {
+        if let Some(session) = &mut self.session {
+            session.advance(now, urgency, &mut self.pool, &mut self.events);
+        }
+    }
+
+    fn handle_link_input(
+        &mut self,
+        now: Now,
+        index: usize,
+        input: Input,
+    ) -> Result<Urgency, Rejection> {
+        let Self {
+            pool,
+            events,
+            session: Some(session),
+            ..
+        } = self
+        else {
+            return Ok(Urgency::Release);
+        };
+        match input {
+            Input::Connected { peer, .. } => {
+                pool.links[index].handle_connected(now.instant, peer);
+                session.subscribe_new_link(now, pool, index);
+            }
+            Input::Message { message, .. } => {
+                return handle_message(now, index, message, session, pool, events);
+            }
+            Input::Closed {
+                reason: CloseReason::InvalidFrame(rejection),
+                ..
+            } => return Err(rejection),
+            Input::Closed { .. } => pool.close_link(now.instant, index, REDIAL_DELAY),
+            Input::Accepted { .. } | Input::Overflowed { .. } => {}
+        }
+        Ok(Urgency::Maintain)
     }
 }
 
-impl Node for Viewer {
-    fn handle_input(&mut self, _now: Now, _input: Input) {}
+fn handle_message(
+    now: Now,
+    index: usize,
+    message: Message,
+    session: &mut Session,
+    pool: &mut Pool,
+    events: &mut EventQueue,
+) -> Result<Urgency, Rejection> {
+    let link = &mut pool.links[index];
+    link.active_at = now.instant;
+    if let Message::Session(SessionMessage::Welcome(welcome)) = message {
+        pool.handle_welcome(now.instant, index, welcome)?;
+        return Ok(Urgency::Release);
+    }
+    if link.advertisement.is_none() {
+        return Err(Rejection::Malformed("the first message is not Welcome"));
+    }
+    link.deadline = None;
+    match message {
+        Message::Live(message) => {
+            return session.handle_live_message(now, index, message, pool, events);
+        }
+        Message::Control(message) => session.handle_control_message(now, message, pool, events)?,
+        Message::Session(SessionMessage::Relays { relays, .. }) => {
+            let connection = link.connection;
+            pool.handle_relays(connection, relays);
+        }
+        Message::Session(SessionMessage::Draining) if !pool.config.is_pinned => {
+            pool.close_link(now.instant, index, REJECTION_BACKOFF);
+        }
+        _ => return Ok(Urgency::Release),
+    }
+    Ok(Urgency::Maintain)
+}
 
-    fn handle_timeout(&mut self, _now: Now) {}
+impl Node for Viewer {
+    fn handle_input(&mut self, now: Now, input: Input) {
+        let Some(session) = &mut self.session else {
+            return;
+        };
+        session.timeline.clock.observe_time(now);
+        let Some(index) = self.pool.find_index(input.connection()) else {
+            session.handle_backfill_input(now, input, &mut self.pool);
+            return self.advance_session(now, Urgency::Release);
+        };
+        let urgency = self
+            .handle_link_input(now, index, input)
+            .unwrap_or_else(|rejection| {
+                self.events
+                    .push_rejection(self.pool.links[index].relay(), rejection);
+                if !rejection.is_misbehaviour() {
+                    return Urgency::Release;
+                }
+                self.pool.ban_link(now.instant, index);
+                Urgency::Maintain
+            });
+        self.advance_session(now, urgency);
+    }
+
+    fn handle_timeout(&mut self, now: Now) {
+        self.advance_session(now, Urgency::Release);
+    }
 
     fn poll_timeout(&self) -> Option<Instant> {
-        None
+        self.session.as_ref().map(|session| session.wake_at)
     }
 
     fn poll_command(&mut self) -> Option<Command> {
-        self.outbox.poll_command()
+        self.pool.outbox.poll_command()
     }
 }

@@ -1,0 +1,133 @@
+//! Watches a channel, or queries its state.
+
+use std::io;
+
+use gust_log::ChannelId;
+use gust_viewer::{
+    ChannelStatus, StartAt, StatusQuery, Viewer, ViewerConfig, ViewerEvent, ViewerState,
+    ViewerWarning,
+};
+
+use crate::{ConnectionFailure, Driver, DriverOptions};
+
+/// Watches one channel at a time, and yields its verified parts in order.
+///
+/// A watcher spawns no task: its connections make progress only while [`Watcher::next_event`] is
+/// being awaited. A consumer that cannot take more media calls [`Watcher::set_paused`] and keeps
+/// awaiting events, so that it still learns of revocations.
+///
+/// ```no_run
+/// use gust_net::client::Watcher;
+/// use gust_viewer::{StartAt, ViewerConfig, ViewerEvent, ViewerState};
+///
+/// # async fn run(link: gust_wire::ShareLink) -> std::io::Result<()> {
+/// let mut watcher = Watcher::new(ViewerConfig::new(&link.network))?;
+/// watcher.watch(link.channel, StartAt::Live);
+/// loop {
+///     match watcher.next_event().await {
+///         ViewerEvent::Play(play) => println!("{} verified bytes", play.part.payload.len()),
+///         ViewerEvent::State(ViewerState::Ended) => return Ok(()),
+///         _ => {}
+///     }
+/// }
+/// # }
+/// ```
+pub struct Watcher {
+    driver: Driver<Viewer>,
+}
+
+/// Why [`query_status`] has no result.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the error messages document the variants")]
+pub enum StatusError {
+    #[error("cannot read the system's random source")]
+    Random(#[from] io::Error),
+    #[error("no relay of the network is reachable; the last failure was {0}")]
+    Unreachable(String),
+    #[error(transparent)]
+    Failed(ViewerWarning),
+}
+
+impl Watcher {
+    /// Creates an idle watcher. Fails only if the system's random source does.
+    pub fn new(config: ViewerConfig) -> io::Result<Self> {
+        Self::with_options(config, DriverOptions::default())
+    }
+
+    /// Like [`Watcher::new`], with another clock or dialer.
+    pub fn with_options(config: ViewerConfig, options: DriverOptions) -> io::Result<Self> {
+        let driver = Driver::new(Viewer::new(config, generate_seed()?), options);
+        Ok(Self { driver })
+    }
+
+    /// Starts a session, ending the current one. Connections and revocation state are kept.
+    pub fn watch(&mut self, channel: ChannelId, start: StartAt) {
+        let now = self.driver.now();
+        self.driver.node_mut().watch(now, channel, start);
+    }
+
+    /// Performs I/O until there is an event. Cancel-safe.
+    pub async fn next_event(&mut self) -> ViewerEvent {
+        loop {
+            if let Some(event) = self.driver.node_mut().poll_event() {
+                return event;
+            }
+            self.driver.step().await;
+        }
+    }
+
+    /// See [`Viewer::set_paused`].
+    pub fn set_paused(&mut self, is_paused: bool) {
+        let now = self.driver.now();
+        self.driver.node_mut().set_paused(now, is_paused);
+    }
+
+    /// See [`Viewer::handle_displayed`].
+    pub fn report_displayed(&mut self, capture_time_ms: u64) {
+        let now = self.driver.now();
+        self.driver
+            .node_mut()
+            .handle_displayed(now, capture_time_ms);
+    }
+
+    /// Returns the state of the current session.
+    pub fn state(&self) -> ViewerState {
+        self.driver.node().state()
+    }
+
+    /// Returns the age of the media on display.
+    pub fn lag_ms(&self) -> Option<u64> {
+        self.driver.node().lag_ms(self.driver.now())
+    }
+
+    /// Returns the latest connection failure, which explains [`ViewerWarning::Unreachable`].
+    pub fn last_failure(&self) -> Option<&ConnectionFailure> {
+        self.driver.last_failure()
+    }
+}
+
+/// Returns the verified state of `channel`, without downloading media.
+pub async fn query_status(
+    config: ViewerConfig,
+    channel: ChannelId,
+) -> Result<ChannelStatus, StatusError> {
+    let options = DriverOptions::default();
+    let query = StatusQuery::new(options.clock.now(), config, channel, generate_seed()?);
+    let mut driver = Driver::new(query, options);
+    loop {
+        driver.step().await;
+        match (driver.node_mut().poll_result(), driver.last_failure()) {
+            (None, _) => {}
+            (Some(Err(ViewerWarning::Unreachable)), Some(failure)) => {
+                return Err(StatusError::Unreachable(failure.to_string()));
+            }
+            (Some(result), _) => return result.map_err(StatusError::Failed),
+        }
+    }
+}
+
+fn generate_seed() -> io::Result<[u8; 32]> {
+    let mut seed = [0; 32];
+    getrandom::fill(&mut seed).map_err(io::Error::other)?;
+    Ok(seed)
+}

@@ -1,0 +1,201 @@
+//! Bounds on the publisher's clock, from freshness proofs.
+//!
+//! A statement signed at publisher time `T` over a nonce created at local time `t` shows that the
+//! publisher's clock reads at most `T + (now - t)`. Delaying the answer only loosens that bound.
+
+use std::time::Duration;
+
+use gust_log::{
+    BroadcastId, CLOCK_TOLERANCE_SECONDS, Delegated, FreshnessStatement, Hash, PartHeader,
+};
+use gust_wire::{Instant, Now};
+
+/// A proof is renewed at this age, long before drift matters.
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(60);
+/// The bound loosens by 1 ms a second: two clocks that NTP slews at its limit of 500 ppm.
+const DRIFT_DIVISOR: i64 = 1000;
+/// A smaller divergence of the wall and monotonic clocks is added to the bound. A larger one may
+/// be a suspend or a clock step, which only a new proof tells apart.
+const MAX_DIVERGENCE_MS: i64 = 500;
+/// Divergence below this is rounding, or preemption between the two clock readings.
+const MIN_DIVERGENCE_MS: i64 = 50;
+/// A proof must tighten the bound by this much to be worth a signature check.
+const MIN_IMPROVEMENT_MS: i64 = 100;
+/// Sequences by which a header may exceed the proven clock, for rounding at segment boundaries.
+const SEQUENCE_TOLERANCE: i64 = 2;
+
+/// Estimates the publisher's clock. Without a proof, the estimate is the wall clock.
+#[derive(Debug)]
+pub(super) struct PublisherClock {
+    secret: Hash,
+    /// The newest proof first. The second keeps the playing broadcast proven while a rival or a
+    /// successor appears.
+    proofs: [Option<Proof>; 2],
+    /// Wall clock minus monotonic clock.
+    wall_offset_ms: i64,
+    /// Nonces created before this instant may predate a suspend.
+    valid_from: Instant,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Proof {
+    broadcast: BroadcastId,
+    serial: u64,
+    challenged_at: Instant,
+    publisher_time_ms: i64,
+    round_trip_ms: i64,
+}
+
+impl PublisherClock {
+    pub fn new(now: Now, secret: Hash) -> Self {
+        Self {
+            secret,
+            proofs: [None; 2],
+            wall_offset_ms: get_wall_offset_ms(now),
+            valid_from: now.instant,
+        }
+    }
+
+    /// Accounts for time that the monotonic clock may have missed.
+    pub fn observe_time(&mut self, now: Now) {
+        let divergence_ms = get_wall_offset_ms(now) - self.wall_offset_ms;
+        if divergence_ms.abs() < MIN_DIVERGENCE_MS {
+            return;
+        }
+        self.wall_offset_ms += divergence_ms;
+        if divergence_ms > MAX_DIVERGENCE_MS {
+            self.valid_from = now.instant;
+        } else if divergence_ms > 0 {
+            for proof in self.proofs.iter_mut().flatten() {
+                proof.publisher_time_ms += divergence_ms;
+            }
+        }
+    }
+
+    /// Returns an unpredictable nonce that encodes `now`, so that no pending nonce is stored.
+    pub fn create_nonce(&self, now: Instant) -> Hash {
+        let mut input = [0; 40];
+        input[..32].copy_from_slice(&self.secret.0);
+        input[32..].copy_from_slice(&now.as_micros().to_le_bytes());
+        let mut nonce = Hash::compute(&input);
+        nonce.0[..8].copy_from_slice(&input[32..]);
+        nonce
+    }
+
+    /// Returns when this session created `nonce`, if it did and the nonce is still valid.
+    pub fn get_nonce_time(&self, nonce: Hash) -> Option<Instant> {
+        let created_at = Instant::from_micros(u64::from_le_bytes(*nonce.0.first_chunk()?));
+        (created_at >= self.valid_from && self.create_nonce(created_at) == nonce)
+            .then_some(created_at)
+    }
+
+    /// Returns whether `statement`, if authentic, should replace the current proof.
+    pub fn is_improvement(
+        &self,
+        now: Instant,
+        challenged_at: Instant,
+        statement: &Delegated<FreshnessStatement>,
+    ) -> bool {
+        let Some(current) = self.find_valid_proof(statement.broadcast) else {
+            return true;
+        };
+        let offered = Proof::new(now, challenged_at, statement);
+        let gain_ms = current.get_upper_bound_ms(now) - offered.get_upper_bound_ms(now);
+        if now - current.challenged_at >= RENEWAL_INTERVAL {
+            gain_ms > -MAX_DIVERGENCE_MS
+        } else {
+            gain_ms >= MIN_IMPROVEMENT_MS
+        }
+    }
+
+    /// Stores a verified `statement` that answers the nonce created at `challenged_at`.
+    pub fn insert_proof(
+        &mut self,
+        now: Instant,
+        challenged_at: Instant,
+        statement: &Delegated<FreshnessStatement>,
+    ) {
+        if self.proofs[0].is_some_and(|proof| proof.broadcast != statement.broadcast) {
+            self.proofs[1] = self.proofs[0];
+        }
+        self.proofs[0] = Some(Proof::new(now, challenged_at, statement));
+    }
+
+    /// Forgets the proofs of revoked keys: a thief can sign any time.
+    pub fn remove_revoked(&mut self, floor: u64) {
+        for proof in &mut self.proofs {
+            proof.take_if(|proof| proof.serial < floor);
+        }
+    }
+
+    /// Returns whether `broadcast` has no valid proof, or one that is due for renewal.
+    pub fn needs_proof(&self, now: Instant, broadcast: BroadcastId) -> bool {
+        self.find_valid_proof(broadcast)
+            .is_none_or(|proof| now - proof.challenged_at >= RENEWAL_INTERVAL)
+    }
+
+    /// Returns the proven upper bound on the clock of `broadcast`.
+    pub fn get_upper_bound_ms(&self, now: Instant, broadcast: BroadcastId) -> Option<i64> {
+        Some(self.find_valid_proof(broadcast)?.get_upper_bound_ms(now))
+    }
+
+    /// Returns the most likely age of `header`. It steers delivery and never justifies `Live`.
+    pub fn estimate_age_ms(&self, now: Now, header: &PartHeader) -> i64 {
+        let proof = self
+            .find_proof(header.broadcast)
+            .or(self.proofs[0].as_ref());
+        let time_ms = proof.map_or(now.unix_ms as i64, |proof| {
+            proof.get_upper_bound_ms(now.instant) - proof.round_trip_ms / 2
+        });
+        time_ms - header.capture_time_ms as i64
+    }
+
+    /// Returns whether the sequence of `header` is ahead of the clock, which honest ones never are.
+    pub fn is_premature(&self, now: Now, header: &PartHeader) -> bool {
+        let sequence = header.position.sequence;
+        sequence > now.unix_ms / 1000 + CLOCK_TOLERANCE_SECONDS
+            || self
+                .get_upper_bound_ms(now.instant, header.broadcast)
+                .is_some_and(|bound_ms| sequence as i64 > bound_ms / 1000 + SEQUENCE_TOLERANCE)
+    }
+
+    fn find_proof(&self, broadcast: BroadcastId) -> Option<&Proof> {
+        let mut proofs = self.proofs.iter().flatten();
+        proofs.find(|proof| proof.broadcast == broadcast)
+    }
+
+    fn find_valid_proof(&self, broadcast: BroadcastId) -> Option<&Proof> {
+        self.find_proof(broadcast)
+            .filter(|proof| proof.challenged_at >= self.valid_from)
+    }
+}
+
+impl Proof {
+    fn new(
+        now: Instant,
+        challenged_at: Instant,
+        statement: &Delegated<FreshnessStatement>,
+    ) -> Self {
+        Self {
+            broadcast: statement.broadcast,
+            serial: statement.serial(),
+            challenged_at,
+            publisher_time_ms: statement.time_ms.min(1 << 53) as i64,
+            round_trip_ms: to_millis(now) - to_millis(challenged_at),
+        }
+    }
+
+    fn get_upper_bound_ms(&self, now: Instant) -> i64 {
+        let elapsed_ms = to_millis(now) - to_millis(self.challenged_at);
+        self.publisher_time_ms + elapsed_ms + elapsed_ms / DRIFT_DIVISOR
+    }
+}
+
+/// Returns the milliseconds since the origin of the monotonic clock.
+pub(super) fn to_millis(instant: Instant) -> i64 {
+    (instant.as_micros() / 1000) as i64
+}
+
+fn get_wall_offset_ms(now: Now) -> i64 {
+    now.unix_ms as i64 - to_millis(now.instant)
+}

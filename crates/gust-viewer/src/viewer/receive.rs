@@ -1,0 +1,372 @@
+//! Verifies the messages of a session's relays.
+
+use gust_log::{
+    Advertisement, ConflictProof, ControlRecord, Delegated, FreshnessStatement, Hash, Part,
+    PathStep, Position, RaidNotice, Rejection, SignedHeader, VerifiedHeader,
+};
+use gust_wire::{ControlMessage, LiveMessage, Now, ReferralReason, SubscriptionMode};
+
+use super::events::EventQueue;
+use super::pool::Pool;
+use super::search::REJECTION_BACKOFF;
+use super::session::{Session, Urgency};
+use super::window::Delivery;
+use crate::ViewerEvent;
+
+/// A raid notice further than this many sequences from the head is a replay.
+const MAX_RAID_DISTANCE: u64 = 10;
+
+impl Session {
+    /// Handles a message from the link at `index`. After an error that link is still open.
+    pub fn handle_live_message(
+        &mut self,
+        now: Now,
+        index: usize,
+        message: LiveMessage,
+        pool: &mut Pool,
+        events: &mut EventQueue,
+    ) -> Result<Urgency, Rejection> {
+        let feed = &mut pool.links[index].feed;
+        if get_channel(&message).is_none_or(|channel| channel != self.channel()) {
+            // The previous session's messages may still be in flight.
+            let is_foreign = !pool.links[index].has_switched && get_channel(&message).is_some();
+            return if is_foreign {
+                Err(Rejection::WrongChannel)
+            } else {
+                Ok(Urgency::Release)
+            };
+        }
+        // A relay's first header can make it the source, and is followed by a challenge.
+        let urgency = if feed.has_head() || !feed.is_carrier {
+            Urgency::Release
+        } else {
+            Urgency::Maintain
+        };
+        match message {
+            LiveMessage::Part(part) => self.handle_part(now, index, part, pool, events)?,
+            LiveMessage::Header(header) => self.handle_header(now, index, header, pool, events)?,
+            LiveMessage::Witness(header) => {
+                let header = self.verifier.verify_header(header)?;
+                self.compare_header(now, &header, pool, events);
+            }
+            LiveMessage::Subscribed { mode, head, .. } => {
+                feed.has_answered = true;
+                feed.is_carrier |= mode > SubscriptionMode::Control;
+                self.wake_at = now.instant;
+                if let Some(header) = head {
+                    // An old head is no fault: the channel may be offline.
+                    let result = self.handle_header(now, index, header, pool, events);
+                    result.or_else(|error| {
+                        if error.is_misbehaviour() {
+                            Err(error)
+                        } else {
+                            Ok(())
+                        }
+                    })?;
+                }
+            }
+            LiveMessage::Referral { reason, relays, .. } => {
+                self.handle_referral(now, index, reason, relays, pool);
+                return Ok(Urgency::Maintain);
+            }
+            LiveMessage::Unavailable { position, .. } => {
+                self.handle_unavailable(now, position, pool)
+            }
+            LiveMessage::Freshness {
+                nonce,
+                path,
+                statement,
+            } => {
+                self.handle_freshness(now, nonce, &path, &statement)?;
+            }
+            LiveMessage::Raid(notice) => self.handle_raid(now, &notice, events)?,
+            _ => {}
+        }
+        Ok(urgency)
+    }
+
+    pub fn handle_control_message(
+        &mut self,
+        now: Now,
+        message: ControlMessage,
+        pool: &mut Pool,
+        events: &mut EventQueue,
+    ) -> Result<(), Rejection> {
+        let ControlMessage::Records(records) = message else {
+            return Ok(());
+        };
+        let channel = Some(self.channel());
+        let mut records = records
+            .into_iter()
+            .filter(|record| record.channel() == channel);
+        records.try_for_each(|record| self.apply_record(now, record, pool, events).map(drop))
+    }
+
+    /// Verifies and applies `record`, and returns whether it was new.
+    fn apply_record(
+        &mut self,
+        now: Now,
+        record: ControlRecord,
+        pool: &mut Pool,
+        events: &mut EventQueue,
+    ) -> Result<bool, Rejection> {
+        let was_compromised = self.control.is_compromised();
+        if !self.control.apply_record(&record)? {
+            return Ok(false);
+        }
+        let is_floor = !matches!(record, ControlRecord::Conflict(_));
+        events.push_record(record);
+        if is_floor {
+            self.has_revoked_key |=
+                self.timeline
+                    .remove_revoked(now.instant, self.control.floor(), events);
+            let head = self.timeline.window.head().map(|head| head.position);
+            for link in &mut pool.links {
+                link.feed.head = link.feed.head.min(head.unwrap_or_default());
+                link.feed.failure_count = 0;
+                link.feed.is_informed = false;
+            }
+        } else if self.control.is_compromised() && !was_compromised {
+            self.timeline.flush_display(events);
+        }
+        self.wake_at = now.instant;
+        Ok(true)
+    }
+
+    fn handle_part(
+        &mut self,
+        now: Now,
+        index: usize,
+        part: Part,
+        pool: &mut Pool,
+        events: &mut EventQueue,
+    ) -> Result<(), Rejection> {
+        let part = self.verifier.verify_part(part)?;
+        self.accept_header(now, index, &part.to_verified_header(), pool, events)?;
+        let position = Some(part.header.position);
+        let missing = self.timeline.get_first_missing();
+        let link = &pool.links[index];
+        if link.is_source() && (missing == position || missing.is_none() && !self.has_records) {
+            self.supply.record_progress(&part.header);
+        }
+        if let Some(relay) = link.advertisement.clone().filter(|_| position >= missing) {
+            self.timeline
+                .window
+                .insert_part(Delivery { part, relay }, position == missing);
+        }
+        Ok(())
+    }
+
+    fn handle_header(
+        &mut self,
+        now: Now,
+        index: usize,
+        header: SignedHeader,
+        pool: &mut Pool,
+        events: &mut EventQueue,
+    ) -> Result<(), Rejection> {
+        let header = self.verifier.verify_header(header)?;
+        self.accept_header(now, index, &header, pool, events)
+    }
+
+    /// Stores a header from the link at `index` if it may be played live.
+    fn accept_header(
+        &mut self,
+        now: Now,
+        index: usize,
+        header: &VerifiedHeader,
+        pool: &mut Pool,
+        events: &mut EventQueue,
+    ) -> Result<(), Rejection> {
+        self.compare_header(now, header, pool, events);
+        if self.control.is_revoked(header.serial()) {
+            self.has_revoked_key = true;
+            let link = &mut pool.links[index];
+            if !std::mem::replace(&mut link.feed.is_informed, true) {
+                let records = ControlMessage::Records(self.control.to_records());
+                pool.outbox.send_control(link.connection, records);
+            }
+            return Err(Rejection::Revoked);
+        }
+        self.check_time(now, header).inspect_err(|_| {
+            self.report_clock_offset(now, header.position.sequence, events);
+        })?;
+        if self.timeline.is_forgotten(header.position) {
+            self.forward_old_header(now.instant, index, header, pool);
+            return Err(Rejection::Replayed);
+        }
+        let seen_at = self.timeline.window.insert_header(now.instant, header);
+        let link = &mut pool.links[index];
+        let is_new_for_link = header.position > link.feed.head;
+        if link.is_media() {
+            link.feed
+                .record_header(now.instant, header.position, seen_at);
+        }
+        if is_new_for_link && self.timeline.is_link_broken(header) {
+            self.request_rival(header, pool);
+            return Err(Rejection::BrokenLink);
+        }
+        Ok(())
+    }
+
+    /// Applies what any validly signed header shows: a newer floor, or a conflict.
+    pub fn compare_header(
+        &mut self,
+        now: Now,
+        header: &VerifiedHeader,
+        pool: &mut Pool,
+        events: &mut EventQueue,
+    ) {
+        if pool.config.reports_headers {
+            events.push(ViewerEvent::Header(header.clone()));
+        }
+        if header.delegation.revocation_floor > self.control.floor() {
+            self.spread_record(
+                now,
+                ControlRecord::Delegation(header.delegation.clone()),
+                pool,
+                events,
+            );
+        }
+        let neighbours = self.timeline.window.iter_neighbours(header.position);
+        let proof = neighbours
+            .chain(&self.premature_header)
+            .find_map(|known| ConflictProof::from_headers(known, header));
+        if let Some(proof) = proof {
+            self.spread_record(now, ControlRecord::Conflict(proof), pool, events);
+        }
+    }
+
+    /// Applies a record built from verified headers and, if it is new, sends it to every relay.
+    fn spread_record(
+        &mut self,
+        now: Now,
+        record: ControlRecord,
+        pool: &mut Pool,
+        events: &mut EventQueue,
+    ) {
+        if self.apply_record(now, record.clone(), pool, events) == Ok(true) {
+            pool.send_to_all(ControlMessage::Records(vec![record]));
+        }
+    }
+
+    fn check_time(&mut self, now: Now, header: &VerifiedHeader) -> Result<(), Rejection> {
+        if header.delegation.is_expired(now.unix_ms) {
+            return Err(Rejection::Expired);
+        }
+        if !self.timeline.clock.is_premature(now, header) {
+            return Ok(());
+        }
+        let is_replaceable = |kept: &VerifiedHeader| {
+            header.position < kept.position || self.timeline.is_forgotten(kept.position)
+        };
+        if self.premature_header.as_ref().is_none_or(is_replaceable) {
+            self.premature_header = Some(header.clone());
+        }
+        Err(Rejection::FutureSequence)
+    }
+
+    /// Turns the broken backlink of `header` into a proof, here or at a relay.
+    fn request_rival(&self, header: &VerifiedHeader, pool: &mut Pool) {
+        if let Some(last) = self.timeline.last_header() {
+            let position = header.previous.map_or(last.position, |link| link.position);
+            pool.send_to_all(LiveMessage::GetHeader {
+                channel: self.channel(),
+                position,
+            });
+            pool.send_to_all(LiveMessage::Witness(last.to_signed()));
+            pool.send_to_all(LiveMessage::Witness(header.to_signed()));
+        }
+    }
+
+    fn handle_referral(
+        &mut self,
+        now: Now,
+        index: usize,
+        reason: ReferralReason,
+        relays: Vec<Advertisement>,
+        pool: &mut Pool,
+    ) {
+        let link = &mut pool.links[index];
+        if link.is_media() {
+            self.search.add_candidates(link, relays);
+        }
+        link.feed.has_answered |= reason != ReferralReason::Unsynchronized;
+        link.feed.mode = Some(SubscriptionMode::Control);
+        link.feed.is_carrier = false;
+        link.feed.refusal = Some(reason);
+        link.feed.head = Position::default();
+        if !link.is_control() {
+            pool.close_link(now.instant, index, REJECTION_BACKOFF);
+        }
+    }
+
+    fn handle_freshness(
+        &mut self,
+        now: Now,
+        nonce: Hash,
+        path: &[PathStep],
+        statement: &Delegated<FreshnessStatement>,
+    ) -> Result<(), Rejection> {
+        let channel = self.channel();
+        let clock = &mut self.timeline.clock;
+        let challenged_at = clock.get_nonce_time(nonce).ok_or(Rejection::Replayed)?;
+        if !clock.is_improvement(now.instant, challenged_at, statement) {
+            return Ok(());
+        }
+        statement.verify_nonce(channel, nonce, path)?;
+        if self.control.is_revoked(statement.serial()) {
+            return Err(Rejection::Revoked);
+        }
+        if statement.delegation.is_expired(now.unix_ms) {
+            return Err(Rejection::Expired);
+        }
+        clock.insert_proof(now.instant, challenged_at, statement);
+        self.wake_at = now.instant;
+        Ok(())
+    }
+
+    fn handle_raid(
+        &mut self,
+        now: Now,
+        notice: &Delegated<RaidNotice>,
+        events: &mut EventQueue,
+    ) -> Result<(), Rejection> {
+        if self.raid_target.as_deref() == Some(&notice.target) || notice.target == self.channel() {
+            return Ok(());
+        }
+        notice.verify(self.channel())?;
+        if self.control.is_revoked(notice.serial()) {
+            return Err(Rejection::Revoked);
+        }
+        let is_current = self.timeline.window.head().is_some_and(|head| {
+            self.timeline.is_fresh(now, &head.header)
+                && head.position.sequence.abs_diff(notice.sequence) <= MAX_RAID_DISTANCE
+        });
+        if !is_current {
+            return Err(Rejection::Replayed);
+        }
+        if self.has_records && !self.control.is_compromised() && !self.timeline.is_rewinding() {
+            self.raid_target = Some(Box::new(notice.target));
+            events.push(ViewerEvent::Raid {
+                target: notice.target,
+            });
+        }
+        Ok(())
+    }
+}
+
+/// Returns the channel of a message that a relay sends to viewers.
+fn get_channel(message: &LiveMessage) -> Option<gust_log::ChannelId> {
+    match message {
+        LiveMessage::Part(Part { header, .. })
+        | LiveMessage::Header(header)
+        | LiveMessage::Witness(header) => Some(header.channel),
+        LiveMessage::Subscribed { channel, .. }
+        | LiveMessage::Referral { channel, .. }
+        | LiveMessage::Unavailable { channel, .. } => Some(*channel),
+        LiveMessage::Freshness { statement, .. } => Some(statement.channel),
+        LiveMessage::Raid(notice) => Some(notice.channel),
+        _ => None,
+    }
+}

@@ -1,0 +1,354 @@
+//! One channel's session, and the schedule of its periodic work.
+
+use std::time::Duration;
+
+use gust_log::{ChannelControl, ChannelId, ChannelVerifier, VerifiedHeader};
+use gust_wire::{Instant, LiveMessage, Now};
+
+use super::backfill::Backfill;
+use super::events::EventQueue;
+use super::link::Link;
+use super::pool::Pool;
+use super::search::{Health, Search};
+use super::supply::{FAILOVER_TIMEOUT, Request, Supply};
+use super::timeline::Timeline;
+use crate::{StartAt, ViewerState, ViewerWarning};
+
+/// Maintenance intervals: while something is unresolved, while that has lasted long, and otherwise.
+const BUSY_INTERVAL: Duration = Duration::from_millis(100);
+const WAITING_INTERVAL: Duration = Duration::from_millis(250);
+const IDLE_INTERVAL: Duration = Duration::from_millis(700);
+/// Longest wait for the control links' records before the first part plays: without it, the
+/// nearest relay could play a revoked key before a more distant one reports the revocation.
+const RECORDS_TIMEOUT: Duration = Duration::from_millis(1500);
+/// The same once most control links have answered.
+const MAJORITY_RECORDS_TIMEOUT: Duration = Duration::from_millis(900);
+/// A join that has no fresh header after this long is degraded, and after twice this, starved.
+const JOIN_TIMEOUT: Duration = Duration::from_millis(650);
+/// Delay of the next header beyond its capture at which the media links are degraded, or starved.
+const DEGRADED_DELAY_MS: i64 = 600;
+const STARVED_DELAY_MS: i64 = 1300;
+/// Interval between challenges on one link while a proof is needed.
+const CHALLENGE_INTERVAL: Duration = Duration::from_secs(1);
+/// A broadcast that is unproven for this long needs other relays.
+const PROOF_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A proof that puts the newest header this far behind may have been delayed, and is retried.
+const LOOSE_PROOF_MS: i64 = 1500;
+/// Interval between showing the head to a relay that does not send headers.
+const WITNESS_INTERVAL: Duration = Duration::from_secs(4);
+/// A paused session stops its source once it holds this much.
+const MAX_PAUSED_BYTES: usize = 4 << 20;
+
+/// The work that an input calls for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Urgency {
+    /// Release parts and update the state. This is the path of every steady-state message.
+    Release,
+    /// Also review the links.
+    Maintain,
+}
+
+#[derive(Debug)]
+pub(super) struct Session {
+    pub verifier: ChannelVerifier,
+    pub control: ChannelControl,
+    pub timeline: Timeline,
+    pub supply: Supply,
+    pub search: Search,
+    pub backfill: Option<Box<Backfill>>,
+    pub start: StartAt,
+    pub state: ViewerState,
+    pub wake_at: Instant,
+    /// Only headers are requested, for a status query.
+    pub is_query: bool,
+    /// The control links have sent the channel's records, or have had time to.
+    pub has_records: bool,
+    /// A revoked key was playing or offered, and no other key has played since.
+    pub has_revoked_key: bool,
+    /// The lowest header that was ahead of the clock, kept for comparison.
+    pub premature_header: Option<VerifiedHeader>,
+    pub raid_target: Option<Box<ChannelId>>,
+    pub warning: Option<ViewerWarning>,
+    /// When a part was last released, or the release was last paused.
+    pub released_at: Instant,
+    /// When a certified relay was last connected.
+    pub connected_at: Instant,
+    /// When the newest broadcast last had a tight proof, or needed none.
+    proven_at: Instant,
+    witnessed_at: Instant,
+    next_forward_at: Instant,
+}
+
+impl Session {
+    pub fn new(now: Now, control: ChannelControl, timeline: Timeline, start: StartAt) -> Self {
+        Self {
+            verifier: ChannelVerifier::new(control.channel()),
+            supply: Supply::new(control.channel()),
+            control,
+            timeline,
+            search: Search::default(),
+            backfill: None,
+            start,
+            state: ViewerState::Starting,
+            wake_at: now.instant,
+            is_query: false,
+            has_records: false,
+            has_revoked_key: false,
+            premature_header: None,
+            raid_target: None,
+            warning: None,
+            released_at: now.instant,
+            connected_at: now.instant,
+            proven_at: now.instant,
+            witnessed_at: now.instant,
+            next_forward_at: now.instant,
+        }
+    }
+
+    pub fn channel(&self) -> ChannelId {
+        self.control.channel()
+    }
+
+    /// Subscribes the links of the previous session, the nearest first. In a raid,
+    /// `raid_source` is the index of the relay that delivered the raiding channel.
+    pub fn subscribe_open_links(&mut self, now: Now, pool: &mut Pool, raid_source: Option<usize>) {
+        if let Some(index) = raid_source {
+            let request = Request::PUSH.with_insisting(true);
+            self.supply
+                .subscribe_link(now.instant, pool, index, request, &self.timeline);
+        }
+        while let Some((index, _)) = pool
+            .filter_links(|link| link.is_connected && link.feed.mode.is_none())
+            .min_by_key(|(_, link)| link.round_trip())
+        {
+            self.subscribe_new_link(now, pool, index);
+        }
+    }
+
+    /// Sends a link's first subscription. Only one relay is asked for parts, so that a join
+    /// downloads one backlog; the others race it with headers.
+    pub fn subscribe_new_link(&mut self, now: Now, pool: &mut Pool, index: usize) {
+        let is_control = pool.links[index].is_control();
+        let is_likely_refused =
+            is_control && pool.links.iter().any(|link| link.feed.refusal.is_some());
+        let request = match pool.find_source() {
+            None if !is_likely_refused && self.needs_source(now, false) => Request::PUSH,
+            Some(_) if is_control && self.state == ViewerState::Live => Request::CONTROL,
+            _ => Request::HEADERS,
+        };
+        self.supply
+            .subscribe_link(now.instant, pool, index, request, &self.timeline);
+    }
+
+    pub fn advance(
+        &mut self,
+        now: Now,
+        urgency: Urgency,
+        pool: &mut Pool,
+        events: &mut EventQueue,
+    ) {
+        let is_maintenance_due = urgency == Urgency::Maintain || now.instant >= self.wake_at;
+        self.timeline.clock.observe_time(now);
+        if is_maintenance_due {
+            pool.maintain_links(now);
+            self.has_records = self.has_records || self.have_records_arrived(now.instant, pool);
+            self.update_state(now, events);
+        }
+        self.release_parts(now, pool, events);
+        if is_maintenance_due {
+            self.maintain_delivery(now, pool, events);
+        }
+        let live_deadline = self.update_state(now, events);
+        let deadlines = [live_deadline, self.get_failover_deadline(now, pool)];
+        let deadlines = deadlines
+            .into_iter()
+            .flatten()
+            .filter(|&deadline| deadline > now.instant);
+        self.wake_at = deadlines.fold(self.wake_at, Instant::min);
+    }
+
+    fn release_parts(&mut self, now: Now, pool: &mut Pool, events: &mut EventQueue) {
+        if !self.has_records || self.is_query || self.control.is_compromised() {
+            return;
+        }
+        if events.is_paused
+            || self.release_saved_parts(now, pool, events)
+                | self.timeline.release_parts(now, events)
+        {
+            self.released_at = now.instant;
+        }
+    }
+
+    fn have_records_arrived(&self, now: Instant, pool: &Pool) -> bool {
+        let answer_count = pool.count_links(|link| link.is_control() && link.feed.has_answered);
+        let has_majority = answer_count * 2 > pool.control_link_target();
+        let timeout = if has_majority {
+            MAJORITY_RECORDS_TIMEOUT
+        } else {
+            RECORDS_TIMEOUT
+        };
+        let is_awaited = |link: &Link| {
+            let due_at = if link.is_connected {
+                link.feed.first_request_at + link.round_trip() * 2 + BUSY_INTERVAL
+            } else {
+                link.active_at + timeout
+            };
+            link.is_control() && !link.feed.has_answered && (!has_majority || now < due_at)
+        };
+        let is_complete =
+            !pool.links.iter().any(is_awaited) && (has_majority || !pool.is_discovering());
+        // The timeout runs from the first answered request, since the network may have been down.
+        let answered = pool.filter_links(|link| link.is_control() && link.feed.has_answered);
+        let first_request_at = answered.map(|(_, link)| link.feed.first_request_at).min();
+        first_request_at.is_some_and(|requested_at| is_complete || now - requested_at >= timeout)
+    }
+
+    fn maintain_delivery(&mut self, now: Now, pool: &mut Pool, events: &mut EventQueue) {
+        self.timeline.discard_stale(now.instant);
+        self.maintain_backfill(now, pool, events);
+        self.send_challenges(now, pool);
+        if self.needs_source(now, events.is_paused) {
+            self.supply.maintain_source(now, pool, &self.timeline);
+        } else if let Some(index) = pool.find_source() {
+            self.supply
+                .subscribe_link(now.instant, pool, index, Request::HEADERS, &self.timeline);
+        }
+        let health = self.judge_health(now);
+        self.search
+            .maintain_links(now, health, pool, &mut self.supply, &self.timeline);
+        self.show_head(now.instant, pool);
+        self.update_warning(now, pool, events);
+        let is_settled = health == Health::Healthy && self.state == ViewerState::Live;
+        self.wake_at = now.instant
+            + match self.state {
+                _ if is_settled && self.backfill.is_none() => IDLE_INTERVAL,
+                ViewerState::Starting | ViewerState::Live => BUSY_INTERVAL,
+                _ => WAITING_INTERVAL,
+            };
+    }
+
+    fn needs_source(&self, now: Now, is_paused: bool) -> bool {
+        let is_full = is_paused && self.timeline.window.held_bytes() >= MAX_PAUSED_BYTES;
+        !(self.is_query || is_full || self.is_far_behind(now))
+    }
+
+    /// Returns when the source will be overdue. A part that was announced just now needs no
+    /// timer: the next header arrives before its deadline.
+    fn get_failover_deadline(&self, now: Now, pool: &Pool) -> Option<Instant> {
+        let announced_at = self.timeline.find_awaited(now)?.seen_at;
+        if announced_at == now.instant
+            && self.timeline.part_ms() < FAILOVER_TIMEOUT.as_millis() as i64
+        {
+            return None;
+        }
+        Some(
+            self.supply
+                .get_deadline(&pool.links[pool.find_source()?], announced_at),
+        )
+    }
+
+    fn judge_health(&self, now: Now) -> Health {
+        let timeline = &self.timeline;
+        if self.control.is_compromised() {
+            return Health::Healthy;
+        }
+        let head = timeline.window.head().map(|head| &head.header);
+        let Some(head) = head.filter(|head| timeline.is_fresh(now, head)) else {
+            return match now.instant - timeline.started_at() {
+                _ if self.state == ViewerState::Ended => Health::Degraded,
+                elapsed if elapsed >= JOIN_TIMEOUT * 2 => Health::Starved,
+                elapsed if elapsed >= JOIN_TIMEOUT => Health::Degraded,
+                _ => Health::Healthy,
+            };
+        };
+        // The next part is signed two part durations after the capture of the head began.
+        let header_delay_ms = timeline.clock.estimate_age_ms(now, head) - 2 * timeline.part_ms();
+        let awaited = timeline
+            .find_awaited(now)
+            .filter(|_| !self.is_query && !timeline.is_rewinding());
+        let part_delay = awaited.map(|slot| now.instant - slot.seen_at.max(self.released_at));
+        match header_delay_ms.max(part_delay.unwrap_or_default().as_millis() as i64) {
+            _ if head.flags.is_end && awaited.is_none() => Health::Healthy,
+            _ if now.instant - self.proven_at >= PROOF_TIMEOUT => Health::Starved,
+            STARVED_DELAY_MS.. => Health::Starved,
+            DEGRADED_DELAY_MS.. => Health::Degraded,
+            _ => Health::Healthy,
+        }
+    }
+
+    /// Challenges every link that delivers headers, since any one of them may drop challenges.
+    fn send_challenges(&mut self, now: Now, pool: &mut Pool) {
+        let Timeline { window, clock, .. } = &self.timeline;
+        let head = window
+            .head()
+            .filter(|head| !head.header.flags.is_end && !self.is_far_behind(now));
+        let Some(head) = head else {
+            self.proven_at = now.instant;
+            return;
+        };
+        let broadcast = head.header.broadcast;
+        let is_tight = clock
+            .get_upper_bound_ms(head.seen_at, broadcast)
+            .is_some_and(|bound_ms| {
+                bound_ms - (head.header.capture_time_ms as i64)
+                    < LOOSE_PROOF_MS + self.timeline.part_ms()
+            });
+        if is_tight {
+            self.proven_at = now.instant;
+            if !clock.needs_proof(now.instant, broadcast) {
+                return;
+            }
+        }
+        let (channel, nonce) = (self.channel(), clock.create_nonce(now.instant));
+        for link in &mut pool.links {
+            let is_delivering =
+                link.feed.has_head() && now.instant - link.feed.head_at < CHALLENGE_INTERVAL * 2;
+            if is_delivering && link.feed.next_challenge_at <= now.instant {
+                link.feed.next_challenge_at = now.instant + CHALLENGE_INTERVAL;
+                pool.outbox
+                    .send_control(link.connection, LiveMessage::Challenge { channel, nonce });
+            }
+        }
+    }
+
+    /// Shows a header that this viewer can no longer compare to a relay other than its sender at
+    /// `index`. The homes compare through the retention window.
+    pub fn forward_old_header(
+        &mut self,
+        now: Instant,
+        index: usize,
+        header: &VerifiedHeader,
+        pool: &mut Pool,
+    ) {
+        let other = pool
+            .filter_links(|link| link.feed.has_head())
+            .find(|&(other, _)| other != index);
+        if let Some((_, link)) = other.filter(|_| now >= self.next_forward_at) {
+            self.next_forward_at = now + WITNESS_INTERVAL / 4;
+            pool.outbox
+                .send_control(link.connection, LiveMessage::Witness(header.to_signed()));
+        }
+    }
+
+    /// Shows the head to one relay that has not announced it, so that a fork which only this
+    /// viewer's media links carry still meets its rival.
+    fn show_head(&mut self, now: Instant, pool: &mut Pool) {
+        let Some(head) = self.timeline.window.head() else {
+            return;
+        };
+        if head.seen_at < self.witnessed_at + WITNESS_INTERVAL {
+            return;
+        }
+        self.witnessed_at = now;
+        let is_unaware =
+            |link: &&Link| link.feed.has_answered && now - link.feed.head_at > WITNESS_INTERVAL / 2;
+        let unaware = pool.links.iter().filter(is_unaware);
+        let choice = pool.rng.usize(..unaware.clone().count().max(1));
+        if let Some(link) = unaware.clone().nth(choice) {
+            pool.outbox.send_control(
+                link.connection,
+                LiveMessage::Witness(head.header.to_signed()),
+            );
+        }
+    }
+}

@@ -1,0 +1,134 @@
+//! Derives the state and the warnings that a session reports.
+
+use std::mem::discriminant;
+use std::time::Duration;
+
+use gust_log::CLOCK_TOLERANCE_SECONDS;
+use gust_wire::{Instant, Now, ReferralReason};
+
+use super::events::EventQueue;
+use super::pool::Pool;
+use super::session::Session;
+use crate::{ViewerEvent, ViewerState, ViewerWarning};
+
+/// `Live` ends at this proven lag. The rest of the promised 5 s covers a late timer.
+const MAX_LIVE_LAG_MS: i64 = 4800;
+/// `Live` begins only below this lag, so that the state does not alternate with every part.
+const RESUME_LIVE_LAG_MS: i64 = 4500;
+/// `Starting` lasts this long, and `Rewind` this long after its last part.
+const PROGRESS_TIMEOUT: Duration = Duration::from_millis(4700);
+
+impl Session {
+    /// Emits the state if it changed. While it is `Live`, returns the earliest time that can end.
+    pub fn update_state(&mut self, now: Now, events: &mut EventQueue) -> Option<Instant> {
+        let limit_ms = match self.state {
+            ViewerState::Live => MAX_LIVE_LAG_MS,
+            _ => RESUME_LIVE_LAG_MS,
+        };
+        let live_lag_ms = self
+            .get_proven_lag_ms(now, events)
+            .filter(|&lag_ms| lag_ms < limit_ms);
+        let state = self.compute_state(now.instant, live_lag_ms.is_some());
+        if std::mem::replace(&mut self.state, state) != state {
+            events.push(ViewerEvent::State(state));
+        }
+        let lag_ms = live_lag_ms.filter(|_| state == ViewerState::Live)?;
+        if self.backfill.is_none() {
+            self.timeline.finish_rewind();
+        }
+        self.has_revoked_key = false;
+        self.warning = None;
+        Some(now.instant + Duration::from_millis((MAX_LIVE_LAG_MS - lag_ms) as u64))
+    }
+
+    fn compute_state(&self, now: Instant, is_live: bool) -> ViewerState {
+        let timeline = &self.timeline;
+        let last = timeline.last_header();
+        let head = timeline.window.head();
+        let has_ended = last.is_some_and(|last| {
+            last.flags.is_end
+                && head.is_none_or(|head| head.position <= last.position)
+                && self.backfill.is_none()
+        });
+        let is_starting =
+            self.state == ViewerState::Starting && now - timeline.started_at() < PROGRESS_TIMEOUT;
+        if self.control.is_compromised() {
+            ViewerState::Compromised
+        } else if has_ended {
+            ViewerState::Ended
+        } else if is_live {
+            ViewerState::Live
+        } else if timeline.is_rewinding()
+            && last.is_some()
+            && now - self.released_at < PROGRESS_TIMEOUT
+        {
+            ViewerState::Rewind
+        } else if is_starting {
+            ViewerState::Starting
+        } else if self.has_revoked_key && last.is_none() {
+            ViewerState::Revoked
+        } else {
+            ViewerState::Stalled
+        }
+    }
+
+    fn get_proven_lag_ms(&self, now: Now, events: &EventQueue) -> Option<i64> {
+        let broadcast = self.timeline.last_header()?.broadcast;
+        let bound_ms = self
+            .timeline
+            .clock
+            .get_upper_bound_ms(now.instant, broadcast)?;
+        Some(bound_ms - self.get_displayed_ms(now.instant, events)?)
+    }
+
+    /// Returns the age of the displayed frame: proven if possible, else by the wall clock.
+    pub fn get_display_lag_ms(&self, now: Now, events: &EventQueue) -> Option<i64> {
+        let time_ms = self.timeline.get_time_ms(now, self.timeline.last_header()?);
+        Some(time_ms - self.get_displayed_ms(now.instant, events)?)
+    }
+
+    fn get_displayed_ms(&self, now: Instant, events: &EventQueue) -> Option<i64> {
+        let displayed_ms = self.timeline.display.get_capture_time_ms(now)?;
+        let unread = events
+            .is_paused
+            .then(|| events.find_unread_play())
+            .flatten();
+        Some(unread.map_or(displayed_ms, |play| {
+            displayed_ms.min(play.part.header.capture_time_ms as i64)
+        }))
+    }
+
+    pub fn update_warning(&mut self, now: Now, pool: &Pool, events: &mut EventQueue) {
+        let connected_count = pool.count_links(|link| link.advertisement.is_some());
+        if connected_count > 0 {
+            self.connected_at = now.instant;
+        }
+        let refusal_count =
+            pool.count_links(|link| link.feed.refusal == Some(ReferralReason::NotAdmitted));
+        if now.instant - self.connected_at >= PROGRESS_TIMEOUT {
+            self.report_warning(ViewerWarning::Unreachable, events);
+        } else if refusal_count * 2 > connected_count
+            && self.has_records
+            && self.timeline.window.head().is_none()
+        {
+            self.report_warning(ViewerWarning::NotAdmitted, events);
+        }
+    }
+
+    /// Reports the clock if it explains why the header at `sequence` was refused and nothing plays.
+    pub fn report_clock_offset(&mut self, now: Now, sequence: u64, events: &mut EventQueue) {
+        let offset_seconds = sequence as i64 - (now.unix_ms / 1000) as i64;
+        if offset_seconds.unsigned_abs() > CLOCK_TOLERANCE_SECONDS
+            && self.state == ViewerState::Stalled
+        {
+            self.report_warning(ViewerWarning::ClockOffset { offset_seconds }, events);
+        }
+    }
+
+    fn report_warning(&mut self, warning: ViewerWarning, events: &mut EventQueue) {
+        let previous = self.warning.replace(warning);
+        if previous.is_none_or(|previous| discriminant(&previous) != discriminant(&warning)) {
+            events.push(ViewerEvent::Warning(warning));
+        }
+    }
+}

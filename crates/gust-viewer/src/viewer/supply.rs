@@ -1,0 +1,219 @@
+//! Chooses the one relay that pushes parts, and replaces it when it is late.
+
+use std::time::Duration;
+
+use gust_log::{ChannelId, PartHeader, Position};
+use gust_wire::{Instant, LiveMessage, Now, Start, Subscription, SubscriptionMode, Transport};
+
+use super::link::Link;
+use super::pool::Pool;
+use super::timeline::Timeline;
+
+/// Time for the source to deliver a part after any relay has announced it.
+pub(super) const FAILOVER_TIMEOUT: Duration = Duration::from_millis(300);
+/// The same for a source that has announced nothing yet, and so has nothing in flight.
+const UNANSWERED_TIMEOUT: Duration = Duration::from_millis(80);
+/// Failovers closer together than this suggest that the viewer's own link is the bottleneck.
+const CONGESTION_INTERVAL: Duration = Duration::from_secs(4);
+/// Each such failover doubles the timeout, up to this many times.
+const MAX_TIMEOUT_DOUBLINGS: u8 = 3;
+/// A source that is on average this much later than a standby is replaced. It bounds what a relay
+/// gains by delivering just inside the failover timeout.
+const MAX_LATENESS_MS: u16 = 150;
+/// Interval before the first such replacement. Each one doubles it, since headers always arrive
+/// earlier than parts on a slow link.
+const MIN_SWAP_INTERVAL: Duration = Duration::from_secs(2);
+
+/// The state of the current source.
+#[derive(Debug)]
+pub(super) struct Supply {
+    channel: ChannelId,
+    /// Time that the source has earned by delivering a backlog faster than real time.
+    credit: Duration,
+    /// Capture time of the first part from the source.
+    first_capture_ms: Option<u64>,
+    timeout_doublings: u8,
+    swap_count: u8,
+}
+
+impl Supply {
+    pub fn new(channel: ChannelId) -> Self {
+        Self {
+            channel,
+            credit: Duration::ZERO,
+            first_capture_ms: None,
+            timeout_doublings: 0,
+            swap_count: 0,
+        }
+    }
+
+    /// Sends a subscription that starts at the first part that is missing.
+    pub fn subscribe_link(
+        &mut self,
+        now: Instant,
+        pool: &mut Pool,
+        index: usize,
+        request: Request,
+        timeline: &Timeline,
+    ) {
+        let link = &mut pool.links[index];
+        // A carrier keeps its subscription through a change of mode.
+        let is_insisting = request.is_insisting || link.feed.is_carrier && link.is_media();
+        let subscription = Subscription {
+            channel: self.channel,
+            mode: request.mode,
+            start: timeline
+                .get_first_missing()
+                .map_or(Start::Keyframe, Start::Position),
+            is_insisting: is_insisting || !link.is_control() || pool.config.is_pinned,
+            is_browser: pool.config.transport == Transport::WebSocket,
+        };
+        if request.mode == SubscriptionMode::Push {
+            self.credit = Duration::ZERO;
+            self.first_capture_ms = None;
+        }
+        if request.mode == SubscriptionMode::Control {
+            link.feed.head = Position::default();
+            link.feed.lateness_ms = 0;
+        }
+        if link.feed.mode.replace(request.mode).is_none() {
+            link.feed.first_request_at = now;
+        }
+        link.feed.requested_at = now;
+        link.feed.refusal = None;
+        pool.outbox
+            .send_control(link.connection, LiveMessage::Subscribe(subscription));
+        pool.expect_reply(now, index);
+    }
+
+    /// Credits the source for the media up to `header`. A source that is not clearly faster than
+    /// real time runs out of credit.
+    pub fn record_progress(&mut self, header: &PartHeader) {
+        let first_capture_ms = *self.first_capture_ms.get_or_insert(header.capture_time_ms);
+        let media_ms = header.capture_time_ms.saturating_sub(first_capture_ms);
+        self.credit = FAILOVER_TIMEOUT / 2 + Duration::from_millis(media_ms * 2 / 3);
+    }
+
+    /// Returns when the source fails unless it delivers the part announced at `announced_at`.
+    pub fn get_deadline(&self, source: &Link, announced_at: Instant) -> Instant {
+        let requested_at = source.feed.requested_at;
+        if !source.feed.has_head() {
+            return announced_at.max(requested_at + source.round_trip()) + UNANSWERED_TIMEOUT;
+        }
+        // One round trip for the request, and two for TCP slow start.
+        let ready_at = requested_at + source.round_trip() * 3 + self.credit;
+        announced_at.max(ready_at) + FAILOVER_TIMEOUT * (1 << self.timeout_doublings)
+    }
+
+    /// Appoints a source if there is none, and replaces one that is overdue or steadily late.
+    pub fn maintain_source(&mut self, now: Now, pool: &mut Pool, timeline: &Timeline) {
+        let awaited = timeline.find_awaited(now);
+        let Some(index) = pool.find_source() else {
+            let position = awaited.map_or(Position::default(), |slot| slot.position);
+            let standby = find_best_standby(pool, position);
+            if let Some(standby) = standby.or_else(|| find_best_standby(pool, Position::default()))
+            {
+                self.subscribe_link(now.instant, pool, standby, Request::PUSH, timeline);
+            }
+            return;
+        };
+        let source = &pool.links[index];
+        if now.instant - source.feed.requested_at > CONGESTION_INTERVAL * 2 && awaited.is_none() {
+            self.timeout_doublings = 0;
+        }
+        match awaited {
+            Some(slot) if self.get_deadline(source, slot.seen_at) <= now.instant => {
+                self.fail_over(now.instant, pool, index, slot.position, timeline);
+            }
+            _ => self.replace_slow_source(now.instant, pool, index, timeline),
+        }
+    }
+
+    fn fail_over(
+        &mut self,
+        now: Instant,
+        pool: &mut Pool,
+        index: usize,
+        position: Position,
+        timeline: &Timeline,
+    ) {
+        let standby = find_best_standby(pool, position);
+        let feed = &mut pool.links[index].feed;
+        let was_delivering = !self.credit.is_zero();
+        if standby.is_none() && (!feed.has_head() || now - feed.requested_at < FAILOVER_TIMEOUT * 3)
+        {
+            return;
+        }
+        feed.failure_count = feed.failure_count.saturating_add(feed.has_head().into());
+        if standby.is_none() || was_delivering && now - feed.requested_at < CONGESTION_INTERVAL {
+            self.timeout_doublings = (self.timeout_doublings + 1).min(MAX_TIMEOUT_DOUBLINGS);
+        }
+        if standby.is_some() {
+            self.subscribe_link(now, pool, index, Request::HEADERS, timeline);
+        }
+        self.subscribe_link(now, pool, standby.unwrap_or(index), Request::PUSH, timeline);
+    }
+
+    fn replace_slow_source(
+        &mut self,
+        now: Instant,
+        pool: &mut Pool,
+        index: usize,
+        timeline: &Timeline,
+    ) {
+        let feed = &pool.links[index].feed;
+        if feed.lateness_ms > MAX_LATENESS_MS
+            && now - feed.requested_at > MIN_SWAP_INTERVAL * (1 << self.swap_count)
+            && let Some(standby) = find_best_standby(pool, feed.head)
+            && pool.links[standby].feed.failure_count == 0
+            && feed.lateness_ms > pool.links[standby].feed.lateness_ms + MAX_LATENESS_MS
+        {
+            self.swap_count = (self.swap_count + 1).min(8);
+            self.subscribe_link(now, pool, index, Request::HEADERS, timeline);
+            self.subscribe_link(now, pool, standby, Request::PUSH, timeline);
+        }
+    }
+}
+
+/// What a subscription asks for.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Request {
+    mode: SubscriptionMode,
+    is_insisting: bool,
+}
+
+impl Request {
+    pub const CONTROL: Self = Self::new(SubscriptionMode::Control);
+    pub const HEADERS: Self = Self::new(SubscriptionMode::Headers);
+    pub const PUSH: Self = Self::new(SubscriptionMode::Push);
+
+    const fn new(mode: SubscriptionMode) -> Self {
+        Self {
+            mode,
+            is_insisting: false,
+        }
+    }
+
+    pub fn with_insisting(self, is_insisting: bool) -> Self {
+        Self {
+            is_insisting,
+            ..self
+        }
+    }
+}
+
+/// Returns the standby that is most likely to deliver `position` soon.
+fn find_best_standby(pool: &Pool, position: Position) -> Option<usize> {
+    pool.filter_links(|link| {
+        link.is_standby() && link.feed.is_carrier && link.feed.head >= position
+    })
+    .min_by_key(|(_, link)| {
+        let lateness = Duration::from_millis(link.feed.lateness_ms.into());
+        (
+            link.feed.failure_count,
+            !link.feed.has_head(),
+            lateness + link.round_trip(),
+        )
+    })
+    .map(|(index, _)| index)
+}

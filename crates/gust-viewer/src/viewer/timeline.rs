@@ -1,0 +1,413 @@
+//! Decides which part is released next, and declares the gaps between released parts.
+
+use std::time::Duration;
+
+use gust_log::{Continuity, PartHeader, Position, RelayId, VerifiedHeader, VerifiedPart};
+use gust_wire::{Instant, Now};
+
+use super::clock::PublisherClock;
+use super::display::Display;
+use super::events::EventQueue;
+use super::window::{Slot, Window};
+use crate::{Gap, GapReason, Play, Playback, StartAt, ViewerEvent};
+
+/// Estimated ages at which a header counts as the live edge. The negative end allows for a slow
+/// wall clock before the first proof.
+const FRESH_AGE_MS: std::ops::RangeInclusive<i64> = -5000..=4000;
+/// A player this far behind skips to the live edge before it stops being live.
+const SKIP_LAG_MS: i64 = 4400;
+/// A skip must gain at least this much to be worth the discontinuity.
+const MIN_SKIP_GAIN_MS: i64 = 800;
+/// Media that a paced player holds during a rewind.
+const REWIND_BUFFER_MS: i64 = 2000;
+/// A broadcast without an end marker is over once it has been silent this long. Until then a
+/// later broadcast is ignored, so that a thief cannot pull viewers off a running one.
+const BROADCAST_TIMEOUT: Duration = Duration::from_millis(1500);
+/// Time allowed for a broken backlink to become a conflict proof.
+const BROKEN_LINK_TIMEOUT: Duration = Duration::from_secs(2);
+/// After a revocation, the viewer waits this many sequences for the new key to pass the revoked
+/// one's position. Beyond that it goes back.
+const MAX_WAIT_SEQUENCES: u64 = 5;
+/// Part duration assumed until two parts have been released.
+const DEFAULT_PART_MS: i64 = 200;
+
+/// The playback position, and the data that decides how it advances.
+#[derive(Debug)]
+pub(super) struct Timeline {
+    pub window: Window,
+    pub clock: PublisherClock,
+    pub display: Display,
+    playback: Playback,
+    started_at: Instant,
+    /// The position to release next, or `None` while seeking an entry point at the live edge.
+    next: Option<Position>,
+    /// The lowest position that no play or gap covers, once the session has a first position.
+    uncovered: Option<Position>,
+    /// Why positions between `uncovered` and the next released part are skipped.
+    gap_reason: GapReason,
+    /// The newest released header, unless its key has been revoked.
+    last: Option<VerifiedHeader>,
+    /// The serial before the newest key change, and the capture time of that change.
+    key_change: Option<(u64, i64)>,
+    is_rewinding: bool,
+    part_ms: i64,
+}
+
+impl Timeline {
+    pub fn new(now: Now, clock: PublisherClock, playback: Playback, start: StartAt) -> Self {
+        Self {
+            window: Window::default(),
+            clock,
+            display: Display::new(playback),
+            playback,
+            started_at: now.instant,
+            next: None,
+            uncovered: None,
+            gap_reason: GapReason::Unavailable,
+            last: None,
+            key_change: None,
+            is_rewinding: start != StartAt::Live,
+            part_ms: DEFAULT_PART_MS,
+        }
+    }
+
+    /// Fixes the first position of a rewind.
+    pub fn start_at(&mut self, sequence: u64) {
+        self.next = Some(Position::new(sequence, 0));
+        self.uncovered = self.next;
+    }
+
+    /// Releases every part of the window that is due, and returns whether there was one.
+    pub fn release_parts(&mut self, now: Now, events: &mut EventQueue) -> bool {
+        let mut has_released = false;
+        while let Some(position) = self.choose_position(now)
+            && let Some(slot) = self.window.get_slot(position)
+            && !self.is_link_broken(&slot.header)
+            && self.is_due(now.instant, &slot.header)
+            && let Some(delivery) = self.window.take_part(position)
+        {
+            self.release_part(now, delivery.part, delivery.relay.id(), events);
+            has_released = true;
+        }
+        has_released
+    }
+
+    /// Releases `part`, which is unrevoked and not before the next position.
+    pub fn release_part(
+        &mut self,
+        now: Now,
+        part: VerifiedPart,
+        relay: RelayId,
+        events: &mut EventQueue,
+    ) {
+        let header = part.to_verified_header();
+        let skipped_from = self.uncovered.filter(|&first| first < header.position);
+        let queueing_ms = self.display.get_queueing_ms(now.instant, &header);
+        let lag_ms = self.get_time_ms(now, &header) - header.capture_time_ms as i64;
+        let is_buffer_stale = !self.is_rewinding
+            && header.flags.is_keyframe
+            && queueing_ms >= MIN_SKIP_GAIN_MS
+            && lag_ms + queueing_ms > SKIP_LAG_MS;
+        if is_buffer_stale || skipped_from.is_some() || header.is_broadcast_start() {
+            self.restart_display(now.instant, events);
+        }
+        if let Some(first) = skipped_from {
+            let gap = Gap::from_range(first..header.position, self.gap_reason);
+            events.push(ViewerEvent::Gap(gap));
+        }
+        self.display.handle_release(now.instant, &header);
+        self.advance_past(header);
+        let lag_ms = lag_ms.max(0) as u64;
+        events.push(ViewerEvent::Play(Play {
+            part,
+            relay,
+            lag_ms,
+        }));
+    }
+
+    fn restart_display(&mut self, now: Instant, events: &mut EventQueue) {
+        let is_buffered = |last: &VerifiedHeader| self.display.get_queueing_ms(now, last) > 0;
+        if self.last.as_ref().is_some_and(is_buffered) {
+            events.push(ViewerEvent::Flush);
+        }
+        self.display.clear_buffer();
+    }
+
+    fn advance_past(&mut self, header: VerifiedHeader) {
+        if let Some(last) = &self.last {
+            let interval_ms = header.capture_time_ms as i64 - last.capture_time_ms as i64;
+            if last.next_position() == header.position {
+                // A decaying maximum, since large parts are split into short ones.
+                self.part_ms = interval_ms.clamp(self.part_ms - self.part_ms / 64, 1000);
+            }
+            if last.serial() != header.serial() {
+                self.key_change = Some((last.serial(), header.capture_time_ms as i64));
+            }
+        }
+        self.next = Some(header.next_position());
+        self.uncovered = self.next;
+        self.gap_reason = GapReason::Unavailable;
+        self.window.discard_before(header.next_position());
+        self.last = Some(header);
+    }
+
+    /// Moves the next position forward. The gap is declared with the next released part.
+    pub fn skip_to(&mut self, position: Position, reason: GapReason) {
+        if self.next < Some(position) {
+            self.next = Some(position);
+            self.gap_reason = reason;
+        }
+    }
+
+    /// Returns the position to release, after giving up on the expected one if that is due.
+    fn choose_position(&mut self, now: Now) -> Option<Position> {
+        let Some(next) = self.next else {
+            return self.choose_entry(now);
+        };
+        let following = self.window.iter_from(next).next()?;
+        if following.position == next && self.is_link_broken(&following.header) {
+            if now.instant - following.seen_at >= BROKEN_LINK_TIMEOUT {
+                self.skip_to(following.header.next_position(), GapReason::BrokenLink);
+            }
+        } else if following.position != next || following.delivery.is_none() {
+            if let Some(start) = self.find_next_broadcast(now.instant, next, following) {
+                self.skip_to(start, GapReason::Restart);
+            } else if let Some(entry) = self.find_skip_target(now, next) {
+                self.skip_to(entry, GapReason::Late);
+            }
+        }
+        self.next
+    }
+
+    /// Picks the first entry point whose part has arrived. A broadcast's start is awaited.
+    fn choose_entry(&mut self, now: Now) -> Option<Position> {
+        let (entry, slot) = self.iter_entries(now).next()?;
+        if entry == get_broadcast_start(&slot.header) && self.playback == Playback::Lossless {
+            self.next = Some(entry);
+            return self.next;
+        }
+        self.iter_entries(now)
+            .map(|(entry, _)| entry)
+            .find(|&entry| {
+                let slot = self.window.get_slot(entry);
+                slot.is_some_and(|slot| slot.delivery.is_some())
+            })
+    }
+
+    /// Returns the positions at which live play may begin, each with the fresh header that names it.
+    fn iter_entries(&self, now: Now) -> impl Iterator<Item = (Position, &Slot)> {
+        let slots = self.window.iter_from(Position::default());
+        slots
+            .filter(move |slot| {
+                !self.is_rewinding
+                    && self.is_fresh(now, &slot.header)
+                    && !self.had_ended_before_session(now, &slot.header)
+            })
+            .map(move |slot| (self.get_entry(now, &slot.header), slot))
+            .filter(|(entry, slot)| {
+                self.uncovered.is_none_or(|uncovered| {
+                    *entry >= uncovered
+                        || slot.position.sequence + MAX_WAIT_SEQUENCES < uncovered.sequence
+                })
+            })
+    }
+
+    /// Returns the start of the broadcast if the session was waiting for it, else the keyframe.
+    fn get_entry(&self, now: Now, header: &PartHeader) -> Position {
+        let start = get_broadcast_start(header);
+        let sequence_count = header.position.sequence - start.sequence;
+        let waited_seconds = (now.instant - self.started_at).as_secs();
+        let was_waiting = match self.playback {
+            Playback::Lossless => sequence_count <= waited_seconds + 1,
+            Playback::Paced | Playback::Reported => sequence_count <= waited_seconds.min(1),
+        };
+        if was_waiting && self.uncovered <= Some(start) {
+            start
+        } else {
+            get_keyframe(header)
+        }
+    }
+
+    fn had_ended_before_session(&self, now: Now, header: &PartHeader) -> bool {
+        self.window.head().is_some_and(|head| {
+            let session_ms = (now.instant - self.started_at).as_millis() as i64;
+            head.header.flags.is_end
+                && head.header.broadcast == header.broadcast
+                && self.clock.estimate_age_ms(now, &head.header) > session_ms
+        })
+    }
+
+    /// Returns the start of the broadcast of `following` if the playing one has no part left.
+    fn find_next_broadcast(
+        &self,
+        now: Instant,
+        next: Position,
+        following: &Slot,
+    ) -> Option<Position> {
+        let last = self.last.as_ref()?;
+        let start = get_broadcast_start(&following.header);
+        if start <= next || following.position != start {
+            return None;
+        }
+        let has_parts_left = following
+            .header
+            .previous
+            .is_some_and(|link| link.position >= next);
+        let last_slot = self.window.get_slot(last.position);
+        let is_silent = last_slot.is_none_or(|slot| now - slot.seen_at >= BROADCAST_TIMEOUT);
+        (!has_parts_left && !self.is_rewinding && (last.flags.is_end || is_silent)).then_some(start)
+    }
+
+    /// Returns the newest keyframe if a player has waited too long for `next`.
+    fn find_skip_target(&self, now: Now, next: Position) -> Option<Position> {
+        let last = self.last.as_ref()?;
+        let is_late = self.clock.estimate_age_ms(now, last) > SKIP_LAG_MS;
+        if self.is_lossless() || !is_late {
+            return None;
+        }
+        let mut slots = self.window.iter_from(next);
+        let head = slots.rfind(|slot| self.is_fresh(now, &slot.header))?;
+        Some(get_keyframe(&head.header))
+    }
+
+    /// Drops everything that keys below `floor` signed. Returns whether one of them was playing.
+    pub fn remove_revoked(&mut self, now: Instant, floor: u64, events: &mut EventQueue) -> bool {
+        self.window
+            .retain_slots(|slot| slot.header.serial() >= floor);
+        self.clock.remove_revoked(floor);
+        events.remove_revoked(floor);
+        let was_playing = self.last.take_if(|last| last.serial() < floor).is_some();
+        let key_change = self.key_change.take_if(|(serial, _)| *serial < floor);
+        let is_buffered = key_change.is_some_and(|(_, changed_at_ms)| {
+            self.display.get_capture_time_ms(now) < Some(changed_at_ms)
+        });
+        if was_playing || is_buffered {
+            self.flush_display(events);
+        }
+        if self.last.is_none() && !self.is_rewinding {
+            self.next = None;
+            self.gap_reason = GapReason::Revoked;
+        }
+        was_playing
+    }
+
+    pub fn flush_display(&mut self, events: &mut EventQueue) {
+        events.push(ViewerEvent::Flush);
+        self.display = Display::new(self.playback);
+    }
+
+    /// Returns whether `position` was passed so long ago that its header is no longer held.
+    pub fn is_forgotten(&self, position: Position) -> bool {
+        Some(position) < self.next
+            && self.last.is_some()
+            && self.window.get_slot(position).is_none()
+    }
+
+    /// Drops what can no longer be an entry point, so that a stale feed cannot fill the window.
+    pub fn discard_stale(&mut self, now: Instant) {
+        let max_age = Duration::from_millis(*FRESH_AGE_MS.end() as u64);
+        if self.next.is_none()
+            && let Some(keyframe) = self.window.head().map(|head| get_keyframe(&head.header))
+        {
+            self.window
+                .retain_slots(|slot| slot.position >= keyframe || now - slot.seen_at < max_age);
+        }
+    }
+
+    /// Returns the earliest announcement that shows that a part which is needed next exists.
+    pub fn find_awaited(&self, now: Now) -> Option<&Slot> {
+        let Some(missing) = self.get_first_missing() else {
+            let (entry, slot) = self.iter_entries(now).next()?;
+            let mut later = self.window.iter_from(entry);
+            let has_entry = |slot: &Slot| {
+                slot.delivery.is_some() && slot.position == get_keyframe(&slot.header)
+            };
+            return (!later.any(has_entry)).then_some(slot);
+        };
+        let slot = self.window.iter_from(missing).next()?;
+        let is_unused_start = slot.position > missing
+            && slot.delivery.is_some()
+            && slot.header.is_broadcast_start()
+            && slot
+                .header
+                .previous
+                .is_none_or(|link| link.position < missing);
+        (!is_unused_start).then_some(slot)
+    }
+
+    /// Returns the first position from the next one on whose part has not arrived.
+    pub fn get_first_missing(&self) -> Option<Position> {
+        let mut position = self.next?;
+        for slot in self.window.iter_from(position) {
+            if slot.position != position || slot.delivery.is_none() {
+                break;
+            }
+            position = slot.header.next_position();
+        }
+        Some(position)
+    }
+
+    /// Returns whether `header` follows the last released part but belongs to another chain.
+    pub fn is_link_broken(&self, header: &PartHeader) -> bool {
+        let last = self.last.as_ref();
+        last.is_some_and(|last| last.check_continuity(header) == Continuity::Broken)
+    }
+
+    /// Returns whether the player has room for `header`. Only a paced rewind ever waits.
+    pub fn is_due(&self, now: Instant, header: &PartHeader) -> bool {
+        let Some(last) = self.last.as_ref().filter(|_| self.is_rewinding) else {
+            return true;
+        };
+        let is_contiguous = last.next_position() == header.position;
+        self.display.get_queueing_ms(now, last) <= if is_contiguous { REWIND_BUFFER_MS } else { 0 }
+    }
+
+    pub fn is_fresh(&self, now: Now, header: &PartHeader) -> bool {
+        FRESH_AGE_MS.contains(&self.clock.estimate_age_ms(now, header))
+    }
+
+    /// Returns the proven bound on the clock of the broadcast of `header`, else the wall clock.
+    pub fn get_time_ms(&self, now: Now, header: &PartHeader) -> i64 {
+        let bound_ms = self.clock.get_upper_bound_ms(now.instant, header.broadcast);
+        bound_ms.unwrap_or(now.unix_ms as i64)
+    }
+
+    /// Returns whether late parts are fetched from the archive instead of skipped.
+    pub fn is_lossless(&self) -> bool {
+        self.playback == Playback::Lossless || self.is_rewinding
+    }
+
+    pub fn is_rewinding(&self) -> bool {
+        self.is_rewinding
+    }
+
+    pub fn finish_rewind(&mut self) {
+        self.is_rewinding = false;
+    }
+
+    pub fn next_position(&self) -> Option<Position> {
+        self.next
+    }
+
+    pub fn last_header(&self) -> Option<&VerifiedHeader> {
+        self.last.as_ref()
+    }
+
+    pub fn part_ms(&self) -> i64 {
+        self.part_ms
+    }
+
+    pub fn started_at(&self) -> Instant {
+        self.started_at
+    }
+}
+
+fn get_broadcast_start(header: &PartHeader) -> Position {
+    Position::new(header.broadcast.first_sequence, 0)
+}
+
+/// A stream without keyframes can be entered at any segment.
+fn get_keyframe(header: &PartHeader) -> Position {
+    let segment_start = Position::new(header.position.sequence, 0);
+    header.keyframe.unwrap_or(segment_start)
+}

@@ -1,0 +1,151 @@
+//! The headers and unreleased parts near the playback position.
+
+use std::collections::VecDeque;
+
+use gust_log::{Advertisement, Position, VerifiedHeader, VerifiedPart};
+use gust_wire::Instant;
+
+/// Released headers kept for comparison with a slower relay's: 1.4 s of 200 ms parts.
+const RETAINED_HEADER_COUNT: usize = 7;
+/// Most headers without a part. Beyond it the older ones go, since the archive repeats them.
+const MAX_HEADER_COUNT: usize = 30;
+/// Most unreleased parts, and their most bytes: a keyframe interval of 12 s at 20 Mbit/s.
+const MAX_PART_COUNT: usize = 1024;
+const MAX_HELD_BYTES: usize = 32 << 20;
+
+/// Verified, unrevoked headers in position order, with at most one per position.
+#[derive(Debug, Default)]
+pub(super) struct Window {
+    slots: VecDeque<Slot>,
+    part_count: usize,
+    held_bytes: usize,
+}
+
+#[derive(Debug)]
+pub(super) struct Slot {
+    /// A copy of the header's position, so that searches follow no pointers.
+    pub position: Position,
+    pub header: VerifiedHeader,
+    /// When any relay first sent this header.
+    pub seen_at: Instant,
+    pub delivery: Option<Delivery>,
+}
+
+/// A part and the relay that sent it.
+#[derive(Debug)]
+pub(super) struct Delivery {
+    pub part: VerifiedPart,
+    pub relay: Advertisement,
+}
+
+impl Window {
+    /// Returns the headers that could conflict with one at `position`.
+    pub fn iter_neighbours(&self, position: Position) -> impl Iterator<Item = &VerifiedHeader> {
+        let index = self.find_index(position);
+        let slots = self
+            .slots
+            .range(index.saturating_sub(1)..self.slots.len().min(index + 1));
+        slots.map(|slot| &slot.header)
+    }
+
+    /// Stores `header` unless its position is taken, and returns when that was first seen.
+    pub fn insert_header(&mut self, now: Instant, header: &VerifiedHeader) -> Instant {
+        let position = header.position;
+        let index = self.find_index(position);
+        if let Some(slot) = self
+            .slots
+            .get(index)
+            .filter(|slot| slot.position == position)
+        {
+            return slot.seen_at;
+        }
+        let slot = Slot {
+            position,
+            header: header.clone(),
+            seen_at: now,
+            delivery: None,
+        };
+        self.slots.insert(index, slot);
+        if self.slots.len() - self.part_count > MAX_HEADER_COUNT {
+            self.evict_header();
+        }
+        now
+    }
+
+    /// Keeps the lowest headers, which date the wait for the next part, and the highest.
+    fn evict_header(&mut self) {
+        let indices = 0..self.slots.len();
+        let mut indices = indices.filter(|&index| self.slots[index].delivery.is_none());
+        if let Some(index) = indices.nth(MAX_HEADER_COUNT / 2) {
+            self.slots.remove(index);
+        }
+    }
+
+    /// Attaches a part to its stored header. A full window accepts only the part that `is_next`.
+    pub fn insert_part(&mut self, delivery: Delivery, is_next: bool) {
+        let is_full = self.part_count >= MAX_PART_COUNT || self.held_bytes >= MAX_HELD_BYTES;
+        let index = self.find_index(delivery.part.header.position);
+        if let Some(slot) = self.slots.get_mut(index)
+            && slot.header.record == delivery.part.header.record
+            && slot.delivery.is_none()
+            && (is_next || !is_full)
+        {
+            self.part_count += 1;
+            self.held_bytes += delivery.part.payload.len();
+            slot.delivery = Some(delivery);
+        }
+    }
+
+    /// Removes the part at `position`, keeping its header.
+    pub fn take_part(&mut self, position: Position) -> Option<Delivery> {
+        let index = self.find_index(position);
+        let slot = self.slots.get_mut(index)?;
+        let delivery = slot.delivery.take_if(|_| slot.position == position)?;
+        self.part_count -= 1;
+        self.held_bytes -= delivery.part.payload.len();
+        Some(delivery)
+    }
+
+    /// Drops the slots before `position`, except the newest few.
+    pub fn discard_before(&mut self, position: Position) {
+        for _ in RETAINED_HEADER_COUNT..self.find_index(position) {
+            if let Some(delivery) = self.slots.pop_front().and_then(|slot| slot.delivery) {
+                self.part_count -= 1;
+                self.held_bytes -= delivery.part.payload.len();
+            }
+        }
+    }
+
+    /// Keeps only the slots for which `predicate` holds.
+    pub fn retain_slots(&mut self, predicate: impl Fn(&Slot) -> bool) {
+        self.slots.retain(predicate);
+        let deliveries = self.slots.iter().filter_map(|slot| slot.delivery.as_ref());
+        self.part_count = deliveries.clone().count();
+        self.held_bytes = deliveries.map(|delivery| delivery.part.payload.len()).sum();
+    }
+
+    pub fn get_slot(&self, position: Position) -> Option<&Slot> {
+        let slot = self.slots.get(self.find_index(position))?;
+        (slot.position == position).then_some(slot)
+    }
+
+    /// Returns the slots at and after `position`.
+    pub fn iter_from(&self, position: Position) -> impl DoubleEndedIterator<Item = &Slot> + Clone {
+        self.slots.range(self.find_index(position)..)
+    }
+
+    /// Returns the slot with the highest position.
+    pub fn head(&self) -> Option<&Slot> {
+        self.slots.back()
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.held_bytes
+    }
+
+    /// Returns the index of the first slot at or after `position`, which is usually near the end.
+    fn find_index(&self, position: Position) -> usize {
+        let before = self.slots.iter().rposition(|slot| slot.position < position);
+        before.map_or(0, |index| index + 1)
+    }
+}

@@ -1,0 +1,60 @@
+//! `gust status`: a channel's verified state.
+
+use std::path::PathBuf;
+
+use anyhow::Context;
+use clap::Args;
+use gust_net::client::query_status;
+use serde_json::json;
+
+use super::watch::ViewerOptions;
+
+#[derive(Args, Debug)]
+pub struct StatusArgs {
+    #[command(flatten)]
+    viewer: ViewerOptions,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+    /// Save the channel's conflict proof, for `gust verify`
+    #[arg(long, value_name = "FILE")]
+    proof_output: Option<PathBuf>,
+}
+
+pub async fn run_status(args: StatusArgs) -> anyhow::Result<()> {
+    let (link, config) = args.viewer.resolve_config()?;
+    let status = query_status(config, link.channel).await?;
+    let head_sequence = status.head.as_ref().map(|head| head.position.sequence);
+    let conflict_sequence = status
+        .proof
+        .as_ref()
+        .map(|proof| proof.first.position.sequence);
+    if args.json {
+        let report = json!({
+            "channel": link.channel,
+            "state": status.state.as_str(),
+            "head_sequence": head_sequence,
+            "key_serial": status.head.as_ref().map(|head| head.serial()),
+            "revocation_floor": status.revocation_floor,
+            "conflict_sequence": conflict_sequence,
+        });
+        println!("{report}");
+    } else {
+        println!("state: {}", status.state.as_str());
+        let floor = Some(status.revocation_floor).filter(|&floor| floor > 0);
+        let fields = [
+            ("head sequence", head_sequence),
+            ("revocation floor", floor),
+            ("conflict at sequence", conflict_sequence),
+        ];
+        for (name, value) in fields {
+            value.inspect(|value| println!("{name}: {value}"));
+        }
+    }
+    if let Some(path) = args.proof_output {
+        let proof = status.proof.context("the channel has no conflict proof")?;
+        std::fs::write(&path, proof.to_file_bytes())
+            .with_context(|| format!("cannot write the proof to {}", path.display()))?;
+    }
+    Ok(())
+}

@@ -1,0 +1,133 @@
+//! `gust watch`: writes a channel's verified payload in order.
+
+mod output;
+mod report;
+
+use std::path::PathBuf;
+
+use anyhow::Context;
+use clap::Args;
+use gust_log::MAX_SEQUENCE;
+use gust_net::client::Watcher;
+use gust_viewer::{StartAt, ViewerConfig, ViewerEvent, ViewerState};
+use gust_wire::{Contact, ShareLink, Transport};
+
+use self::output::{Output, WriteOutcome};
+use self::report::Reporter;
+use crate::exit::UsageError;
+use crate::options::ChannelOptions;
+use crate::shutdown::ShutdownSignal;
+
+#[derive(Args, Debug)]
+pub struct WatchArgs {
+    #[command(flatten)]
+    viewer: ViewerOptions,
+    /// Write the payload to FILE, or to standard output with - [default: standard output, unless
+    /// it is a terminal]
+    #[arg(long, value_name = "FILE")]
+    output: Option<PathBuf>,
+    /// Write events to FILE as JSON Lines
+    #[arg(long, value_name = "FILE")]
+    events: Option<PathBuf>,
+    /// Start at a saved SEQUENCE, or a duration before the head such as -10m, then catch up
+    #[arg(long, value_name = "SEQUENCE|-DURATION", allow_hyphen_values = true, value_parser = parse_start)]
+    from: Option<StartAt>,
+    /// Stay on this channel when its streamer raids another
+    #[arg(long)]
+    ignore_raids: bool,
+}
+
+/// The channel, and the relays through which it is reached.
+#[derive(Args, Debug)]
+pub struct ViewerOptions {
+    #[command(flatten)]
+    channel: ChannelOptions,
+    /// Contact no other relay
+    #[arg(long, value_name = "ADDRESS")]
+    only_relay: Option<Contact>,
+}
+
+impl ViewerOptions {
+    pub fn resolve_config(&self) -> anyhow::Result<(ShareLink, ViewerConfig)> {
+        let link = self.channel.resolve_link()?;
+        let config = ViewerConfig::new(&link.network);
+        match &self.only_relay {
+            None => Ok((link, config)),
+            Some(relay) if relay.transport() == Transport::Tls => {
+                Ok((link, config.with_only_relay(relay.clone())))
+            }
+            Some(relay) => Err(UsageError(format!(
+                "--only-relay expects HOST:PORT, not the browser URL {relay}"
+            ))
+            .into()),
+        }
+    }
+}
+
+pub async fn run_watch(args: WatchArgs) -> anyhow::Result<()> {
+    let (link, config) = args.viewer.resolve_config()?;
+    let mut shutdown = ShutdownSignal::new()?;
+    let mut reporter = Reporter::new(args.events.as_deref())?;
+    let mut output = Output::open(args.output.as_deref())?;
+    let mut watcher = Watcher::new(config)?;
+    watcher.watch(link.channel, args.from.unwrap_or_default());
+    loop {
+        watcher.set_paused(output.is_writing());
+        let event = tokio::select! {
+            event = watcher.next_event() => event,
+            outcome = output.finish_write() => match outcome? {
+                WriteOutcome::Written => continue,
+                WriteOutcome::ReaderClosed => return Ok(()),
+            },
+            () = shutdown.recv() => return output.close().await,
+        };
+        reporter.report_event(&event, &watcher)?;
+        match event {
+            ViewerEvent::Play(play) => output.start_write(&play.part),
+            ViewerEvent::Gap(_) | ViewerEvent::Flush => output.handle_gap(),
+            ViewerEvent::State(ViewerState::Ended) => return Ok(()),
+            ViewerEvent::Raid { target } if !args.ignore_raids => {
+                output.handle_gap();
+                watcher.watch(target, StartAt::Live);
+            }
+            _ => {}
+        }
+    }
+}
+
+fn parse_start(text: &str) -> anyhow::Result<StartAt> {
+    let start = match text.trim().strip_prefix('-') {
+        Some(duration) => humantime::parse_duration(duration)
+            .ok()
+            .map(StartAt::Behind),
+        None => {
+            let sequence = text.trim().parse().ok();
+            sequence
+                .filter(|&sequence| sequence <= MAX_SEQUENCE)
+                .map(StartAt::Sequence)
+        }
+    };
+    start.context("expected a sequence number, or a negative duration such as -10m or -90s")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[test]
+    fn start_is_a_sequence_or_a_negative_duration() {
+        assert_eq!(
+            parse_start("1800000000").unwrap(),
+            StartAt::Sequence(1_800_000_000)
+        );
+        assert_eq!(
+            parse_start(" -10m").unwrap(),
+            StartAt::Behind(Duration::from_secs(600))
+        );
+        for text in ["10m", "-10", "", "18446744073709551615"] {
+            assert!(parse_start(text).is_err(), "{text:?} was accepted");
+        }
+    }
+}

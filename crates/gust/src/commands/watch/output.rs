@@ -1,0 +1,102 @@
+//! Writes payloads on a blocking thread, so that a stalled reader never stalls the connections.
+
+use std::fs::File;
+use std::io::{self, IsTerminal, Write};
+use std::os::fd::AsFd;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use gust_log::VerifiedPart;
+use gust_media::{OutputAssembler, PlayedPart};
+use tokio::task::JoinHandle;
+
+/// Time for the last write at shutdown. A pipe's reader may never take it.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A file or pipe with at most one part in flight.
+pub struct Output {
+    /// `None` discards the payload.
+    file: Option<Arc<File>>,
+    assembler: OutputAssembler,
+    write: Option<JoinHandle<io::Result<()>>>,
+}
+
+pub enum WriteOutcome {
+    Written,
+    /// The player at the other end of the pipe has exited.
+    ReaderClosed,
+}
+
+impl Output {
+    pub fn open(path: Option<&Path>) -> anyhow::Result<Self> {
+        let file = match path {
+            Some(path) if path != Path::new("-") => Some(
+                File::create(path)
+                    .with_context(|| format!("cannot create the output file {}", path.display()))?,
+            ),
+            None if io::stdout().is_terminal() => {
+                tracing::info!(
+                    "verifying without output; to play the stream, pipe it to a player or pass --web"
+                );
+                None
+            }
+            // `Stdout` buffers by line, which would hold back the end of each part.
+            _ => Some(io::stdout().as_fd().try_clone_to_owned()?.into()),
+        };
+        Ok(Self {
+            file: file.map(Arc::new),
+            assembler: OutputAssembler::default(),
+            write: None,
+        })
+    }
+
+    pub fn is_writing(&self) -> bool {
+        self.write.is_some()
+    }
+
+    /// Starts writing `part`. The previous write must have finished.
+    pub fn start_write(&mut self, part: &VerifiedPart) {
+        let Some(mut file) = self.file.clone() else {
+            return;
+        };
+        let buffers = self.assembler.push_part(PlayedPart {
+            payload: part.payload.bytes().clone(),
+            is_keyframe: part.header.flags.is_keyframe,
+            init: part.init.as_ref().map(|init| init.bytes().clone()),
+        });
+        let write_buffers = move || buffers.iter().try_for_each(|buffer| file.write_all(buffer));
+        self.write = Some(tokio::task::spawn_blocking(write_buffers));
+    }
+
+    pub fn handle_gap(&mut self) {
+        self.assembler.handle_gap();
+    }
+
+    /// Waits for the write in flight, or forever if there is none. Cancel-safe.
+    pub async fn finish_write(&mut self) -> anyhow::Result<WriteOutcome> {
+        let Some(write) = &mut self.write else {
+            return std::future::pending().await;
+        };
+        let result = write.await?;
+        self.write = None;
+        match result {
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => {
+                Ok(WriteOutcome::ReaderClosed)
+            }
+            result => result
+                .map(|()| WriteOutcome::Written)
+                .context("cannot write the output"),
+        }
+    }
+
+    pub async fn close(mut self) -> anyhow::Result<()> {
+        if self.is_writing()
+            && let Ok(result) = tokio::time::timeout(CLOSE_TIMEOUT, self.finish_write()).await
+        {
+            result?;
+        }
+        Ok(())
+    }
+}

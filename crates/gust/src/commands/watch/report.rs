@@ -1,0 +1,154 @@
+//! Reports viewer events: to the events file, the log and a status line.
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use gust_log::ControlRecord;
+use gust_net::client::Watcher;
+use gust_viewer::{Gap, Play, ViewerEvent, ViewerState, ViewerWarning};
+use indicatif::{DecimalBytes, ProgressBar};
+use serde_json::json;
+
+use crate::events::EventWriter;
+
+/// An unreachable network within this time of the start is an error. Later it is an outage.
+const STARTUP_DURATION: Duration = Duration::from_secs(6);
+
+pub struct Reporter {
+    events: EventWriter,
+    /// Hidden unless standard error is a terminal.
+    status_line: ProgressBar,
+    started_at: Instant,
+    played_bytes: Option<u64>,
+}
+
+impl Reporter {
+    pub fn new(events_path: Option<&Path>) -> anyhow::Result<Self> {
+        Ok(Self {
+            events: EventWriter::create(events_path)?,
+            status_line: ProgressBar::new_spinner(),
+            started_at: Instant::now(),
+            played_bytes: None,
+        })
+    }
+
+    pub fn report_event(&mut self, event: &ViewerEvent, watcher: &Watcher) -> anyhow::Result<()> {
+        match event {
+            ViewerEvent::Play(play) => self.report_play(play, watcher.state()),
+            ViewerEvent::Gap(gap) => self.report_gap(gap),
+            ViewerEvent::Flush => self.events.write_event("flush", json!({})),
+            ViewerEvent::State(state) => {
+                self.log_message(describe_state(*state, self.played_bytes.is_some()));
+                self.status_line.set_message(state.as_str());
+                self.events
+                    .write_event("state", json!({"state": state.as_str()}))
+            }
+            ViewerEvent::Rejected { relay, reason } => {
+                tracing::debug!(?relay, %reason, "rejected a message");
+                self.events.write_event(
+                    "rejected",
+                    json!({"relay": relay, "reason": reason.as_str()}),
+                )
+            }
+            ViewerEvent::Revocation(record) => self.events.write_record(record),
+            ViewerEvent::Conflict(proof) => self
+                .events
+                .write_record(&ControlRecord::Conflict(proof.clone())),
+            ViewerEvent::Raid { target } => {
+                self.log_message(&format!("the streamer raids {target}"));
+                self.events.write_event("raid", json!({"target": target}))
+            }
+            ViewerEvent::Warning(warning) => self.report_warning(*warning, watcher),
+            ViewerEvent::Header(_) => Ok(()),
+        }
+    }
+
+    fn report_play(&mut self, play: &Play, state: ViewerState) -> anyhow::Result<()> {
+        let Play {
+            part,
+            relay,
+            lag_ms,
+        } = play;
+        let (position, length) = (part.header.position, part.header.length);
+        let played_bytes = self.played_bytes.get_or_insert(0);
+        *played_bytes += u64::from(length);
+        self.status_line.set_message(format!(
+            "{}, {lag_ms} ms behind, sequence {}, {} verified",
+            state.as_str(),
+            position.sequence,
+            DecimalBytes(*played_bytes)
+        ));
+        let fields = json!({
+            "sequence": position.sequence,
+            "part": position.part,
+            "length": length,
+            "lag_ms": lag_ms,
+            "relay": relay,
+        });
+        self.events.write_event("play", fields)
+    }
+
+    fn report_gap(
+        &mut self,
+        &Gap {
+            first,
+            last,
+            reason,
+        }: &Gap,
+    ) -> anyhow::Result<()> {
+        let reason = reason.as_str();
+        self.log_message(&format!(
+            "gap in sequences {} to {}: {reason}",
+            first.sequence, last.sequence
+        ));
+        let mut fields = json!({
+            "first_sequence": first.sequence,
+            "last_sequence": last.sequence,
+            "reason": reason,
+        });
+        if first.part > 0 {
+            fields["first_part"] = first.part.into();
+        }
+        if last.part != Gap::END_OF_SEGMENT {
+            fields["last_part"] = last.part.into();
+        }
+        self.events.write_event("gap", fields)
+    }
+
+    fn report_warning(&self, warning: ViewerWarning, watcher: &Watcher) -> anyhow::Result<()> {
+        let message = match (warning, watcher.last_failure()) {
+            (ViewerWarning::Unreachable, Some(failure)) => {
+                format!("{warning}; the last failure was {failure}")
+            }
+            _ => warning.to_string(),
+        };
+        let is_startup =
+            self.played_bytes.is_none() && self.started_at.elapsed() < STARTUP_DURATION;
+        if is_startup && !matches!(warning, ViewerWarning::ClockOffset { .. }) {
+            anyhow::bail!(message);
+        }
+        self.status_line.suspend(|| tracing::warn!("{message}"));
+        Ok(())
+    }
+
+    fn log_message(&self, message: &str) {
+        self.status_line.suspend(|| tracing::info!("{message}"));
+    }
+}
+
+fn describe_state(state: ViewerState, has_played: bool) -> &'static str {
+    match state {
+        ViewerState::Starting => "starting",
+        ViewerState::Live => "live",
+        ViewerState::Rewind => "rewind: playing saved segments",
+        ViewerState::Stalled if has_played => "stalled: the stream is not provably live",
+        ViewerState::Stalled => "stalled: waiting for a broadcast",
+        ViewerState::Ended => "ended: the streamer ended the broadcast",
+        ViewerState::Revoked => {
+            "revoked: the streamer revoked the session key; waiting for a new one"
+        }
+        ViewerState::Compromised => {
+            "compromised: the channel's keys signed conflicting streams; waiting for a revocation"
+        }
+    }
+}
