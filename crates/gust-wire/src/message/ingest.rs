@@ -4,7 +4,7 @@
 //! (`Part` or `Header` out; `GetParts`, `Challenge` and `Witness` in), the channel's control
 //! records, and [`crate::ArchiveMessage::Receipt`]s.
 
-use gust_log::{ChannelId, SignedHeader};
+use gust_log::{ChannelId, Position, SignedHeader};
 use serde::{Deserialize, Serialize};
 
 use crate::ReferralReason;
@@ -12,7 +12,8 @@ use crate::ReferralReason;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum IngestMessage {
     /// Asks a relay to act as a home, whatever its rank. The request is unauthenticated: the link
-    /// gains standing only by delivering new, validly signed headers.
+    /// gains standing only by delivering new, validly signed headers. A publisher that waits for
+    /// another encoder repeats it to poll the head.
     Publish(ChannelId),
     /// Accepts `Publish`, after the channel's control records. `head` is the newest header that
     /// the relay holds in memory or on disk.
@@ -24,5 +25,11 @@ pub enum IngestMessage {
     Refused {
         channel: ChannelId,
         reason: ReferralReason,
+    },
+    /// The home holds the payload at `position`, from the publisher or from another relay. Sent
+    /// once for each new part, and again if the publisher sends or announces a part that is held.
+    Received {
+        channel: ChannelId,
+        position: Position,
     },
 }

@@ -1,0 +1,129 @@
+//! What a publisher stores, and an in-memory store for simulations and tests.
+//!
+//! Signing never waits for the disk: the clock rules alone keep positions unique, and the stored
+//! state is a second safeguard. No private key is stored.
+
+use std::collections::BTreeMap;
+
+use gust_log::{BroadcastId, Link, Part};
+use serde::{Deserialize, Serialize};
+
+/// Spool bytes charged for a part's header and delegation.
+const PART_OVERHEAD_BYTES: usize = 600;
+
+/// What a publisher remembers between runs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PublisherState {
+    /// No higher sequence was signed. During a broadcast it is written one segment ahead.
+    pub high_water_sequence: u64,
+    /// The highest key serial that was used.
+    pub key_serial: u64,
+    /// The newest broadcast.
+    pub broadcast: Option<BroadcastId>,
+}
+
+/// Describes one segment in the spool.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SpooledSegment {
+    pub(crate) last: Link,
+    pub(crate) has_last_part: bool,
+    pub(crate) key_serial: u64,
+    pub(crate) byte_count: u64,
+}
+
+/// The content of a publisher's disk at its start. The default is an empty disk.
+#[derive(Clone, Debug, Default)]
+pub struct StoredState {
+    /// The last state written.
+    pub state: PublisherState,
+    /// The spool.
+    pub segments: Vec<SpooledSegment>,
+}
+
+/// An output of [`crate::Publisher::poll_disk_request`]. Requests are executed in order.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum DiskRequest {
+    /// Replaces the state durably.
+    WriteState(PublisherState),
+    /// Appends a part to its segment. It need not survive power loss before `SyncSegment`.
+    AppendPart(Part),
+    /// Makes the segment with this sequence durable, because relays have not saved it in time.
+    SyncSegment(u64),
+    /// Reads the segment with this sequence. Answered by a [`DiskResponse`].
+    ReadSegment(u64),
+    /// Deletes the segment with this sequence.
+    RemoveSegment(u64),
+}
+
+/// The answer to [`DiskRequest::ReadSegment`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct DiskResponse {
+    /// The segment.
+    pub sequence: u64,
+    /// Its readable parts, in order from part 0.
+    pub parts: Vec<Part>,
+}
+
+/// A publisher's disk, held in memory. It shares payloads instead of copying them.
+#[derive(Clone, Debug, Default)]
+pub struct MemoryDisk {
+    state: PublisherState,
+    segments: BTreeMap<u64, Vec<Part>>,
+}
+
+impl SpooledSegment {
+    /// Describes the segment that consists of `parts`, or returns `None` if there are none.
+    pub fn from_parts(parts: &[Part]) -> Option<Self> {
+        Some(Self {
+            byte_count: parts.iter().map(measure_part).sum(),
+            ..Self::from_part(parts.last()?)
+        })
+    }
+
+    pub(crate) fn from_part(part: &Part) -> Self {
+        Self {
+            last: part.header.link(),
+            has_last_part: part.header.flags.is_last,
+            key_serial: part.header.serial(),
+            byte_count: measure_part(part),
+        }
+    }
+}
+
+impl MemoryDisk {
+    /// Executes one request.
+    pub fn execute_request(&mut self, request: DiskRequest) -> Option<DiskResponse> {
+        match request {
+            DiskRequest::WriteState(state) => self.state = state,
+            DiskRequest::AppendPart(part) => {
+                let sequence = part.header.position.sequence;
+                self.segments.entry(sequence).or_default().push(part);
+            }
+            DiskRequest::SyncSegment(_) => {}
+            DiskRequest::ReadSegment(sequence) => {
+                let parts = self.segments.get(&sequence).cloned().unwrap_or_default();
+                return Some(DiskResponse { sequence, parts });
+            }
+            DiskRequest::RemoveSegment(sequence) => drop(self.segments.remove(&sequence)),
+        }
+        None
+    }
+
+    /// Returns what a restarted publisher finds.
+    pub fn load_state(&self) -> StoredState {
+        let segments = self.segments.values();
+        StoredState {
+            state: self.state,
+            segments: segments
+                .filter_map(|parts| SpooledSegment::from_parts(parts))
+                .collect(),
+        }
+    }
+}
+
+/// Returns an upper bound on the encoded size of `part`.
+pub(crate) fn measure_part(part: &Part) -> u64 {
+    let init_length = part.init.as_ref().map_or(0, |init| init.len());
+    (PART_OVERHEAD_BYTES + init_length + part.payload.len()) as u64
+}

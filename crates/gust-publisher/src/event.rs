@@ -1,0 +1,172 @@
+//! What a publisher tells its application.
+
+use std::sync::Arc;
+
+use gust_log::{
+    ConflictProof, ControlRecord, Delegation, Link, Part, Position, RelayId, Signed, StorageReceipt,
+};
+
+/// An output of [`crate::Publisher::poll_event`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum PublisherEvent {
+    /// The following parts are signed under this delegation.
+    KeyChanged(Signed<Delegation>),
+    /// A part was signed.
+    Published(Part),
+    /// Payloads now go to this home.
+    PushHomeChanged(RelayId),
+    /// A relay's first valid receipt for a segment arrived.
+    Receipt(Receipt),
+    /// Relays in three certified domains hold a segment. It follows the deciding `Receipt`.
+    Saved {
+        /// The segment's highest part.
+        last: Link,
+        /// The receipts so far, in order of arrival.
+        receipts: Vec<Receipt>,
+    },
+    /// A segment left the spool without being saved.
+    Abandoned {
+        /// The segment.
+        sequence: u64,
+        /// Why.
+        reason: AbandonReason,
+    },
+    /// The revocation floor rose to [`ControlRecord::version`].
+    Revocation(ControlRecord),
+    /// A conflict proof was received or built.
+    Conflict(ConflictProof),
+    /// A condition that the streamer should know about began. The publisher keeps running.
+    Warning(PublisherWarning),
+    /// The last event. `Ok` means that the end marker and all before it are saved or revoked.
+    Stopped(Result<(), PublishError>),
+}
+
+/// A verified receipt.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Receipt {
+    /// The signed record.
+    pub record: Signed<StorageReceipt>,
+    /// The failure domain in the signer's certificate.
+    pub domain: Arc<str>,
+}
+
+/// Why a segment will not be saved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the error messages document the variants")]
+pub enum AbandonReason {
+    #[error("its session key is revoked")]
+    Revoked,
+    #[error("the spool is full, and relays in fewer than 3 domains hold it")]
+    SpoolFull,
+    #[error("its spool file is unreadable")]
+    Unreadable,
+}
+
+/// A condition that the streamer should know about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the error messages document the variants")]
+pub enum PublisherWarning {
+    #[error("no home relay is reachable; input is kept and the publisher keeps trying")]
+    Unreachable,
+    #[error(
+        "not saved: segment {sequence} lacks receipts from 3 failure domains; it stays in the spool"
+    )]
+    NotSaved { sequence: u64 },
+    #[error("the spool is full; input is paused until relays store its segments")]
+    SpoolFull,
+    #[error(
+        "the relays' clocks differ from this machine's by {offset_ms} ms; using the relays' time"
+    )]
+    ClockCorrected { offset_ms: i64 },
+    #[error(
+        "too few relays agree with this machine's clock or with each other; waiting for more. Check the clock"
+    )]
+    ClockUnconfirmed,
+    #[error(
+        "the channel has used sequences ahead of the clock; waiting {wait_seconds} s to start above them"
+    )]
+    SequenceAhead { wait_seconds: u64 },
+    #[error(
+        "another encoder (key serial {serial}) is publishing this channel; waiting until it stops. If it is not yours, run `gust key revoke`"
+    )]
+    OtherEncoder { serial: u64 },
+    #[error(
+        "another encoder (key serial {serial}) signed part {position} of this channel. If it is not yours, run `gust key revoke`"
+    )]
+    ForeignHeader { serial: u64, position: Position },
+    #[error(
+        "two conflicting parts were signed for sequence {sequence}, so viewers play nothing. Run `gust key revoke` to restore the channel"
+    )]
+    Compromised { sequence: u64 },
+    #[error(
+        "the session key expires in {remaining_seconds} s; create the next one with `gust key delegate`"
+    )]
+    KeyExpiring { remaining_seconds: u64 },
+}
+
+/// Why a publisher stopped early.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the error messages document the variants")]
+pub enum PublishError {
+    #[error("no relay of the network is reachable")]
+    Unreachable,
+    #[error(
+        "the relays do not admit this channel; ask the network's authority to run `gust network grant`"
+    )]
+    NotAdmitted,
+    #[error(
+        "the session key is revoked; create a new one with `gust key delegate` and publish with it"
+    )]
+    KeyRevoked,
+    #[error(
+        "the session key has expired; create a new one with `gust key delegate` and publish with it"
+    )]
+    KeyExpired,
+    #[error(
+        "the session key is not valid for another {wait_seconds} s; check the clock of the machine that ran `gust key delegate`"
+    )]
+    KeyNotYetValid { wait_seconds: u64 },
+    #[error(
+        "the channel is retired: its revocation floor is the maximum. Create a new one with `gust key generate`"
+    )]
+    ChannelRetired,
+    #[error(
+        "{segment_count} segments are not saved: relays in fewer than 3 failure domains hold them"
+    )]
+    NotSaved { segment_count: usize },
+}
+
+/// What a publisher is doing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum PublisherPhase {
+    /// Finding homes, checking the clock, or waiting for an unused sequence. Input is queued.
+    #[default]
+    Starting,
+    /// Signing parts.
+    Live,
+    /// The end marker is signed, and segments await receipts.
+    Saving,
+    /// [`PublisherEvent::Stopped`] was emitted.
+    Stopped,
+}
+
+/// A snapshot for status displays.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct PublisherStatus {
+    /// What the publisher is doing.
+    pub phase: PublisherPhase,
+    /// The newest signed position.
+    pub head: Option<Position>,
+    /// The highest saved sequence below which no segment awaits saving.
+    pub saved_through: Option<u64>,
+    /// Segments in the spool that are not saved, the open one included.
+    pub unsaved_segment_count: usize,
+    /// Size of the spool.
+    pub spool_bytes: u64,
+    /// Payload bytes signed so far.
+    pub published_bytes: u64,
+    /// Homes that acknowledge parts.
+    pub home_count: usize,
+    /// The last sequence, and so the Unix second, that the session key may sign.
+    pub key_last_sequence: Option<u64>,
+}
