@@ -5,6 +5,7 @@
 
 pub mod control;
 
+mod live;
 mod relay;
 
 pub use relay::{ChannelPolicy, ChannelStats, Relay, RelayEvent, RelaySettings, RelayStats};

@@ -48,6 +48,16 @@ impl Roster {
         self.collect_relays(compute_rank_order(channel, &self.rank_keys, count))
     }
 
+    /// Returns the first `count` ranks of `channel` as indices into [`Self::relays`].
+    pub(crate) fn rank_indices(&self, channel: ChannelId, count: usize) -> Vec<usize> {
+        compute_rank_order(channel, &self.rank_keys, count)
+    }
+
+    /// Returns the index of relay `id` in [`Self::relays`].
+    pub(crate) fn find_index(&self, id: RelayId) -> Option<usize> {
+        self.ids.binary_search(&id).ok()
+    }
+
     /// Returns the first `count` storage candidates of `channel`, the homes first.
     pub fn storage_order(&self, channel: ChannelId, count: usize) -> Vec<Advertisement> {
         self.collect_relays(compute_storage_order(channel, &self.rank_keys, count))

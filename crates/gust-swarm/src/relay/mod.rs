@@ -1,16 +1,30 @@
 //! The relay: sessions, and the routing of input to the state machines that it composes.
 
+mod context;
+mod sessions;
 mod settings;
 mod stats;
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
-use gust_log::{Advertisement, ControlRecord};
-use gust_wire::{Command, Input, Instant, Message, Node, Now, Outbox, SessionMessage, Welcome};
+use gust_log::{Advertisement, ControlRecord, Rejection};
+use gust_wire::{
+    CloseReason, Command, ConnectionId, Input, Instant, Message, Node, Now, Priority,
+    SessionMessage, Welcome,
+};
 
-use crate::control::{ControlConfig, ControlEvent, ControlPlane, RecordSet};
+use crate::control::{ControlEvent, RecordSet};
+use crate::live::{LinkFailure, Live, Peer};
+pub(crate) use context::Context;
+use sessions::Sessions;
 pub use settings::{ChannelPolicy, RelaySettings};
 pub use stats::{ChannelStats, RelayStats};
+
+/// Period of link probes, idle checks and retries.
+const TICK_INTERVAL: Duration = Duration::from_millis(250);
+/// Longest drain. Peers that have not moved by then fail over as after a crash.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// What a relay reports to its host.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,39 +43,27 @@ pub enum RelayEvent {
 /// [`Relay::poll_event`].
 #[derive(Debug)]
 pub struct Relay {
-    control: ControlPlane,
-    outbox: Outbox,
+    context: Context,
+    sessions: Sessions,
+    live: Live,
     events: VecDeque<RelayEvent>,
-    stats: RelayStats,
-    is_draining: bool,
+    next_tick_at: Instant,
+    drain_deadline: Option<Instant>,
 }
 
 impl Relay {
     /// Creates a relay from the control `records` on its disk.
     pub fn new(settings: RelaySettings, records: RecordSet, now: Now) -> Self {
-        let RelaySettings {
-            key,
-            advertisement,
-            network,
-            seed,
-            ..
-        } = settings;
-        Self {
-            control: ControlPlane::new(
-                ControlConfig {
-                    key,
-                    advertisement,
-                    network,
-                    seed,
-                },
-                records,
-                now,
-            ),
-            outbox: Outbox::default(),
+        let mut relay = Self {
+            context: Context::new(settings, records, now),
+            sessions: Sessions::default(),
+            live: Live::default(),
             events: VecDeque::new(),
-            stats: RelayStats::default(),
-            is_draining: false,
-        }
+            next_tick_at: now.instant,
+            drain_deadline: None,
+        };
+        relay.process_events();
+        relay
     }
 
     /// Returns the next event.
@@ -70,61 +72,250 @@ impl Relay {
     }
 
     /// Reports whether the records of [`RelayEvent::Persist`] are durable.
-    pub fn handle_persisted(&mut self, _now: Now, batch: u64, is_durable: bool) {
+    pub fn handle_persisted(&mut self, now: Now, batch: u64, is_durable: bool) {
+        self.context.now = now;
+        let Context {
+            control, outbox, ..
+        } = &mut self.context;
         if is_durable {
-            self.control.handle_persisted(&mut self.outbox, batch);
+            control.handle_persisted(outbox, batch);
         } else {
-            self.control.handle_persist_failed(&mut self.outbox, batch);
+            control.handle_persist_failed(outbox, batch);
         }
         self.process_events();
     }
 
     /// Returns the control records and the roster.
     pub fn records(&self) -> &RecordSet {
-        self.control.records()
+        self.context.control.records()
     }
 
     /// Returns this relay's roster entry.
     pub fn advertisement(&self) -> &Advertisement {
-        self.control.advertisement()
+        self.context.control.advertisement()
     }
 
     /// Returns whether the relay has caught up on control records and is not draining.
     pub fn is_ready(&self, now: Now) -> bool {
-        self.control.is_synchronized(now) && !self.is_draining
+        self.context.control.is_synchronized(now) && !self.context.is_draining
     }
 
     /// Tells every peer to move elsewhere, and refuses new subscriptions.
-    pub fn begin_drain(&mut self, _now: Now) {
-        self.is_draining = true;
+    pub fn begin_drain(&mut self, now: Now) {
+        if !std::mem::replace(&mut self.context.is_draining, true) {
+            self.drain_deadline = Some(now.instant + DRAIN_TIMEOUT);
+            self.context.outbox.broadcast(
+                self.sessions.connections().collect(),
+                SessionMessage::Draining,
+                Priority::Control,
+            );
+        }
     }
 
     /// Returns whether a drain has finished or timed out.
     pub fn is_drained(&self) -> bool {
-        self.is_draining
+        self.drain_deadline.is_some_and(|deadline| {
+            self.context.now.instant >= deadline || !self.live.has_media_peers(&self.context)
+        })
     }
 
     /// Returns the counters and gauges.
     pub fn stats(&self) -> RelayStats {
-        self.stats.clone()
+        let usage = self.context.load.total;
+        RelayStats {
+            roster_size: self.records().roster().len(),
+            neighbour_count: self.context.control.neighbour_count(),
+            record_count: self.records().record_count(),
+            connection_count: self.sessions.len(),
+            channel_count: usage.feed_count,
+            viewer_count: usage.viewer_count,
+            child_count: usage.child_count,
+            cache_bytes: usage.cache_bytes,
+            committed_bytes_per_second: usage.bytes_per_second,
+            ..self.context.stats.clone()
+        }
     }
 
     /// Returns the carried channels, sorted by ID.
     pub fn channel_stats(&self) -> Vec<ChannelStats> {
-        Vec::new()
+        self.live.channel_stats()
     }
 
-    fn process_events(&mut self) {
-        while let Some(event) = self.control.poll_event() {
-            match event {
-                ControlEvent::Persist { batch, records } => self
-                    .events
-                    .push_back(RelayEvent::Persist { batch, records }),
-                ControlEvent::RecordAccepted(record) => {
-                    self.events.push_back(RelayEvent::RecordAccepted(record))
+    fn handle_message(&mut self, connection: ConnectionId, message: Message) {
+        let Context {
+            now,
+            control,
+            outbox,
+            links,
+            stats,
+            ..
+        } = &mut self.context;
+        let is_link = links.record_activity(now.instant, connection);
+        let Some(peer) = self
+            .sessions
+            .admit_message(now.instant, connection, &message)
+        else {
+            stats.rate_limited_total += 1;
+            return;
+        };
+        let Some(Input::Message { message, .. }) = control.handle_input(
+            *now,
+            outbox,
+            Input::Message {
+                connection,
+                message,
+            },
+        ) else {
+            return;
+        };
+        if !is_link && !self.sessions.contains(connection) {
+            return;
+        }
+        match message {
+            Message::Session(message) => self.handle_session_message(peer, message),
+            message => self.live.handle_message(&mut self.context, peer, message),
+        }
+    }
+
+    fn handle_session_message(&mut self, Peer { connection, .. }: Peer, message: SessionMessage) {
+        let context = &mut self.context;
+        match message {
+            SessionMessage::Hello(relay) => {
+                let result = self.handle_hello(connection, relay);
+                self.context.record_result(connection, result);
+            }
+            SessionMessage::Ping => context.outbox.send_control(
+                connection,
+                SessionMessage::Pong {
+                    unix_ms: context.now.unix_ms,
+                },
+            ),
+            SessionMessage::Pong { .. } => context.links.handle_pong(connection),
+            SessionMessage::Draining => {
+                self.live
+                    .close_link(context, connection, LinkFailure::Unreachable)
+            }
+            _ => {}
+        }
+    }
+
+    /// The advertisement admits a relay that the roster has not heard of yet.
+    fn handle_hello(
+        &mut self,
+        connection: ConnectionId,
+        relay: Advertisement,
+    ) -> Result<(), Rejection> {
+        let id = relay.id();
+        if self.sessions.get_key(connection) != Some(id) {
+            return Err(Rejection::WrongRelay);
+        }
+        self.context
+            .submit_record(ControlRecord::Advertisement(relay));
+        self.records()
+            .roster()
+            .get(id)
+            .ok_or(Rejection::NotAdmitted)?;
+        self.sessions.promote_to_relay(connection);
+        Ok(())
+    }
+
+    fn handle_connection_input(&mut self, input: Input) {
+        let context = &mut self.context;
+        match context
+            .control
+            .handle_input(context.now, &mut context.outbox, input)
+        {
+            Some(Input::Accepted { connection, peer }) => {
+                self.sessions.insert(context.now.instant, connection, peer);
+                let welcome = Welcome {
+                    advertisement: context.control.advertisement().clone(),
+                    unix_ms: context.now.unix_ms,
+                };
+                context
+                    .outbox
+                    .send_control(connection, SessionMessage::Welcome(welcome));
+                if context.is_draining {
+                    context
+                        .outbox
+                        .send_control(connection, SessionMessage::Draining);
                 }
-                ControlEvent::Rejected { reason, .. } => self.stats.count_rejection(reason),
-                _ => {}
+            }
+            Some(Input::Connected { connection, .. }) => {
+                self.live.handle_connected(context, connection)
+            }
+            Some(Input::Overflowed { connection }) => self
+                .sessions
+                .record_overflow(context.now.instant, connection),
+            Some(Input::Closed {
+                connection,
+                reason: CloseReason::InvalidFrame(reason),
+            }) => {
+                context.stats.count_rejection(reason);
+                self.remove_connection(connection, LinkFailure::Misbehaviour);
+            }
+            Some(Input::Closed { connection, .. }) => {
+                self.remove_connection(connection, LinkFailure::Unreachable)
+            }
+            Some(Input::Message { .. }) | None => {}
+        }
+    }
+
+    fn handle_tick(&mut self) {
+        let now = self.context.now.instant;
+        self.live.handle_tick(&mut self.context);
+        while let Some(connection) = self.sessions.pop_overflowed(now) {
+            self.live.handle_overflow(&mut self.context, connection);
+        }
+        while let Some(connection) = self.sessions.pop_idle(now, |connection| {
+            self.live.is_in_use(connection)
+                || self.context.control.is_overlay_connection(connection)
+        }) {
+            self.close_connection(connection, LinkFailure::Unreachable);
+        }
+    }
+
+    fn close_connection(&mut self, connection: ConnectionId, failure: LinkFailure) {
+        if self.sessions.contains(connection) {
+            self.context.outbox.close(connection);
+        }
+        self.context.control.remove_connection(connection);
+        self.remove_connection(connection, failure);
+    }
+
+    fn remove_connection(&mut self, connection: ConnectionId, failure: LinkFailure) {
+        self.sessions.remove(connection);
+        self.live.close_link(&mut self.context, connection, failure);
+        self.live.remove_connection(&mut self.context, connection);
+    }
+
+    /// Applies what the call in progress has left for the other state machines.
+    fn process_events(&mut self) {
+        loop {
+            if let Some(event) = self.context.control.poll_event() {
+                self.handle_control_event(event);
+            } else if let Some(connection) = self.context.offenders.pop() {
+                self.close_connection(connection, LinkFailure::Misbehaviour);
+            } else {
+                return;
+            }
+        }
+    }
+
+    fn handle_control_event(&mut self, event: ControlEvent) {
+        match event {
+            ControlEvent::RecordAccepted(record) => {
+                self.live.handle_record(&mut self.context, &record);
+                self.events.push_back(RelayEvent::RecordAccepted(record));
+            }
+            ControlEvent::Synchronized | ControlEvent::ChannelSynchronized(_) => {
+                self.live.resume_deferred(&mut self.context)
+            }
+            ControlEvent::Persist { batch, records } => self
+                .events
+                .push_back(RelayEvent::Persist { batch, records }),
+            ControlEvent::Rejected { reason, .. } => self.context.stats.count_rejection(reason),
+            ControlEvent::ConnectionClosed(connection) => {
+                self.remove_connection(connection, LinkFailure::Unreachable)
             }
         }
     }
@@ -132,40 +323,45 @@ impl Relay {
 
 impl Node for Relay {
     fn handle_input(&mut self, now: Now, input: Input) {
-        let unix_ms = now.unix_ms;
-        match self.control.handle_input(now, &mut self.outbox, input) {
-            Some(Input::Accepted { connection, .. }) => {
-                let advertisement = self.advertisement().clone();
-                self.outbox.send_control(
-                    connection,
-                    SessionMessage::Welcome(Welcome {
-                        advertisement,
-                        unix_ms,
-                    }),
-                );
-            }
-            Some(Input::Message {
+        self.context.now = now;
+        match input {
+            Input::Message {
                 connection,
-                message: Message::Session(SessionMessage::Ping),
-            }) => {
-                self.outbox
-                    .send_control(connection, SessionMessage::Pong { unix_ms });
-            }
-            _ => {}
+                message,
+            } => self.handle_message(connection, message),
+            input => self.handle_connection_input(input),
         }
         self.process_events();
     }
 
     fn handle_timeout(&mut self, now: Now) {
-        self.control.handle_timeout(now, &mut self.outbox);
+        self.context.now = now;
+        self.context
+            .control
+            .handle_timeout(now, &mut self.context.outbox);
+        self.process_events();
+        if now.instant >= self.next_tick_at {
+            self.next_tick_at = now.instant + TICK_INTERVAL;
+            self.handle_tick();
+        }
+        self.live.handle_timeout(&mut self.context);
         self.process_events();
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
-        self.control.poll_timeout()
+        let deadlines = [
+            self.context.control.poll_timeout(),
+            self.live.poll_timeout(),
+        ];
+        Some(
+            deadlines
+                .into_iter()
+                .flatten()
+                .fold(self.next_tick_at, Instant::min),
+        )
     }
 
     fn poll_command(&mut self) -> Option<Command> {
-        self.outbox.poll_command()
+        self.context.outbox.poll_command()
     }
 }

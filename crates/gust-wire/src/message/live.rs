@@ -109,3 +109,24 @@ pub enum ReferralReason {
     /// The network or the operator does not admit the channel.
     NotAdmitted,
 }
+
+impl LiveMessage {
+    /// Returns the channel that the message names.
+    pub fn channel(&self) -> ChannelId {
+        match self {
+            Self::Subscribe(Subscription { channel, .. })
+            | Self::Unsubscribe(channel)
+            | Self::Subscribed { channel, .. }
+            | Self::Referral { channel, .. }
+            | Self::GetParts { channel, .. }
+            | Self::Unavailable { channel, .. }
+            | Self::GetHeader { channel, .. }
+            | Self::Challenge { channel, .. } => *channel,
+            Self::Part(Part { header, .. }) | Self::Header(header) | Self::Witness(header) => {
+                header.channel
+            }
+            Self::Freshness { statement, .. } => statement.channel,
+            Self::Raid(notice) => notice.channel,
+        }
+    }
+}

@@ -1,0 +1,214 @@
+//! The data path: verify each header and part, hold it, and forward it at once.
+
+use gust_log::{
+    ControlRecord, Part, Position, Rejection, SignedHeader, VerifiedHeader, VerifiedPart,
+};
+use gust_wire::{ConnectionId, LiveMessage, Priority, Start};
+
+use super::feed::Carrier;
+use super::ingest::Arrival;
+use super::subscribers::{Group, Peer};
+
+impl Carrier<'_> {
+    /// Handles an announcement from an upstream or a publisher.
+    pub fn handle_header(
+        &mut self,
+        sender: ConnectionId,
+        header: SignedHeader,
+    ) -> Result<(), Rejection> {
+        if !self.is_supplier(sender) {
+            return self.handle_witness(sender, header);
+        }
+        let header = self.feed.verifier.verify_header(header)?;
+        if let Some(index) = self.accept_header(sender, &header)? {
+            if self.feed.window.slot(index).part.is_some() {
+                self.acknowledge_duplicate(sender, header.position);
+            }
+            self.record_ingest(sender, &header, Arrival::Announced);
+            self.evict_slots();
+            self.repair_window();
+        }
+        Ok(())
+    }
+
+    /// Handles an upstream's acceptance, whose `head` announces every part up to it.
+    pub fn handle_subscribed(
+        &mut self,
+        sender: ConnectionId,
+        head: Option<SignedHeader>,
+    ) -> Result<(), Rejection> {
+        let Some(upstream) = self.feed.find_upstream(sender) else {
+            return Ok(());
+        };
+        upstream.answered_at = Some(self.now);
+        match head.map_or(Ok(()), |head| self.handle_header(sender, head)) {
+            Err(Rejection::Replayed) => Ok(()),
+            result => result,
+        }
+    }
+
+    /// Handles a part from an upstream or a publisher.
+    pub fn handle_part(&mut self, sender: ConnectionId, part: Part) -> Result<(), Rejection> {
+        if !self.is_supplier(sender) {
+            return self.handle_witness(sender, part.header);
+        }
+        let part = self.feed.verifier.verify_part(part)?;
+        let header = part.to_verified_header();
+        let Some(index) = self.accept_header(sender, &header)? else {
+            return Ok(());
+        };
+        let was_requested = self.feed.window.slot(index).request.is_some();
+        let length = part.payload.len() as u64;
+        if self.feed.window.insert_part(index, &part) {
+            self.context.stats.parts_total += 1;
+            self.context.stats.payload_bytes_total += length;
+            self.forward_part(&part);
+            self.record_ingest(
+                sender,
+                &header,
+                if was_requested {
+                    Arrival::Requested
+                } else {
+                    Arrival::Pushed
+                },
+            );
+            self.feed.source.record_delivery(self.now, sender);
+            self.store_part(&part);
+        } else {
+            self.context.stats.duplicate_bytes_total += length;
+            self.acknowledge_duplicate(sender, header.position);
+        }
+        self.evict_slots();
+        self.repair_window();
+        Ok(())
+    }
+
+    /// Sends the parts with which a push subscription starts.
+    pub fn send_backlog(&mut self, peer: Peer, start: Start) {
+        let first = match (start, self.feed.window.head()) {
+            (Start::Position(position), _) => position,
+            (Start::Keyframe, Some(head)) => head.keyframe.unwrap_or(head.position),
+            (Start::Keyframe, None) => return,
+        };
+        if self.feed.window.is_evicted(first) {
+            self.send_unavailable(peer, first);
+        }
+        self.send_parts(peer, first, Position::new(u64::MAX, 0));
+        self.feed.window.request_start(first);
+        self.repair_window();
+    }
+
+    pub fn handle_get_parts(&mut self, peer: Peer, first: Position, last: Position) {
+        if self
+            .feed
+            .window
+            .get(first)
+            .is_none_or(|slot| slot.part.is_none())
+        {
+            self.send_unavailable(peer, first);
+        }
+        self.send_parts(peer, first, last);
+    }
+
+    /// Raises the floor to the one that `header` carries, and rejects a revoked key.
+    pub fn check_revocation(&mut self, header: &VerifiedHeader) -> Result<(), Rejection> {
+        if header.delegation.revocation_floor > self.feed.floor {
+            self.context
+                .submit_record(ControlRecord::Delegation(header.delegation.clone()));
+            self.update_floor();
+        }
+        if header.serial() < self.feed.floor {
+            Err(Rejection::Revoked)
+        } else {
+            Ok(())
+        }
+    }
+
+    pub fn is_supplier(&mut self, connection: ConnectionId) -> bool {
+        self.feed.find_upstream(connection).is_some()
+            || self.feed.find_publisher(connection).is_some()
+    }
+
+    /// Returns the index of the header's slot, or `None` if a rival holds its position.
+    fn accept_header(
+        &mut self,
+        sender: ConnectionId,
+        header: &VerifiedHeader,
+    ) -> Result<Option<usize>, Rejection> {
+        self.check_revocation(header)?;
+        let position = header.position;
+        let index = match self.feed.window.find_index(position) {
+            Ok(index) if self.feed.window.slot(index).header == *header => index,
+            _ if self.detect_conflict(header) => return Ok(None),
+            Err(index) if !self.feed.window.is_evicted(position) => {
+                self.insert_header(sender, index, header);
+                index
+            }
+            _ if self.feed.window.head() == Some(header) => return Ok(None),
+            _ => {
+                self.hold_witness(sender, header.clone());
+                return Err(Rejection::Replayed);
+            }
+        };
+        let seen_at = self.feed.window.slot(index).seen_at;
+        if let Some(upstream) = self.feed.find_upstream(sender) {
+            upstream.record_announcement(self.now, position, seen_at);
+        }
+        Ok(Some(index))
+    }
+
+    fn insert_header(&mut self, sender: ConnectionId, index: usize, header: &VerifiedHeader) {
+        self.report_discontinuity(sender, header);
+        let head = self.feed.window.head();
+        if head.is_none_or(|head| head.position < header.position) {
+            self.feed.health.record_head(self.context.now, head, header);
+        }
+        self.feed
+            .window
+            .insert_header(self.now, index, header.clone());
+    }
+
+    /// Child relays come first, since each stands for many viewers.
+    fn forward_part(&mut self, part: &VerifiedPart) {
+        for group in [Group::PushRelays, Group::Headers, Group::PushViewers] {
+            let Some(connections) = self.subscribers.get_group(group) else {
+                continue;
+            };
+            let (message, priority) = match group {
+                Group::PushRelays => (LiveMessage::Part(part.to_part()), Priority::Relay),
+                Group::Headers => (LiveMessage::Header(part.header.clone()), Priority::Relay),
+                Group::PushViewers => (LiveMessage::Part(part.to_part()), Priority::Viewer),
+            };
+            self.context
+                .outbox
+                .broadcast(connections, message, priority);
+        }
+    }
+
+    fn send_parts(&mut self, peer: Peer, first: Position, last: Position) {
+        for part in self
+            .feed
+            .window
+            .parts_from(first)
+            .take_while(|part| part.header.position <= last)
+        {
+            self.context.outbox.send(
+                peer.connection,
+                LiveMessage::Part(part.to_part()),
+                peer.media_priority(),
+            );
+        }
+    }
+
+    fn send_unavailable(&mut self, peer: Peer, position: Position) {
+        let oldest = self.feed.window.oldest_position();
+        self.context.outbox.send_control(
+            peer.connection,
+            LiveMessage::Unavailable {
+                channel: self.channel,
+                position,
+                oldest,
+            },
+        );
+    }
+}

@@ -1,0 +1,195 @@
+//! The state of a channel that this relay carries, and its timers.
+
+use std::time::Duration;
+
+use gust_log::{ChannelId, ChannelVerifier, Position};
+use gust_wire::{ConnectionId, Instant};
+
+use super::failover::Source;
+use super::freshness::Challenges;
+use super::health::Health;
+use super::ingest::Publisher;
+use super::placement::Placement;
+use super::subscribers::Subscribers;
+use super::topology::Search;
+use super::upstream::Upstream;
+use super::window::Window;
+use super::witness::Witnessed;
+use crate::relay::Context;
+
+/// A feed outlives its last subscriber by this long, to bridge a viewer's change of mode or relay.
+const LINGER_DURATION: Duration = Duration::from_secs(2);
+/// Period of eviction, rate measurement and the review of upstreams.
+const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
+/// Period of rate measurement once a rate is known.
+const RATE_INTERVAL: Duration = Duration::from_secs(2);
+
+#[derive(Debug)]
+pub(super) struct Feed {
+    pub verifier: ChannelVerifier,
+    pub window: Window,
+    pub upstreams: Vec<Upstream>,
+    pub publishers: Vec<Publisher>,
+    pub source: Source,
+    pub health: Health,
+    pub search: Search,
+    pub challenges: Challenges,
+    pub witnessed: Witnessed,
+    /// The revocation floor that the state above reflects.
+    pub floor: u64,
+    /// Sequence of the newest forwarded raid notice.
+    pub raid_sequence: Option<u64>,
+    /// Viewers that a raid notice announced, and when they should have arrived.
+    pub expected_viewers: Option<(usize, Instant)>,
+    /// The measured media rate.
+    pub bytes_per_second: Option<u64>,
+    /// When the timers next run.
+    pub wake_at: Instant,
+    reviewed_at: Instant,
+    measured_at: Instant,
+    needed_at: Instant,
+}
+
+/// A carried channel with everything that its logic reads and writes.
+pub(super) struct Carrier<'a> {
+    pub channel: ChannelId,
+    pub now: Instant,
+    pub feed: &'a mut Feed,
+    pub subscribers: &'a mut Subscribers,
+    pub placement: &'a mut Placement,
+    pub context: &'a mut Context,
+}
+
+impl Feed {
+    pub fn new(now: Instant, channel: ChannelId, floor: u64) -> Self {
+        Self {
+            verifier: ChannelVerifier::new(channel),
+            window: Window::default(),
+            upstreams: Vec::new(),
+            publishers: Vec::new(),
+            source: Source::default(),
+            health: Health::default(),
+            search: Search::default(),
+            challenges: Challenges::default(),
+            witnessed: Witnessed::default(),
+            floor,
+            raid_sequence: None,
+            expected_viewers: None,
+            bytes_per_second: None,
+            wake_at: now + REVIEW_INTERVAL,
+            reviewed_at: now,
+            measured_at: now,
+            needed_at: now,
+        }
+    }
+
+    /// Returns whether parts arrive, or would if the channel were live.
+    pub fn is_attached(&self) -> bool {
+        !self.upstreams.is_empty() || self.has_publisher()
+    }
+
+    /// Returns whether a publisher has delivered a current header.
+    pub fn has_publisher(&self) -> bool {
+        self.publishers.iter().any(Publisher::has_standing)
+    }
+
+    pub fn find_upstream(&mut self, connection: ConnectionId) -> Option<&mut Upstream> {
+        self.upstreams
+            .iter_mut()
+            .find(|upstream| upstream.connection == connection)
+    }
+
+    pub fn find_publisher(&mut self, connection: ConnectionId) -> Option<&mut Publisher> {
+        self.publishers
+            .iter_mut()
+            .find(|publisher| publisher.connection == connection)
+    }
+
+    pub fn head_position(&self) -> Option<Position> {
+        self.window.head().map(|head| head.position)
+    }
+
+    /// Makes the timers run at `deadline` or earlier.
+    pub fn wake_by(&mut self, deadline: Instant) {
+        self.wake_at = self.wake_at.min(deadline);
+    }
+}
+
+impl Carrier<'_> {
+    /// Returns whether the relay should fetch the channel.
+    pub fn is_needed(&self) -> bool {
+        self.subscribers.has_demand()
+            || self.feed.has_publisher()
+            || self.feed.expected_viewers.is_some()
+            || self.placement.is_home() && !self.feed.publishers.is_empty()
+    }
+
+    /// Runs the timers, and returns whether the feed is still in use.
+    pub fn handle_timeout(&mut self) -> bool {
+        let now = self.now;
+        let is_review_due = now - self.feed.reviewed_at >= REVIEW_INTERVAL;
+        if is_review_due {
+            self.review_feed();
+        }
+        self.feed.wake_at = self.feed.reviewed_at + REVIEW_INTERVAL;
+        self.forward_due_witnesses();
+        if self.is_needed() {
+            self.feed.needed_at = now;
+        } else if now - self.feed.needed_at >= LINGER_DURATION {
+            self.detach_upstreams();
+            return !self.feed.publishers.is_empty() || self.feed.witnessed.is_recent(now);
+        }
+        self.repair_window();
+        if is_review_due {
+            self.attach_upstreams();
+            self.replace_slow_source();
+        }
+        self.adjust_upstreams();
+        self.flush_challenges();
+        true
+    }
+
+    fn review_feed(&mut self) {
+        let (now, feed) = (self.now, &mut *self.feed);
+        for upstream in &mut feed.upstreams {
+            upstream.decay_penalty(now - feed.reviewed_at);
+        }
+        feed.reviewed_at = now;
+        feed.expected_viewers
+            .take_if(|(_, deadline)| now >= *deadline);
+        if feed.bytes_per_second.is_none() || now - feed.measured_at >= RATE_INTERVAL {
+            feed.measured_at = now;
+            feed.bytes_per_second = feed.window.measure_rate().or(feed.bytes_per_second);
+        }
+        self.evict_slots();
+    }
+
+    pub fn evict_slots(&mut self) {
+        self.feed
+            .window
+            .evict_slots(self.now, self.context.load.window_byte_limit());
+    }
+
+    /// Applies the current revocation floor.
+    pub fn update_floor(&mut self) {
+        let (floor, feed) = (
+            self.context.control.records().floor(self.channel),
+            &mut *self.feed,
+        );
+        if floor == feed.floor {
+            return;
+        }
+        feed.floor = floor;
+        feed.window.remove_revoked(floor);
+        feed.witnessed.remove_revoked(floor);
+        feed.health.reset(self.now);
+        feed.raid_sequence = None;
+        let head = feed.head_position();
+        for upstream in &mut feed.upstreams {
+            (upstream.head, upstream.oldest) = (upstream.head.min(head), Position::default());
+        }
+        for publisher in &mut feed.publishers {
+            publisher.remove_revoked(floor);
+        }
+    }
+}

@@ -1,0 +1,192 @@
+//! A publisher's link to this relay.
+
+use std::time::Duration;
+
+use gust_log::{Position, VerifiedHeader, VerifiedPart};
+use gust_wire::{ConnectionId, IngestMessage, Instant, ReferralReason};
+
+use super::feed::Carrier;
+
+/// Publisher links of one channel: an encoder, its restarts and its rivals.
+const MAX_PUBLISHER_COUNT: usize = 8;
+/// A part that had to be requested from the publisher marks the feed as degraded for this long.
+const DEPENDENCE_DURATION: Duration = Duration::from_millis(600);
+/// Such parts in a row before the relay looks for the substitute that receives the push.
+const MIN_DEPENDENT_PART_COUNT: u8 = 4;
+
+#[derive(Debug)]
+pub(super) struct Publisher {
+    pub connection: ConnectionId,
+    /// Whether its last unrequested message was a part rather than a header.
+    pub is_pushing: bool,
+    /// Whether it gave the newest answer to a challenge.
+    pub has_answered: bool,
+    /// The highest header that it has delivered since it gained standing.
+    head: Option<VerifiedHeader>,
+    /// Parts in a row that had to be requested from it, and when the last one arrived.
+    requested_count: u8,
+    supplied_at: Instant,
+}
+
+/// How a header reached the relay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Arrival {
+    Announced,
+    Pushed,
+    Requested,
+}
+
+impl Publisher {
+    /// Anyone can send `Publish`, so a link counts only once it has delivered a header.
+    pub fn has_standing(&self) -> bool {
+        self.head.is_some()
+    }
+
+    pub fn can_supply(&self, position: Position) -> bool {
+        self.head
+            .as_ref()
+            .is_some_and(|head| position <= head.position)
+    }
+
+    pub fn remove_revoked(&mut self, floor: u64) {
+        self.head.take_if(|head| head.serial() < floor);
+    }
+}
+
+impl Carrier<'_> {
+    pub fn handle_publish(&mut self, connection: ConnectionId) {
+        if self.feed.find_publisher(connection).is_none() {
+            if self.feed.publishers.len() >= MAX_PUBLISHER_COUNT {
+                self.evict_publisher();
+            }
+            self.feed.publishers.push(Publisher {
+                connection,
+                is_pushing: false,
+                has_answered: false,
+                head: None,
+                requested_count: 0,
+                supplied_at: self.now,
+            });
+        }
+        let head = self.feed.window.head().map(VerifiedHeader::to_signed);
+        self.context.outbox.send_control(
+            connection,
+            IngestMessage::Accepted {
+                channel: self.channel,
+                head,
+            },
+        );
+        self.attach_upstreams();
+    }
+
+    /// The last header goes to the homes, since no later backlink will expose a fork that ends here.
+    pub fn remove_publisher(&mut self, connection: ConnectionId) {
+        let removed = self
+            .feed
+            .publishers
+            .extract_if(.., |publisher| publisher.connection == connection)
+            .next();
+        if let Some(head) = removed.and_then(|publisher| publisher.head) {
+            self.report_to_homes(&head);
+        }
+    }
+
+    /// Records an accepted header, if `sender` is a publisher.
+    pub fn record_ingest(
+        &mut self,
+        sender: ConnectionId,
+        header: &VerifiedHeader,
+        arrival: Arrival,
+    ) {
+        let (now, feed) = (self.now, &mut *self.feed);
+        let Some(publisher) = feed
+            .publishers
+            .iter_mut()
+            .find(|publisher| publisher.connection == sender)
+        else {
+            return;
+        };
+        let had_standing = publisher.has_standing();
+        let is_new = feed
+            .window
+            .get(header.position)
+            .is_some_and(|slot| slot.seen_at == now);
+        if !had_standing && !is_new && !self.placement.is_home() {
+            return;
+        }
+        if !publisher.can_supply(header.position) {
+            publisher.head = Some(header.clone());
+        }
+        if arrival == Arrival::Requested {
+            let is_repeated = now - publisher.supplied_at < DEPENDENCE_DURATION;
+            publisher.requested_count = if is_repeated {
+                publisher.requested_count.saturating_add(1)
+            } else {
+                1
+            };
+            publisher.supplied_at = now;
+        } else {
+            publisher.is_pushing = arrival == Arrival::Pushed;
+        }
+        if arrival == Arrival::Pushed {
+            self.demote_source();
+        }
+        if !had_standing {
+            self.attach_upstreams();
+            self.resend_challenges(sender);
+        }
+    }
+
+    /// Returns whether parts keep arriving only because this relay asks the publisher for them.
+    pub fn depends_on_requests(&self) -> bool {
+        self.feed.publishers.iter().any(|publisher| {
+            publisher.requested_count >= MIN_DEPENDENT_PART_COUNT
+                && self.now - publisher.supplied_at < DEPENDENCE_DURATION
+        })
+    }
+
+    /// Acknowledges a new part to every publisher, whoever supplied it.
+    pub fn store_part(&mut self, part: &VerifiedPart) {
+        for publisher in &self.feed.publishers {
+            self.context.outbox.send_control(
+                publisher.connection,
+                IngestMessage::Received {
+                    channel: self.channel,
+                    position: part.header.position,
+                },
+            );
+        }
+    }
+
+    /// Acknowledges a part that was already held, if `sender` is a publisher.
+    pub fn acknowledge_duplicate(&mut self, sender: ConnectionId, position: Position) {
+        if self.feed.find_publisher(sender).is_some() {
+            self.context.outbox.send_control(
+                sender,
+                IngestMessage::Received {
+                    channel: self.channel,
+                    position,
+                },
+            );
+        }
+    }
+
+    /// Drops the link with the lowest head, so that idle links cannot lock the encoder out.
+    fn evict_publisher(&mut self) {
+        let stalest = self
+            .feed
+            .publishers
+            .iter()
+            .min_by_key(|publisher| publisher.head.as_ref().map(|head| head.position));
+        if let Some(&Publisher { connection, .. }) = stalest {
+            self.context.outbox.send_control(
+                connection,
+                IngestMessage::Refused {
+                    channel: self.channel,
+                    reason: ReferralReason::Full,
+                },
+            );
+            self.remove_publisher(connection);
+        }
+    }
+}

@@ -1,0 +1,256 @@
+//! Outbound connections to other relays. One link carries every channel shared with its peer.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use gust_log::{Advertisement, ChannelId, RelayId};
+use gust_wire::{ConnectionId, Contact, Instant, LiveMessage, Outbox, SessionMessage};
+use rustc_hash::FxHashMap;
+
+/// Silence after which a link is probed.
+const PING_INTERVAL: Duration = Duration::from_secs(1);
+/// Time for a handshake or a `Pong`: several round trips on the longest path.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
+/// An unused link stays open this long, since reusing it saves two round trips.
+const UNUSED_TIMEOUT: Duration = Duration::from_secs(10);
+/// Shortest interval between dials of one relay. It bounds recovery after a partition heals.
+const REDIAL_INTERVAL: Duration = Duration::from_millis(750);
+/// How long other candidates are preferred to a relay that failed.
+const FAILURE_MEMORY: Duration = Duration::from_secs(10);
+/// The same for a relay that sent something that no honest relay would.
+const MISBEHAVIOUR_MEMORY: Duration = Duration::from_secs(600);
+/// Shortest interval between dials of such a relay.
+const MISBEHAVIOUR_REDIAL_INTERVAL: Duration = Duration::from_secs(30);
+
+#[derive(Debug)]
+struct Link {
+    relay: RelayId,
+    channels: BTreeSet<ChannelId>,
+    /// `None` until the handshake has finished.
+    round_trip: Option<Duration>,
+    heard_at: Instant,
+    used_at: Instant,
+    /// When the outstanding dial or probe was sent.
+    probed_at: Option<Instant>,
+    ping_count: u64,
+    pong_count: u64,
+}
+
+/// A first-hand record of a relay's failure.
+#[derive(Clone, Copy, Debug)]
+struct Suspicion {
+    redial_at: Instant,
+    expires_at: Instant,
+    is_misbehaviour: bool,
+}
+
+/// Why a link ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum LinkFailure {
+    Unreachable,
+    Misbehaviour,
+}
+
+/// Marks a point in a link's outgoing messages. See [`Links::is_acknowledged`].
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Barrier {
+    connection: ConnectionId,
+    ping_count: u64,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Links {
+    links: FxHashMap<ConnectionId, Link>,
+    connections: FxHashMap<RelayId, ConnectionId>,
+    suspicions: FxHashMap<RelayId, Suspicion>,
+}
+
+impl Links {
+    pub fn contains(&self, connection: ConnectionId) -> bool {
+        self.links.contains_key(&connection)
+    }
+
+    /// Returns the round-trip time of an established link.
+    pub(super) fn round_trip(&self, connection: ConnectionId) -> Option<Duration> {
+        self.links.get(&connection)?.round_trip
+    }
+
+    pub(super) fn round_trip_to(&self, relay: RelayId) -> Option<Duration> {
+        self.round_trip(*self.connections.get(&relay)?)
+    }
+
+    pub(super) fn is_suspected(&self, relay: RelayId) -> bool {
+        self.suspicions.contains_key(&relay)
+    }
+
+    pub(super) fn can_dial(&self, now: Instant, relay: RelayId) -> bool {
+        self.suspicions
+            .get(&relay)
+            .is_none_or(|suspicion| now >= suspicion.redial_at)
+    }
+
+    /// Returns the link to `relay`, and dials it if there is none.
+    pub fn open_link(
+        &mut self,
+        now: Instant,
+        outbox: &mut Outbox,
+        own: &Advertisement,
+        relay: &Advertisement,
+    ) -> ConnectionId {
+        *self.connections.entry(relay.id()).or_insert_with(|| {
+            let connection = outbox.connect(Contact::from_relay(relay));
+            outbox.send_control(connection, SessionMessage::Hello(own.clone()));
+            let link = Link {
+                relay: relay.id(),
+                channels: BTreeSet::new(),
+                round_trip: None,
+                heard_at: now,
+                used_at: now,
+                probed_at: Some(now),
+                ping_count: 0,
+                pong_count: 0,
+            };
+            self.links.insert(connection, link);
+            connection
+        })
+    }
+
+    pub(super) fn add_channel(&mut self, connection: ConnectionId, channel: ChannelId) {
+        if let Some(link) = self.links.get_mut(&connection) {
+            link.channels.insert(channel);
+        }
+    }
+
+    pub(super) fn remove_channel(
+        &mut self,
+        now: Instant,
+        outbox: &mut Outbox,
+        connection: ConnectionId,
+        channel: ChannelId,
+    ) {
+        if let Some(link) = self.links.get_mut(&connection) {
+            link.channels.remove(&channel);
+            link.used_at = now;
+            outbox.send_control(connection, LiveMessage::Unsubscribe(channel));
+        }
+    }
+
+    /// Sends a `Ping`, whose `Pong` acknowledges every earlier control message.
+    pub(super) fn send_barrier(
+        &mut self,
+        now: Instant,
+        outbox: &mut Outbox,
+        connection: ConnectionId,
+    ) -> Option<Barrier> {
+        let link = self.links.get_mut(&connection)?;
+        link.used_at = now;
+        link.send_ping(now, outbox, connection);
+        Some(Barrier {
+            connection,
+            ping_count: link.ping_count,
+        })
+    }
+
+    /// Returns whether the peer has read up to `barrier`, or `None` if the link has ended.
+    pub(super) fn is_acknowledged(&self, barrier: Barrier) -> Option<bool> {
+        Some(self.links.get(&barrier.connection)?.pong_count >= barrier.ping_count)
+    }
+
+    /// Records the end of a handshake, and returns the channels that waited for it.
+    pub(super) fn handle_connected(
+        &mut self,
+        now: Instant,
+        connection: ConnectionId,
+    ) -> BTreeSet<ChannelId> {
+        let Some(link) = self.links.get_mut(&connection) else {
+            return BTreeSet::new();
+        };
+        // TCP and TLS take one round trip each.
+        link.round_trip = Some((now - link.heard_at) / 2);
+        (link.heard_at, link.probed_at) = (now, None);
+        if self
+            .suspicions
+            .get(&link.relay)
+            .is_some_and(|suspicion| !suspicion.is_misbehaviour)
+        {
+            self.suspicions.remove(&link.relay);
+        }
+        link.channels.clone()
+    }
+
+    /// Records a message, and returns whether `connection` is a link.
+    pub fn record_activity(&mut self, now: Instant, connection: ConnectionId) -> bool {
+        self.links
+            .get_mut(&connection)
+            .map(|link| (link.heard_at, link.probed_at) = (now, None))
+            .is_some()
+    }
+
+    pub fn handle_pong(&mut self, connection: ConnectionId) {
+        if let Some(link) = self.links.get_mut(&connection) {
+            link.pong_count += 1;
+        }
+    }
+
+    /// Closes a link, and returns the channels that used it.
+    pub(super) fn close_link(
+        &mut self,
+        now: Instant,
+        outbox: &mut Outbox,
+        connection: ConnectionId,
+        failure: LinkFailure,
+    ) -> BTreeSet<ChannelId> {
+        let Some(link) = self.links.remove(&connection) else {
+            return BTreeSet::new();
+        };
+        outbox.close(connection);
+        self.connections.remove(&link.relay);
+        let (interval, memory) = match failure {
+            LinkFailure::Unreachable => (REDIAL_INTERVAL, FAILURE_MEMORY),
+            LinkFailure::Misbehaviour => (MISBEHAVIOUR_REDIAL_INTERVAL, MISBEHAVIOUR_MEMORY),
+        };
+        let suspicion = Suspicion {
+            // A dial that timed out has already waited.
+            redial_at: link.heard_at + interval,
+            expires_at: now + memory,
+            is_misbehaviour: failure == LinkFailure::Misbehaviour,
+        };
+        self.suspicions.insert(link.relay, suspicion);
+        link.channels
+    }
+
+    /// Probes silent links and closes unused ones. Returns those that have timed out.
+    pub(super) fn check_liveness(
+        &mut self,
+        now: Instant,
+        outbox: &mut Outbox,
+    ) -> Vec<ConnectionId> {
+        self.suspicions
+            .retain(|_, suspicion| now < suspicion.expires_at);
+        let mut timed_out = Vec::new();
+        self.links.retain(|&connection, link| {
+            if link.channels.is_empty() && now - link.used_at >= UNUSED_TIMEOUT {
+                outbox.close(connection);
+                self.connections.remove(&link.relay);
+                return false;
+            }
+            match link.probed_at {
+                Some(probed_at) if now - probed_at >= REPLY_TIMEOUT => timed_out.push(connection),
+                None if !link.channels.is_empty() && now - link.heard_at >= PING_INTERVAL => {
+                    link.send_ping(now, outbox, connection)
+                }
+                _ => {}
+            }
+            true
+        });
+        timed_out
+    }
+}
+
+impl Link {
+    fn send_ping(&mut self, now: Instant, outbox: &mut Outbox, connection: ConnectionId) {
+        self.ping_count += 1;
+        self.probed_at.get_or_insert(now);
+        outbox.send_control(connection, SessionMessage::Ping);
+    }
+}

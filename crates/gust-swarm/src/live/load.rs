@@ -1,0 +1,84 @@
+//! A relay's commitments against its bandwidth and memory.
+
+use super::feed::Feed;
+use super::subscribers::{Group, Subscribers};
+
+/// Rate assumed until a channel's own is measured: 2 Mbit/s.
+const DEFAULT_BYTES_PER_SECOND: u64 = 250_000;
+/// A subscription to headers counts as this fraction of a push, since it may become one.
+const STANDBYS_PER_PUSH: u64 = 16;
+
+/// What one channel takes of a relay's resources.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Usage {
+    pub bytes_per_second: u64,
+    pub cache_bytes: u64,
+    pub feed_count: usize,
+    pub viewer_count: usize,
+    pub child_count: usize,
+}
+
+#[derive(Debug)]
+pub(crate) struct Load {
+    capacity_bytes_per_second: u64,
+    cache_byte_limit: u64,
+    /// The sum over all channels.
+    pub total: Usage,
+}
+
+impl Usage {
+    pub(super) fn measure(subscribers: &Subscribers, feed: Option<&Feed>) -> Self {
+        let [viewer_count, child_count, standby_count] =
+            [Group::PushViewers, Group::PushRelays, Group::Headers]
+                .map(|group| subscribers.group_size(group));
+        let rate = get_rate(feed);
+        Self {
+            bytes_per_second: rate * (viewer_count + child_count) as u64
+                + rate * standby_count as u64 / STANDBYS_PER_PUSH,
+            cache_bytes: feed.map_or(0, |feed| feed.window.payload_bytes()),
+            feed_count: feed.is_some_and(Feed::is_attached).into(),
+            viewer_count,
+            child_count,
+        }
+    }
+}
+
+impl Load {
+    pub fn new(bandwidth_mbit: u32, cache_byte_limit: u64) -> Self {
+        Self {
+            capacity_bytes_per_second: u64::from(bandwidth_mbit) * 1_000_000 / 8,
+            cache_byte_limit,
+            total: Usage::default(),
+        }
+    }
+
+    /// Replaces one channel's share of the total.
+    pub(super) fn replace_usage(&mut self, old: Usage, new: Usage) {
+        let total = self.total;
+        self.total = Usage {
+            bytes_per_second: total.bytes_per_second + new.bytes_per_second - old.bytes_per_second,
+            cache_bytes: total.cache_bytes + new.cache_bytes - old.cache_bytes,
+            feed_count: total.feed_count + new.feed_count - old.feed_count,
+            viewer_count: total.viewer_count + new.viewer_count - old.viewer_count,
+            child_count: total.child_count + new.child_count - old.child_count,
+        };
+    }
+
+    /// Returns `percent` of the capacity, in bytes a second.
+    pub(super) fn get_capacity_share(&self, percent: u64) -> u64 {
+        self.capacity_bytes_per_second * percent / 100
+    }
+
+    /// Returns the bytes that one window may hold: an equal share once the cache is full.
+    pub(super) fn window_byte_limit(&self) -> u64 {
+        if self.total.cache_bytes <= self.cache_byte_limit {
+            return self.cache_byte_limit;
+        }
+        self.cache_byte_limit / self.total.feed_count.max(1) as u64
+    }
+}
+
+pub(super) fn get_rate(feed: Option<&Feed>) -> u64 {
+    feed.and_then(|feed| feed.bytes_per_second)
+        .unwrap_or(DEFAULT_BYTES_PER_SECOND)
+}

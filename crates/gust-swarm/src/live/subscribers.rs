@@ -1,0 +1,193 @@
+//! The subscribers of one channel, and the audience that their number implies.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use gust_log::RelayId;
+use gust_wire::{ConnectionId, Instant, Priority, SubscriptionMode};
+use rustc_hash::FxHashMap;
+
+/// Arrivals are counted over this period.
+const SURGE_PERIOD: Duration = Duration::from_secs(2);
+/// Arrivals in one period that are no sign of a surge, beside a sixteenth of the subscribers.
+const ORDINARY_ARRIVAL_COUNT: usize = 2;
+/// A surge is expected to continue for this many periods: a raid lasts about 10 s.
+const SURGE_PERIOD_COUNT: usize = 5;
+
+/// The sender of a message on an accepted connection.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Peer {
+    pub connection: ConnectionId,
+    /// Present if the peer is an authenticated member of the roster.
+    pub relay: Option<RelayId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Role {
+    Viewer,
+    /// A relay for which this one fetches the channel.
+    Child,
+    /// A relay that takes only what this one carries for other reasons.
+    Passive,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Subscriber {
+    pub role: Role,
+    pub mode: SubscriptionMode,
+}
+
+/// The recipients of one broadcast.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Group {
+    PushRelays,
+    Headers,
+    PushViewers,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Subscribers {
+    entries: FxHashMap<ConnectionId, Subscriber>,
+    /// Rebuilt on first use after a change, so that a burst of joins costs one scan per part.
+    cached_groups: Option<Box<[Option<Arc<[ConnectionId]>>; 3]>>,
+    group_sizes: [u32; 3],
+    viewer_count: u32,
+    demand_count: u32,
+    /// Viewer arrivals in the previous and the current surge period.
+    arrival_counts: [u32; 2],
+    period_started_at: Instant,
+}
+
+impl Peer {
+    pub fn media_priority(self) -> Priority {
+        if self.relay.is_some() {
+            Priority::Relay
+        } else {
+            Priority::Viewer
+        }
+    }
+}
+
+impl Subscriber {
+    fn group(self) -> Option<Group> {
+        match (self.mode, self.role) {
+            (SubscriptionMode::Control, _) => None,
+            (SubscriptionMode::Headers, _) => Some(Group::Headers),
+            (SubscriptionMode::Push, Role::Viewer) => Some(Group::PushViewers),
+            (SubscriptionMode::Push, _) => Some(Group::PushRelays),
+        }
+    }
+
+    pub fn receives_media(self) -> bool {
+        self.mode != SubscriptionMode::Control
+    }
+}
+
+impl Subscribers {
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    pub fn get(&self, connection: ConnectionId) -> Option<Subscriber> {
+        self.entries.get(&connection).copied()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (ConnectionId, Subscriber)> {
+        self.entries
+            .iter()
+            .map(|(&connection, &subscriber)| (connection, subscriber))
+    }
+
+    /// Returns whether any subscriber needs this relay to fetch the channel.
+    pub fn has_demand(&self) -> bool {
+        self.demand_count > 0
+    }
+
+    pub fn group_size(&self, group: Group) -> usize {
+        self.group_sizes[group as usize] as usize
+    }
+
+    /// Returns the viewers that are subscribed in any mode, plus those that a surge will add.
+    pub fn project_viewer_count(&mut self, now: Instant) -> usize {
+        self.advance_period(now);
+        let viewer_count = self.viewer_count as usize;
+        let arrival_count = self.arrival_counts[0].max(self.arrival_counts[1]) as usize;
+        viewer_count
+            + arrival_count.saturating_sub(ORDINARY_ARRIVAL_COUNT + viewer_count / 16)
+                * SURGE_PERIOD_COUNT
+    }
+
+    /// Creates or replaces a subscription.
+    pub fn insert(&mut self, now: Instant, connection: ConnectionId, subscriber: Subscriber) {
+        match self.entries.insert(connection, subscriber) {
+            Some(previous) if previous == subscriber => return,
+            Some(previous) => self.update_counts(previous, -1),
+            None if subscriber.role == Role::Viewer => {
+                self.advance_period(now);
+                self.arrival_counts[1] += 1;
+            }
+            None => {}
+        }
+        self.update_counts(subscriber, 1);
+    }
+
+    pub fn remove(&mut self, connection: ConnectionId) {
+        if let Some(previous) = self.entries.remove(&connection) {
+            self.update_counts(previous, -1);
+            // Otherwise one client could fake a surge by subscribing repeatedly.
+            self.arrival_counts = self
+                .arrival_counts
+                .map(|count| count.min(self.viewer_count));
+            if self.entries.len() * 8 < self.entries.capacity() {
+                self.entries.shrink_to_fit();
+            }
+        }
+    }
+
+    /// Returns the connections of `group`, unless it is empty.
+    pub fn get_group(&mut self, group: Group) -> Option<Arc<[ConnectionId]>> {
+        if self.group_size(group) == 0 {
+            return None;
+        }
+        let cached = &mut self.cached_groups.get_or_insert_default()[group as usize];
+        let members = self
+            .entries
+            .iter()
+            .filter(|(_, subscriber)| subscriber.group() == Some(group));
+        Some(
+            cached
+                .get_or_insert_with(|| members.map(|(&connection, _)| connection).collect())
+                .clone(),
+        )
+    }
+
+    fn update_counts(&mut self, subscriber: Subscriber, change: i32) {
+        let apply = |count: &mut u32| *count = count.saturating_add_signed(change);
+        if subscriber.role == Role::Viewer {
+            apply(&mut self.viewer_count);
+        }
+        let Some(group) = subscriber.group() else {
+            return;
+        };
+        apply(&mut self.group_sizes[group as usize]);
+        if subscriber.role != Role::Passive {
+            apply(&mut self.demand_count);
+        }
+        if let Some(cached_groups) = &mut self.cached_groups {
+            cached_groups[group as usize] = None;
+        }
+    }
+
+    fn advance_period(&mut self, now: Instant) {
+        let elapsed = now - self.period_started_at;
+        if elapsed >= SURGE_PERIOD {
+            let previous_count = if elapsed < SURGE_PERIOD * 2 {
+                self.arrival_counts[1]
+            } else {
+                0
+            };
+            self.arrival_counts = [previous_count, 0];
+            self.period_started_at = now;
+        }
+    }
+}

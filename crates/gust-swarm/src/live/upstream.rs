@@ -1,0 +1,114 @@
+//! A subscription to another relay, and what it has shown first-hand.
+
+use std::time::Duration;
+
+use gust_log::{Advertisement, Position};
+use gust_wire::{ConnectionId, Instant};
+
+/// Weight of older samples in the smoothed lateness: about the last second of parts.
+const LATENESS_SMOOTHING: u32 = 5;
+/// A penalty shrinks by the elapsed time divided by this, so one failure is forgotten in 30 s.
+const PENALTY_DECAY_DIVISOR: u32 = 100;
+const MAX_PENALTY: Duration = Duration::from_secs(2);
+/// Cost of each sequence by which an upstream trails the head, beyond the first.
+const SEQUENCE_DURATION: Duration = Duration::from_secs(1);
+/// Cost of an upstream that leaves challenges unanswered while others answer them.
+const UNANSWERED_CHALLENGE_COST: Duration = Duration::from_millis(500);
+
+/// Why a relay subscribes to another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum UpstreamKind {
+    /// A lower rank, which fetches the channel for this relay. These edges form no cycle.
+    Parent,
+    /// A home or substitute of any rank, which sends only what it carries anyway.
+    Passive,
+    /// Any reachable relay, as a last resort. Only a relay's own viewers keep it alive, so a
+    /// cycle through it cannot sustain itself.
+    Detour,
+}
+
+#[derive(Debug)]
+pub(super) struct Upstream {
+    pub connection: ConnectionId,
+    pub relay: Advertisement,
+    pub kind: UpstreamKind,
+    /// When the current subscription was requested.
+    pub requested_at: Instant,
+    /// When the newest `Subscribed` arrived.
+    pub answered_at: Option<Instant>,
+    /// The highest announced position.
+    pub head: Option<Position>,
+    /// The upstream holds nothing below this position.
+    pub oldest: Position,
+    /// Smoothed delay behind the first announcement of each part.
+    pub lateness: Duration,
+    /// Added to the cost for recent failures.
+    pub penalty: Duration,
+    /// Batches that another upstream has answered since this one last answered any.
+    pub missed_challenge_count: u8,
+}
+
+impl Upstream {
+    pub fn new(
+        now: Instant,
+        connection: ConnectionId,
+        relay: Advertisement,
+        kind: UpstreamKind,
+    ) -> Self {
+        Self {
+            connection,
+            relay,
+            kind,
+            requested_at: now,
+            answered_at: None,
+            head: None,
+            oldest: Position::default(),
+            lateness: Duration::ZERO,
+            penalty: Duration::ZERO,
+            missed_challenge_count: 0,
+        }
+    }
+
+    pub fn can_supply(&self, position: Position) -> bool {
+        self.oldest <= position && Some(position) <= self.head
+    }
+
+    /// Records a header or part that was first seen at `seen_at`.
+    pub fn record_announcement(&mut self, now: Instant, position: Position, seen_at: Instant) {
+        if Some(position) <= self.head {
+            return;
+        }
+        self.head = Some(position);
+        // A backlog says nothing about the delay of live parts.
+        if self
+            .answered_at
+            .is_some_and(|answered_at| answered_at <= seen_at)
+        {
+            self.lateness =
+                (self.lateness * (LATENESS_SMOOTHING - 1) + (now - seen_at)) / LATENESS_SMOOTHING;
+        }
+    }
+
+    pub fn add_penalty(&mut self, penalty: Duration) {
+        self.penalty = (self.penalty + penalty).min(MAX_PENALTY);
+    }
+
+    pub fn decay_penalty(&mut self, elapsed: Duration) {
+        self.penalty = self.penalty.saturating_sub(elapsed / PENALTY_DECAY_DIVISOR);
+    }
+
+    /// Returns the expected delay of a part from this upstream.
+    pub fn expected_delay(&self) -> Duration {
+        self.lateness + self.penalty
+    }
+
+    /// Returns how little the upstream is worth keeping while the channel's head is `head`.
+    pub fn compute_cost(&self, head: Position) -> Duration {
+        let trailing = head
+            .sequence
+            .saturating_sub(self.head.map_or(0, |own| own.sequence) + 1);
+        self.expected_delay()
+            + SEQUENCE_DURATION * trailing.min(10) as u32
+            + UNANSWERED_CHALLENGE_COST * u32::from(self.missed_challenge_count > 0)
+    }
+}

@@ -1,0 +1,171 @@
+//! Accepted connections: identity, rate limits and idle timeouts.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use gust_log::RelayId;
+use gust_wire::{ConnectionId, Instant, LiveMessage, Message, SubscriptionMode, TokenBucket};
+use rustc_hash::FxHashMap;
+
+use crate::live::Peer;
+
+/// A connection with no subscription is closed after one to two such periods without a message.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// Tokens a second for a client: 100 requests, or a publisher's parts at any rate.
+const CLIENT_TOKEN_RATE: u64 = 2000;
+/// Tokens a second for a relay, whose link carries up to 20 challenges a second for each channel.
+const RELAY_TOKEN_RATE: u64 = 400_000;
+const BURST_SECONDS: u64 = 2;
+const REQUEST_COST: u64 = 20;
+/// A request that can make the relay queue a whole window of parts.
+const BACKLOG_REQUEST_COST: u64 = 50;
+/// Shortest interval between repeated announcements to a connection whose queue overflows. They
+/// are never dropped, so they must not pile up behind a peer that has stopped reading.
+const OVERFLOW_NOTICE_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Default)]
+pub(super) struct Sessions {
+    sessions: FxHashMap<ConnectionId, Session>,
+    /// One entry for each session. The timeout is constant, so the deadlines are in order.
+    idle_checks: VecDeque<(Instant, ConnectionId)>,
+    overflow_notices: VecDeque<(Instant, ConnectionId)>,
+}
+
+#[derive(Debug)]
+struct Session {
+    /// The key that TLS authenticated. Boxed, since almost every session is a client's.
+    key: Option<Box<RelayId>>,
+    is_relay: bool,
+    is_active: bool,
+    has_overflowed: bool,
+    budget: TokenBucket,
+}
+
+impl Sessions {
+    pub fn len(&self) -> usize {
+        self.sessions.len()
+    }
+
+    pub fn contains(&self, connection: ConnectionId) -> bool {
+        self.sessions.contains_key(&connection)
+    }
+
+    pub fn connections(&self) -> impl Iterator<Item = ConnectionId> {
+        self.sessions.keys().copied()
+    }
+
+    pub fn insert(&mut self, now: Instant, connection: ConnectionId, key: Option<RelayId>) {
+        let session = Session {
+            key: key.map(Box::new),
+            is_relay: false,
+            is_active: false,
+            has_overflowed: false,
+            budget: create_budget(CLIENT_TOKEN_RATE),
+        };
+        self.sessions.insert(connection, session);
+        self.idle_checks.push_back((now + IDLE_TIMEOUT, connection));
+    }
+
+    pub fn remove(&mut self, connection: ConnectionId) {
+        self.sessions.remove(&connection);
+    }
+
+    pub fn get_key(&self, connection: ConnectionId) -> Option<RelayId> {
+        self.sessions.get(&connection)?.key.as_deref().copied()
+    }
+
+    /// Gives `connection` the standing and limits of a relay.
+    pub fn promote_to_relay(&mut self, connection: ConnectionId) {
+        if let Some(session) = self
+            .sessions
+            .get_mut(&connection)
+            .filter(|session| !session.is_relay)
+        {
+            session.is_relay = true;
+            session.budget = create_budget(RELAY_TOKEN_RATE);
+        }
+    }
+
+    /// Charges `message` to its connection. Returns the sender, or `None` if it is over its limit.
+    pub fn admit_message(
+        &mut self,
+        now: Instant,
+        connection: ConnectionId,
+        message: &Message,
+    ) -> Option<Peer> {
+        let Some(session) = self.sessions.get_mut(&connection) else {
+            return Some(Peer {
+                connection,
+                relay: None,
+            });
+        };
+        session.is_active = true;
+        let relay = session.key.as_deref().copied().filter(|_| session.is_relay);
+        session
+            .budget
+            .try_acquire(now, compute_cost(message))
+            .then_some(Peer { connection, relay })
+    }
+
+    /// Returns a connection that has been silent for a whole period and is not `in_use`.
+    pub fn pop_idle(
+        &mut self,
+        now: Instant,
+        is_in_use: impl Fn(ConnectionId) -> bool,
+    ) -> Option<ConnectionId> {
+        while let Some((_, connection)) = self
+            .idle_checks
+            .pop_front_if(|(deadline, _)| *deadline <= now)
+        {
+            let Some(session) = self.sessions.get_mut(&connection) else {
+                continue;
+            };
+            if !std::mem::take(&mut session.is_active) && !is_in_use(connection) {
+                return Some(connection);
+            }
+            self.idle_checks.push_back((now + IDLE_TIMEOUT, connection));
+        }
+        None
+    }
+
+    pub fn record_overflow(&mut self, now: Instant, connection: ConnectionId) {
+        if let Some(session) = self.sessions.get_mut(&connection)
+            && !std::mem::replace(&mut session.has_overflowed, true)
+        {
+            self.overflow_notices
+                .push_back((now + OVERFLOW_NOTICE_INTERVAL, connection));
+        }
+    }
+
+    /// Returns a connection whose overflow notice is due.
+    pub fn pop_overflowed(&mut self, now: Instant) -> Option<ConnectionId> {
+        let (_, connection) = self
+            .overflow_notices
+            .pop_front_if(|(deadline, _)| *deadline <= now)?;
+        if let Some(session) = self.sessions.get_mut(&connection) {
+            session.has_overflowed = false;
+        }
+        Some(connection)
+    }
+}
+
+fn create_budget(rate: u64) -> TokenBucket {
+    TokenBucket::new(rate, rate * BURST_SECONDS)
+}
+
+fn compute_cost(message: &Message) -> u64 {
+    match message {
+        // The control plane and the archive apply their own limits, and say when they refuse.
+        Message::Control(_) | Message::Archive(_) | Message::Live(LiveMessage::Unsubscribe(_)) => 0,
+        Message::Live(
+            LiveMessage::Part(_) | LiveMessage::Header(_) | LiveMessage::Freshness { .. },
+        ) => 1,
+        Message::Live(LiveMessage::GetParts { .. }) => BACKLOG_REQUEST_COST,
+        Message::Live(LiveMessage::Subscribe(subscription))
+            if subscription.mode == SubscriptionMode::Push =>
+        {
+            BACKLOG_REQUEST_COST
+        }
+        _ => REQUEST_COST,
+    }
+}
