@@ -7,6 +7,7 @@
 mod commands;
 mod events;
 mod exit;
+mod log_limit;
 mod options;
 mod shutdown;
 
@@ -14,6 +15,7 @@ use std::io::IsTerminal;
 
 use clap::{CommandFactory, Parser, Subcommand};
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::prelude::*;
 
 /// Peer-to-peer relay network for verified live video.
 #[derive(Parser)]
@@ -29,6 +31,9 @@ enum Command {
     Watch(commands::watch::WatchArgs),
     /// Print a channel's verified state
     Status(commands::status::StatusArgs),
+    /// Set up, run and check a relay
+    #[command(subcommand)]
+    Relay(commands::relay::RelayCommand),
     /// Print a shell completion script
     Completions { shell: clap_complete::Shell },
 }
@@ -43,6 +48,8 @@ async fn main() {
         .with_writer(std::io::stderr)
         .with_ansi(std::io::stderr().is_terminal())
         .with_target(false)
+        .finish()
+        .with(log_limit::LogLimiter::default())
         .init();
     // Exits without dropping the runtime, which would wait for a blocked read of standard input.
     std::process::exit(exit::report_result(run_command(cli.command).await))
@@ -52,6 +59,7 @@ async fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Watch(args) => commands::watch::run_watch(args).await,
         Command::Status(args) => commands::status::run_status(args).await,
+        Command::Relay(command) => commands::relay::run_command(command).await,
         Command::Completions { shell } => {
             clap_complete::generate(shell, &mut Cli::command(), "gust", &mut std::io::stdout());
             Ok(())

@@ -249,10 +249,7 @@ impl<N: Node + 'static> MainLoop<N> {
     }
 
     fn record_refusal(&self, address: IpAddr, reason: &'static str) {
-        self.metrics
-            .refused_connections
-            .get_or_create(&[("reason", reason)])
-            .inc();
+        self.metrics.refused_connections.increment(reason);
         tracing::warn!(%address, reason, "refused a connection");
     }
 
@@ -260,7 +257,7 @@ impl<N: Node + 'static> MainLoop<N> {
         self.pool
             .dispatch_command(route.worker, WorkerCommand::Add(id, Box::new(connection)));
         self.routes.insert(id, route);
-        self.metrics.connections.inc();
+        self.metrics.connections.set(self.routes.len());
     }
 
     fn handle_events(&mut self) {
@@ -275,14 +272,14 @@ impl<N: Node + 'static> MainLoop<N> {
                     forwarded_for,
                 } => self.establish_route(connection, peer, forwarded_for),
                 WorkerEvent::Message(message) => {
-                    self.metrics.received_messages.inc();
+                    self.metrics.received_messages.add(1);
                     is_known.then_some(Input::Message {
                         connection,
                         message,
                     })
                 }
                 WorkerEvent::Overflowed => {
-                    self.metrics.overflows.inc();
+                    self.metrics.overflows.add(1);
                     is_known.then_some(Input::Overflowed { connection })
                 }
                 WorkerEvent::Removed {
@@ -309,6 +306,7 @@ impl<N: Node + 'static> MainLoop<N> {
         peer: Option<RelayId>,
         forwarded_for: Option<IpAddr>,
     ) -> Option<Input> {
+        self.metrics.handshakes.add(1);
         let route = self.routes.get_mut(&connection)?;
         let Origin::Accepted(address) = &mut route.origin else {
             return route
@@ -333,11 +331,8 @@ impl<N: Node + 'static> MainLoop<N> {
             return;
         };
         self.pool.release_connection(route.worker);
-        self.metrics.connections.dec();
-        self.metrics
-            .closed_connections
-            .get_or_create(&[("reason", error.as_label())])
-            .inc();
+        self.metrics.connections.set(self.routes.len());
+        self.metrics.closed_connections.increment(error.as_label());
         match route.origin {
             Origin::Accepted(address) => {
                 self.address_limiter.release(address);

@@ -1,11 +1,8 @@
 //! Counters of the transport layer.
 
-use prometheus_client::metrics::counter::Counter;
-use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::Gauge;
-use prometheus_client::registry::Registry;
-
-type CounterByReason = Family<[(&'static str, &'static str); 1], Counter>;
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, PoisonError};
 
 /// A server's transport counters. Clones share their values.
 #[derive(Clone, Debug, Default)]
@@ -16,50 +13,58 @@ pub struct TransportMetrics {
     pub received_bytes: Counter,
     /// `write` system calls.
     pub writes: Counter,
-    /// Messages passed to the node.
+    /// Messages received.
     pub received_messages: Counter,
     /// Open connections, in both directions.
-    pub connections: Gauge,
+    pub connections: Counter,
     /// Completed handshakes, in both directions.
     pub handshakes: Counter,
     /// Times that queued media was dropped because a peer read too slowly.
     pub overflows: Counter,
-    pub(super) closed_connections: CounterByReason,
-    pub(super) refused_connections: CounterByReason,
+    /// Connections that ended.
+    pub closed_connections: CounterByReason,
+    /// Incoming connections that were refused.
+    pub refused_connections: CounterByReason,
 }
 
-impl TransportMetrics {
-    /// Adds every counter to `registry`.
-    pub fn register(&self, registry: &mut Registry) {
-        let metrics = self.clone();
-        registry.register("sent_bytes", "Bytes written to sockets", metrics.sent_bytes);
-        registry.register(
-            "received_bytes",
-            "Bytes read from sockets",
-            metrics.received_bytes,
-        );
-        registry.register("writes", "Socket write calls", metrics.writes);
-        registry.register(
-            "received_messages",
-            "Messages received",
-            metrics.received_messages,
-        );
-        registry.register("connections", "Open connections", metrics.connections);
-        registry.register("handshakes", "Completed handshakes", metrics.handshakes);
-        registry.register(
-            "overflows",
-            "Send queues dropped for slow peers",
-            metrics.overflows,
-        );
-        registry.register(
-            "closed_connections",
-            "Connections ended",
-            metrics.closed_connections,
-        );
-        registry.register(
-            "refused_connections",
-            "Connections over a cap",
-            metrics.refused_connections,
-        );
+/// A number that threads share.
+#[derive(Clone, Debug, Default)]
+pub struct Counter(Arc<AtomicU64>);
+
+impl Counter {
+    /// Returns the value.
+    pub fn get(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+
+    pub(super) fn add(&self, amount: usize) {
+        self.0.fetch_add(amount as u64, Relaxed);
+    }
+
+    pub(super) fn set(&self, value: usize) {
+        self.0.store(value as u64, Relaxed);
+    }
+}
+
+/// One count per reason.
+#[derive(Clone, Debug, Default)]
+pub struct CounterByReason(Arc<Mutex<BTreeMap<&'static str, u64>>>);
+
+impl CounterByReason {
+    /// Returns the counts.
+    pub fn get(&self) -> BTreeMap<&'static str, u64> {
+        self.0
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner)
+            .clone()
+    }
+
+    pub(super) fn increment(&self, reason: &'static str) {
+        *self
+            .0
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner)
+            .entry(reason)
+            .or_default() += 1;
     }
 }

@@ -28,11 +28,16 @@ use mio::Waker;
 use rustls::ServerConfig;
 use tokio::sync::oneshot;
 
-pub use metrics::TransportMetrics;
+pub use metrics::{Counter, CounterByReason, TransportMetrics};
 
 use crate::transport::{Connection, TransportError, socket, tls};
 use crate::{Clock, Dialer, SystemClock};
 use main_loop::{MainLoop, Request};
+
+/// Five connections for each viewer of a 40 Gbit/s relay.
+pub(crate) const DEFAULT_MAX_CONNECTIONS: usize = 100_000;
+/// A carrier-grade NAT puts hundreds of subscribers behind one address.
+pub(crate) const DEFAULT_MAX_PER_ADDRESS: usize = 256;
 
 /// A bound socket and the protocol spoken on it.
 pub struct Listener {
@@ -104,9 +109,8 @@ impl Default for ServerOptions {
             core_count: thread::available_parallelism().map_or(1, usize::from),
             // Writing a part to this many viewers takes about 5 ms.
             connections_per_thread: 256,
-            max_connections: 100_000,
-            // A carrier-grade NAT puts hundreds of subscribers behind one address.
-            max_connections_per_address: 256,
+            max_connections: DEFAULT_MAX_CONNECTIONS,
+            max_connections_per_address: DEFAULT_MAX_PER_ADDRESS,
             egress_bytes_per_second: None,
         }
     }

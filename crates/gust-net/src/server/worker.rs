@@ -406,9 +406,7 @@ impl Worker {
         );
 
         let transfer = result?;
-        self.metrics
-            .received_bytes
-            .inc_by(transfer.byte_count as u64);
+        self.metrics.received_bytes.add(transfer.byte_count);
         let rate = if peer.is_some() {
             RELAY_MESSAGE_RATE
         } else {
@@ -474,8 +472,8 @@ impl Worker {
                 stream.write(bytes)
             })?;
         entry.is_writable = !transfer.is_blocked;
-        self.metrics.sent_bytes.inc_by(transfer.byte_count as u64);
-        self.metrics.writes.inc();
+        self.metrics.sent_bytes.add(transfer.byte_count);
+        self.metrics.writes.add(1);
         if let Some(egress) = &self.egress {
             egress.record_bytes(transfer.byte_count, now);
         }

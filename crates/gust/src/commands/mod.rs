@@ -1,4 +1,5 @@
 //! One module per subcommand.
 
+pub mod relay;
 pub mod status;
 pub mod watch;

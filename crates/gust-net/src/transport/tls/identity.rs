@@ -13,12 +13,12 @@ use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::sign::CertifiedKey;
 use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error,
-    PeerIncompatible, ServerConfig, SignatureScheme, version,
+    PeerIncompatible, ServerConfig, SignatureScheme,
 };
 
-use super::{build_provider, build_server_config};
+use super::{build_provider, build_server_config, create_client_builder};
 
-/// Names the wire protocol version, so that incompatible peers fail in the handshake.
+/// Names the wire protocol so that incompatible peers fail in the handshake.
 const ALPN_PROTOCOL: &[u8] = gust_wire::PROTOCOL_NAME.as_bytes();
 
 /// DER of an Ed25519 `SubjectPublicKeyInfo`, up to the key (RFC 8410 section 4).
@@ -29,9 +29,7 @@ const PRIVATE_KEY_PREFIX: &[u8] =
 
 /// Builds the configuration for dialling relays. With `key`, the client proves that it holds it.
 pub(crate) fn build_client_config(key: Option<&SecretKey>) -> Arc<ClientConfig> {
-    let mut config = ClientConfig::builder_with_provider(build_provider())
-        .with_protocol_versions(&[&version::TLS13])
-        .expect("the provider has TLS 1.3 cipher suites")
+    let mut config = create_client_builder()
         .dangerous()
         .with_custom_certificate_verifier(KeyVerifier::new())
         .with_client_cert_resolver(Arc::new(OptionalClientKey(key.map(convert_key))));

@@ -10,7 +10,7 @@ use rustls::crypto::CryptoProvider;
 use rustls::crypto::aws_lc_rs::{self, cipher_suite, kx_group};
 use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{NoServerSessionStorage, ResolvesServerCert};
-use rustls::{ServerConfig, version};
+use rustls::{ClientConfig, ConfigBuilder, ServerConfig, WantsVerifier, version};
 
 pub(super) use handshake::Handshake;
 pub(crate) use identity::{build_client_config, build_relay_server_config};
@@ -28,6 +28,13 @@ pub(crate) fn build_provider() -> Arc<CryptoProvider> {
         kx_groups: vec![kx_group::X25519, kx_group::SECP256R1],
         ..aws_lc_rs::default_provider()
     })
+}
+
+/// Starts a TLS 1.3 client configuration.
+pub(crate) fn create_client_builder() -> ConfigBuilder<ClientConfig, WantsVerifier> {
+    ClientConfig::builder_with_provider(build_provider())
+        .with_protocol_versions(&[&version::TLS13])
+        .expect("the provider has TLS 1.3 cipher suites")
 }
 
 /// Builds a server configuration whose connections [`RecordLayer`] can take over.

@@ -1,0 +1,140 @@
+//! Connects a relay's state machine to its stores, which run on threads of their own.
+
+use std::borrow::BorrowMut;
+use std::sync::mpsc;
+use std::thread::{self, JoinHandle};
+
+use gust_log::ControlRecord;
+use gust_store::ControlStore;
+use gust_swarm::{Relay, RelayEvent};
+use gust_wire::{Command, Input, Instant, Node, Now};
+
+use crate::server::ServerHandle;
+
+/// A [`Relay`], or a wrapper that observes or alters one.
+pub trait RelayNode: Node + BorrowMut<Relay> + Send + 'static {}
+
+impl<N: Node + BorrowMut<Relay> + Send + 'static> RelayNode for N {}
+
+/// Receives each control record that the relay accepts.
+pub type RecordObserver = Box<dyn FnMut(&ControlRecord) + Send>;
+
+/// The node that the server runs: a relay whose disk requests go to the store threads.
+pub struct RelayHost<N> {
+    /// The relay or its wrapper.
+    pub node: N,
+    control_writer: StoreThread<(u64, Vec<ControlRecord>)>,
+    record_observer: RecordObserver,
+}
+
+impl<N: RelayNode> RelayHost<N> {
+    pub(super) fn new(
+        node: N,
+        control_store: ControlStore,
+        record_observer: RecordObserver,
+        handle: &ServerHandle<Self>,
+    ) -> Self {
+        let handle = handle.clone();
+        let control_writer = StoreThread::spawn(move |batches| {
+            write_control_records(control_store, &batches, &handle)
+        });
+        Self {
+            node,
+            control_writer,
+            record_observer,
+        }
+    }
+
+    /// The relay.
+    pub fn relay(&self) -> &Relay {
+        self.node.borrow()
+    }
+
+    /// The relay.
+    pub fn relay_mut(&mut self) -> &mut Relay {
+        self.node.borrow_mut()
+    }
+
+    fn dispatch_disk_work(&mut self) {
+        while let Some(event) = self.relay_mut().poll_event() {
+            match event {
+                RelayEvent::Persist { batch, records } => {
+                    self.control_writer.submit_job((batch, records))
+                }
+                RelayEvent::RecordAccepted(record) => (self.record_observer)(&record),
+            }
+        }
+    }
+}
+
+impl<N: RelayNode> Node for RelayHost<N> {
+    fn handle_input(&mut self, now: Now, input: Input) {
+        self.node.handle_input(now, input);
+    }
+
+    fn handle_timeout(&mut self, now: Now) {
+        self.node.handle_timeout(now);
+    }
+
+    fn poll_timeout(&self) -> Option<Instant> {
+        self.node.poll_timeout()
+    }
+
+    fn poll_command(&mut self) -> Option<Command> {
+        let command = self.node.poll_command();
+        if command.is_none() {
+            self.dispatch_disk_work();
+        }
+        command
+    }
+}
+
+fn write_control_records<N: RelayNode>(
+    mut store: ControlStore,
+    batches: &mpsc::Receiver<(u64, Vec<ControlRecord>)>,
+    handle: &ServerHandle<RelayHost<N>>,
+) {
+    for (batch, records) in batches {
+        let result = store.write_records(&records);
+        let is_durable = result
+            .inspect_err(|error| tracing::error!(%error, "cannot store control records"))
+            .is_ok();
+        handle.submit_task(move |host, now| {
+            host.relay_mut().handle_persisted(now, batch, is_durable)
+        });
+    }
+}
+
+/// A thread that processes jobs. Dropping it waits until the queued jobs are done, so the store is
+/// closed when the server has stopped. The relay bounds its outstanding jobs.
+struct StoreThread<J> {
+    state: Option<(mpsc::Sender<J>, JoinHandle<()>)>,
+}
+
+impl<J: Send + 'static> StoreThread<J> {
+    fn spawn(run: impl FnOnce(mpsc::Receiver<J>) + Send + 'static) -> Self {
+        let (sender, receiver) = mpsc::channel();
+        Self {
+            state: Some((sender, thread::spawn(|| run(receiver)))),
+        }
+    }
+
+    fn submit_job(&self, job: J) {
+        let is_submitted = self
+            .state
+            .as_ref()
+            .is_some_and(|(jobs, _)| jobs.send(job).is_ok());
+        // A relay without its store must exit, so that its supervisor restarts it.
+        assert!(is_submitted, "a store thread has panicked");
+    }
+}
+
+impl<J> Drop for StoreThread<J> {
+    fn drop(&mut self) {
+        if let Some((jobs, thread)) = self.state.take() {
+            drop(jobs);
+            // A thread that panicked has already printed its message.
+            let _ = thread.join();
+        }
+    }
+}

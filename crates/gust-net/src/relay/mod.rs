@@ -1,0 +1,318 @@
+//! A complete relay: configuration, stores, listeners and the admin server.
+
+mod admin;
+mod browser_tls;
+mod config;
+mod host;
+mod identity;
+mod init;
+
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use gust_log::{RelayAdvertisement, RelayId, Signed};
+use gust_store::{ControlStore, ControlStoreError};
+use gust_swarm::{ChannelPolicy, Relay, RelaySettings};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use serde::{Deserialize, Serialize};
+use tokio::task::JoinSet;
+
+pub use config::{BrowserConfig, ChannelsConfig, LimitsConfig, RelayConfig};
+pub use host::{RecordObserver, RelayHost, RelayNode};
+pub use identity::RelayIdentity;
+pub use init::initialize_relay;
+
+use crate::files::FileError;
+use crate::server::{Listener, Server, ServerOptions};
+use crate::transport::socket::bind_listener;
+
+const BYTES_PER_MB: u64 = 1_000_000;
+const BYTES_PER_MBIT: u64 = 125_000;
+/// File descriptors that incoming connections leave for stores, dialling and the admin server.
+const RESERVED_FILE_COUNT: usize = 512;
+const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Why a relay cannot start or continue.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the error messages document the variants")]
+pub enum RelayError {
+    #[error(transparent)]
+    File(#[from] FileError),
+    #[error("invalid relay configuration: {0}")]
+    Config(String),
+    #[error("the certificate {} {problem}; ask the network's authority to certify relay {id}", path.display())]
+    Certificate {
+        path: PathBuf,
+        problem: String,
+        id: RelayId,
+    },
+    #[error("cannot use the PEM file {}: {problem}", path.display())]
+    Pem { path: PathBuf, problem: String },
+    #[error(transparent)]
+    ControlStore(#[from] ControlStoreError),
+    #[error("{operation}: {error}")]
+    Io { operation: String, error: io::Error },
+}
+
+impl RelayError {
+    fn wrap_io(operation: impl Into<String>) -> impl FnOnce(io::Error) -> Self {
+        |error| Self::Io {
+            operation: operation.into(),
+            error,
+        }
+    }
+
+    fn wrap_bind(key: &str, address: SocketAddr) -> impl FnOnce(io::Error) -> Self {
+        Self::wrap_io(format!("cannot bind {key} = \"{address}\""))
+    }
+}
+
+/// The addresses of a running relay. `gust relay run` prints them as one line of JSON.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RelayAddresses {
+    /// The relay's ID.
+    pub id: RelayId,
+    /// The advertised `host:port` of the TLS listener.
+    pub address: Arc<str>,
+    /// The bound address of the admin server.
+    pub admin_address: SocketAddr,
+    /// The advertised WebSocket URL.
+    pub browser_url: Option<Arc<str>>,
+}
+
+/// What a relay takes from its machine. Tests replace parts of it to inject faults.
+pub struct RelayEnvironment {
+    /// The clock, the dialer and the transport limits.
+    pub server_options: ServerOptions,
+    /// The store of control records.
+    pub control_store: ControlStore,
+    /// Called on the relay's thread.
+    pub record_observer: RecordObserver,
+}
+
+impl RelayEnvironment {
+    /// Opens the stores in the data directory of `config`.
+    pub fn open(config: &RelayConfig) -> Result<Self, RelayError> {
+        let directory = &config.data_directory;
+        std::fs::create_dir_all(directory).map_err(RelayError::wrap_io(format!(
+            "cannot create {}",
+            directory.display()
+        )))?;
+        Ok(Self {
+            server_options: config.limits.to_server_options(),
+            control_store: ControlStore::open(directory)?,
+            record_observer: Box::new(|_| {}),
+        })
+    }
+}
+
+impl LimitsConfig {
+    /// Returns server options that enforce these limits. Raises the process's open-file limit.
+    pub fn to_server_options(&self) -> ServerOptions {
+        let defaults = ServerOptions::default();
+        ServerOptions {
+            core_count: self.cores.map_or(defaults.core_count, usize::from),
+            max_connections: self.connections.get().min(raise_connection_limit()),
+            max_connections_per_address: self.connections_per_address.get(),
+            egress_bytes_per_second: self
+                .bandwidth_mbit
+                .map(|mbit| u64::from(mbit.get()) * BYTES_PER_MBIT),
+            ..defaults
+        }
+    }
+}
+
+/// Raises the soft open-file limit to the hard one, and returns the connections that it allows.
+fn raise_connection_limit() -> usize {
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    if let Err(error) = setrlimit(
+        Resource::Nofile,
+        Rlimit {
+            current: maximum,
+            maximum,
+        },
+    ) {
+        tracing::warn!(%error, "cannot raise the open-file limit");
+    }
+    let file_limit = getrlimit(Resource::Nofile)
+        .current
+        .map_or(usize::MAX, |limit| limit as usize);
+    file_limit - RESERVED_FILE_COUNT.min(file_limit / 2)
+}
+
+/// A relay that is serving. Dropping it stops the relay at once, without a drain.
+pub struct RunningRelay<N = Relay> {
+    server: Server<RelayHost<N>>,
+    addresses: RelayAddresses,
+    /// The admin server and certificate renewal.
+    tasks: JoinSet<()>,
+}
+
+impl RunningRelay {
+    /// Starts the relay that `config` describes. Call this inside a tokio runtime.
+    pub fn start(config: &RelayConfig) -> Result<Self, RelayError> {
+        Self::start_with(config, RelayEnvironment::open(config)?, |relay| relay)
+    }
+}
+
+impl<N: RelayNode> RunningRelay<N> {
+    /// Starts a relay in `environment`, and serves the node that `wrap_relay` returns for it.
+    pub fn start_with(
+        config: &RelayConfig,
+        environment: RelayEnvironment,
+        wrap_relay: impl FnOnce(Relay) -> N,
+    ) -> Result<Self, RelayError> {
+        config.validate()?;
+        let identity = RelayIdentity::load(config)?;
+        let mut tasks = JoinSet::new();
+        let sockets = Sockets::bind(config, &identity, &mut tasks)?;
+
+        let RelayEnvironment {
+            server_options,
+            control_store,
+            record_observer,
+        } = environment;
+        let records = control_store.load_records()?.into_iter().collect();
+        let now = server_options.clock.now();
+        let settings = build_settings(config, &identity, &sockets.addresses, now.unix_ms)?;
+        let node = wrap_relay(Relay::new(settings, records, now));
+        let create_host = |handle: &_| RelayHost::new(node, control_store, record_observer, handle);
+        let server = Server::start(
+            &identity.key,
+            sockets.listeners,
+            server_options,
+            create_host,
+        )
+        .map_err(RelayError::wrap_io("cannot start the server"))?;
+        tasks.spawn(admin::serve_requests(
+            sockets.admin,
+            server.handle().clone(),
+            server.metrics().clone(),
+        ));
+        Ok(Self {
+            server,
+            addresses: sockets.addresses,
+            tasks,
+        })
+    }
+
+    /// The relay's ID and addresses.
+    pub fn addresses(&self) -> &RelayAddresses {
+        &self.addresses
+    }
+
+    /// The server, for its handle and metrics.
+    pub fn server(&self) -> &Server<RelayHost<N>> {
+        &self.server
+    }
+
+    /// Waits until the relay fails. Cancel-safe.
+    pub async fn wait_for_exit(&mut self) -> Result<(), RelayError> {
+        self.server
+            .wait_for_exit()
+            .await
+            .map_err(RelayError::wrap_io("the relay failed"))
+    }
+
+    /// Tells every peer to move to another relay, and serves them until they have or the drain
+    /// times out.
+    pub async fn drain_peers(&self) {
+        let handle = self.server.handle();
+        handle.submit_task(|host, now| host.relay_mut().begin_drain(now));
+        while handle.query_node(|host, _| host.relay().is_drained()).await == Some(false) {
+            tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Closes the listeners, connections and stores.
+    pub async fn close(mut self) -> Result<(), RelayError> {
+        self.tasks.shutdown().await;
+        self.server
+            .close()
+            .await
+            .map_err(RelayError::wrap_io("the relay failed"))
+    }
+}
+
+/// A relay's bound listeners.
+struct Sockets {
+    listeners: Vec<Listener>,
+    admin: tokio::net::TcpListener,
+    addresses: RelayAddresses,
+}
+
+impl Sockets {
+    fn bind(
+        config: &RelayConfig,
+        identity: &RelayIdentity,
+        tasks: &mut JoinSet<()>,
+    ) -> Result<Self, RelayError> {
+        let native = Listener::bind_native(config.listen, &identity.key)
+            .map_err(RelayError::wrap_bind("listen", config.listen))?;
+        let (admin_address, admin) = bind_listener(config.admin_listen)
+            .and_then(|listener| Ok((listener.local_addr()?, listener.try_into()?)))
+            .map_err(RelayError::wrap_bind("admin_listen", config.admin_listen))?;
+        let mut addresses = RelayAddresses {
+            id: identity.certificate.relay,
+            address: config.resolve_public_address(native.local_address())?,
+            admin_address,
+            browser_url: None,
+        };
+        let mut listeners = vec![native];
+        if let Some(listen) = config.browser.listen {
+            let tls = browser_tls::start_browser_tls(config, tasks)?;
+            let listener = Listener::bind(listen, tls, true)
+                .map_err(RelayError::wrap_bind("browser.listen", listen))?;
+            addresses.browser_url = Some(config.browser.resolve_url(listener.local_address())?);
+            listeners.push(listener);
+        }
+        Ok(Self {
+            listeners,
+            admin,
+            addresses,
+        })
+    }
+}
+
+fn build_settings(
+    config: &RelayConfig,
+    identity: &RelayIdentity,
+    addresses: &RelayAddresses,
+    unix_ms: u64,
+) -> Result<RelaySettings, RelayError> {
+    let RelayIdentity {
+        key,
+        certificate,
+        network,
+    } = identity.clone();
+    if certificate.is_expired(unix_ms) {
+        tracing::error!(
+            "the relay's certificate has expired; ask the network's authority to renew it"
+        );
+    }
+    let advertisement = RelayAdvertisement {
+        certificate,
+        serial: unix_ms,
+        address: addresses.address.clone(),
+        browser_url: addresses.browser_url.clone(),
+    };
+    let advertisement = Signed::sign(advertisement, &key);
+    let seed = getrandom::u64()
+        .map_err(io::Error::other)
+        .map_err(RelayError::wrap_io("cannot generate a seed"))?;
+    let mut settings = RelaySettings::new(key, advertisement, network, seed);
+    settings.bandwidth_mbit = config
+        .limits
+        .bandwidth_mbit
+        .map_or(settings.bandwidth_mbit, u32::from);
+    settings.cache_bytes = u64::from(config.limits.cache_mb.get()) * BYTES_PER_MB;
+    let ChannelsConfig { allow, block } = config.channels.clone();
+    settings.channel_policy = ChannelPolicy {
+        allowed: allow,
+        blocked: block,
+    };
+    Ok(settings)
+}

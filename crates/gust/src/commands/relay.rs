@@ -1,0 +1,119 @@
+//! `gust relay`: the operator's commands.
+
+use std::io::Write;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use clap::{Args, Subcommand};
+use gust_net::relay::{RelayConfig, RunningRelay, initialize_relay};
+
+use crate::exit::UsageError;
+use crate::shutdown::ShutdownSignal;
+
+#[derive(Subcommand)]
+pub enum RelayCommand {
+    /// Create a relay's key and commented configuration, and print its ID
+    Init(InitOptions),
+    /// Run a relay. SIGINT or SIGTERM hands its viewers to other relays, then exits
+    Run(ConfigOption),
+}
+
+#[derive(Args)]
+pub struct ConfigOption {
+    /// Configuration file
+    #[arg(
+        long,
+        env = "GUST_RELAY_CONFIG",
+        value_name = "FILE",
+        default_value = "relay.toml"
+    )]
+    config: PathBuf,
+}
+
+#[derive(Args)]
+pub struct InitOptions {
+    #[command(flatten)]
+    file: ConfigOption,
+    /// Address that others dial. Required unless --listen names one IP address
+    #[arg(long, value_name = "HOST:PORT")]
+    public_address: Option<String>,
+    /// Address to listen on
+    #[arg(long, value_name = "IP:PORT", default_value_t = RelayConfig::default().listen)]
+    listen: SocketAddr,
+    /// Address of the status page and metrics
+    #[arg(long, value_name = "IP:PORT", default_value_t = RelayConfig::default().admin_listen)]
+    admin_listen: SocketAddr,
+    /// Network file [default: network.toml beside the configuration]
+    #[arg(long, env = "GUST_NETWORK", value_name = "FILE")]
+    network: Option<PathBuf>,
+    /// Directory for segments and control records [default: data beside the configuration]
+    #[arg(long, value_name = "DIR")]
+    data_directory: Option<PathBuf>,
+}
+
+pub async fn run_command(command: RelayCommand) -> anyhow::Result<()> {
+    match command {
+        RelayCommand::Init(options) => create_relay_files(options),
+        RelayCommand::Run(file) => run_relay(&RelayConfig::load(&file.config)?).await,
+    }
+}
+
+fn create_relay_files(options: InitOptions) -> anyhow::Result<()> {
+    let defaults = RelayConfig::default();
+    let config = RelayConfig {
+        listen: options.listen,
+        public_address: options.public_address,
+        admin_listen: options.admin_listen,
+        network: options
+            .network
+            .map_or(Ok(defaults.network), std::path::absolute)?,
+        data_directory: options
+            .data_directory
+            .map_or(Ok(defaults.data_directory), std::path::absolute)?,
+        ..defaults
+    };
+    config
+        .validate()
+        .map_err(|error| UsageError(format!("{error}; pass --public-address HOST:PORT")))?;
+    let path = options.file.config;
+    let id = initialize_relay(&path, &config)?;
+    let config = RelayConfig::load(&path)?;
+    writeln!(std::io::stdout(), "{id}")?;
+    eprintln!(
+        "Created {} and the key {}. Next:",
+        path.display(),
+        config.key.display()
+    );
+    eprintln!(
+        "  1. Send the relay ID above to the network's authority, who runs `gust network certify`."
+    );
+    eprintln!(
+        "  2. Save the certificate as {} and the network file as {}.",
+        config.certificate.display(),
+        config.network.display()
+    );
+    eprintln!("  3. gust relay run --config {}", path.display());
+    Ok(())
+}
+
+async fn run_relay(config: &RelayConfig) -> anyhow::Result<()> {
+    let mut shutdown = ShutdownSignal::new()?;
+    let mut relay = RunningRelay::start(config)?;
+    let addresses = relay.addresses();
+    writeln!(std::io::stdout(), "{}", serde_json::to_string(addresses)?)?;
+    tracing::info!(
+        "relay {} is listening at {}; status at http://{}/",
+        addresses.id,
+        addresses.address,
+        addresses.admin_address
+    );
+    tokio::select! {
+        result = relay.wait_for_exit() => return Ok(result?),
+        () = shutdown.recv() => tracing::info!("handing peers to other relays; signal again to stop now"),
+    }
+    tokio::select! {
+        () = relay.drain_peers() => {}
+        () = shutdown.recv() => {}
+    }
+    Ok(relay.close().await?)
+}
