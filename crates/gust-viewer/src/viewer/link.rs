@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gust_log::{Advertisement, Hash, Position, RelayId};
+use gust_log::{Advertisement, Hash, PartHeader, Position, RelayId};
 use gust_wire::{ConnectionId, Instant, ReferralReason, SubscriptionMode};
 
 /// A relay can inflate its round trip to earn longer timeouts, so the estimate is capped.
@@ -49,6 +49,8 @@ pub(super) struct Feed {
     /// The highest position that the relay has announced, or the default if none.
     pub head: Position,
     pub head_at: Instant,
+    /// Low bits of the first sequence of the broadcast of `head`. Another broadcast resets `head`.
+    broadcast_start: u32,
     /// Smoothed delay of this relay's messages after the first copy of each header.
     pub lateness_ms: u16,
     /// Parts that the relay failed to deliver in time as the source.
@@ -129,15 +131,20 @@ impl Feed {
         self.head != Position::default()
     }
 
-    /// Records that the relay announced `position`, whose header first arrived at `seen_at`.
-    pub fn record_header(&mut self, now: Instant, position: Position, seen_at: Instant) {
-        if position <= self.head {
+    /// Records that the relay announced `header`, which first arrived at `seen_at`.
+    pub fn record_header(&mut self, now: Instant, header: &PartHeader, seen_at: Instant) {
+        let position = header.position;
+        let broadcast_start = header.broadcast.first_sequence as u32;
+        if std::mem::replace(&mut self.broadcast_start, broadcast_start) == broadcast_start
+            && position <= self.head
+        {
             return;
         }
         if self.has_head() && seen_at > self.requested_at {
             let sample_ms = (now - seen_at).as_millis().min(8000) as u16;
             self.lateness_ms = (3 * self.lateness_ms + sample_ms) / 4;
         }
+        self.is_carrier = true;
         self.head = position;
         self.head_at = now;
     }

@@ -26,7 +26,6 @@ impl Session {
         pool: &mut Pool,
         events: &mut EventQueue,
     ) -> Result<Urgency, Rejection> {
-        let feed = &mut pool.links[index].feed;
         if get_channel(&message).is_none_or(|channel| channel != self.channel()) {
             // The previous session's messages may still be in flight.
             let is_foreign = !pool.links[index].has_switched && get_channel(&message).is_some();
@@ -37,7 +36,8 @@ impl Session {
             };
         }
         // A relay's first header can make it the source, and is followed by a challenge.
-        let urgency = if feed.has_head() || !feed.is_carrier {
+        let link = &mut pool.links[index];
+        let urgency = if link.feed.has_head() || !link.is_media() {
             Urgency::Release
         } else {
             Urgency::Maintain
@@ -50,8 +50,8 @@ impl Session {
                 self.compare_header(now, &header, pool, events);
             }
             LiveMessage::Subscribed { mode, head, .. } => {
-                feed.has_answered = true;
-                feed.is_carrier |= mode > SubscriptionMode::Control;
+                link.feed.has_answered = true;
+                link.feed.is_carrier |= mode > SubscriptionMode::Control;
                 self.wake_at = now.instant;
                 if let Some(header) = head {
                     // An old head is no fault: the channel may be offline.
@@ -147,7 +147,7 @@ impl Session {
         let missing = self.timeline.get_first_missing();
         let link = &pool.links[index];
         if link.is_source() && (missing == position || missing.is_none() && !self.has_records) {
-            self.supply.record_progress(&part.header);
+            self.supply.record_progress(now.instant, link, &part.header);
         }
         if let Some(relay) = link.advertisement.clone().filter(|_| position >= missing) {
             self.timeline
@@ -199,8 +199,7 @@ impl Session {
         let link = &mut pool.links[index];
         let is_new_for_link = header.position > link.feed.head;
         if link.is_media() {
-            link.feed
-                .record_header(now.instant, header.position, seen_at);
+            link.feed.record_header(now.instant, header, seen_at);
         }
         if is_new_for_link && self.timeline.is_link_broken(header) {
             self.request_rival(header, pool);

@@ -331,8 +331,7 @@ impl Round<'_> {
         let feed = &link.feed;
         let head = self
             .timeline
-            .window
-            .head()
+            .find_edge(self.now.instant)
             .filter(|head| head.position > feed.head);
         let part_duration = Duration::from_millis(self.timeline.part_ms() as u64);
         let silence =

@@ -17,7 +17,7 @@ use crate::{StartAt, ViewerState, ViewerWarning};
 /// Maintenance intervals: while something is unresolved, while that has lasted long, and otherwise.
 const BUSY_INTERVAL: Duration = Duration::from_millis(100);
 const WAITING_INTERVAL: Duration = Duration::from_millis(250);
-const IDLE_INTERVAL: Duration = Duration::from_millis(700);
+const MAX_IDLE_INTERVAL: Duration = Duration::from_secs(1);
 /// Longest wait for the control links' records before the first part plays: without it, the
 /// nearest relay could play a revoked key before a more distant one reports the revocation.
 const RECORDS_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -26,7 +26,7 @@ const MAJORITY_RECORDS_TIMEOUT: Duration = Duration::from_millis(900);
 /// A join that has no fresh header after this long is degraded, and after twice this, starved.
 const JOIN_TIMEOUT: Duration = Duration::from_millis(650);
 /// Delay of the next header beyond its capture at which the media links are degraded, or starved.
-const DEGRADED_DELAY_MS: i64 = 600;
+const DEGRADED_DELAY_MS: i64 = 700;
 const STARVED_DELAY_MS: i64 = 1300;
 /// Interval between challenges on one link while a proof is needed.
 const CHALLENGE_INTERVAL: Duration = Duration::from_secs(1);
@@ -221,10 +221,20 @@ impl Session {
         let is_settled = health == Health::Healthy && self.state == ViewerState::Live;
         self.wake_at = now.instant
             + match self.state {
-                _ if is_settled && self.backfill.is_none() => IDLE_INTERVAL,
+                _ if is_settled && self.backfill.is_none() => self.get_idle_interval(now),
                 ViewerState::Starting | ViewerState::Live => BUSY_INTERVAL,
                 _ => WAITING_INTERVAL,
             };
+    }
+
+    /// Returns the time until silence would make the media links degraded.
+    fn get_idle_interval(&self, now: Now) -> Duration {
+        let edge = self.timeline.find_edge(now.instant);
+        let delay_ms = edge.map_or(0, |edge| {
+            self.timeline.get_header_delay_ms(now, &edge.header)
+        });
+        Duration::from_millis((DEGRADED_DELAY_MS - delay_ms).max(0) as u64)
+            .clamp(BUSY_INTERVAL, MAX_IDLE_INTERVAL)
     }
 
     fn needs_source(&self, now: Now, is_paused: bool) -> bool {
@@ -243,7 +253,7 @@ impl Session {
         }
         Some(
             self.supply
-                .get_deadline(&pool.links[pool.find_source()?], announced_at),
+                .get_deadline(pool, &pool.links[pool.find_source()?], announced_at),
         )
     }
 
@@ -252,7 +262,7 @@ impl Session {
         if self.control.is_compromised() {
             return Health::Healthy;
         }
-        let head = timeline.window.head().map(|head| &head.header);
+        let head = timeline.find_edge(now.instant).map(|head| &head.header);
         let Some(head) = head.filter(|head| timeline.is_fresh(now, head)) else {
             return match now.instant - timeline.started_at() {
                 _ if self.state == ViewerState::Ended => Health::Degraded,
@@ -261,8 +271,7 @@ impl Session {
                 _ => Health::Healthy,
             };
         };
-        // The next part is signed two part durations after the capture of the head began.
-        let header_delay_ms = timeline.clock.estimate_age_ms(now, head) - 2 * timeline.part_ms();
+        let header_delay_ms = timeline.get_header_delay_ms(now, head);
         let awaited = timeline
             .find_awaited(now)
             .filter(|_| !self.is_query && !timeline.is_rewinding());
@@ -278,9 +287,10 @@ impl Session {
 
     /// Challenges every link that delivers headers, since any one of them may drop challenges.
     fn send_challenges(&mut self, now: Now, pool: &mut Pool) {
-        let Timeline { window, clock, .. } = &self.timeline;
-        let head = window
-            .head()
+        let clock = &self.timeline.clock;
+        let head = self
+            .timeline
+            .find_edge(now.instant)
             .filter(|head| !head.header.flags.is_end && !self.is_far_behind(now));
         let Some(head) = head else {
             self.proven_at = now.instant;
@@ -333,7 +343,7 @@ impl Session {
     /// Shows the head to one relay that has not announced it, so that a fork which only this
     /// viewer's media links carry still meets its rival.
     fn show_head(&mut self, now: Instant, pool: &mut Pool) {
-        let Some(head) = self.timeline.window.head() else {
+        let Some(head) = self.timeline.find_edge(now) else {
             return;
         };
         if head.seen_at < self.witnessed_at + WITNESS_INTERVAL {

@@ -13,10 +13,13 @@ use super::timeline::Timeline;
 pub(super) const FAILOVER_TIMEOUT: Duration = Duration::from_millis(300);
 /// The same for a source that has announced nothing yet, and so has nothing in flight.
 const UNANSWERED_TIMEOUT: Duration = Duration::from_millis(80);
-/// Failovers closer together than this suggest that the viewer's own link is the bottleneck.
-const CONGESTION_INTERVAL: Duration = Duration::from_secs(4);
-/// Each such failover doubles the timeout, up to this many times.
-const MAX_TIMEOUT_DOUBLINGS: u8 = 3;
+/// Extra time for a source that is still delivering earlier parts, as after a large keyframe.
+const BURST_ALLOWANCE: Duration = Duration::from_millis(400);
+/// If every candidate has failed before, the viewer's own link may be the bottleneck. Each round
+/// of failures then doubles the timeout, up to this many times.
+const MAX_TIMEOUT_DOUBLINGS: u8 = 2;
+/// A source's failures are forgotten once it has served this long.
+const FAILURE_MEMORY: Duration = Duration::from_secs(10);
 /// A source that is on average this much later than a standby is replaced. It bounds what a relay
 /// gains by delivering just inside the failover timeout.
 const MAX_LATENESS_MS: u16 = 150;
@@ -30,9 +33,10 @@ pub(super) struct Supply {
     channel: ChannelId,
     /// Time that the source has earned by delivering a backlog faster than real time.
     credit: Duration,
-    /// Capture time of the first part from the source.
-    first_capture_ms: Option<u64>,
-    timeout_doublings: u8,
+    /// Capture time of the newest part from the source.
+    newest_capture_ms: Option<u64>,
+    /// When the source last delivered the part that was needed next.
+    progressed_at: Instant,
     swap_count: u8,
 }
 
@@ -41,8 +45,8 @@ impl Supply {
         Self {
             channel,
             credit: Duration::ZERO,
-            first_capture_ms: None,
-            timeout_doublings: 0,
+            newest_capture_ms: None,
+            progressed_at: Instant::default(),
             swap_count: 0,
         }
     }
@@ -70,7 +74,7 @@ impl Supply {
         };
         if request.mode == SubscriptionMode::Push {
             self.credit = Duration::ZERO;
-            self.first_capture_ms = None;
+            self.newest_capture_ms = None;
         }
         if request.mode == SubscriptionMode::Control {
             link.feed.head = Position::default();
@@ -87,22 +91,34 @@ impl Supply {
     }
 
     /// Credits the source for the media up to `header`. A source that is not clearly faster than
-    /// real time runs out of credit.
-    pub fn record_progress(&mut self, header: &PartHeader) {
-        let first_capture_ms = *self.first_capture_ms.get_or_insert(header.capture_time_ms);
-        let media_ms = header.capture_time_ms.saturating_sub(first_capture_ms);
-        self.credit = FAILOVER_TIMEOUT / 2 + Duration::from_millis(media_ms * 2 / 3);
+    /// real time runs out of credit, and none can save credit for later.
+    pub fn record_progress(&mut self, now: Instant, source: &Link, header: &PartHeader) {
+        let previous_ms = self.newest_capture_ms.unwrap_or(header.capture_time_ms);
+        let media_ms = header.capture_time_ms.saturating_sub(previous_ms).min(1000);
+        self.newest_capture_ms = Some(previous_ms.max(header.capture_time_ms));
+        self.progressed_at = now;
+        self.credit = (self.credit + Duration::from_millis(media_ms * 3 / 4))
+            .min(now - source.feed.requested_at);
     }
 
     /// Returns when the source fails unless it delivers the part announced at `announced_at`.
-    pub fn get_deadline(&self, source: &Link, announced_at: Instant) -> Instant {
+    pub fn get_deadline(&self, pool: &Pool, source: &Link, announced_at: Instant) -> Instant {
         let requested_at = source.feed.requested_at;
         if !source.feed.has_head() {
             return announced_at.max(requested_at + source.round_trip()) + UNANSWERED_TIMEOUT;
         }
         // One round trip for the request, and two for TCP slow start.
         let ready_at = requested_at + source.round_trip() * 3 + self.credit;
-        announced_at.max(ready_at) + FAILOVER_TIMEOUT * (1 << self.timeout_doublings)
+        let waiting_from = self
+            .progressed_at
+            .clamp(announced_at, announced_at + BURST_ALLOWANCE);
+        let candidates = pool.filter_links(|link| {
+            link.is_source() || link.is_standby() && link.feed.head_at >= announced_at
+        });
+        let failure_count = candidates
+            .map(|(_, link)| link.feed.failure_count)
+            .fold(MAX_TIMEOUT_DOUBLINGS, u8::min);
+        waiting_from.max(ready_at) + FAILOVER_TIMEOUT * (1 << failure_count)
     }
 
     /// Appoints a source if there is none, and replaces one that is overdue or steadily late.
@@ -117,12 +133,13 @@ impl Supply {
             }
             return;
         };
-        let source = &pool.links[index];
-        if now.instant - source.feed.requested_at > CONGESTION_INTERVAL * 2 && awaited.is_none() {
-            self.timeout_doublings = 0;
+        let feed = &mut pool.links[index].feed;
+        if now.instant - feed.requested_at > FAILURE_MEMORY {
+            feed.failure_count = 0;
         }
+        let source = &pool.links[index];
         match awaited {
-            Some(slot) if self.get_deadline(source, slot.seen_at) <= now.instant => {
+            Some(slot) if self.get_deadline(pool, source, slot.seen_at) <= now.instant => {
                 self.fail_over(now.instant, pool, index, slot.position, timeline);
             }
             _ => self.replace_slow_source(now.instant, pool, index, timeline),
@@ -139,15 +156,13 @@ impl Supply {
     ) {
         let standby = find_best_standby(pool, position);
         let feed = &mut pool.links[index].feed;
-        let was_delivering = !self.credit.is_zero();
+
         if standby.is_none() && (!feed.has_head() || now - feed.requested_at < FAILOVER_TIMEOUT * 3)
         {
             return;
         }
         feed.failure_count = feed.failure_count.saturating_add(feed.has_head().into());
-        if standby.is_none() || was_delivering && now - feed.requested_at < CONGESTION_INTERVAL {
-            self.timeout_doublings = (self.timeout_doublings + 1).min(MAX_TIMEOUT_DOUBLINGS);
-        }
+
         if standby.is_some() {
             self.subscribe_link(now, pool, index, Request::HEADERS, timeline);
         }

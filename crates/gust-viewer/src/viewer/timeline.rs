@@ -14,6 +14,9 @@ use crate::{Gap, GapReason, Play, Playback, StartAt, ViewerEvent};
 /// Estimated ages at which a header counts as the live edge. The negative end allows for a slow
 /// wall clock before the first proof.
 const FRESH_AGE_MS: std::ops::RangeInclusive<i64> = -5000..=4000;
+/// An entry point counts only if a header this close to the newest one names it, so that a replay
+/// cannot start the session seconds behind.
+const MAX_ENTRY_AGE_MS: u64 = 1000;
 /// A player this far behind skips to the live edge before it stops being live.
 const SKIP_LAG_MS: i64 = 4400;
 /// A skip must gain at least this much to be worth the discontinuity.
@@ -196,13 +199,17 @@ impl Timeline {
 
     /// Returns the positions at which live play may begin, each with the fresh header that names it.
     fn iter_entries(&self, now: Now) -> impl Iterator<Item = (Position, &Slot)> {
-        let slots = self.window.iter_from(Position::default());
-        slots
+        let slots = self
+            .window
+            .iter_from(Position::default())
             .filter(move |slot| {
                 !self.is_rewinding
                     && self.is_fresh(now, &slot.header)
                     && !self.had_ended_before_session(now, &slot.header)
-            })
+            });
+        let newest_ms = slots.clone().map(|slot| slot.header.capture_time_ms).max();
+        slots
+            .filter(move |slot| Some(slot.header.capture_time_ms + MAX_ENTRY_AGE_MS) >= newest_ms)
             .map(move |slot| (self.get_entry(now, &slot.header), slot))
             .filter(|(entry, slot)| {
                 self.uncovered.is_none_or(|uncovered| {
@@ -244,7 +251,6 @@ impl Timeline {
         next: Position,
         following: &Slot,
     ) -> Option<Position> {
-        let last = self.last.as_ref()?;
         let start = get_broadcast_start(&following.header);
         if start <= next || following.position != start {
             return None;
@@ -253,9 +259,21 @@ impl Timeline {
             .header
             .previous
             .is_some_and(|link| link.position >= next);
-        let last_slot = self.window.get_slot(last.position);
-        let is_silent = last_slot.is_none_or(|slot| now - slot.seen_at >= BROADCAST_TIMEOUT);
-        (!has_parts_left && !self.is_rewinding && (last.flags.is_end || is_silent)).then_some(start)
+        (!has_parts_left && !self.is_rewinding && self.find_running_head(now).is_none())
+            .then_some(start)
+    }
+
+    /// Returns the newest header of the playing broadcast, unless that has ended or fallen silent.
+    fn find_running_head(&self, now: Instant) -> Option<&Slot> {
+        let last = self.last.as_ref()?;
+        let mut slots = self.window.iter_from(last.position);
+        let head = slots.rfind(|slot| slot.header.broadcast == last.broadcast)?;
+        (!head.header.flags.is_end && now - head.seen_at < BROADCAST_TIMEOUT).then_some(head)
+    }
+
+    /// Returns the header that stands for the live edge. A thief may have signed higher ones.
+    pub fn find_edge(&self, now: Instant) -> Option<&Slot> {
+        self.find_running_head(now).or(self.window.head())
     }
 
     /// Returns the newest keyframe if a player has waited too long for `next`.
@@ -325,14 +343,10 @@ impl Timeline {
             return (!later.any(has_entry)).then_some(slot);
         };
         let slot = self.window.iter_from(missing).next()?;
-        let is_unused_start = slot.position > missing
-            && slot.delivery.is_some()
-            && slot.header.is_broadcast_start()
-            && slot
-                .header
-                .previous
-                .is_none_or(|link| link.position < missing);
-        (!is_unused_start).then_some(slot)
+        let running_head = self.find_running_head(now.instant);
+        running_head
+            .is_none_or(|head| head.position >= missing)
+            .then_some(slot)
     }
 
     /// Returns the first position from the next one on whose part has not arrived.
@@ -360,6 +374,12 @@ impl Timeline {
         };
         let is_contiguous = last.next_position() == header.position;
         self.display.get_queueing_ms(now, last) <= if is_contiguous { REWIND_BUFFER_MS } else { 0 }
+    }
+
+    /// Returns how long ago the successor of `head` was due to be signed: two part durations
+    /// after the capture of `head` began.
+    pub fn get_header_delay_ms(&self, now: Now, head: &PartHeader) -> i64 {
+        self.clock.estimate_age_ms(now, head) - 2 * self.part_ms
     }
 
     pub fn is_fresh(&self, now: Now, header: &PartHeader) -> bool {

@@ -1,0 +1,212 @@
+//! Revocations, conflicts and stolen keys.
+
+use gust_log::fixtures::derive_key;
+use gust_log::{
+    ConflictProof, ControlRecord, LogWriter, Part, PartDraft, Rejection, Revocation, Signed,
+};
+use gust_viewer::{Playback, StartAt, ViewerEvent, ViewerState};
+use gust_wire::{ControlMessage, LiveMessage, Message, SubscriptionMode};
+
+use crate::harness::{Harness, create_key, create_parts, create_revocation, get_channel};
+
+#[track_caller]
+fn assert_no_play_after_revocation(harness: &Harness, floor: u64) {
+    let mut events = harness.events.iter().map(|(_, event)| event);
+    assert!(events.any(|event| matches!(event, ViewerEvent::Revocation(_))));
+    assert!(!events.any(
+        |event| matches!(event, ViewerEvent::Play(play) if play.part.header.serial() < floor)
+    ));
+}
+
+fn count_proofs_sent(harness: &Harness) -> usize {
+    let is_proof = |message: &Message| matches!(message, Message::Control(ControlMessage::Records(records)) if matches!(records[..], [ControlRecord::Conflict(_)]));
+    harness
+        .sent
+        .iter()
+        .filter(|(_, message)| is_proof(message))
+        .count()
+}
+
+/// Signs a broadcast that is captured from second 26 on, with sequences `offset` ahead.
+fn create_jump(offset: u64) -> Vec<Part> {
+    let parts = create_parts(1, 26 + offset..=31 + offset, 1);
+    let (mut writer, key) = (
+        LogWriter::new(parts[0].header.broadcast, None),
+        create_key(1),
+    );
+    let drafts = parts.into_iter().map(|part| PartDraft {
+        flags: part.header.flags,
+        capture_time_ms: part.header.capture_time_ms - offset * 1000,
+        ..Default::default()
+    });
+    drafts
+        .map(|draft| writer.append_part(&key, draft).unwrap())
+        .collect()
+}
+
+#[test]
+fn revocation_from_one_control_link_flushes_and_a_new_key_resumes() {
+    let mut harness = Harness::start_live(|_| {});
+    harness.set_parts(&[create_parts(1, 0..=26, 0), create_parts(2, 27..=40, 0)].concat());
+    harness.publish_record(4, create_revocation(2));
+    harness.run_for(100);
+    assert_eq!(harness.viewer.state(), ViewerState::Revoked);
+    assert!(harness.find_event(&ViewerEvent::Flush).is_some());
+    harness.run_for(5000);
+    assert_no_play_after_revocation(&harness, 2);
+    assert_eq!(harness.viewer.state(), ViewerState::Live);
+}
+
+#[test]
+fn buffered_and_unread_parts_of_a_revoked_key_are_dropped() {
+    let mut harness = Harness::start_live(|_| {});
+    harness.viewer.set_paused(harness.now(), true);
+    harness.run_for(1000);
+    harness.viewer.set_paused(harness.now(), false);
+    harness.viewer.set_paused(harness.now(), true);
+    harness.run_for(1000);
+    harness.publish_record(4, create_revocation(2));
+    harness.run_for(100);
+    harness.viewer.set_paused(harness.now(), false);
+    harness.run_for(1000);
+    assert_no_play_after_revocation(&harness, 2);
+}
+
+#[test]
+fn revocation_survives_a_channel_switch_and_new_connections() {
+    let mut harness = Harness::start_live(|_| {});
+    harness.send_from(4, ControlMessage::Records(vec![create_revocation(2)]));
+    harness.run_for(100);
+    let other_channel = derive_key("identity", 1).public_key().into();
+    harness
+        .viewer
+        .watch(harness.now(), other_channel, StartAt::Live);
+    harness.run_for(1000);
+    harness.viewer.leave();
+    harness.watch_for(6000);
+    assert_no_play_after_revocation(&harness, 2);
+    assert_eq!(harness.viewer.state(), ViewerState::Revoked);
+}
+
+#[test]
+fn joiner_plays_nothing_if_only_its_most_distant_relay_reports_the_revocation() {
+    let mut harness = Harness::new(5, |_| {});
+    harness.relays[4].latency_ms = 140;
+    harness.publish_record(4, create_revocation(2));
+    harness.watch_for(6000);
+    assert_eq!(harness.list_plays(), []);
+}
+
+#[test]
+fn false_records_change_nothing() {
+    let mut harness = Harness::start_live(|_| {});
+    let revocation = Signed::sign(
+        Revocation {
+            channel: get_channel(),
+            floor: 9,
+        },
+        &create_key(1).secret_key,
+    );
+    let parts = create_parts(1, 0..=0, 0);
+    let proof = ConflictProof {
+        first: parts[0].header.clone(),
+        second: parts[1].header.clone(),
+    };
+    harness.publish_record(0, ControlRecord::Revocation(revocation));
+    harness.publish_record(1, ControlRecord::Conflict(proof));
+    harness.run_for(6000);
+    assert!(
+        harness.has_rejection(Rejection::BadSignature)
+            && harness.has_rejection(Rejection::NoConflict)
+    );
+    assert_eq!(harness.viewer.state(), ViewerState::Live);
+    assert_eq!(harness.list_gaps(), []);
+}
+
+#[test]
+fn fork_between_source_and_standby_is_proven_and_cleared_by_a_new_key() {
+    let mut harness = Harness::start_live(|_| {});
+    let standby = harness.list_subscribed(SubscriptionMode::Headers)[0];
+    harness.relays[standby].parts = create_parts(1, 0..=40, 1);
+    harness.run_for(2000);
+    let marked_ms = harness
+        .find_event(&ViewerEvent::State(ViewerState::Compromised))
+        .unwrap();
+    assert!(
+        harness
+            .list_plays()
+            .iter()
+            .all(|(time_ms, _)| *time_ms <= marked_ms)
+    );
+    assert_eq!(count_proofs_sent(&harness), 5);
+    harness.set_parts(&create_parts(2, 26..=40, 0));
+    harness.publish_record(3, create_revocation(2));
+    harness.run_for(2000);
+    assert_eq!(harness.viewer.state(), ViewerState::Live);
+}
+
+#[test]
+fn splice_onto_another_fork_becomes_a_proof() {
+    let mut harness = Harness::start_live(|_| {});
+    harness.set_parts(&create_parts(1, 0..=40, 1));
+    harness.run_for(5000);
+    assert!(harness.has_rejection(Rejection::BrokenLink));
+    assert_eq!(harness.viewer.state(), ViewerState::Compromised);
+    assert!(
+        harness
+            .list_plays()
+            .iter()
+            .all(|(_, play)| play.part.payload.starts_with(b"variant 0"))
+    );
+}
+
+#[test]
+fn head_is_shown_to_relays_that_send_no_headers() {
+    let mut harness = Harness::start_live(|_| {});
+    harness.run_for(6000);
+    let idle = harness.list_subscribed(SubscriptionMode::Control);
+    let mut sent = harness.sent.iter();
+    assert!(sent.any(|(index, message)| idle.contains(index)
+        && matches!(message, Message::Live(LiveMessage::Witness(_)))));
+}
+
+#[test]
+fn jump_does_not_pull_the_viewer_off_a_running_broadcast() {
+    for (playback, offset) in [
+        (Playback::Lossless, 30),
+        (Playback::Paced, 30),
+        (Playback::Paced, 500),
+    ] {
+        let mut harness = Harness::start_live(|config| config.playback = playback);
+        harness.relays[0].parts.extend(create_jump(offset));
+        harness.run_for(15_000);
+        assert_eq!(harness.list_gaps(), []);
+        assert!(!harness.has_state(ViewerState::Stalled));
+        assert_eq!(harness.list_subscribed(SubscriptionMode::Control).len(), 3);
+    }
+}
+
+#[test]
+fn viewer_that_followed_a_jump_follows_the_new_key() {
+    for playback in [Playback::Lossless, Playback::Paced] {
+        let mut harness = Harness::start_live(|config| config.playback = playback);
+        harness.set_parts(
+            &[
+                create_parts(1, 0..=23, 0),
+                create_jump(50),
+                create_parts(2, 33..=50, 0),
+            ]
+            .concat(),
+        );
+        harness.run_for(9000);
+        assert_eq!(
+            harness.list_gaps().len(),
+            1,
+            "the viewer did not follow the thief"
+        );
+        harness.publish_record(4, create_revocation(2));
+        harness.run_for(3000);
+        assert_eq!(harness.viewer.state(), ViewerState::Live);
+        assert_no_play_after_revocation(&harness, 2);
+    }
+}

@@ -1,0 +1,330 @@
+//! Joining, referrals, failover and back-pressure.
+
+use gust_log::fixtures::{create_relay, create_session_key, create_stream, derive_key};
+use gust_log::{LogWriter, Part, PartDraft, PartFlags, Position, RaidNotice};
+use gust_viewer::{GapReason, Playback, StartAt, ViewerEvent, ViewerState, ViewerWarning};
+use gust_wire::{LiveMessage, Message, SessionMessage, SubscriptionMode};
+
+use crate::harness::{BASE, Harness, JOIN_MS, create_key, create_parts, get_channel};
+use crate::relay::Filter;
+
+/// Delays each part by `get_delay_ms(count of earlier parts)`, or drops it on `None`.
+fn delay_parts(get_delay_ms: impl Fn(u64) -> Option<u64> + 'static) -> Option<Filter> {
+    let mut counter = 0..;
+    Some(Box::new(move |message| match message {
+        Message::Live(LiveMessage::Part(_)) => {
+            Vec::from_iter(counter.next().and_then(&get_delay_ms).zip(Some(message)))
+        }
+        _ => vec![(0, message)],
+    }))
+}
+
+pub fn append_end(mut parts: Vec<Part>) -> Vec<Part> {
+    let head = &parts.last().unwrap().header;
+    let draft = PartDraft {
+        flags: PartFlags {
+            is_last: true,
+            is_end: true,
+            ..Default::default()
+        },
+        capture_time_ms: head.capture_time_ms + 200,
+        ..Default::default()
+    };
+    parts.push(
+        LogWriter::from_head(head)
+            .append_part(&create_key(1), draft)
+            .unwrap(),
+    );
+    parts
+}
+
+#[track_caller]
+fn assert_uninterrupted(harness: &Harness) {
+    assert_eq!(harness.list_gaps(), []);
+    assert_eq!(harness.viewer.state(), ViewerState::Live);
+    assert!(!harness.has_state(ViewerState::Stalled));
+}
+
+#[test]
+fn steady_state_has_one_source_one_standby_and_no_duplicates() {
+    let mut harness = Harness::start_live(|_| {});
+    let (timeout_count, sent_count) = (harness.timeout_count, harness.sent.len());
+    harness.run_for(30_000);
+    assert_uninterrupted(&harness);
+    assert_eq!(harness.list_subscribed(SubscriptionMode::Push), [0]);
+    assert_eq!(harness.list_subscribed(SubscriptionMode::Headers).len(), 1);
+    assert_eq!(harness.list_subscribed(SubscriptionMode::Control).len(), 3);
+    assert_eq!(harness.dialled.len(), 5);
+    assert_eq!(harness.received_part_count, harness.list_plays().len());
+    assert!(harness.timeout_count - timeout_count <= 45);
+    assert!(harness.sent.len() - sent_count <= 15);
+}
+
+#[test]
+fn failing_source_loses_no_part() {
+    let faults: [fn(&mut Harness); 6] = [
+        |harness| harness.kill_relay(0),
+        |harness| harness.relays[0].is_frozen = true,
+        |harness| harness.send_from(0, SessionMessage::Draining),
+        |harness| harness.relays[0].filter = delay_parts(|count| (count % 3 > 0).then_some(0)),
+        |harness| harness.relays[0].filter = delay_parts(|count| Some(count * 1800)),
+        |harness| harness.relays[0].filter = delay_parts(|count| Some(count * 20)),
+    ];
+    for (index, inject_fault) in faults.into_iter().enumerate() {
+        let mut harness = Harness::start_live(|_| {});
+        inject_fault(&mut harness);
+        harness.run_for(8000);
+        assert_uninterrupted(&harness);
+        let latency_ms = harness.get_max_latency_ms(8000);
+        assert!(latency_ms <= 650, "fault {index}: {latency_ms} ms");
+    }
+}
+
+#[test]
+fn source_and_standby_freezing_together_lose_no_part() {
+    let mut harness = Harness::start_live(|_| {});
+    let standby = harness.list_subscribed(SubscriptionMode::Headers)[0];
+    harness.relays[0].is_frozen = true;
+    harness.relays[standby].is_frozen = true;
+    harness.run_for(8000);
+    assert_uninterrupted(&harness);
+    let latency_ms = harness.get_max_latency_ms(8000);
+    assert!(latency_ms <= 1500, "{latency_ms} ms");
+}
+
+#[test]
+fn source_that_delivers_just_inside_the_timeout_is_replaced() {
+    let mut harness = Harness::start_live(|_| {});
+    harness.relays[0].filter = delay_parts(|_| Some(280));
+    harness.run_for(5000);
+    assert_uninterrupted(&harness);
+    assert!(harness.get_max_latency_ms(2000) <= 260);
+}
+
+#[test]
+fn colluding_slow_source_and_standby_are_replaced() {
+    let mut harness = Harness::start_live(|_| {});
+    for index in [0, harness.list_subscribed(SubscriptionMode::Headers)[0]] {
+        let mut delay_ms = 0;
+        harness.relays[index].filter = Some(Box::new(move |message| {
+            delay_ms += 50;
+            vec![(delay_ms, message)]
+        }));
+    }
+    harness.run_for(15_000);
+    assert_uninterrupted(&harness);
+    assert!(harness.get_max_latency_ms(15_000) <= 1500);
+    assert!(harness.get_max_latency_ms(2000) <= 260);
+}
+
+#[test]
+fn lure_does_not_capture_the_viewer() {
+    let mut harness = Harness::new(12, |_| {});
+    let roster: Vec<_> = harness
+        .relays
+        .iter()
+        .map(|relay| relay.advertisement.clone())
+        .collect();
+    for (index, relay) in harness.relays.iter_mut().enumerate() {
+        match index {
+            0..4 => relay.referrals = Some(roster[5..11].to_vec()),
+            4 => relay.referrals = Some(roster[11..].to_vec()),
+            5..11 => relay.filter = delay_parts(|_| None),
+            _ => {}
+        }
+    }
+    harness.watch_for(10_000);
+    assert_uninterrupted(&harness);
+}
+
+#[test]
+fn viewer_insists_when_referred_relays_are_unreachable() {
+    let mut harness = Harness::new(6, |_| {});
+    harness.relays[4].referrals = Some(vec![harness.relays[5].advertisement.clone()]);
+    harness.relays[5].is_frozen = true;
+    for relay in &mut harness.relays[..4] {
+        relay.feed_delay_ms = 8000;
+    }
+    harness.watch_for(10_000);
+    assert_uninterrupted(&harness);
+}
+
+#[test]
+fn uncertified_referral_is_not_dialled() {
+    let mut harness = Harness::new(5, |_| {});
+    let (_, impostor) = create_relay(&derive_key("authority", 1), 99, "domain", 100);
+    for relay in &mut harness.relays {
+        relay.referrals = Some(vec![impostor.clone()]);
+    }
+    harness.watch_for(5000);
+    assert_uninterrupted(&harness);
+    assert_eq!(harness.dialled.len(), 5);
+}
+
+#[test]
+fn pinned_viewer_contacts_one_relay_and_recovers_dropped_parts() {
+    let mut harness = Harness::new(5, |config| {
+        *config = config.clone().with_only_relay(config.bootstrap[2].clone())
+    });
+    harness.relays[2].referrals = Some(harness.relays[2].sample.clone());
+    harness.relays[2].filter = delay_parts(|count| (count != 20).then_some(0));
+    harness.watch_for(10_000);
+    assert_uninterrupted(&harness);
+    assert_eq!(harness.dialled, [2]);
+}
+
+#[test]
+fn control_links_are_discovered_and_replaced() {
+    let mut harness = Harness::new(8, |config| config.bootstrap.truncate(1));
+    let list_working = |harness: &Harness| {
+        let indices = (0..8).filter(|&index| {
+            harness.find_connection(index).is_some() && !harness.relays[index].is_frozen
+        });
+        indices.collect::<Vec<_>>()
+    };
+    harness.watch_for(3000);
+    assert_eq!(list_working(&harness).len(), 5);
+    for index in list_working(&harness).into_iter().take(2) {
+        harness.kill_relay(index);
+    }
+    harness.run_for(5000);
+    assert_eq!(list_working(&harness).len(), 5);
+    assert_uninterrupted(&harness);
+}
+
+#[test]
+fn waiting_viewer_plays_a_broadcast_from_its_first_part_to_its_end() {
+    let mut harness = Harness::new(5, |_| {});
+    let parts = append_end(create_parts(1, 60..=62, 0));
+    harness.set_parts(&[append_end(create_parts(1, 10..=19, 0)), parts.clone()].concat());
+    harness.relays[0].filter = delay_parts(|_| None);
+    harness.watch_for(30_000);
+    assert_eq!(harness.viewer.state(), ViewerState::Stalled);
+    assert!(!harness.has_state(ViewerState::Ended));
+    harness.run_for(15_000);
+    let played: Vec<_> = harness
+        .list_plays()
+        .iter()
+        .map(|(_, play)| play.part.to_part())
+        .collect();
+    assert_eq!(played, parts);
+    assert_eq!(harness.viewer.state(), ViewerState::Ended);
+}
+
+#[test]
+fn publisher_restart_is_one_gap() {
+    for playback in [Playback::Lossless, Playback::Paced] {
+        for restart_second in [26, 28, 45] {
+            let mut harness = Harness::new(5, |config| config.playback = playback);
+            let interrupted = &create_parts(1, 0..=25, 0)[..25 * 5 + 2];
+            harness.set_parts(&[interrupted, &create_parts(2, restart_second..=60, 0)].concat());
+            harness.watch_for(restart_second * 1000 + 2000 - JOIN_MS);
+            let gaps = harness.list_gaps();
+            let gaps: Vec<_> = gaps
+                .iter()
+                .map(|gap| (gap.first, gap.last.sequence, gap.reason))
+                .collect();
+            assert_eq!(
+                gaps,
+                [(
+                    Position::new(BASE + 25, 2),
+                    BASE + restart_second - 1,
+                    GapReason::Restart
+                )]
+            );
+            assert_eq!(harness.viewer.state(), ViewerState::Live);
+        }
+    }
+}
+
+#[test]
+fn player_returns_to_the_edge_after_an_outage() {
+    for outage_ms in [1000, 3000, 4000, 4500, 6000, 30_000] {
+        let mut harness = Harness::start_live(|config| config.playback = Playback::Paced);
+        harness
+            .relays
+            .iter_mut()
+            .for_each(|relay| relay.is_frozen = true);
+        harness.run_for(outage_ms);
+        harness
+            .relays
+            .iter_mut()
+            .for_each(|relay| relay.is_frozen = false);
+        harness.run_for(3500);
+        assert_eq!(
+            harness.viewer.state(),
+            ViewerState::Live,
+            "outage of {outage_ms} ms"
+        );
+        assert!(outage_ms > 3000 || harness.list_gaps().is_empty());
+    }
+}
+
+#[test]
+fn paused_viewer_resumes_without_a_gap() {
+    let mut harness = Harness::start_live(|_| {});
+    let play_count = harness.list_plays().len();
+    harness.viewer.set_paused(harness.now(), true);
+    harness.run_for(20_000);
+    assert_eq!(harness.list_plays().len(), play_count);
+    assert_eq!(harness.viewer.state(), ViewerState::Stalled);
+    harness.viewer.set_paused(harness.now(), false);
+    harness.run_for(1000);
+    assert_eq!(harness.list_gaps(), []);
+    assert_eq!(harness.viewer.state(), ViewerState::Live);
+}
+
+#[test]
+fn raid_is_followed_on_the_open_connections() {
+    let mut harness = Harness::start_live(|_| {});
+    let key = create_session_key(&derive_key("identity", 1), 1, BASE..=BASE + 600);
+    let target = key.delegation.channel;
+    for relay in &mut harness.relays {
+        relay.parts.extend(create_stream(&key, BASE..=BASE + 30, 0));
+        relay.keys.push(key.clone());
+    }
+    let signer = create_key(1);
+    let create_notice = |sequence| {
+        let delegation_hash = signer.delegation.hash();
+        LiveMessage::Raid(signer.sign_record(RaidNotice {
+            channel: get_channel(),
+            delegation_hash,
+            sequence,
+            target,
+        }))
+    };
+    harness.send_from(0, create_notice(BASE + 2));
+    harness.run_for(100);
+    assert_eq!(harness.find_event(&ViewerEvent::Raid { target }), None);
+    harness.send_from(0, create_notice(BASE + 23));
+    harness.run_for(10);
+    let notice_ms = harness.find_event(&ViewerEvent::Raid { target }).unwrap();
+    harness.events.clear();
+    harness.viewer.watch(harness.now(), target, StartAt::Live);
+    harness.run_for(3000);
+    assert_uninterrupted(&harness);
+    assert!(harness.list_plays()[0].0 - notice_ms <= 120);
+    assert!(
+        harness
+            .list_plays()
+            .iter()
+            .all(|(_, play)| play.part.header.channel == target)
+    );
+    assert_eq!(harness.dialled.len(), 5);
+}
+
+#[test]
+fn unreachable_network_is_reported() {
+    let mut harness = Harness::new(5, |_| {});
+    harness
+        .relays
+        .iter_mut()
+        .for_each(|relay| relay.is_frozen = true);
+    harness.watch_for(5000);
+    assert_eq!(harness.viewer.state(), ViewerState::Stalled);
+    assert!(
+        harness
+            .find_event(&ViewerEvent::Warning(ViewerWarning::Unreachable))
+            .is_some()
+    );
+}

@@ -1,0 +1,155 @@
+//! `Live` under delayed feeds, withheld proofs and wrong clocks.
+
+use gust_log::Rejection;
+use gust_viewer::{Playback, ViewerEvent, ViewerState, ViewerWarning};
+use gust_wire::{LiveMessage, Message};
+
+use crate::harness::{BASE, Harness, JOIN_MS};
+
+/// The viewer's clock error at the join, and its step in mid-session.
+const CLOCK_CASES: [(i64, i64); 8] = [
+    (0, 0),
+    (-30_000, 0),
+    (30_000, 0),
+    (-6000, 0),
+    (0, -30_000),
+    (0, 30_000),
+    (0, -6000),
+    (30_000, -36_000),
+];
+
+/// Runs for `duration_ms`, and checks on the true clock that `Live` implies a lag of at most 5 s.
+#[track_caller]
+fn run_checking_lag(harness: &mut Harness, duration_ms: u64) {
+    for _ in 0..duration_ms / 50 {
+        harness.run_for(50);
+        if harness.viewer.state() == ViewerState::Live {
+            let capture_time_ms = harness
+                .list_plays()
+                .last()
+                .unwrap()
+                .1
+                .part
+                .header
+                .capture_time_ms;
+            assert!(harness.get_true_time_ms() - capture_time_ms <= 5000);
+        }
+    }
+}
+
+#[test]
+fn feed_delayed_by_six_seconds_is_live_only_with_an_honest_relay() {
+    for playback in [Playback::Lossless, Playback::Paced] {
+        for (error_ms, step_ms) in CLOCK_CASES {
+            for delayed_count in [0, 4, 5] {
+                let mut harness = Harness::new(5, |config| config.playback = playback);
+                harness.clock_error_ms = error_ms;
+                for relay in &mut harness.relays[..delayed_count] {
+                    relay.feed_delay_ms = 6000;
+                }
+                let expected = if delayed_count == 5 {
+                    ViewerState::Stalled
+                } else {
+                    ViewerState::Live
+                };
+                let case = format!(
+                    "{playback:?}, error {error_ms}, step {step_ms}, {delayed_count} delayed"
+                );
+                harness.watch_for(5000);
+                assert_eq!(harness.viewer.state(), expected, "{case}");
+                harness.clock_error_ms += step_ms;
+                run_checking_lag(&mut harness, 2000);
+                assert_eq!(harness.viewer.state(), expected, "{case}");
+                assert_eq!(
+                    harness.has_state(ViewerState::Live),
+                    delayed_count < 5,
+                    "{case}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn growing_delay_ends_live_even_if_the_clock_is_slowed_to_match() {
+    let mut harness = Harness::start_live(|_| {});
+    for _ in 0..140 {
+        harness
+            .relays
+            .iter_mut()
+            .for_each(|relay| relay.feed_delay_ms += 50);
+        harness.clock_error_ms -= 50;
+        run_checking_lag(&mut harness, 100);
+    }
+    assert_eq!(harness.viewer.state(), ViewerState::Stalled);
+}
+
+#[test]
+fn suspend_that_the_monotonic_clock_missed_ends_live() {
+    let mut harness = Harness::start_live(|_| {});
+    harness.elapsed_ms += 20_000;
+    harness.suspended_ms = 20_000;
+    harness
+        .relays
+        .iter_mut()
+        .for_each(|relay| relay.feed_delay_ms = 20_000);
+    harness.run_for(200);
+    run_checking_lag(&mut harness, 3000);
+    assert_eq!(harness.viewer.state(), ViewerState::Stalled);
+}
+
+#[test]
+fn media_without_a_proof_plays_but_is_stalled_within_five_seconds() {
+    for withholding_count in [4, 5] {
+        let mut harness = Harness::new(5, |_| {});
+        for relay in &mut harness.relays[..withholding_count] {
+            relay.filter = Some(Box::new(|message| match message {
+                Message::Live(LiveMessage::Freshness { .. }) => Vec::new(),
+                message => vec![(0, message)],
+            }));
+        }
+        harness.relays[4].referrals = Some(Vec::new());
+        harness.watch_for(5000);
+        assert!(harness.list_plays()[0].0 < JOIN_MS + 500);
+        let expected = if withholding_count == 5 {
+            ViewerState::Stalled
+        } else {
+            ViewerState::Live
+        };
+        assert_eq!(harness.viewer.state(), expected);
+    }
+}
+
+#[test]
+fn lag_is_judged_at_the_reported_frame() {
+    let mut harness = Harness::new(5, |config| config.playback = Playback::Reported);
+    harness.watch_for(1000);
+    assert_eq!(harness.viewer.state(), ViewerState::Starting);
+    harness
+        .viewer
+        .handle_displayed(harness.now(), (BASE + 21) * 1000);
+    assert_eq!(harness.viewer.state(), ViewerState::Live);
+    harness.run_for(4500);
+    assert_eq!(harness.viewer.state(), ViewerState::Stalled);
+}
+
+#[test]
+fn clock_beyond_the_tolerance_is_reported() {
+    for (error_ms, rejection) in [
+        (3_600_000, Rejection::Expired),
+        (-3_600_000, Rejection::FutureSequence),
+    ] {
+        let mut harness = Harness::new(5, |_| {});
+        harness.clock_error_ms = error_ms;
+        harness.watch_for(8000);
+        assert_eq!(harness.list_plays(), []);
+        assert!(harness.has_rejection(rejection));
+        let warnings = harness.events.iter().filter(|(_, event)| {
+            matches!(
+                event,
+                ViewerEvent::Warning(ViewerWarning::ClockOffset { .. })
+            )
+        });
+        assert_eq!(warnings.count(), 1);
+    }
+}

@@ -1,0 +1,8 @@
+//! Tests of the viewer against scripted relays, in virtual time.
+
+mod control;
+mod delivery;
+mod freshness;
+mod harness;
+mod integrity;
+mod relay;

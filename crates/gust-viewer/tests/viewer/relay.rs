@@ -1,0 +1,193 @@
+//! A scripted relay that serves a stream which was signed in advance.
+
+use gust_log::{
+    Advertisement, ChannelId, ControlRecord, FreshnessStatement, Hash, Part, Position, SessionKey,
+};
+use gust_wire::{
+    ControlMessage, LiveMessage, Message, ReferralReason, SessionMessage, Start, Subscription,
+    SubscriptionMode,
+};
+
+/// A part is signed this long after its capture began.
+pub const PART_MS: u64 = 200;
+/// How long a part stays in a relay's memory.
+const MEMORY_MS: u64 = 10_000;
+
+/// Replaces each outgoing message by any number of messages, each with an extra delay in ms.
+pub type Filter = Box<dyn FnMut(Message) -> Vec<(u64, Message)>>;
+
+pub struct Relay {
+    pub advertisement: Advertisement,
+    /// Parts of any channel, ordered by capture time.
+    pub parts: Vec<Part>,
+    /// The keys that answer challenges.
+    pub keys: Vec<SessionKey>,
+    pub records: Vec<ControlRecord>,
+    /// One-way delay to the viewer.
+    pub latency_ms: u64,
+    /// Delay between the signing of a part and its arrival at this relay.
+    pub feed_delay_ms: u64,
+    /// If set, a subscriber that does not insist is referred to these relays.
+    pub referrals: Option<Vec<Advertisement>>,
+    pub sample: Vec<Advertisement>,
+    /// Accepts no connection and sends nothing.
+    pub is_frozen: bool,
+    pub filter: Option<Filter>,
+}
+
+/// One connection's subscription.
+pub struct Subscriber {
+    pub subscription: Subscription,
+    /// Parts captured before this time have been sent or skipped.
+    sent_until_ms: u64,
+}
+
+impl Relay {
+    pub fn handle_message(
+        &self,
+        time_ms: u64,
+        subscriber: &mut Option<Subscriber>,
+        message: Message,
+    ) -> Vec<Message> {
+        match message {
+            Message::Live(LiveMessage::Subscribe(subscription)) => {
+                self.handle_subscribe(time_ms, subscriber, subscription)
+            }
+            Message::Live(LiveMessage::Unsubscribe(_)) => {
+                *subscriber = None;
+                Vec::new()
+            }
+            Message::Live(LiveMessage::Challenge { channel, nonce }) => {
+                Vec::from_iter(self.answer_challenge(time_ms, channel, nonce))
+            }
+            Message::Live(LiveMessage::GetHeader { channel, position }) => self
+                .iter_held(time_ms, channel)
+                .filter(|part| part.header.position == position)
+                .map(|part| LiveMessage::Witness(part.header.clone()).into())
+                .collect(),
+            Message::Session(SessionMessage::Ping) => {
+                vec![SessionMessage::Pong { unix_ms: time_ms }.into()]
+            }
+            Message::Session(SessionMessage::GetRelays { query, .. }) => {
+                vec![
+                    SessionMessage::Relays {
+                        query,
+                        relays: self.sample.clone(),
+                        is_synchronized: true,
+                    }
+                    .into(),
+                ]
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    fn handle_subscribe(
+        &self,
+        time_ms: u64,
+        subscriber: &mut Option<Subscriber>,
+        mut subscription: Subscription,
+    ) -> Vec<Message> {
+        let Subscription { channel, mode, .. } = subscription;
+        let mut replies: Vec<Message> = vec![ControlMessage::Records(self.records.clone()).into()];
+        let head = self
+            .iter_held(time_ms, channel)
+            .last()
+            .map(|part| part.header.clone());
+        let can_refer = !subscription.is_insisting && mode > SubscriptionMode::Control;
+        if let Some(relays) = self.referrals.clone().filter(|_| can_refer) {
+            subscription.mode = SubscriptionMode::Control;
+            let reason = ReferralReason::NotCarried;
+            replies.push(
+                LiveMessage::Referral {
+                    channel,
+                    reason,
+                    relays,
+                }
+                .into(),
+            );
+        } else {
+            let first = match subscription.start {
+                Start::Position(position) => position,
+                Start::Keyframe => head
+                    .as_ref()
+                    .and_then(|head| head.keyframe)
+                    .unwrap_or(Position::new(0, 0)),
+            };
+            replies.push(
+                LiveMessage::Subscribed {
+                    channel,
+                    mode,
+                    head,
+                }
+                .into(),
+            );
+            let backlog = self
+                .iter_held(time_ms, channel)
+                .filter(|part| mode == SubscriptionMode::Push && part.header.position >= first);
+            replies.extend(backlog.map(|part| Message::from(LiveMessage::Part(part.clone()))));
+        }
+        *subscriber = Some(Subscriber {
+            subscription,
+            sent_until_ms: self.get_horizon_ms(time_ms),
+        });
+        replies
+    }
+
+    /// Answers as the publisher would, without the relay's feed delay.
+    fn answer_challenge(&self, time_ms: u64, channel: ChannelId, nonce: Hash) -> Option<Message> {
+        let is_signed = |part: &&Part| {
+            part.header.channel == channel && part.header.capture_time_ms + PART_MS <= time_ms
+        };
+        let head = &self.parts.iter().rfind(is_signed)?.header;
+        let key = self
+            .keys
+            .iter()
+            .find(|key| key.delegation == head.delegation)?;
+        let statement = key.sign_record(FreshnessStatement {
+            channel,
+            delegation_hash: head.delegation_hash,
+            broadcast: head.broadcast,
+            root: nonce,
+            time_ms,
+            head: head.link(),
+        });
+        let is_running = time_ms < head.capture_time_ms + 1000;
+        is_running.then(|| {
+            LiveMessage::Freshness {
+                nonce,
+                path: Vec::new(),
+                statement,
+            }
+            .into()
+        })
+    }
+
+    /// Returns the messages for the parts that arrived since the last call.
+    pub fn poll_feed(&self, time_ms: u64, subscriber: &mut Subscriber) -> Vec<Message> {
+        let Subscription { channel, mode, .. } = subscriber.subscription;
+        let sent_until_ms =
+            std::mem::replace(&mut subscriber.sent_until_ms, self.get_horizon_ms(time_ms));
+        self.iter_held(time_ms, channel)
+            .filter(|part| part.header.capture_time_ms >= sent_until_ms)
+            .filter_map(|part| match mode {
+                SubscriptionMode::Control => None,
+                SubscriptionMode::Headers => Some(LiveMessage::Header(part.header.clone()).into()),
+                SubscriptionMode::Push => Some(LiveMessage::Part(part.clone()).into()),
+            })
+            .collect()
+    }
+
+    fn iter_held(&self, time_ms: u64, channel: ChannelId) -> impl Iterator<Item = &Part> {
+        let horizon_ms = self.get_horizon_ms(time_ms);
+        self.parts.iter().filter(move |part| {
+            (horizon_ms - MEMORY_MS..horizon_ms).contains(&part.header.capture_time_ms)
+                && part.header.channel == channel
+        })
+    }
+
+    /// Returns the capture time below which parts have arrived.
+    fn get_horizon_ms(&self, time_ms: u64) -> u64 {
+        time_ms + 1 - PART_MS - self.feed_delay_ms
+    }
+}
