@@ -112,6 +112,11 @@ impl Link {
         self.origin == self.connection
     }
 
+    /// Returns whether a referral for the current channel named this relay.
+    pub fn is_referred(&self) -> bool {
+        !self.is_control() && !self.has_switched
+    }
+
     pub fn is_source(&self) -> bool {
         self.feed.mode == Some(SubscriptionMode::Push)
     }

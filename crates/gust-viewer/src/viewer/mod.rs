@@ -143,8 +143,8 @@ impl Viewer {
         let channel = session.channel();
         session.stop_backfill(&mut self.pool);
         for link in &mut self.pool.links {
+            link.has_switched = true;
             if std::mem::take(&mut link.feed).mode.is_some() {
-                link.has_switched = true;
                 self.pool
                     .outbox
                     .send_control(link.connection, LiveMessage::Unsubscribe(channel));

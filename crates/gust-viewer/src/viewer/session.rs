@@ -36,6 +36,9 @@ const PROOF_TIMEOUT: Duration = Duration::from_millis(1500);
 const LOOSE_PROOF_MS: i64 = 1500;
 /// Interval between showing the head to a relay that does not send headers.
 const WITNESS_INTERVAL: Duration = Duration::from_secs(4);
+/// A relay that does not carry the channel must dial five homes to compare a header, so such
+/// relays are eligible only once in this many times.
+const NON_CARRIER_WITNESS_RATIO: u8 = 32;
 /// A paused session stops its source once it holds this much.
 const MAX_PAUSED_BYTES: usize = 4 << 20;
 
@@ -350,8 +353,15 @@ impl Session {
             return;
         }
         self.witnessed_at = now;
-        let is_unaware =
-            |link: &&Link| link.feed.has_answered && now - link.feed.head_at > WITNESS_INTERVAL / 2;
+        let needs_carrier = pool.rng.u8(..NON_CARRIER_WITNESS_RATIO) > 0;
+        let is_unaware = |link: &&Link| {
+            let is_eligible = if needs_carrier {
+                link.feed.is_carrier
+            } else {
+                link.feed.has_answered
+            };
+            is_eligible && now - link.feed.head_at > WITNESS_INTERVAL / 2
+        };
         let unaware = pool.links.iter().filter(is_unaware);
         let choice = pool.rng.usize(..unaware.clone().count().max(1));
         if let Some(link) = unaware.clone().nth(choice) {

@@ -69,7 +69,7 @@ impl Supply {
             start: timeline
                 .get_first_missing()
                 .map_or(Start::Keyframe, Start::Position),
-            is_insisting: is_insisting || !link.is_control() || pool.config.is_pinned,
+            is_insisting: is_insisting || link.is_referred() || pool.config.is_pinned,
             is_browser: pool.config.transport == Transport::WebSocket,
         };
         if request.mode == SubscriptionMode::Push {
