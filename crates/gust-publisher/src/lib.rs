@@ -1,9 +1,19 @@
 //! Sans-IO state machines that publish a Gust channel.
+//!
+//! [`Publisher`] signs a stream and delivers it to the channel's home relays. [`Submitter`] stores
+//! a control record in several failure domains, and [`RaidSender`] delivers a raid notice.
+//! `docs/publishing.md` describes their behaviour and limits.
 
+mod clock;
 mod config;
+mod directory;
+mod discovery;
 mod disk;
 mod event;
+mod keys;
 mod publisher;
+mod raid;
+mod submit;
 
 pub use config::{
     Chunk, ChunkError, Credentials, DEFAULT_KEY_LIFETIME, DEFAULT_MAX_SPOOL_BYTES,
@@ -16,4 +26,7 @@ pub use event::{
     AbandonReason, PublishError, PublisherEvent, PublisherPhase, PublisherStatus, PublisherWarning,
     Receipt,
 };
+pub use keys::delegate_key;
 pub use publisher::Publisher;
+pub use raid::RaidSender;
+pub use submit::{SubmitError, SubmitProgress, Submitter};

@@ -1,57 +1,380 @@
 //! The publisher's state machine.
-#![allow(unused_variables, reason = "the interface precedes its implementation")]
-use crate::*;
-use gust_log::SessionKey;
-use gust_wire::{Command, Input, Instant, Node, Now};
 
-/// Signs a stream and delivers it to its home relays.
+mod broadcast;
+mod delivery;
+mod homes;
+mod output;
+mod probe;
+mod receive;
+mod segmenter;
+mod spool;
+mod startup;
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use gust_log::{ChannelControl, ChannelId, HOME_COUNT, SessionKey, SignedHeader};
+use gust_wire::{Command, IngestMessage, Input, Instant, Node, Now};
+
+use self::broadcast::Broadcast;
+use self::delivery::Delivery;
+use self::homes::Homes;
+use self::output::Output;
+use self::probe::Prober;
+use self::segmenter::Segmenter;
+use self::spool::Spool;
+use self::startup::Startup;
+use crate::clock::BroadcastClock;
+use crate::discovery::Discovery;
+use crate::keys::KeyRing;
+use crate::{
+    Chunk, ChunkError, DiskRequest, DiskResponse, PublishError, PublisherConfig, PublisherEvent,
+    PublisherPhase, PublisherState, PublisherStatus, PublisherWarning, StoredState,
+};
+
+/// Resolution of the timers for links, offers and probes. Signing has exact deadlines.
+const TICK_INTERVAL: Duration = Duration::from_millis(100);
+/// The streamer is told after this long without a responsive home.
+const OUTAGE_WARNING_DELAY: Duration = Duration::from_secs(3);
+/// Time after the end marker in which segments may still gain their fourth and fifth copies.
+const FINAL_COPY_TIMEOUT: Duration = Duration::from_secs(5);
+/// Refusals that show that the network, not only some operators, excludes the channel.
+const MAX_DENIAL_COUNT: usize = 2 * HOME_COUNT;
+
 #[derive(Debug)]
-pub struct Publisher;
+enum Phase {
+    Starting(Startup),
+    Live(Broadcast),
+    /// The end marker is signed. `result` is reported once the spool is saved.
+    Saving {
+        /// `None` after a suspend, when the clock can no longer prove freshness.
+        clock: Option<BroadcastClock>,
+        ended_at: Instant,
+        result: Result<(), PublishError>,
+    },
+    Stopped,
+}
+
+/// Signs a stream, delivers it to the channel's homes and collects their receipts.
+///
+/// After each call that takes `&mut self`, drain [`Node::poll_command`],
+/// [`Self::poll_disk_request`] and [`Self::poll_event`].
+#[derive(Debug)]
+pub struct Publisher {
+    phase: Phase,
+    control: ChannelControl,
+    keys: KeyRing,
+    state: PublisherState,
+    /// The newest header that this publisher signed.
+    head: Option<SignedHeader>,
+    segmenter: Segmenter,
+    discovery: Discovery,
+    homes: Homes,
+    delivery: Delivery,
+    spool: Spool,
+    prober: Prober,
+    output: Output,
+    rng: Rng,
+    /// The clocks at the previous call, to detect a pause or suspend.
+    last_call: Now,
+    next_tick_at: Instant,
+    next_part_at: Option<Instant>,
+    /// When to give up, until the first home accepts.
+    connect_deadline: Option<Instant>,
+    /// When to report an outage, unless it is already reported.
+    outage_warning_at: Option<Instant>,
+    /// The highest key serial whose foreign header was reported.
+    reported_foreign_serial: Option<u64>,
+    published_bytes: u64,
+}
 
 impl Publisher {
-    /// Starts a publisher. Session keys derive from `seed`, which must be secret and new for each run.
+    /// Starts a publisher. Session keys derive from `seed`, which must be secret and new for each
+    /// run.
     pub fn new(now: Now, config: PublisherConfig, stored: StoredState, seed: [u8; 32]) -> Self {
-        Self
+        let channel = config.credentials.channel();
+        let rng_seed = blake3::derive_key("gust publisher relay choice", &seed);
+        let mut rng = Rng::with_seed(u64::from_le_bytes(rng_seed.as_chunks().0[0]));
+        let StoredState {
+            mut state,
+            segments,
+        } = stored;
+        let spooled_sequences = segments
+            .iter()
+            .map(|segment| segment.last.position.sequence);
+        state.high_water_sequence = spooled_sequences.fold(state.high_water_sequence, u64::max);
+        let mut publisher = Self {
+            phase: Phase::Starting(Startup::new(now.instant)),
+            control: ChannelControl::new(channel),
+            keys: KeyRing::new(
+                config.credentials,
+                config.key_lifetime,
+                state.key_serial,
+                seed,
+            ),
+            state,
+            head: None,
+            segmenter: Segmenter::new(now.instant),
+            discovery: Discovery::new(channel, &config.network, rng.fork()),
+            homes: Homes::new(channel),
+            delivery: Delivery::default(),
+            spool: Spool::new(now.instant, channel, config.max_spool_bytes, &segments),
+            prober: Prober::new(channel, rng.fork()),
+            output: Output::default(),
+            rng,
+            last_call: now,
+            next_tick_at: now.instant,
+            next_part_at: None,
+            connect_deadline: config.connect_timeout.map(|timeout| now.instant + timeout),
+            outage_warning_at: Some(now.instant + OUTAGE_WARNING_DELAY),
+            reported_foreign_serial: None,
+            published_bytes: 0,
+        };
+        publisher.handle_timeout(now);
+        publisher
     }
+
     /// Queues a chunk, and signs it at once if it can.
     pub fn push_chunk(&mut self, now: Now, chunk: Chunk) -> Result<(), ChunkError> {
-        Err(ChunkError::Ended)
+        self.segmenter.push_chunk(chunk)?;
+        self.handle_timeout(now);
+        Ok(())
     }
-    /// Returns whether `push_chunk` has room for a chunk.
+
+    /// Returns whether [`Self::push_chunk`] has room for a chunk of any size.
     pub fn is_accepting_input(&self) -> bool {
-        false
+        self.segmenter.has_room()
     }
+
     /// Signs the queued input and the end marker, and stops once everything is saved.
-    pub fn finish(&mut self, now: Now) {}
-    /// Moves to a new session key at the next segment. Requires the identity key.
-    pub fn rotate_key(&mut self, now: Now) {}
+    pub fn finish(&mut self, now: Now) {
+        self.segmenter.finish_input();
+        self.handle_timeout(now);
+    }
+
+    /// Moves to a new session key at the next segment. Without the identity key it does nothing.
+    pub fn rotate_key(&mut self, now: Now) {
+        self.keys.request_rotation();
+        self.handle_timeout(now);
+    }
+
+    /// Returns the channel.
+    pub fn channel(&self) -> ChannelId {
+        self.control.channel()
+    }
+
     /// Returns the key of the newest signed part.
     pub fn session_key(&self) -> Option<&SessionKey> {
-        None
+        self.keys.current()
     }
+
     /// Returns a snapshot for status displays.
     pub fn status(&self) -> PublisherStatus {
-        PublisherStatus::default()
+        PublisherStatus {
+            phase: match self.phase {
+                Phase::Starting(_) => PublisherPhase::Starting,
+                Phase::Live(_) => PublisherPhase::Live,
+                Phase::Saving { .. } => PublisherPhase::Saving,
+                Phase::Stopped => PublisherPhase::Stopped,
+            },
+            head: self.head.as_ref().map(|head| head.position),
+            saved_through: self.spool.saved_through(),
+            unsaved_segment_count: self.spool.unsaved_count(),
+            spool_bytes: self.spool.byte_count(),
+            published_bytes: self.published_bytes,
+            home_count: self.homes.iter_responsive(self.last_call.instant).count(),
+            key_last_sequence: self.session_key().map(|key| key.delegation.last_sequence),
+        }
     }
+
     /// Returns the next event.
     pub fn poll_event(&mut self) -> Option<PublisherEvent> {
-        None
+        self.output.events.pop_front()
     }
+
     /// Returns the next disk request.
     pub fn poll_disk_request(&mut self) -> Option<DiskRequest> {
-        None
+        self.output.disk_requests.pop_front()
     }
+
     /// Processes the answer to a disk request.
-    pub fn handle_disk_response(&mut self, now: Now, response: DiskResponse) {}
+    pub fn handle_disk_response(&mut self, now: Now, response: DiskResponse) {
+        self.run_step(now, |publisher| {
+            publisher
+                .spool
+                .handle_disk_response(response, &mut publisher.output)
+        });
+    }
+
+    /// Runs `handle_input`, then everything that is due.
+    fn run_step(&mut self, now: Now, handle_input: impl FnOnce(&mut Self)) {
+        if matches!(self.phase, Phase::Stopped) {
+            return;
+        }
+        self.detect_interruption(now);
+        handle_input(self);
+        if let Err(error) = self.advance_state(now) {
+            self.stop_publishing(now.instant, Err(error));
+        }
+    }
+
+    fn advance_state(&mut self, now: Now) -> Result<(), PublishError> {
+        self.keys.check_floor(self.control.floor())?;
+        if now.instant >= self.next_tick_at {
+            self.next_tick_at = now.instant + TICK_INTERVAL;
+            self.handle_tick(now.instant);
+            self.check_reachability(now.instant)?;
+        }
+        self.next_part_at = None;
+        self.try_start_broadcast(now);
+        self.send_parts(now.instant);
+        self.sign_parts(now.instant)?;
+        if let Some(result) = self.compute_final_result(now.instant) {
+            self.stop_publishing(now.instant, result);
+        }
+        Ok(())
+    }
+
+    fn handle_tick(&mut self, now: Instant) {
+        let (channel, outbox) = (self.channel(), &mut self.output.outbox);
+        let has_enough_relays =
+            self.homes
+                .maintain_links(now, self.discovery.directory.order(), outbox);
+        self.discovery
+            .maintain_lookups(now, !has_enough_relays, outbox);
+        match &mut self.phase {
+            Phase::Starting(startup) => {
+                startup.poll_heads(now, IngestMessage::Publish(channel), &self.homes, outbox)
+            }
+            // Relays need not acknowledge or forward the parts of a compromised channel.
+            _ if self.control.is_compromised() => self
+                .homes
+                .iter_accepted_mut()
+                .for_each(|home| home.awaiting_since = None),
+            Phase::Live(_) => self.prober.handle_tick(
+                now,
+                self.discovery.directory.sample(),
+                &mut self.homes,
+                outbox,
+            ),
+            _ => {}
+        }
+        self.spool
+            .handle_tick(now, &mut self.homes, &mut self.output);
+        self.spool
+            .evict_segments(now, &self.homes, &mut self.output);
+        self.start_offers(now);
+    }
+
+    /// Runs the tick in this step, because the set of usable relays has changed.
+    fn request_tick(&mut self, now: Instant) {
+        self.next_tick_at = now;
+    }
+
+    fn check_reachability(&mut self, now: Instant) -> Result<(), PublishError> {
+        if self.homes.iter_responsive(now).next().is_some() {
+            self.connect_deadline = None;
+            self.outage_warning_at = Some(now + OUTAGE_WARNING_DELAY);
+            return Ok(());
+        }
+        let is_expired = self
+            .connect_deadline
+            .is_some_and(|deadline| now >= deadline);
+        let denial_limit = if is_expired {
+            1
+        } else {
+            self.discovery
+                .directory
+                .order()
+                .len()
+                .clamp(1, MAX_DENIAL_COUNT)
+        };
+        if self.homes.denial_count() >= denial_limit {
+            return Err(PublishError::NotAdmitted);
+        }
+        if is_expired {
+            return Err(PublishError::Unreachable);
+        }
+        if self.connect_deadline.is_none()
+            && self
+                .outage_warning_at
+                .take_if(|instant| now >= *instant)
+                .is_some()
+        {
+            self.output.emit_warning(PublisherWarning::Unreachable);
+        }
+        Ok(())
+    }
+
+    fn send_parts(&mut self, now: Instant) {
+        if let Some(relay) = self
+            .delivery
+            .send_parts(now, &mut self.homes, &mut self.output.outbox)
+        {
+            self.output
+                .emit_event(PublisherEvent::PushHomeChanged(relay));
+        }
+    }
+
+    /// Live delivery has priority over offers, unless the spool is about to block it.
+    fn start_offers(&mut self, now: Instant) {
+        if !self.delivery.is_congested() || self.spool.is_full() {
+            self.spool.start_offers(now, &self.homes, &mut self.output);
+        }
+    }
+
+    fn compute_final_result(&self, now: Instant) -> Option<Result<(), PublishError>> {
+        let Phase::Saving {
+            ended_at, result, ..
+        } = self.phase
+        else {
+            return None;
+        };
+        let is_waiting = !self.spool.is_empty()
+            && (now - ended_at < FINAL_COPY_TIMEOUT
+                || self
+                    .spool
+                    .can_make_progress(self.discovery.directory.domain_count()));
+        (!is_waiting).then(
+            || match self.spool.unsaved_count() + self.spool.lost_count() {
+                0 => result,
+                segment_count => result.and(Err(PublishError::NotSaved { segment_count })),
+            },
+        )
+    }
+
+    fn close_connections(&mut self, now: Instant) {
+        self.homes.close_links(&mut self.output.outbox);
+        self.discovery.restart_search(&mut self.output.outbox);
+        self.prober.finish_round(now, &mut self.output.outbox);
+    }
+
+    fn stop_publishing(&mut self, now: Instant, result: Result<(), PublishError>) {
+        self.phase = Phase::Stopped;
+        self.segmenter.finish_input();
+        self.close_connections(now);
+        self.spool.remove_saved(&mut self.output);
+        self.output.emit_event(PublisherEvent::Stopped(result));
+    }
 }
 
 impl Node for Publisher {
-    fn handle_input(&mut self, now: Now, input: Input) {}
-    fn handle_timeout(&mut self, now: Now) {}
-    fn poll_timeout(&self) -> Option<Instant> {
-        None
+    fn handle_input(&mut self, now: Now, input: Input) {
+        self.run_step(now, |publisher| publisher.route_input(now, input));
     }
+
+    fn handle_timeout(&mut self, now: Now) {
+        self.run_step(now, |_| {});
+    }
+
+    fn poll_timeout(&self) -> Option<Instant> {
+        let deadline = self
+            .next_part_at
+            .map_or(self.next_tick_at, |instant| instant.min(self.next_tick_at));
+        (!matches!(self.phase, Phase::Stopped)).then_some(deadline)
+    }
+
     fn poll_command(&mut self) -> Option<Command> {
-        None
+        self.output.outbox.poll_command()
     }
 }

@@ -1,0 +1,257 @@
+//! Lookups: short connections that ask a relay for the storage order, the time and the channel's
+//! control records.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use gust_log::{ChannelId, HOME_COUNT, Rejection, RelayId};
+use gust_wire::{
+    ConnectionId, Contact, ControlMessage, Input, Instant, Message, Network, Outbox, RelayQuery,
+    SessionMessage, Transport,
+};
+
+use crate::clock::ClockCheck;
+use crate::directory::{Directory, MAX_ORDER_LENGTH};
+
+/// Lookups at once during a search. With a fifth of the relays malicious, 0.03% reach no honest one.
+const SEARCH_WIDTH: usize = 5;
+/// Complete answers that end the first search.
+const MIN_ANSWER_COUNT: usize = 3;
+/// Entries requested of the storage order: the homes and two groups of substitutes.
+const ORDER_QUERY_LENGTH: usize = 3 * HOME_COUNT;
+/// Random entries taken from one relay, so that no relay dominates the sample.
+const SAMPLE_QUERY_LENGTH: usize = 4;
+/// Time for a handshake and one request on a slow path.
+pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
+/// Interval between the first rounds of a search. It doubles up to the next constant.
+const MIN_SEARCH_INTERVAL: Duration = Duration::from_millis(125);
+const MAX_SEARCH_INTERVAL: Duration = Duration::from_secs(2);
+/// Interval between the single lookups that follow changes of the roster.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(10);
+
+#[derive(Debug)]
+struct Lookup {
+    connection: ConnectionId,
+    contact: Contact,
+    peer: Option<RelayId>,
+    opened_at: Instant,
+}
+
+/// Keeps the [`Directory`] and the [`ClockCheck`] supplied.
+#[derive(Debug)]
+pub(crate) struct Discovery {
+    pub directory: Directory,
+    pub clock_check: ClockCheck,
+    channel: ChannelId,
+    bootstrap: Vec<Contact>,
+    lookups: Vec<Lookup>,
+    /// Up to [`MIN_ANSWER_COUNT`] synchronized relays that have answered.
+    answered: Vec<Lookup>,
+    last_round_at: Option<Instant>,
+    search_interval: Duration,
+    rng: Rng,
+}
+
+impl Discovery {
+    pub fn new(channel: ChannelId, network: &Network, rng: Rng) -> Self {
+        Self {
+            directory: Directory::new(channel, network.authorities.clone()),
+            clock_check: ClockCheck::default(),
+            channel,
+            bootstrap: select_tls_contacts(network),
+            lookups: Vec::new(),
+            answered: Vec::new(),
+            last_round_at: None,
+            search_interval: MIN_SEARCH_INTERVAL,
+            rng,
+        }
+    }
+
+    /// Returns whether enough relays have answered to rely on the storage order.
+    pub fn is_complete(&self) -> bool {
+        self.answered.len() >= self.directory.order().len().clamp(1, MIN_ANSWER_COUNT)
+    }
+
+    pub fn has_connection(&self, connection: ConnectionId) -> bool {
+        self.lookups
+            .iter()
+            .any(|lookup| lookup.connection == connection)
+    }
+
+    /// Discards what may be stale after a suspend, and searches again.
+    pub fn restart_search(&mut self, outbox: &mut Outbox) {
+        self.lookups
+            .drain(..)
+            .for_each(|lookup| outbox.close(lookup.connection));
+        self.clock_check = ClockCheck::default();
+        self.answered.clear();
+        self.last_round_at = None;
+        self.search_interval = MIN_SEARCH_INTERVAL;
+    }
+
+    /// Expires lookups and starts those that are due. `needs_relays` means that the known part of
+    /// the storage order holds too few usable relays.
+    pub fn maintain_lookups(&mut self, now: Instant, needs_relays: bool, outbox: &mut Outbox) {
+        let is_expired = |lookup: &mut Lookup| now - lookup.opened_at >= REQUEST_TIMEOUT;
+        self.lookups
+            .extract_if(.., is_expired)
+            .for_each(|lookup| outbox.close(lookup.connection));
+        let (width, interval) = match (self.is_complete(), needs_relays) {
+            (false, _) => (SEARCH_WIDTH, self.search_interval),
+            (true, true) => (2, MAX_SEARCH_INTERVAL),
+            (true, false) => (1, REFRESH_INTERVAL),
+        };
+        if self
+            .last_round_at
+            .is_some_and(|instant| now - instant < interval)
+        {
+            return;
+        }
+        self.last_round_at = Some(now);
+        self.search_interval = (self.search_interval * 2).min(MAX_SEARCH_INTERVAL);
+        let order_length = if needs_relays && self.is_complete() {
+            MAX_ORDER_LENGTH
+        } else {
+            ORDER_QUERY_LENGTH
+        };
+        for _ in self.lookups.len()..width {
+            if let Some(contact) = self.choose_contact() {
+                self.start_lookup(now, contact, order_length, outbox);
+            }
+        }
+    }
+
+    /// Processes input of a lookup. Control records are left to the caller.
+    pub fn handle_input(&mut self, now: Instant, input: Input, outbox: &mut Outbox) {
+        let connection = input.connection();
+        let Some(index) = self
+            .lookups
+            .iter()
+            .position(|lookup| lookup.connection == connection)
+        else {
+            return;
+        };
+        match input {
+            Input::Connected { peer, .. } => self.lookups[index].peer = peer,
+            Input::Closed { .. } => drop(self.lookups.remove(index)),
+            Input::Message {
+                message: Message::Session(message),
+                ..
+            } => {
+                let result = self.handle_message(now, index, message, outbox);
+                if result.is_err() {
+                    outbox.close(self.lookups.remove(index).connection);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_message(
+        &mut self,
+        now: Instant,
+        index: usize,
+        message: SessionMessage,
+        outbox: &mut Outbox,
+    ) -> Result<(), Rejection> {
+        let lookup = &self.lookups[index];
+        match message {
+            SessionMessage::Welcome(welcome) => {
+                welcome.verify(self.directory.authorities(), lookup.peer)?;
+                self.clock_check.add_sample(now, lookup.opened_at, &welcome);
+            }
+            SessionMessage::Relays {
+                query: RelayQuery::Random,
+                mut relays,
+                ..
+            } => {
+                relays.truncate(SAMPLE_QUERY_LENGTH);
+                self.directory.extend_sample(relays)?;
+            }
+            SessionMessage::Relays {
+                relays,
+                is_synchronized,
+                ..
+            } => {
+                self.directory.extend_order(relays)?;
+                let lookup = self.lookups.remove(index);
+                outbox.close(lookup.connection);
+                if is_synchronized && self.answered.len() < MIN_ANSWER_COUNT {
+                    self.answered.push(lookup);
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// The first search prefers bootstrap relays, since no relay has chosen them.
+    fn choose_contact(&mut self) -> Option<Contact> {
+        let is_complete = self.is_complete();
+        let answered = self.answered.iter().filter(|_| !is_complete);
+        let excluded = self.lookups.iter().chain(answered);
+        let is_unused = |contact: &Contact| {
+            excluded
+                .clone()
+                .all(|lookup| lookup.contact.address != contact.address)
+        };
+        let mut contacts: Vec<_> = self
+            .bootstrap
+            .iter()
+            .filter(|contact| is_unused(contact))
+            .cloned()
+            .collect();
+        if is_complete || contacts.is_empty() {
+            let sample = self.directory.sample().iter();
+            contacts.extend(
+                sample
+                    .map(|relay| Contact::from_relay(relay))
+                    .filter(is_unused),
+            );
+        }
+        self.rng.choice(contacts)
+    }
+
+    fn start_lookup(
+        &mut self,
+        now: Instant,
+        contact: Contact,
+        order_length: usize,
+        outbox: &mut Outbox,
+    ) {
+        let connection = outbox.connect(contact.clone());
+        outbox.send_control(connection, ControlMessage::GetChannel(self.channel));
+        // The storage order is requested last, because its answer ends the lookup.
+        let order_query = RelayQuery::StorageOrder {
+            channel: self.channel,
+            offset: 0,
+        };
+        for (query, count) in [
+            (RelayQuery::Random, SAMPLE_QUERY_LENGTH),
+            (order_query, order_length),
+        ] {
+            outbox.send_control(
+                connection,
+                SessionMessage::GetRelays {
+                    query,
+                    count: count as u16,
+                },
+            );
+        }
+        self.lookups.push(Lookup {
+            connection,
+            contact,
+            peer: None,
+            opened_at: now,
+        });
+    }
+}
+
+/// Returns the bootstrap relays whose keys the transport authenticates.
+pub(crate) fn select_tls_contacts(network: &Network) -> Vec<Contact> {
+    let contacts = network.bootstrap.iter();
+    contacts
+        .filter(|contact| contact.transport() == Transport::Tls)
+        .cloned()
+        .collect()
+}

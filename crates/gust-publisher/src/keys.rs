@@ -1,0 +1,138 @@
+//! Issue and rotation of session keys.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use gust_log::{Delegation, SecretKey, SessionKey, Signed};
+
+use crate::{Credentials, MAX_KEY_LIFETIME, PublishError};
+
+/// Authorizes `secret_key` to sign `sequences` of the channel of `identity`. `serial` must be at
+/// least `revocation_floor`.
+pub fn delegate_key(
+    identity: &SecretKey,
+    secret_key: SecretKey,
+    sequences: RangeInclusive<u64>,
+    serial: u64,
+    revocation_floor: u64,
+) -> SessionKey {
+    let delegation = Delegation {
+        channel: identity.public_key().into(),
+        session_key: secret_key.public_key(),
+        serial,
+        first_sequence: *sequences.start(),
+        last_sequence: *sequences.end(),
+        revocation_floor,
+    };
+    SessionKey {
+        secret_key,
+        delegation: Signed::sign(delegation, identity),
+    }
+}
+
+/// A publisher's keys. Automatic session keys exist only here, and are erased when replaced.
+#[derive(Debug)]
+pub(crate) struct KeyRing {
+    credentials: Credentials,
+    current: Option<SessionKey>,
+    /// Derives the next session key, and is then replaced, so it reveals no earlier key.
+    ratchet: SecretKey,
+    lifetime_seconds: u64,
+    highest_serial: u64,
+    is_rotation_requested: bool,
+}
+
+impl KeyRing {
+    pub fn new(
+        credentials: Credentials,
+        lifetime: Duration,
+        highest_serial: u64,
+        seed: [u8; 32],
+    ) -> Self {
+        Self {
+            credentials,
+            current: None,
+            ratchet: SecretKey::from_seed(seed),
+            lifetime_seconds: lifetime.as_secs().clamp(1, MAX_KEY_LIFETIME.as_secs()),
+            highest_serial,
+            is_rotation_requested: false,
+        }
+    }
+
+    pub fn current(&self) -> Option<&SessionKey> {
+        self.current.as_ref()
+    }
+
+    /// Returns the sequence after which no key is available, if there is one.
+    pub fn final_sequence(&self) -> Option<u64> {
+        match &self.credentials {
+            Credentials::Identity(_) => None,
+            Credentials::Session(key) => Some(key.delegation.last_sequence),
+        }
+    }
+
+    pub fn request_rotation(&mut self) {
+        self.is_rotation_requested = matches!(self.credentials, Credentials::Identity(_));
+    }
+
+    /// Makes later keys newer than the key with `serial`.
+    pub fn observe_serial(&mut self, serial: u64) {
+        self.highest_serial = self.highest_serial.max(serial);
+    }
+
+    /// Checks that a key at or above `floor` is available.
+    pub fn check_floor(&self, floor: u64) -> Result<(), PublishError> {
+        match &self.credentials {
+            _ if floor == u64::MAX => Err(PublishError::ChannelRetired),
+            Credentials::Session(key) if key.delegation.serial < floor => {
+                Err(PublishError::KeyRevoked)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Makes the current key valid for `sequence`, and returns its delegation if the key changed.
+    pub fn select_key(
+        &mut self,
+        sequence: u64,
+        unix_ms: u64,
+        floor: u64,
+    ) -> Result<Option<Signed<Delegation>>, PublishError> {
+        let is_valid = |key: &SessionKey| {
+            key.delegation.covers_sequence(sequence) && key.delegation.serial >= floor
+        };
+        if !std::mem::take(&mut self.is_rotation_requested) && self.current().is_some_and(is_valid)
+        {
+            return Ok(None);
+        }
+        self.check_floor(floor)?;
+        let key = match &self.credentials {
+            Credentials::Session(key) if is_valid(key) => key.clone(),
+            Credentials::Session(key) => {
+                return Err(match key.delegation.first_sequence.checked_sub(sequence) {
+                    Some(wait_seconds) => PublishError::KeyNotYetValid { wait_seconds },
+                    None => PublishError::KeyExpired,
+                });
+            }
+            Credentials::Identity(identity) => {
+                let seed = self.ratchet.to_seed();
+                let derive_key = |context| SecretKey::from_seed(blake3::derive_key(context, &seed));
+                self.ratchet = derive_key("gust publisher ratchet");
+                self.highest_serial = self
+                    .highest_serial
+                    .saturating_add(1)
+                    .max(unix_ms)
+                    .max(floor);
+                let sequences = sequence..=sequence + self.lifetime_seconds - 1;
+                delegate_key(
+                    identity,
+                    derive_key("gust publisher session key"),
+                    sequences,
+                    self.highest_serial,
+                    floor,
+                )
+            }
+        };
+        Ok(Some(self.current.insert(key).delegation.clone()))
+    }
+}

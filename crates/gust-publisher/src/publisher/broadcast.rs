@@ -1,0 +1,196 @@
+//! The life of a broadcast: its start, the signing of its parts, its interruption and its end.
+
+use gust_log::{BroadcastId, Link, LogWriter, PartDraft};
+use gust_wire::{Instant, Now};
+
+use super::segmenter::Step;
+use super::startup::{MAX_PAUSE, StartPlan, Startup};
+use super::{Phase, Publisher};
+use crate::clock::BroadcastClock;
+use crate::{DiskRequest, PublishError, PublisherEvent, PublisherState, PublisherWarning};
+
+/// A forward jump of the wall clock by this much may be a suspend, which the monotonic clock does
+/// not count. Only the relays can tell it from a clock step.
+const MAX_CLOCK_JUMP_MS: i64 = 1000;
+/// The streamer is told this many seconds before an exported key expires.
+const KEY_WARNING_SECONDS: [u64; 2] = [600, 60];
+
+#[derive(Debug)]
+pub(super) struct Broadcast {
+    pub clock: BroadcastClock,
+    pub writer: LogWriter,
+}
+
+impl Publisher {
+    /// Starts over after a pause or suspend, during which another encoder may have taken over.
+    pub(super) fn detect_interruption(&mut self, now: Now) {
+        let previous = std::mem::replace(&mut self.last_call, now);
+        let jump_ms = BroadcastClock::from_wall_clock(now)
+            .offset_from(BroadcastClock::from_wall_clock(previous));
+        if now.instant - previous.instant >= MAX_PAUSE || jump_ms >= MAX_CLOCK_JUMP_MS {
+            self.close_connections(now.instant);
+            self.request_tick(now.instant);
+            self.interrupt_broadcast(now.instant, previous.instant);
+        }
+    }
+
+    pub(super) fn try_start_broadcast(&mut self, now: Now) {
+        let Phase::Starting(startup) = &mut self.phase else {
+            return;
+        };
+        let Some(plan) = startup.create_plan(
+            now,
+            &self.discovery,
+            &self.homes,
+            &self.state,
+            &mut self.output,
+        ) else {
+            return;
+        };
+        let starts_at = plan.clock.to_instant(plan.first_sequence);
+        if now.instant < starts_at {
+            self.next_part_at = Some(starts_at);
+        } else if !self.spool.is_full() {
+            self.start_broadcast(plan);
+        }
+    }
+
+    /// Continues under a new key if the current one is revoked. Relays drop the revoked parts, so
+    /// a backlink to them could not be checked; a new broadcast needs none.
+    pub(super) fn replace_revoked_broadcast(&mut self, now: Instant) {
+        if let Phase::Live(Broadcast { clock, .. }) = self.phase
+            && let Some(head) = self
+                .head
+                .as_ref()
+                .filter(|head| self.control.is_revoked(head.serial()))
+        {
+            let first_sequence = clock.to_sequence(now).max(head.position.sequence + 1);
+            self.start_broadcast(StartPlan {
+                clock,
+                first_sequence,
+                previous: None,
+            });
+        }
+    }
+
+    /// Signs and sends every part that is due.
+    pub(super) fn sign_parts(&mut self, now: Instant) -> Result<(), PublishError> {
+        while let Phase::Live(Broadcast { clock, writer }) = &self.phase {
+            let (clock, position) = (*clock, writer.next_position());
+            let mut draft =
+                match self
+                    .segmenter
+                    .poll_draft(now, clock, position, self.delivery.is_congested())
+                {
+                    Step::Sign(draft) => draft,
+                    Step::WaitUntil(instant) => {
+                        self.next_part_at = Some(instant);
+                        break;
+                    }
+                };
+            if position.part == 0 {
+                self.select_key(position.sequence, clock.to_unix_ms(now))?;
+            }
+            let is_expiring = draft.flags.is_last
+                && !draft.flags.is_end
+                && self.keys.final_sequence() == Some(position.sequence);
+            draft.flags.is_end |= is_expiring;
+            let is_end = draft.flags.is_end;
+            self.append_part(now, draft);
+            self.spool
+                .evict_segments(now, &self.homes, &mut self.output);
+            if is_end {
+                let result = if is_expiring {
+                    Err(PublishError::KeyExpired)
+                } else {
+                    Ok(())
+                };
+                self.phase = Phase::Saving {
+                    clock: Some(clock),
+                    ended_at: now,
+                    result,
+                };
+            } else if self.spool.is_full() {
+                self.output.emit_warning(PublisherWarning::SpoolFull);
+                self.interrupt_broadcast(now, now);
+            }
+        }
+        Ok(())
+    }
+
+    fn start_broadcast(&mut self, plan: StartPlan) {
+        let broadcast = BroadcastId {
+            first_sequence: plan.first_sequence,
+            nonce: self.rng.u32(..),
+        };
+        let own_head = self.head.as_ref().map(|head| head.link());
+        let previous = plan
+            .previous
+            .into_iter()
+            .chain(own_head)
+            .max_by_key(|link: &Link| link.position);
+        self.phase = Phase::Live(Broadcast {
+            clock: plan.clock,
+            writer: LogWriter::new(broadcast, previous),
+        });
+    }
+
+    /// Closes the open segment as of `stopped_at`, and returns to the checks of a start. No other
+    /// encoder can have used that segment's sequence, since each starts above its own clock.
+    fn interrupt_broadcast(&mut self, now: Instant, stopped_at: Instant) {
+        match &mut self.phase {
+            Phase::Saving { clock, .. } => return *clock = None,
+            Phase::Live(Broadcast { clock, writer }) if writer.next_position().part > 0 => {
+                let mut draft = self.segmenter.create_empty_draft(stopped_at, *clock);
+                draft.flags.is_last = true;
+                self.append_part(now, draft);
+            }
+            _ => {}
+        }
+        self.phase = Phase::Starting(Startup::new(now));
+    }
+
+    fn select_key(&mut self, sequence: u64, unix_ms: u64) -> Result<(), PublishError> {
+        if let Some(delegation) = self
+            .keys
+            .select_key(sequence, unix_ms, self.control.floor())?
+        {
+            self.output
+                .emit_event(PublisherEvent::KeyChanged(delegation));
+        }
+        let remaining_seconds = self.keys.final_sequence().map(|last| last - sequence);
+        if let Some(remaining_seconds) =
+            remaining_seconds.filter(|seconds| KEY_WARNING_SECONDS.contains(seconds))
+        {
+            self.output
+                .emit_warning(PublisherWarning::KeyExpiring { remaining_seconds });
+        }
+        Ok(())
+    }
+
+    fn append_part(&mut self, now: Instant, draft: PartDraft) {
+        let (Phase::Live(broadcast), Some(key)) = (&mut self.phase, self.keys.current()) else {
+            unreachable!("parts are signed only in a broadcast, after its key is selected");
+        };
+        let part = broadcast
+            .writer
+            .append_part(key, draft)
+            .expect("the segmenter and the key ring enforce the header's rules");
+        let header = &part.header;
+        let state = PublisherState {
+            // One ahead, so that the mark holds while the next segment's write is in progress.
+            high_water_sequence: header.position.sequence + u64::from(!header.flags.is_end),
+            key_serial: self.state.key_serial.max(header.serial()),
+            broadcast: Some(header.broadcast),
+        };
+        if std::mem::replace(&mut self.state, state) != state {
+            self.output.request_disk(DiskRequest::WriteState(state));
+        }
+        self.head = Some(header.clone());
+        self.published_bytes += part.payload.len() as u64;
+        self.spool.add_part(now, &part, &mut self.output);
+        self.delivery.add_part(now, part.clone());
+        self.output.emit_event(PublisherEvent::Published(part));
+        self.send_parts(now);
+    }
+}

@@ -1,0 +1,303 @@
+//! Links to the channel's homes, and the walk along the storage order that replaces failed ones.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use gust_log::{Advertisement, ChannelId, HOME_COUNT, RelayId, SAVED_DOMAIN_COUNT};
+use gust_wire::{ConnectionId, Contact, IngestMessage, Instant, Outbox, TokenBucket};
+use smallvec::SmallVec;
+
+use crate::directory::count_domains;
+use crate::discovery::REQUEST_TIMEOUT;
+
+/// Most accepted links. Each costs one header per part.
+const MAX_ACCEPTED_COUNT: usize = 3 * HOME_COUNT;
+/// A relay that has not accepted after this long gets a substitute.
+const HEDGE_DELAY: Duration = Duration::from_secs(1);
+/// A home that acknowledges nothing for this long gets a substitute. It exceeds a home's failover
+/// timeout plus two round trips.
+pub(super) const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_millis(1200);
+/// Such a link is dialled again after this long, since TCP recovers slowly from an outage.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
+/// A substitute stays this long after it is no longer needed, to deliver its receipts.
+const SURPLUS_DURATION: Duration = Duration::from_secs(5);
+/// A home that failed to store a segment keeps its substitute for this long.
+const STORAGE_PENALTY: Duration = Duration::from_secs(30);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(125);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
+/// Homes added when the stream does not reach other relays, and how long they stay.
+const EXTRA_HOME_STEP: usize = 2;
+const EXTRA_HOME_DURATION: Duration = Duration::from_secs(600);
+/// Challenges and header requests answered per second and home: three times what an honest home sends.
+const QUERY_RATE: u64 = 12;
+/// A home's requests count against the push home ten times, then once in this many seconds.
+const COMPLAINT_COST: u64 = 10;
+
+/// One link to a home or substitute.
+#[derive(Debug)]
+pub(super) struct Home {
+    pub relay: Advertisement,
+    pub connection: ConnectionId,
+    pub opened_at: Instant,
+    pub accepted_at: Option<Instant>,
+    /// Index in the storage order.
+    pub rank: usize,
+    /// Failed links and failed turns as the push home.
+    pub fault_count: u32,
+    /// When the first part since its last timely acknowledgement was sent or announced.
+    pub awaiting_since: Option<Instant>,
+    pub storage_failed_at: Option<Instant>,
+    pub next_offer_at: Instant,
+    pub is_draining: bool,
+    needed_at: Instant,
+    query_limit: TokenBucket,
+    complaint_limit: TokenBucket,
+}
+
+impl Home {
+    pub fn is_accepted(&self) -> bool {
+        self.accepted_at.is_some()
+    }
+
+    pub fn is_responsive(&self, now: Instant) -> bool {
+        self.is_accepted()
+            && !self.is_draining
+            && self.measure_silence(now) < ACKNOWLEDGEMENT_TIMEOUT
+    }
+
+    pub fn is_storing(&self, now: Instant) -> bool {
+        self.storage_failed_at
+            .is_none_or(|instant| now - instant >= STORAGE_PENALTY)
+    }
+
+    pub fn admit_query(&mut self, now: Instant) -> bool {
+        self.query_limit.try_acquire(now, 1)
+    }
+
+    pub fn admit_complaint(&mut self, now: Instant) -> bool {
+        self.complaint_limit.try_acquire(now, COMPLAINT_COST)
+    }
+
+    fn measure_silence(&self, now: Instant) -> Duration {
+        self.awaiting_since
+            .map_or(Duration::ZERO, |instant| now - instant)
+    }
+
+    fn is_expired(&self, now: Instant) -> bool {
+        !self.is_accepted() && now - self.opened_at >= REQUEST_TIMEOUT
+            || self.measure_silence(now) >= SILENCE_TIMEOUT
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Backoff {
+    retry_at: Instant,
+    failure_count: u32,
+    /// The relay said that the channel is not admitted.
+    is_denied: bool,
+}
+
+/// The relays that a walk along the storage order has counted so far.
+#[derive(Default)]
+struct Quorum<'a> {
+    domains: SmallVec<[&'a Arc<str>; 16]>,
+}
+
+impl Quorum<'_> {
+    fn has_enough_domains(&self) -> bool {
+        count_domains(self.domains.iter().copied()) >= SAVED_DOMAIN_COUNT
+    }
+
+    fn is_complete(&self, target_count: usize) -> bool {
+        self.domains.len() >= target_count && self.has_enough_domains()
+    }
+
+    fn needs_relay(&self, relay: &Advertisement, target_count: usize) -> bool {
+        self.domains.len() < target_count
+            || !self.domains.contains(&relay.domain()) && !self.has_enough_domains()
+    }
+}
+
+/// All links to homes.
+#[derive(Debug)]
+pub(super) struct Homes {
+    channel: ChannelId,
+    links: Vec<Home>,
+    backoffs: BTreeMap<RelayId, Backoff>,
+    extra_count: usize,
+    extra_until: Instant,
+}
+
+impl Homes {
+    pub fn new(channel: ChannelId) -> Self {
+        Self {
+            channel,
+            links: Vec::new(),
+            backoffs: BTreeMap::new(),
+            extra_count: 0,
+            extra_until: Instant::default(),
+        }
+    }
+
+    pub fn get(&self, connection: ConnectionId) -> Option<&Home> {
+        self.links.iter().find(|home| home.connection == connection)
+    }
+
+    pub fn get_mut(&mut self, connection: ConnectionId) -> Option<&mut Home> {
+        self.links
+            .iter_mut()
+            .find(|home| home.connection == connection)
+    }
+
+    pub fn iter_accepted(&self) -> impl Iterator<Item = &Home> {
+        self.links.iter().filter(|home| home.is_accepted())
+    }
+
+    pub fn iter_accepted_mut(&mut self) -> impl Iterator<Item = &mut Home> {
+        self.links.iter_mut().filter(|home| home.is_accepted())
+    }
+
+    pub fn iter_responsive(&self, now: Instant) -> impl Iterator<Item = &Home> {
+        self.links
+            .iter()
+            .filter(move |home| home.is_responsive(now))
+    }
+
+    /// Returns how many relays said that the channel is not admitted.
+    pub fn denial_count(&self) -> usize {
+        self.backoffs
+            .values()
+            .filter(|backoff| backoff.is_denied)
+            .count()
+    }
+
+    /// Raises the number of homes, because the present ones do not pass the stream on.
+    pub fn add_extra_homes(&mut self, now: Instant) {
+        self.extra_count = (self.extra_count + EXTRA_HOME_STEP).min(HOME_COUNT);
+        self.extra_until = now + EXTRA_HOME_DURATION;
+    }
+
+    /// Clears the failures of a relay that has stored a segment.
+    pub fn clear_backoff(&mut self, relay: RelayId) {
+        self.backoffs.remove(&relay);
+    }
+
+    /// Closes a link, and delays the next attempt to reach its relay.
+    pub fn fail_link(
+        &mut self,
+        now: Instant,
+        connection: ConnectionId,
+        is_denied: bool,
+        outbox: &mut Outbox,
+    ) {
+        for home in self
+            .links
+            .extract_if(.., |home| home.connection == connection)
+        {
+            outbox.close(connection);
+            let backoff = self.backoffs.entry(home.relay.id()).or_default();
+            backoff.failure_count += 1;
+            backoff.is_denied = is_denied;
+            backoff.retry_at = now
+                + MIN_RETRY_DELAY
+                    .saturating_mul(2u32.saturating_pow(backoff.failure_count))
+                    .min(MAX_RETRY_DELAY);
+        }
+    }
+
+    pub fn close_links(&mut self, outbox: &mut Outbox) {
+        self.links
+            .drain(..)
+            .for_each(|home| outbox.close(home.connection));
+        self.backoffs.clear();
+    }
+
+    /// Keeps links to the first relays of `order`, as far as it takes for five in three domains to
+    /// work. Returns whether `order` is long enough for that.
+    pub fn maintain_links(
+        &mut self,
+        now: Instant,
+        order: &[Advertisement],
+        outbox: &mut Outbox,
+    ) -> bool {
+        while let Some(home) = self.links.iter().find(|home| home.is_expired(now)) {
+            self.fail_link(now, home.connection, false, outbox);
+        }
+        if now >= self.extra_until {
+            self.extra_count = 0;
+        }
+        let is_sufficient = self.walk_order(now, order, outbox);
+        let is_surplus = |home: &mut Home| now - home.needed_at >= SURPLUS_DURATION;
+        self.links
+            .extract_if(.., is_surplus)
+            .for_each(|home| outbox.close(home.connection));
+        self.backoffs
+            .retain(|&id, _| order.iter().any(|relay| relay.id() == id));
+        is_sufficient
+    }
+
+    /// Relays that failed are retried but not counted, so the stream returns to the top ranks,
+    /// where the swarm looks for it, without waiting for them.
+    fn walk_order(&mut self, now: Instant, order: &[Advertisement], outbox: &mut Outbox) -> bool {
+        let target_count = HOME_COUNT + self.extra_count;
+        let mut quorum = Quorum::default();
+        let mut accepted_count = 0;
+        for (rank, relay) in order.iter().enumerate() {
+            if quorum.is_complete(target_count) || accepted_count == MAX_ACCEPTED_COUNT {
+                return true;
+            }
+            if !quorum.needs_relay(relay, target_count) {
+                continue;
+            }
+            let Some(home) = self.find_or_dial(now, relay, outbox) else {
+                continue;
+            };
+            (home.rank, home.needed_at) = (rank, now);
+            accepted_count += usize::from(home.is_accepted());
+            let is_expected =
+                !home.is_accepted() && home.fault_count == 0 && now - home.opened_at < HEDGE_DELAY;
+            if is_expected || home.is_responsive(now) && home.is_storing(now) {
+                quorum.domains.push(relay.domain());
+            }
+        }
+        quorum.is_complete(target_count)
+    }
+
+    fn find_or_dial(
+        &mut self,
+        now: Instant,
+        relay: &Advertisement,
+        outbox: &mut Outbox,
+    ) -> Option<&mut Home> {
+        if let Some(index) = self
+            .links
+            .iter()
+            .position(|home| home.relay.id() == relay.id())
+        {
+            return self.links.get_mut(index);
+        }
+        let backoff = self.backoffs.get(&relay.id()).copied().unwrap_or_default();
+        if now < backoff.retry_at {
+            return None;
+        }
+        let connection = outbox.connect(Contact::from_relay(relay));
+        outbox.send_control(connection, IngestMessage::Publish(self.channel));
+        self.links.push(Home {
+            relay: relay.clone(),
+            connection,
+            opened_at: now,
+            accepted_at: None,
+            rank: 0,
+            fault_count: backoff.failure_count,
+            awaiting_since: None,
+            storage_failed_at: None,
+            next_offer_at: Instant::default(),
+            is_draining: false,
+            needed_at: now,
+            query_limit: TokenBucket::new(QUERY_RATE, 2 * QUERY_RATE),
+            complaint_limit: TokenBucket::new(1, 10 * COMPLAINT_COST),
+        });
+        self.links.last_mut()
+    }
+}

@@ -1,0 +1,268 @@
+//! Handles what relays send to a publisher.
+
+use gust_log::{ControlRecord, FreshnessStatement, HOME_COUNT, Hash, Rejection, SignedHeader};
+use gust_wire::{
+    ArchiveMessage, CloseReason, ConnectionId, ControlMessage, IngestMessage, Input, Instant,
+    LiveMessage, Message, Now, ReferralReason, SessionMessage,
+};
+
+use super::broadcast::Broadcast;
+use super::probe::MAX_HEADER_AGE;
+use super::startup::Startup;
+use super::{Phase, Publisher};
+use crate::{PublisherEvent, PublisherWarning};
+
+impl Publisher {
+    pub(super) fn route_input(&mut self, now: Now, input: Input) {
+        let connection = input.connection();
+        let is_lookup = self.discovery.has_connection(connection);
+        let result = match input {
+            Input::Message {
+                message:
+                    Message::Control(
+                        ControlMessage::Records(records) | ControlMessage::Channel { records, .. },
+                    ),
+                ..
+            } => records
+                .iter()
+                .try_for_each(|record| self.apply_record(now.instant, record)),
+            input if is_lookup => {
+                self.discovery
+                    .handle_input(now.instant, input, &mut self.output.outbox);
+                return self.request_tick(now.instant);
+            }
+            Input::Message {
+                message: Message::Live(message),
+                ..
+            } if self.prober.has_connection(connection) => self.handle_probe_message(now, message),
+            Input::Message { message, .. } => self.handle_home_message(now, connection, message),
+            Input::Closed { .. } | Input::Overflowed { .. } => {
+                return self.fail_home(now.instant, connection, false);
+            }
+            Input::Connected { .. } | Input::Accepted { .. } => return,
+        };
+        // Each connection can cost at most one failed signature check.
+        if let Err(rejection) = result {
+            self.output.outbox.close(connection);
+            self.route_input(
+                now,
+                Input::Closed {
+                    connection,
+                    reason: CloseReason::InvalidFrame(rejection),
+                },
+            );
+        }
+    }
+
+    fn handle_home_message(
+        &mut self,
+        now: Now,
+        connection: ConnectionId,
+        message: Message,
+    ) -> Result<(), Rejection> {
+        let Some(home) = self.homes.get_mut(connection) else {
+            return Ok(());
+        };
+        match message {
+            Message::Session(SessionMessage::Welcome(welcome)) if !home.is_accepted() => {
+                welcome.verify(
+                    self.discovery.directory.authorities(),
+                    Some(home.relay.id()),
+                )?;
+                self.discovery
+                    .clock_check
+                    .add_sample(now.instant, home.opened_at, &welcome);
+            }
+            Message::Session(SessionMessage::Draining) => home.is_draining = true,
+            Message::Ingest(IngestMessage::Accepted { head, .. }) => {
+                home.accepted_at.get_or_insert(now.instant);
+                head.map_or(Ok(()), |head| self.inspect_header(now, head))?;
+            }
+            Message::Ingest(IngestMessage::Refused { reason, .. }) => {
+                self.fail_home(
+                    now.instant,
+                    connection,
+                    reason == ReferralReason::NotAdmitted,
+                );
+            }
+            _ if !home.is_accepted() => {}
+            Message::Ingest(IngestMessage::Received { position, .. }) => self
+                .delivery
+                .handle_acknowledgement(now.instant, home, position),
+            Message::Archive(ArchiveMessage::Receipt(receipt)) => {
+                let copy_count = HOME_COUNT.min(self.discovery.directory.order().len());
+                let relay = home.relay.id();
+                self.spool
+                    .handle_receipt(home, receipt, copy_count, &mut self.output)?;
+                self.homes.clear_backoff(relay);
+                self.start_offers(now.instant);
+            }
+            Message::Archive(ArchiveMessage::StoreRefused { sequence, .. }) => {
+                self.spool.handle_refusal(now.instant, home, sequence)
+            }
+            Message::Live(LiveMessage::GetParts {
+                channel,
+                first,
+                last,
+            }) => {
+                self.delivery
+                    .handle_request(now.instant, home, first..=last);
+                if self.delivery.find_header(first).is_none() {
+                    let oldest = self.delivery.oldest_position();
+                    self.output.outbox.send_control(
+                        connection,
+                        LiveMessage::Unavailable {
+                            channel,
+                            position: first,
+                            oldest,
+                        },
+                    );
+                }
+            }
+            Message::Live(LiveMessage::GetHeader { position, .. })
+                if home.admit_query(now.instant) =>
+            {
+                if let Some(header) = self.delivery.find_header(position) {
+                    self.output
+                        .outbox
+                        .send_control(connection, LiveMessage::Witness(header.clone()));
+                }
+            }
+            Message::Live(LiveMessage::Challenge { nonce, .. })
+                if home.admit_query(now.instant) =>
+            {
+                self.answer_challenge(now.instant, connection, nonce);
+            }
+            Message::Live(LiveMessage::Witness(header)) => self.inspect_header(now, header)?,
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn handle_probe_message(&mut self, now: Now, message: LiveMessage) -> Result<(), Rejection> {
+        let header = match message {
+            LiveMessage::Subscribed { head, .. } => {
+                self.prober.handle_subscribed();
+                head
+            }
+            LiveMessage::Header(header) | LiveMessage::Witness(header) => Some(header),
+            _ => None,
+        };
+        let Some(header) = header else { return Ok(()) };
+        let signed_at = self.delivery.find_signing_time(header.link());
+        if signed_at.is_some_and(|instant| now.instant - instant < MAX_HEADER_AGE) {
+            self.prober
+                .finish_round(now.instant, &mut self.output.outbox);
+        }
+        self.inspect_header(now, header)
+    }
+
+    fn fail_home(&mut self, now: Instant, connection: ConnectionId, is_denied: bool) {
+        self.homes
+            .fail_link(now, connection, is_denied, &mut self.output.outbox);
+        self.request_tick(now);
+    }
+
+    fn apply_record(&mut self, now: Instant, record: &ControlRecord) -> Result<(), Rejection> {
+        if record.channel() != Some(self.channel()) || !self.control.apply_record(record)? {
+            return Ok(());
+        }
+        if let ControlRecord::Conflict(proof) = record {
+            self.output
+                .emit_event(PublisherEvent::Conflict(proof.clone()));
+            if self.control.is_compromised() {
+                self.output.emit_warning(PublisherWarning::Compromised {
+                    sequence: proof.first.position.sequence,
+                });
+            }
+            return Ok(());
+        }
+        let floor = self.control.floor();
+        self.output
+            .emit_event(PublisherEvent::Revocation(record.clone()));
+        self.delivery.remove_revoked(floor);
+        self.spool.remove_revoked(floor, &mut self.output);
+        // The homes were right not to acknowledge the revoked parts.
+        self.homes
+            .iter_accepted_mut()
+            .for_each(|home| home.awaiting_since = None);
+        if let Phase::Starting(startup) = &mut self.phase {
+            startup.remove_revoked(floor);
+        }
+        self.replace_revoked_broadcast(now);
+        Ok(())
+    }
+
+    /// Looks for another signer. A header that would change nothing is not verified.
+    fn inspect_header(&mut self, now: Now, header: SignedHeader) -> Result<(), Rejection> {
+        let (channel, serial) = (self.channel(), header.serial());
+        if self.control.is_revoked(serial) {
+            return Ok(());
+        }
+        let is_foreign = match &mut self.phase {
+            Phase::Starting(_)
+                if header.position.sequence
+                    > Startup::compute_sequence_limit(now, &self.discovery) =>
+            {
+                true
+            }
+            Phase::Starting(startup) if startup.is_new_head(&header) => {
+                header.verify(channel)?;
+                self.keys.observe_serial(serial);
+                startup.set_head(now.instant, header.clone());
+                false
+            }
+            Phase::Live(Broadcast { writer, .. }) => {
+                header.position.sequence >= writer.broadcast().first_sequence
+                    && (header.broadcast != writer.broadcast()
+                        || header.position >= writer.next_position()
+                        || self
+                            .delivery
+                            .find_header(header.position)
+                            .is_some_and(|own| own.record != header.record))
+            }
+            _ => false,
+        };
+        if is_foreign && Some(serial) > self.reported_foreign_serial {
+            header.verify(channel)?;
+            self.reported_foreign_serial = Some(serial);
+            self.output.emit_warning(PublisherWarning::ForeignHeader {
+                serial,
+                position: header.position,
+            });
+        }
+        self.apply_record(now.instant, &ControlRecord::Delegation(header.delegation))
+    }
+
+    fn answer_challenge(&mut self, now: Instant, connection: ConnectionId, nonce: Hash) {
+        let (Phase::Live(Broadcast { clock, .. })
+        | Phase::Saving {
+            clock: Some(clock), ..
+        }) = self.phase
+        else {
+            return;
+        };
+        let (Some(head), Some(key)) = (&self.head, self.keys.current()) else {
+            return;
+        };
+        if self.control.is_revoked(head.serial()) {
+            return;
+        }
+        let statement = key.sign_record(FreshnessStatement {
+            channel: head.channel,
+            delegation_hash: head.delegation_hash,
+            broadcast: head.broadcast,
+            root: nonce,
+            time_ms: clock.to_unix_ms(now),
+            head: head.link(),
+        });
+        self.output.outbox.send_control(
+            connection,
+            LiveMessage::Freshness {
+                nonce,
+                path: Vec::new(),
+                statement,
+            },
+        );
+    }
+}

@@ -1,0 +1,207 @@
+//! Cuts queued chunks into parts and segments, never ahead of the clock.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use gust_log::{
+    MAX_INIT_LENGTH, MAX_PART_LENGTH, MAX_PARTS_PER_SEGMENT, PartDraft, PartFlags, Payload,
+    Position,
+};
+use gust_wire::{Instant, TokenBucket};
+
+use crate::clock::BroadcastClock;
+use crate::{Chunk, ChunkError, MAX_BYTES_PER_SECOND, SegmentHint};
+
+/// Input held before back-pressure: 3 s at 20 Mbit/s, which covers a start.
+const MAX_QUEUED_BYTES: usize = 8 << 20;
+const MAX_QUEUED_CHUNKS: usize = 4096;
+/// Bytes that may be signed at once: a large keyframe. With one second at the highest rate it fills
+/// half of a segment's parts.
+const RATE_BURST_BYTES: u64 = 2 << 20;
+/// Longest silence between parts. Relays look for other upstreams after 600 ms.
+const IDLE_INTERVAL: Duration = Duration::from_millis(400);
+/// From this part index on, the rest of the segment's indices are spread over time and small
+/// chunks are joined, so that a source of tiny chunks does not exhaust them.
+const JOIN_PART_INDEX: u16 = MAX_PARTS_PER_SEGMENT / 2;
+/// Interval between those parts: the remaining 128 then last more than a second.
+const JOIN_INTERVAL: Duration = Duration::from_millis(8);
+
+/// What to do next.
+#[derive(Debug)]
+pub(super) enum Step {
+    Sign(PartDraft),
+    WaitUntil(Instant),
+}
+
+/// The input queue, and the rules that turn it into drafts.
+#[derive(Debug)]
+pub(super) struct Segmenter {
+    chunks: VecDeque<Chunk>,
+    queued_bytes: usize,
+    init: Option<Payload>,
+    rate_limit: TokenBucket,
+    last_part_at: Instant,
+    is_finishing: bool,
+}
+
+impl Segmenter {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            chunks: VecDeque::new(),
+            queued_bytes: 0,
+            init: None,
+            rate_limit: TokenBucket::new(MAX_BYTES_PER_SECOND, RATE_BURST_BYTES),
+            last_part_at: now,
+            is_finishing: false,
+        }
+    }
+
+    pub fn has_room(&self) -> bool {
+        !self.is_finishing
+            && self.queued_bytes < MAX_QUEUED_BYTES
+            && self.chunks.len() < MAX_QUEUED_CHUNKS
+    }
+
+    pub fn push_chunk(&mut self, chunk: Chunk) -> Result<(), ChunkError> {
+        match chunk.init.as_ref().map_or(0, Bytes::len) {
+            _ if self.is_finishing => Err(ChunkError::Ended),
+            _ if !self.has_room() => Err(ChunkError::QueueFull),
+            length if length > MAX_INIT_LENGTH => Err(ChunkError::OversizedInit(length)),
+            _ => {
+                self.queued_bytes += chunk.data.len();
+                self.chunks.push_back(chunk);
+                Ok(())
+            }
+        }
+    }
+
+    /// Makes the end marker follow the queued chunks.
+    pub fn finish_input(&mut self) {
+        self.is_finishing = true;
+    }
+
+    /// Returns the draft for `position`, or when to ask again. While `is_congested`, chunks stay
+    /// queued and only empty parts are drafted.
+    pub fn poll_draft(
+        &mut self,
+        now: Instant,
+        clock: BroadcastClock,
+        position: Position,
+        is_congested: bool,
+    ) -> Step {
+        let [opens_at, closable_at, overdue_at] =
+            [0, 1, 2].map(|offset| clock.to_instant(position.sequence + offset));
+        if now < opens_at {
+            return Step::WaitUntil(opens_at);
+        }
+        let idle_at = self.last_part_at + IDLE_INTERVAL;
+        // When an empty part is due, and when the next payload is.
+        let (empty_at, payload_at) = match self.chunks.front() {
+            None if self.is_finishing => (now, None),
+            Some(chunk) if chunk.is_discontinuity && position.part > 0 => {
+                (idle_at.min(closable_at), None)
+            }
+            Some(_) if !is_congested => (idle_at, Some(self.compute_payload_time(position))),
+            _ => (idle_at, None),
+        };
+        let (mut draft, hint) = if payload_at.is_some_and(|instant| instant <= now) {
+            self.take_payload(now, clock, position)
+        } else if empty_at <= now {
+            (self.create_empty_draft(now, clock), SegmentHint::None)
+        } else {
+            return Step::WaitUntil(payload_at.map_or(empty_at, |instant| instant.min(empty_at)));
+        };
+        // A segment ends only when the next may open, so that a boundary never delays a chunk.
+        let ends_at = if hint == SegmentHint::Continues {
+            overdue_at
+        } else {
+            closable_at
+        };
+        draft.flags.is_end = self.is_finishing && self.chunks.is_empty();
+        draft.flags.is_last =
+            draft.flags.is_end || now >= ends_at || position.part == MAX_PARTS_PER_SEGMENT - 1;
+        self.last_part_at = now;
+        Step::Sign(draft)
+    }
+
+    /// An empty part is no newer than the queued input, so it cannot make stale media look live.
+    pub fn create_empty_draft(&self, now: Instant, clock: BroadcastClock) -> PartDraft {
+        let captured_at = self
+            .chunks
+            .front()
+            .map_or(now, |chunk| chunk.captured_at.min(now));
+        PartDraft {
+            init: self.init.clone(),
+            capture_time_ms: clock.to_unix_ms(captured_at),
+            ..PartDraft::default()
+        }
+    }
+
+    fn compute_payload_time(&self, position: Position) -> Instant {
+        let interval = if position.part >= JOIN_PART_INDEX {
+            JOIN_INTERVAL
+        } else {
+            Duration::ZERO
+        };
+        self.rate_limit
+            .available_at(MAX_PART_LENGTH as u64)
+            .max(self.last_part_at + interval)
+    }
+
+    fn take_payload(
+        &mut self,
+        now: Instant,
+        clock: BroadcastClock,
+        position: Position,
+    ) -> (PartDraft, SegmentHint) {
+        let mut chunk = self
+            .chunks
+            .pop_front()
+            .expect("a payload is due only if a chunk is queued");
+        if chunk.data.len() > MAX_PART_LENGTH {
+            let remainder = chunk.data.split_off(MAX_PART_LENGTH);
+            self.chunks.push_front(Chunk {
+                data: remainder,
+                is_keyframe: false,
+                is_discontinuity: false,
+                ..chunk.clone()
+            });
+            chunk.segment_hint = SegmentHint::Continues;
+        } else if position.part >= JOIN_PART_INDEX {
+            self.join_following_chunks(&mut chunk);
+        }
+        self.queued_bytes -= chunk.data.len();
+        // One microsecond covers the rounding in `available_at`, so the bytes are always charged.
+        self.rate_limit
+            .try_acquire(now + Duration::from_micros(1), chunk.data.len() as u64);
+        if self.init.as_ref().map(Payload::bytes) != chunk.init.as_ref() {
+            self.init = chunk.init.map(Payload::new);
+        }
+        let draft = PartDraft {
+            payload: Payload::new(chunk.data),
+            init: self.init.clone(),
+            flags: PartFlags {
+                is_keyframe: chunk.is_keyframe,
+                is_discontinuity: chunk.is_discontinuity,
+                ..PartFlags::default()
+            },
+            capture_time_ms: clock.to_unix_ms(chunk.captured_at.min(now)),
+        };
+        (draft, chunk.segment_hint)
+    }
+
+    fn join_following_chunks(&mut self, chunk: &mut Chunk) {
+        let mut data = chunk.data.to_vec();
+        while let Some(next) = self.chunks.pop_front_if(|next| {
+            data.len() + next.data.len() <= MAX_PART_LENGTH
+                && !next.is_discontinuity
+                && (chunk.is_keyframe || !next.is_keyframe)
+                && next.init == chunk.init
+        }) {
+            data.extend_from_slice(&next.data);
+            chunk.segment_hint = next.segment_hint;
+        }
+        chunk.data = data.into();
+    }
+}

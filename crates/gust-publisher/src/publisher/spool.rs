@@ -1,0 +1,503 @@
+//! Segments that await receipts, and offers of them to homes that lack them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use gust_log::{
+    ChannelId, HOME_COUNT, Link, Part, Rejection, SAVED_DOMAIN_COUNT, Signed, StorageReceipt,
+};
+use gust_wire::{ArchiveMessage, ConnectionId, Instant, Priority};
+
+use super::homes::{Home, Homes};
+use super::output::Output;
+use crate::directory::count_domains;
+use crate::{
+    AbandonReason, DiskRequest, DiskResponse, PublisherEvent, PublisherWarning, Receipt,
+    SpooledSegment,
+};
+
+/// Time for the homes to swap, store and acknowledge a segment that was delivered live.
+const RECEIPT_TIMEOUT: Duration = Duration::from_secs(2);
+/// The streamer is told of a segment that is not saved after this long.
+const WARNING_DELAY: Duration = Duration::from_secs(5);
+/// Offers at once. Live delivery then keeps a quarter of the uplink.
+const MAX_OFFER_COUNT: usize = 3;
+/// Time for a receipt after an offer, in addition to its transfer at the next constant's rate.
+const OFFER_TIMEOUT: Duration = Duration::from_secs(2);
+const MIN_OFFER_BYTES_PER_MS: u64 = 250;
+/// A home gets no offer for this long after it failed to store a segment.
+const HOME_RETRY_DELAY: Duration = Duration::from_secs(3);
+/// Each failed offer delays a segment's next one by this much more, up to the next constant, so
+/// that a segment that every relay refuses does not block the others.
+const SEGMENT_RETRY_STEP: Duration = Duration::from_millis(100);
+const MAX_SEGMENT_RETRY_DELAY: Duration = Duration::from_secs(30);
+/// After this many refusals a stopping publisher does not wait for the segment.
+const MAX_REFUSAL_COUNT: u32 = 15;
+/// A saved segment that still lacks five receipts after this long is left to the relays' repair.
+const MAX_SAVED_AGE: Duration = Duration::from_secs(600);
+
+#[derive(Debug)]
+struct Segment {
+    content: SpooledSegment,
+    /// When its first part was signed, or `None` if an earlier run signed it.
+    opened_at: Option<Instant>,
+    /// When its receipts are overdue, or `None` while parts are added.
+    due_at: Option<Instant>,
+    is_overdue: bool,
+    is_saved: bool,
+    receipts: Vec<Receipt>,
+    retry_at: Instant,
+    failure_count: u32,
+    refusal_count: u32,
+}
+
+impl Segment {
+    fn new(content: SpooledSegment, opened_at: Option<Instant>, due_at: Option<Instant>) -> Self {
+        Self {
+            content,
+            opened_at,
+            due_at,
+            is_overdue: false,
+            is_saved: false,
+            receipts: Vec::new(),
+            retry_at: Instant::default(),
+            failure_count: 0,
+            refusal_count: 0,
+        }
+    }
+
+    fn is_overdue_by(&self, now: Instant, duration: Duration) -> bool {
+        self.due_at.is_some_and(|due_at| now >= due_at + duration)
+    }
+
+    fn is_held_by(&self, home: &Home) -> bool {
+        self.receipts
+            .iter()
+            .any(|receipt| receipt.record.relay == home.relay.id())
+    }
+
+    /// After a crash, relays may hold parts that never reached the spool.
+    fn is_covered_by(&self, last: Link) -> bool {
+        let is_truncated = self.opened_at.is_none() && !self.content.has_last_part;
+        self.due_at.is_some()
+            && (last == self.content.last
+                || is_truncated && last.position > self.content.last.position)
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Offer {
+    sequence: u64,
+    connection: ConnectionId,
+    deadline: Instant,
+    is_sent: bool,
+}
+
+/// The index of the spool. The parts themselves are on disk.
+#[derive(Debug)]
+pub(super) struct Spool {
+    channel: ChannelId,
+    segments: BTreeMap<u64, Segment>,
+    offers: Vec<Offer>,
+    byte_count: u64,
+    max_bytes: u64,
+    highest_saved: Option<u64>,
+    /// Unrevoked segments that left the spool without being saved.
+    lost_count: usize,
+    has_warned: bool,
+}
+
+impl Spool {
+    pub fn new(
+        now: Instant,
+        channel: ChannelId,
+        max_bytes: u64,
+        recovered: &[SpooledSegment],
+    ) -> Self {
+        let create_entry = |content: &SpooledSegment| {
+            (
+                content.last.position.sequence,
+                Segment::new(*content, None, Some(now)),
+            )
+        };
+        Self {
+            channel,
+            segments: recovered.iter().map(create_entry).collect(),
+            offers: Vec::new(),
+            byte_count: recovered.iter().map(|content| content.byte_count).sum(),
+            max_bytes,
+            highest_saved: None,
+            lost_count: 0,
+            has_warned: false,
+        }
+    }
+
+    pub fn byte_count(&self) -> u64 {
+        self.byte_count
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.byte_count > self.max_bytes
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.segments.is_empty()
+    }
+
+    pub fn lost_count(&self) -> usize {
+        self.lost_count
+    }
+
+    pub fn unsaved_count(&self) -> usize {
+        self.iter_unsaved().count()
+    }
+
+    pub fn saved_through(&self) -> Option<u64> {
+        let limit = self
+            .iter_unsaved()
+            .next()
+            .map_or(u64::MAX, |(sequence, _)| sequence.saturating_sub(1));
+        self.highest_saved.map(|sequence| sequence.min(limit))
+    }
+
+    /// Returns whether waiting could save a segment or, where the network has too few domains for
+    /// that, give a segment its first copy.
+    pub fn can_make_progress(&self, domain_count: usize) -> bool {
+        self.iter_unsaved().any(|(_, segment)| {
+            segment.refusal_count < MAX_REFUSAL_COUNT
+                && (domain_count >= SAVED_DOMAIN_COUNT || segment.receipts.is_empty())
+        })
+    }
+
+    pub fn add_part(&mut self, now: Instant, part: &Part, output: &mut Output) {
+        let content = SpooledSegment::from_part(part);
+        self.byte_count += content.byte_count;
+        self.segments
+            .entry(content.last.position.sequence)
+            .and_modify(|segment| {
+                let byte_count = segment.content.byte_count + content.byte_count;
+                segment.content = SpooledSegment {
+                    byte_count,
+                    ..content
+                };
+            })
+            .or_insert_with(|| Segment::new(content, Some(now), None));
+        if content.has_last_part {
+            self.close_segment(now);
+        }
+        output.request_disk(DiskRequest::AppendPart(part.clone()));
+    }
+
+    /// Declares that the newest segment gets no more parts.
+    pub fn close_segment(&mut self, now: Instant) {
+        if let Some(segment) = self.segments.values_mut().next_back() {
+            segment.due_at.get_or_insert(now + RECEIPT_TIMEOUT);
+        }
+    }
+
+    /// Records a receipt. The segment leaves the spool once it is saved with `copy_count` copies.
+    pub fn handle_receipt(
+        &mut self,
+        home: &Home,
+        record: Signed<StorageReceipt>,
+        copy_count: usize,
+        output: &mut Output,
+    ) -> Result<(), Rejection> {
+        let sequence = record.last.position.sequence;
+        let is_expected = |segment: &&mut Segment| {
+            record.relay == home.relay.id()
+                && record.channel == self.channel
+                && segment.is_covered_by(record.last)
+                && !segment.is_held_by(home)
+        };
+        let Some(segment) = self.segments.get_mut(&sequence).filter(is_expected) else {
+            return Ok(());
+        };
+        record.verify_signature(record.relay)?;
+        self.offers
+            .retain(|offer| (offer.sequence, offer.connection) != (sequence, home.connection));
+        let receipt = Receipt {
+            record,
+            domain: home.relay.domain().clone(),
+        };
+        segment.receipts.push(receipt.clone());
+        output.emit_event(PublisherEvent::Receipt(receipt));
+        if !segment.is_saved
+            && count_domains(segment.receipts.iter().map(|receipt| &receipt.domain))
+                >= SAVED_DOMAIN_COUNT
+        {
+            segment.is_saved = true;
+            self.highest_saved = self.highest_saved.max(Some(sequence));
+            output.emit_event(PublisherEvent::Saved {
+                last: segment.content.last,
+                receipts: segment.receipts.clone(),
+            });
+        }
+        if segment.is_saved && segment.receipts.len() >= copy_count {
+            self.remove_segment(sequence, output);
+        }
+        Ok(())
+    }
+
+    pub fn handle_refusal(&mut self, now: Instant, home: &mut Home, sequence: u64) {
+        let is_offered = self
+            .offers
+            .iter()
+            .any(|offer| (offer.sequence, offer.connection) == (sequence, home.connection));
+        if let Some(segment) = self.segments.get_mut(&sequence) {
+            segment.refusal_count += u32::from(is_offered);
+            if is_offered {
+                self.fail_offer(now, home, sequence);
+            } else {
+                home.storage_failed_at = Some(now);
+            }
+        }
+    }
+
+    /// Sends a segment that was read from disk to the homes that it is offered to.
+    pub fn handle_disk_response(&mut self, response: DiskResponse, output: &mut Output) {
+        let DiskResponse { sequence, parts } = response;
+        let Some(segment) = self.segments.get(&sequence) else {
+            return;
+        };
+        let last = segment.content.last;
+        if parts.last().map(|part| part.header.link()) != Some(last) {
+            return self.abandon_segment(sequence, AbandonReason::Unreadable, output);
+        }
+        for offer in self
+            .offers
+            .iter_mut()
+            .filter(|offer| offer.sequence == sequence && !offer.is_sent)
+        {
+            offer.is_sent = true;
+            for part in &parts {
+                let message = ArchiveMessage::Store {
+                    part: part.clone(),
+                    is_final: part.header.position == last.position,
+                };
+                output
+                    .outbox
+                    .send(offer.connection, message, Priority::Bulk);
+            }
+        }
+    }
+
+    /// Relays refuse the segments of revoked keys.
+    pub fn remove_revoked(&mut self, floor: u64, output: &mut Output) {
+        for sequence in self.select_sequences(|segment| segment.content.key_serial < floor) {
+            self.abandon_segment(sequence, AbandonReason::Revoked, output);
+        }
+    }
+
+    pub fn remove_saved(&mut self, output: &mut Output) {
+        for sequence in self.select_sequences(|segment| segment.is_saved) {
+            self.remove_segment(sequence, output);
+        }
+    }
+
+    /// Runs the timers of segments and offers.
+    pub fn handle_tick(&mut self, now: Instant, homes: &mut Homes, output: &mut Output) {
+        self.offers
+            .retain(|offer| homes.get(offer.connection).is_some());
+        while let Some(&offer) = self.offers.iter().find(|offer| offer.deadline <= now)
+            && let Some(home) = homes.get_mut(offer.connection)
+        {
+            self.fail_offer(now, home, offer.sequence);
+        }
+        self.mark_overdue(now, homes, output);
+        for sequence in self.select_sequences(|segment| {
+            segment.is_saved && segment.is_overdue_by(now, MAX_SAVED_AGE)
+        }) {
+            self.remove_segment(sequence, output);
+        }
+        let late = self
+            .iter_unsaved()
+            .next()
+            .filter(|(_, segment)| segment.is_overdue_by(now, WARNING_DELAY - RECEIPT_TIMEOUT));
+        if let Some((sequence, _)) = late.filter(|_| !self.has_warned) {
+            output.emit_warning(PublisherWarning::NotSaved { sequence });
+        }
+        self.has_warned = late.is_some();
+    }
+
+    /// Starts offers, first those that add a domain to an unsaved segment, oldest first.
+    pub fn start_offers(&mut self, now: Instant, homes: &Homes, output: &mut Output) {
+        for needs_domain in [true, false] {
+            for (&sequence, segment) in &self.segments {
+                if !segment.is_overdue || now < segment.retry_at || needs_domain && segment.is_saved
+                {
+                    continue;
+                }
+                let initial_count = self.offers.len();
+                while self.offers.len() < MAX_OFFER_COUNT
+                    && let Some(connection) = self.choose_home(now, segment, homes, needs_domain)
+                {
+                    let transfer_time =
+                        Duration::from_millis(segment.content.byte_count / MIN_OFFER_BYTES_PER_MS);
+                    self.offers.push(Offer {
+                        sequence,
+                        connection,
+                        deadline: now + OFFER_TIMEOUT + transfer_time,
+                        is_sent: false,
+                    });
+                }
+                if self.offers.len() > initial_count {
+                    output.request_disk(DiskRequest::ReadSegment(sequence));
+                }
+                if self.offers.len() == MAX_OFFER_COUNT {
+                    return;
+                }
+            }
+        }
+    }
+
+    /// Makes room by removing saved segments, then segments that some relay holds and that no home
+    /// in reach can save. The only copy of a segment is never removed.
+    pub fn evict_segments(&mut self, now: Instant, homes: &Homes, output: &mut Output) {
+        while self.is_full() {
+            let is_stranded = |segment: &Segment| {
+                let homes = homes
+                    .iter_responsive(now)
+                    .filter(|home| home.is_storing(now));
+                let domains = segment.receipts.iter().map(|receipt| &receipt.domain);
+                !segment.receipts.is_empty()
+                    && count_domains(domains.chain(homes.map(|home| home.relay.domain())))
+                        < SAVED_DOMAIN_COUNT
+            };
+            // Homes return one by one after an outage.
+            let is_settled = homes
+                .iter_responsive(now)
+                .any(|home| now - home.opened_at >= WARNING_DELAY);
+            let saved = self.segments.iter().find(|(_, segment)| segment.is_saved);
+            let victim = saved.or_else(|| {
+                self.segments
+                    .iter()
+                    .find(|(_, segment)| is_settled && is_stranded(segment))
+            });
+            let Some((&sequence, _)) = victim else { return };
+            self.abandon_segment(sequence, AbandonReason::SpoolFull, output);
+        }
+    }
+
+    /// A home that misses a receipt that others sent gets a substitute. The substitute receives
+    /// later segments from the swarm, which costs no uplink, unlike an offer for each.
+    fn mark_overdue(&mut self, now: Instant, homes: &mut Homes, output: &mut Output) {
+        for (&sequence, segment) in &mut self.segments {
+            if segment.is_overdue || !segment.is_overdue_by(now, Duration::ZERO) {
+                continue;
+            }
+            segment.is_overdue = true;
+            if !segment.is_saved {
+                output.request_disk(DiskRequest::SyncSegment(sequence));
+            }
+            for home in homes.iter_accepted_mut() {
+                if segment.receipts.len() >= 2
+                    && home.accepted_at <= segment.opened_at
+                    && !segment.is_held_by(home)
+                {
+                    home.storage_failed_at = Some(now);
+                }
+            }
+        }
+    }
+
+    /// Homes that failed an offer since the segment became due come last, so each gets a turn.
+    fn choose_home(
+        &self,
+        now: Instant,
+        segment: &Segment,
+        homes: &Homes,
+        needs_domain: bool,
+    ) -> Option<ConnectionId> {
+        let sequence = segment.content.last.position.sequence;
+        let offered = self
+            .offers
+            .iter()
+            .filter(|offer| offer.sequence == sequence)
+            .filter_map(|offer| homes.get(offer.connection));
+        let domains = segment
+            .receipts
+            .iter()
+            .map(|receipt| &receipt.domain)
+            .chain(offered.map(|home| home.relay.domain()));
+        let is_satisfied = if needs_domain {
+            count_domains(domains.clone()) >= SAVED_DOMAIN_COUNT
+        } else {
+            domains.clone().count() >= HOME_COUNT
+        };
+        if is_satisfied {
+            return None;
+        }
+        homes
+            .iter_responsive(now)
+            .filter(|home| now >= home.next_offer_at && !segment.is_held_by(home))
+            .filter(|home| {
+                self.offers
+                    .iter()
+                    .all(|offer| offer.connection != home.connection)
+            })
+            .filter(|home| {
+                !needs_domain || domains.clone().all(|domain| domain != home.relay.domain())
+            })
+            .min_by_key(|home| {
+                (
+                    home.next_offer_at.max(segment.due_at.unwrap_or(now)),
+                    !home.is_storing(now),
+                    home.rank,
+                )
+            })
+            .map(|home| home.connection)
+    }
+
+    fn fail_offer(&mut self, now: Instant, home: &mut Home, sequence: u64) {
+        self.offers
+            .retain(|offer| offer.connection != home.connection);
+        let Some(segment) = self.segments.get_mut(&sequence) else {
+            return;
+        };
+        segment.failure_count += 1;
+        segment.retry_at =
+            now + (SEGMENT_RETRY_STEP * segment.failure_count).min(MAX_SEGMENT_RETRY_DELAY);
+        home.next_offer_at = now;
+        // Beyond this count the segment is the likelier cause.
+        if segment.failure_count as usize <= HOME_COUNT {
+            home.storage_failed_at = Some(now);
+            home.next_offer_at = now + HOME_RETRY_DELAY;
+        }
+    }
+
+    fn abandon_segment(&mut self, sequence: u64, reason: AbandonReason, output: &mut Output) {
+        if self
+            .segments
+            .get(&sequence)
+            .is_some_and(|segment| !segment.is_saved)
+        {
+            self.lost_count += usize::from(reason != AbandonReason::Revoked);
+            output.emit_event(PublisherEvent::Abandoned { sequence, reason });
+        }
+        self.remove_segment(sequence, output);
+    }
+
+    fn remove_segment(&mut self, sequence: u64, output: &mut Output) {
+        if let Some(segment) = self.segments.remove(&sequence) {
+            self.byte_count -= segment.content.byte_count;
+            self.offers.retain(|offer| offer.sequence != sequence);
+            output.request_disk(DiskRequest::RemoveSegment(sequence));
+        }
+    }
+
+    fn iter_unsaved(&self) -> impl Iterator<Item = (u64, &Segment)> {
+        self.segments
+            .iter()
+            .filter(|(_, segment)| !segment.is_saved)
+            .map(|(&sequence, segment)| (sequence, segment))
+    }
+
+    fn select_sequences(&self, predicate: impl Fn(&Segment) -> bool) -> Vec<u64> {
+        self.segments
+            .iter()
+            .filter(|(_, segment)| predicate(segment))
+            .map(|(&sequence, _)| sequence)
+            .collect()
+    }
+}

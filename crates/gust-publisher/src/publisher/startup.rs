@@ -1,0 +1,216 @@
+//! Decides when a broadcast may start, and at which sequence.
+//!
+//! Three independent rules keep a position from being signed twice. A broadcast starts above every
+//! sequence that a checked clock could have reached when this start began, above the stored
+//! high-water mark, and above the homes' newest header once that has stopped advancing.
+
+use std::mem::{Discriminant, discriminant};
+use std::time::Duration;
+
+use gust_log::{CLOCK_TOLERANCE_SECONDS, Link, SAVED_DOMAIN_COUNT, SignedHeader};
+use gust_wire::{IngestMessage, Instant, Now, Outbox};
+
+use super::homes::Homes;
+use super::output::Output;
+use crate::clock::BroadcastClock;
+use crate::discovery::Discovery;
+use crate::{PublisherState, PublisherWarning};
+
+/// A publisher that has not run for this long starts a new broadcast. Another encoder may
+/// therefore take over a channel whose head has been still for longer.
+pub(super) const MAX_PAUSE: Duration = Duration::from_secs(2);
+/// The same wait for an encoder that was seen running: it may only be replacing its homes.
+const RUNNING_ENCODER_TIMEOUT: Duration = Duration::from_secs(5);
+/// A head that advances this long after it was first seen belongs to a running encoder, rather
+/// than to homes that differ on where a crashed one stopped.
+const HEAD_SETTLING_TIME: Duration = Duration::from_secs(1);
+/// A running encoder's sequences lag the clock by at most this much, clock error included.
+const MAX_SEQUENCE_LAG: u64 = 3;
+/// Wait for further relays after the first home accepts, if too few have answered.
+const QUORUM_TIMEOUT: Duration = Duration::from_millis(1500);
+/// Wait for further clock samples before the local clock is overruled.
+const CORRECTION_DELAY: Duration = Duration::from_millis(500);
+const HEAD_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// A wait for an unused sequence is reported if it is longer than any ordinary start.
+const MAX_UNREPORTED_WAIT_SECONDS: u64 = 3;
+
+/// The parameters of a new broadcast.
+#[derive(Debug)]
+pub(super) struct StartPlan {
+    pub clock: BroadcastClock,
+    pub first_sequence: u64,
+    pub previous: Option<Link>,
+}
+
+#[derive(Debug)]
+pub(super) struct Startup {
+    started_at: Instant,
+    /// The highest verified header of an unrevoked key.
+    head: Option<SignedHeader>,
+    /// When a head was first seen, and when it last advanced.
+    head_times: Option<(Instant, Instant)>,
+    next_poll_at: Instant,
+    reported_warnings: Vec<Discriminant<PublisherWarning>>,
+}
+
+impl Startup {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            started_at: now,
+            head: None,
+            head_times: None,
+            next_poll_at: now,
+            reported_warnings: Vec::new(),
+        }
+    }
+
+    pub fn is_new_head(&self, header: &SignedHeader) -> bool {
+        self.head
+            .as_ref()
+            .is_none_or(|head| header.position > head.position)
+    }
+
+    /// Records a verified header for which [`Self::is_new_head`] holds.
+    pub fn set_head(&mut self, now: Instant, header: SignedHeader) {
+        self.head_times.get_or_insert((now, now)).1 = now;
+        self.head = Some(header);
+    }
+
+    /// The wait for a running encoder goes on, since it may hold the identity key and continue.
+    pub fn remove_revoked(&mut self, floor: u64) {
+        self.head.take_if(|head| head.serial() < floor);
+    }
+
+    /// Asks the homes for their heads again, if that is due.
+    pub fn poll_heads(
+        &mut self,
+        now: Instant,
+        request: IngestMessage,
+        homes: &Homes,
+        outbox: &mut Outbox,
+    ) {
+        if now >= self.next_poll_at {
+            self.next_poll_at = now + HEAD_POLL_INTERVAL;
+            homes
+                .iter_accepted()
+                .for_each(|home| outbox.send_control(home.connection, request.clone()));
+        }
+    }
+
+    /// Returns the plan once only the clock has to reach its first sequence.
+    pub fn create_plan(
+        &mut self,
+        now: Now,
+        discovery: &Discovery,
+        homes: &Homes,
+        state: &PublisherState,
+        output: &mut Output,
+    ) -> Option<StartPlan> {
+        let connected_for = now.instant
+            - homes
+                .iter_accepted()
+                .filter_map(|home| home.accepted_at)
+                .min()?;
+        let quorum = SAVED_DOMAIN_COUNT.min(discovery.directory.order().len());
+        if !(discovery.is_complete() && homes.iter_accepted().count() >= quorum)
+            && connected_for < QUORUM_TIMEOUT
+        {
+            return None;
+        }
+        let clock = self.choose_clock(now, discovery, connected_for, output)?;
+        if self.is_other_encoder_possible(now.instant, clock, state, output) {
+            return None;
+        }
+        let current_sequence = clock.to_sequence(now.instant);
+        let previous = self.head.as_ref().map(|head| head.link());
+        let used_sequence = discovery
+            .clock_check
+            .compute_upper_bound(clock)
+            .to_sequence(self.started_at)
+            .max(state.high_water_sequence)
+            .max(previous.map_or(0, |link| link.position.sequence));
+        let first_sequence = current_sequence.max(used_sequence.saturating_add(1));
+        let wait_seconds = first_sequence - current_sequence;
+        if wait_seconds > MAX_UNREPORTED_WAIT_SECONDS {
+            self.warn_once(PublisherWarning::SequenceAhead { wait_seconds }, output);
+        }
+        Some(StartPlan {
+            clock,
+            first_sequence,
+            previous,
+        })
+    }
+
+    /// Returns the highest sequence that relays and viewers accept now. Only a stolen key signs a
+    /// higher one, and waiting for it would lock the streamer out.
+    pub fn compute_sequence_limit(now: Now, discovery: &Discovery) -> u64 {
+        let clock = discovery
+            .clock_check
+            .find_consensus(1)
+            .unwrap_or(BroadcastClock::from_wall_clock(now));
+        clock.to_sequence(now.instant) + CLOCK_TOLERANCE_SECONDS
+    }
+
+    fn choose_clock(
+        &mut self,
+        now: Now,
+        discovery: &Discovery,
+        connected_for: Duration,
+        output: &mut Output,
+    ) -> Option<BroadcastClock> {
+        let local_clock = BroadcastClock::from_wall_clock(now);
+        if discovery.clock_check.confirms(local_clock) {
+            return Some(local_clock);
+        }
+        if connected_for < CORRECTION_DELAY {
+            return None;
+        }
+        let consensus = discovery
+            .clock_check
+            .find_consensus(discovery.directory.domain_count());
+        let warning = consensus.map_or(PublisherWarning::ClockUnconfirmed, |clock| {
+            PublisherWarning::ClockCorrected {
+                offset_ms: clock.offset_from(local_clock),
+            }
+        });
+        self.warn_once(warning, output);
+        consensus
+    }
+
+    fn is_other_encoder_possible(
+        &mut self,
+        now: Instant,
+        clock: BroadcastClock,
+        state: &PublisherState,
+        output: &mut Output,
+    ) -> bool {
+        let Some((first_seen_at, advanced_at)) = self.head_times else {
+            return false;
+        };
+        if self.head.as_ref().is_some_and(|head| head.flags.is_end) {
+            return false;
+        }
+        if advanced_at - first_seen_at >= HEAD_SETTLING_TIME {
+            if let Some(serial) = self.head.as_ref().map(SignedHeader::serial) {
+                self.warn_once(PublisherWarning::OtherEncoder { serial }, output);
+            }
+            return now - advanced_at < RUNNING_ENCODER_TIMEOUT;
+        }
+        self.head.as_ref().is_some_and(|head| {
+            // The run that wrote this state has stopped, unless the state was copied. A copy shows
+            // itself by media that was captured after this start.
+            let is_own = state.broadcast == Some(head.broadcast)
+                && head.capture_time_ms <= clock.to_unix_ms(self.started_at);
+            let signed_by =
+                advanced_at.min(clock.to_instant(head.position.sequence + MAX_SEQUENCE_LAG));
+            !is_own && now - signed_by < MAX_PAUSE
+        })
+    }
+
+    fn warn_once(&mut self, warning: PublisherWarning, output: &mut Output) {
+        if !self.reported_warnings.contains(&discriminant(&warning)) {
+            self.reported_warnings.push(discriminant(&warning));
+            output.emit_warning(warning);
+        }
+    }
+}
