@@ -3,6 +3,7 @@
 //! [`Relay`] is a [`gust_wire::Node`] that composes the control plane, live delivery and the
 //! archive. `docs/swarm.md` describes the topology.
 
+pub mod archive;
 pub mod control;
 
 mod live;

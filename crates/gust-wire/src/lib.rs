@@ -9,6 +9,7 @@ mod message;
 mod network;
 mod node;
 mod rate;
+mod segment;
 mod time;
 
 pub use frame::{
@@ -20,6 +21,7 @@ pub use message::*;
 pub use network::{Admission, Contact, ContactError, NETWORK_FILE_VERSION, Network, Transport};
 pub use node::{CloseReason, Command, ConnectionId, Input, Node, Outbox, Priority};
 pub use rate::TokenBucket;
+pub use segment::{SegmentDownload, SegmentId};
 pub use time::{Instant, Now};
 
 /// The wire protocol and its version, negotiated by TLS ALPN or as the WebSocket subprotocol.

@@ -1,7 +1,20 @@
 //! Saving, fetching and repair of segments.
 
-use gust_log::{ChannelId, Part, Signed, StorageReceipt};
+use gust_log::{Advertisement, ChannelId, Hash, Part, Signed, StorageReceipt};
 use serde::{Deserialize, Serialize};
+
+use crate::SegmentId;
+
+/// Most segments in one [`Listing`], which then takes about 55 KB.
+pub const MAX_LISTING_LENGTH: usize = 1024;
+/// Most pointers in one [`Listing`].
+pub const MAX_LISTING_POINTERS: usize = 16;
+/// Most unanswered `Get` requests on one connection.
+pub const MAX_PENDING_GETS: usize = 128;
+/// Sequences covered by one [`InventoryBlock`].
+pub const INVENTORY_BLOCK_LENGTH: u64 = 64;
+/// Most blocks in one [`Offer`]: 72 hours of one channel.
+pub const MAX_INVENTORY_BLOCKS: usize = 4096;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ArchiveMessage {
@@ -12,4 +25,91 @@ pub enum ArchiveMessage {
     Store { part: Part, is_final: bool },
     /// The relay will issue no receipt for the segment.
     StoreRefused { channel: ChannelId, sequence: u64 },
+    /// Asks which segments of an inclusive range the relay holds. Answered by `Listing`.
+    List {
+        channel: ChannelId,
+        first_sequence: u64,
+        last_sequence: u64,
+    },
+    /// Answers `List`.
+    Listing(Box<Listing>),
+    /// Requests a segment. Answered by a `Data` for each part and then `Sent`, or by `NotHeld`.
+    Get {
+        request: u32,
+        channel: ChannelId,
+        sequence: u64,
+        last_hash: Hash,
+    },
+    /// One part of the answer to `Get`.
+    Data { request: u32, part: Part },
+    /// Follows a segment's parts. The receiver returns the random `token` in `Received`.
+    Sent { token: u64 },
+    /// Proves that a segment has left the relay's send queue, which frees its window.
+    Received { token: u64 },
+    /// The relay cannot supply the segment of `request`.
+    NotHeld { request: u32 },
+    /// A holder's inventory, from which the receiver repairs its own. Answered by `OfferReply`.
+    Offer(Box<Offer>),
+    /// Answers `Offer`.
+    OfferReply {
+        channel: ChannelId,
+        status: ReplicaStatus,
+    },
+}
+
+/// A relay's unverified claim of what it holds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listing {
+    pub channel: ChannelId,
+    /// The segments in the range and those of the first held sequence after it, in ascending
+    /// order of sequence.
+    pub segments: Vec<SegmentId>,
+    /// The range holds more segments, all with higher sequences than those listed.
+    pub is_truncated: bool,
+    /// Other relays that recently announced segments in the range.
+    pub pointers: Vec<Advertisement>,
+    /// By the relay's wall clock, lower sequences are past retention.
+    pub retained_from_sequence: u64,
+    /// If false, the absence of a segment means nothing.
+    pub is_synchronized: bool,
+}
+
+/// A holder's inventory of one channel. The receiver also keeps it as a pointer to the holder.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Offer {
+    pub channel: ChannelId,
+    /// The non-empty blocks, in ascending order.
+    pub blocks: Vec<InventoryBlock>,
+    /// A test that the receiver still has the bytes of one segment.
+    pub audit: Option<Audit>,
+}
+
+/// Summarizes the segments of [`INVENTORY_BLOCK_LENGTH`] consecutive sequences.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InventoryBlock {
+    /// A multiple of [`INVENTORY_BLOCK_LENGTH`].
+    pub first_sequence: u64,
+    /// Bit `i` is set if the block includes `first_sequence + i`.
+    pub sequence_mask: u64,
+    /// XOR of the first eight bytes, little-endian, of each included segment's `last_hash`.
+    pub digest: u64,
+}
+
+/// Requests the hash of payload samples that `nonce` selects from one segment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Audit {
+    pub sequence: u64,
+    pub last_hash: Hash,
+    pub nonce: u64,
+}
+
+/// Whether the receiver of an [`Offer`] counts as one of the channel's five copies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReplicaStatus {
+    /// It holds every offered sequence. `audit_hash` answers the audit, if it holds that segment.
+    Complete { audit_hash: Option<Hash> },
+    /// It is fetching the sequences that it lacks.
+    Repairing { missing_count: u32 },
+    /// It is full, failing or unsynchronized, or does not store the channel.
+    Refused,
 }

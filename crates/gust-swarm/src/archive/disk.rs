@@ -1,0 +1,87 @@
+//! The contract between the archive and the store that does its disk I/O.
+//!
+//! Times are on the retention clock: the seconds for which the relay has run with this disk. It
+//! never reads the wall clock, so a clock step expires nothing.
+
+use gust_log::{ChannelId, Part};
+use gust_wire::SegmentId;
+
+/// What the archive asks of its store. Responses may come in any order.
+#[derive(Clone, Debug)]
+#[allow(missing_docs, reason = "each variant documents its fields")]
+pub enum DiskRequest {
+    /// Stores a non-empty chain of parts from part 0. Answered by `Written` once it is durable.
+    Write {
+        token: u64,
+        clock_seconds: u64,
+        parts: Vec<Part>,
+    },
+    /// Reads a segment. Answered by `Read`.
+    Read { token: u64, location: Location },
+    /// Records the clock, and deletes the files that were last written before `cutoff_seconds`.
+    /// Answered by `Expired` if there were any.
+    Expire {
+        clock_seconds: u64,
+        cutoff_seconds: u64,
+    },
+}
+
+/// What a store tells the archive.
+#[derive(Clone, Debug)]
+#[allow(missing_docs, reason = "each variant documents its fields")]
+pub enum DiskResponse {
+    /// Answers the `Write` with `token`.
+    Written {
+        token: u64,
+        result: Result<Location, DiskError>,
+    },
+    /// Answers the `Read` with `token`.
+    Read {
+        token: u64,
+        result: Result<Vec<Part>, DiskError>,
+    },
+    /// Every file numbered up to `last_file` is deleted.
+    Expired { last_file: u32 },
+}
+
+/// Why a disk request failed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskError {
+    /// The quota or the file system has no space.
+    Full,
+    /// The record is missing or fails its checksum.
+    Corrupt,
+    /// Any other I/O error. It may be transient.
+    Io,
+}
+
+/// Where a store keeps a segment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub struct Location {
+    /// Number of the file. Later files have higher numbers.
+    pub file: u32,
+    /// Offset of the record in the file.
+    pub offset: u32,
+    /// Length of the record in bytes.
+    pub length: u32,
+}
+
+/// A durable segment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StoredSegment {
+    /// The channel.
+    pub channel: ChannelId,
+    /// The segment.
+    pub id: SegmentId,
+    /// Its record.
+    pub location: Location,
+}
+
+/// What a store found when it opened. The default is an empty disk.
+#[derive(Clone, Debug, Default)]
+pub struct Recovered {
+    /// The segments, oldest write first.
+    pub segments: Vec<StoredSegment>,
+    /// The highest recorded value of the retention clock.
+    pub clock_seconds: u64,
+}

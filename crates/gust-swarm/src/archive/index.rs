@@ -1,0 +1,172 @@
+//! The in-memory index of durable segments.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use gust_log::{ChannelId, Hash, SignedHeader};
+use gust_wire::{Instant, SegmentId};
+
+use super::Location;
+
+/// Complete segments per sequence and key: both branches of a fork. The limits are per key, so a
+/// thief cannot use up the space of the key that replaces the stolen one.
+const MAX_COMPLETE_VARIANTS: usize = 2;
+/// Segments cut short per sequence and key. Anyone can submit each prefix of a valid segment.
+const MAX_INCOMPLETE_VARIANTS: usize = 4;
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Entry {
+    pub id: SegmentId,
+    pub location: Location,
+    /// When inventories start to include the segment.
+    pub offer_from: Instant,
+    /// When they stop. It precedes every holder's expiry, so repair never revives a segment.
+    pub offer_until: Instant,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Index {
+    channels: BTreeMap<ChannelId, ChannelIndex>,
+    pub segment_count: u64,
+    pub stored_bytes: u64,
+}
+
+#[derive(Debug, Default)]
+struct ChannelIndex {
+    /// Sorted by ID.
+    entries: Vec<Entry>,
+    /// The headers that are the newest for some revocation floor. Usually there is one.
+    heads: Vec<SignedHeader>,
+}
+
+impl Index {
+    pub fn channel_count(&self) -> usize {
+        self.channels.len()
+    }
+
+    pub fn get_entries(&self, channel: ChannelId) -> &[Entry] {
+        self.channels
+            .get(&channel)
+            .map_or(&[], |index| &index.entries)
+    }
+
+    pub fn get_range(&self, channel: ChannelId, sequences: RangeInclusive<u64>) -> &[Entry] {
+        let entries = self.get_entries(channel);
+        let entries =
+            &entries[entries.partition_point(|entry| entry.id.sequence < *sequences.start())..];
+        &entries[..entries.partition_point(|entry| entry.id.sequence <= *sequences.end())]
+    }
+
+    pub fn get_variants(&self, channel: ChannelId, sequence: u64) -> &[Entry] {
+        self.get_range(channel, sequence..=sequence)
+    }
+
+    pub fn find_entry(&self, channel: ChannelId, sequence: u64, last_hash: Hash) -> Option<Entry> {
+        self.get_variants(channel, sequence)
+            .iter()
+            .find(|entry| entry.id.last_hash == last_hash)
+            .copied()
+    }
+
+    /// Adds `entry`, replacing an earlier record of the same segment.
+    pub fn insert_entry(&mut self, channel: ChannelId, entry: Entry) {
+        let entries = &mut self.channels.entry(channel).or_default().entries;
+        self.stored_bytes += u64::from(entry.location.length);
+        match entries.binary_search_by_key(&entry.id, |entry| entry.id) {
+            Ok(index) => {
+                self.stored_bytes -= u64::from(entries[index].location.length);
+                entries[index] = entry;
+            }
+            Err(index) => {
+                self.segment_count += 1;
+                entries.insert(index, entry);
+            }
+        }
+    }
+
+    /// Removes the entries of `channel` whose location matches, and returns whether any did.
+    pub fn remove_entries(
+        &mut self,
+        channel: ChannelId,
+        is_removed: impl Fn(Location) -> bool,
+    ) -> bool {
+        let Some(index) = self.channels.get_mut(&channel) else {
+            return false;
+        };
+        let previous_count = self.segment_count;
+        for entry in index
+            .entries
+            .extract_if(.., |entry| is_removed(entry.location))
+        {
+            self.segment_count -= 1;
+            self.stored_bytes -= u64::from(entry.location.length);
+        }
+        if index.entries.is_empty() {
+            self.channels.remove(&channel);
+        }
+        self.segment_count < previous_count
+    }
+
+    pub fn list_channels(&self) -> Vec<ChannelId> {
+        self.channels.keys().copied().collect()
+    }
+
+    pub fn get_head(&self, channel: ChannelId, floor: u64) -> Option<&SignedHeader> {
+        let heads = self.channels.get(&channel)?.heads.iter();
+        heads
+            .filter(|head| head.serial() >= floor)
+            .max_by_key(|head| head.position)
+    }
+
+    pub fn insert_head(&mut self, header: &SignedHeader) {
+        let Some(index) = self.channels.get_mut(&header.channel) else {
+            return;
+        };
+        let supersedes = |newer: &SignedHeader, older: &SignedHeader| {
+            newer.serial() >= older.serial() && newer.position >= older.position
+        };
+        if !index.heads.iter().any(|head| supersedes(head, header)) {
+            index.heads.retain(|head| !supersedes(header, head));
+            index.heads.push(header.clone());
+        }
+    }
+
+    /// Returns the entries whose last header is the newest for some revocation floor.
+    pub fn find_head_entries(&self, channel: ChannelId) -> Vec<Entry> {
+        let mut heads: Vec<Entry> = Vec::new();
+        for entry in self.get_entries(channel).iter().rev() {
+            if heads
+                .last()
+                .is_none_or(|head| entry.id.serial > head.id.serial)
+            {
+                heads.push(*entry);
+            }
+        }
+        heads
+    }
+}
+
+/// Returns whether `id` may be stored beside the `existing` segments of its channel.
+pub(super) fn has_variant_capacity(
+    id: SegmentId,
+    existing: impl Iterator<Item = SegmentId>,
+) -> bool {
+    let limit = if id.is_complete {
+        MAX_COMPLETE_VARIANTS
+    } else {
+        MAX_INCOMPLETE_VARIANTS
+    };
+    let get_class = |id: SegmentId| (id.sequence, id.serial, id.is_complete);
+    existing
+        .filter(|&other| get_class(other) == get_class(id))
+        .count()
+        < limit
+}
+
+/// Returns whether `id` was cut short and `variants` has a longer segment from the same key.
+pub(super) fn is_superseded(id: SegmentId, variants: &[Entry]) -> bool {
+    !id.is_complete
+        && variants
+            .iter()
+            .any(|other| other.id.serial == id.serial && other.id.last_part > id.last_part)
+}

@@ -1,0 +1,161 @@
+//! An in-memory store for tests and simulations. It shares payloads instead of copying them.
+
+use std::collections::VecDeque;
+
+use gust_log::{ChannelId, Part};
+use gust_wire::SegmentId;
+
+use super::{
+    DiskError, DiskRequest, DiskResponse, Location, Recovered, StoredSegment, measure_part,
+};
+
+/// Executes [`DiskRequest`]s in memory, with each record as a file of its own.
+#[derive(Clone, Debug)]
+pub struct MemoryStore {
+    records: VecDeque<Record>,
+    first_file: u32,
+    /// Tokens of the unsynced writes, which are the last records.
+    unsynced_tokens: Vec<u64>,
+    used_bytes: u64,
+    quota_bytes: u64,
+}
+
+#[derive(Clone, Debug)]
+struct Record {
+    parts: Box<[Part]>,
+    clock_seconds: u64,
+    length: u32,
+}
+
+impl MemoryStore {
+    /// Creates an empty store.
+    pub fn new(quota_bytes: u64) -> Self {
+        Self {
+            records: VecDeque::new(),
+            first_file: 0,
+            unsynced_tokens: Vec::new(),
+            used_bytes: 0,
+            quota_bytes,
+        }
+    }
+
+    /// Executes `request`. An accepted write is answered by the next [`Self::sync`].
+    pub fn submit(&mut self, request: DiskRequest) -> Option<DiskResponse> {
+        match request {
+            DiskRequest::Write {
+                token,
+                clock_seconds,
+                parts,
+            } => {
+                let length: u64 = parts.iter().map(measure_part).sum();
+                if self.used_bytes + length > self.quota_bytes {
+                    return Some(DiskResponse::Written {
+                        token,
+                        result: Err(DiskError::Full),
+                    });
+                }
+                self.used_bytes += length;
+                self.unsynced_tokens.push(token);
+                self.records.push_back(Record {
+                    parts: parts.into(),
+                    clock_seconds,
+                    length: length as u32,
+                });
+                None
+            }
+            DiskRequest::Read { token, location } => {
+                let index = location.file.checked_sub(self.first_file);
+                let record = index.and_then(|index| self.records.get(index as usize));
+                let result = record
+                    .map(|record| record.parts.to_vec())
+                    .ok_or(DiskError::Corrupt);
+                Some(DiskResponse::Read { token, result })
+            }
+            DiskRequest::Expire { cutoff_seconds, .. } => {
+                let count = self
+                    .records
+                    .partition_point(|record| record.clock_seconds < cutoff_seconds)
+                    .min(self.synced_count());
+                self.remove_records(0..count);
+                self.first_file += count as u32;
+                (count > 0).then(|| DiskResponse::Expired {
+                    last_file: self.first_file - 1,
+                })
+            }
+        }
+    }
+
+    /// Makes every write durable, and returns their responses.
+    pub fn sync(&mut self) -> Vec<DiskResponse> {
+        let indices = self.synced_count()..;
+        let tokens = std::mem::take(&mut self.unsynced_tokens);
+        indices
+            .zip(tokens)
+            .map(|(index, token)| DiskResponse::Written {
+                token,
+                result: Ok(self.get_location(index)),
+            })
+            .collect()
+    }
+
+    /// Returns whether a write awaits [`Self::sync`].
+    pub fn has_unsynced_writes(&self) -> bool {
+        !self.unsynced_tokens.is_empty()
+    }
+
+    /// Drops the unsynced writes.
+    pub fn lose_power(&mut self) {
+        self.remove_records(self.synced_count()..self.records.len());
+        self.unsynced_tokens.clear();
+    }
+
+    /// Returns the durable state, as a restarted relay finds it.
+    pub fn recover(&self) -> Recovered {
+        let records = self.records.range(..self.synced_count()).enumerate();
+        let segments = records.filter_map(|(index, record)| {
+            let header = &record.parts.last()?.header;
+            Some(StoredSegment {
+                channel: header.channel,
+                id: SegmentId::from_last_header(header),
+                location: self.get_location(index),
+            })
+        });
+        Recovered {
+            segments: segments.collect(),
+            clock_seconds: self.records.back().map_or(0, |record| record.clock_seconds),
+        }
+    }
+
+    /// Changes the quota. Nothing is evicted.
+    pub fn set_quota(&mut self, quota_bytes: u64) {
+        self.quota_bytes = quota_bytes;
+    }
+
+    /// Returns whether a segment of `channel` with `sequence` is durable.
+    pub fn holds(&self, channel: ChannelId, sequence: u64) -> bool {
+        self.records
+            .range(..self.synced_count())
+            .filter_map(|record| record.parts.first())
+            .any(|part| part.header.channel == channel && part.header.position.sequence == sequence)
+    }
+
+    fn synced_count(&self) -> usize {
+        self.records.len() - self.unsynced_tokens.len()
+    }
+
+    fn get_location(&self, index: usize) -> Location {
+        Location {
+            file: self.first_file + index as u32,
+            offset: 0,
+            length: self.records[index].length,
+        }
+    }
+
+    fn remove_records(&mut self, indices: std::ops::Range<usize>) {
+        self.used_bytes -= self
+            .records
+            .drain(indices)
+            .map(|record| u64::from(record.length))
+            .sum::<u64>();
+    }
+}

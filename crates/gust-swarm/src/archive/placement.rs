@@ -1,0 +1,129 @@
+//! Where a channel is stored: cached storage orders, and pointers to its other holders.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use gust_log::{Advertisement, ChannelId, RelayId};
+use gust_wire::{Instant, MAX_LISTING_POINTERS};
+
+use crate::control::Roster;
+
+/// Candidates that are enough while few relays fail. Each further five cost a pass over the roster.
+pub(super) const SHORT_ORDER_LENGTH: usize = 10;
+/// The deepest candidate that repair uses. A relay beyond it refuses copies of a channel that it
+/// does not hold, so that nobody can fill every disk with valid segments.
+pub(super) const MAX_ORDER_LENGTH: usize = 60;
+/// A pointer survives two missed replication rounds.
+const POINTER_LIFETIME: Duration = Duration::from_secs(35);
+/// Channels with a cached order, or with pointers: 160 times a relay's usual share.
+const MAX_CHANNELS: usize = 4096;
+
+#[derive(Debug, Default)]
+pub(super) struct Placement {
+    orders: BTreeMap<ChannelId, Arc<[Advertisement]>>,
+    roster_generation: u64,
+    pointers: BTreeMap<ChannelId, Vec<Pointer>>,
+}
+
+#[derive(Debug)]
+struct Pointer {
+    holder: RelayId,
+    sequences: RangeInclusive<u64>,
+    expires_at: Instant,
+}
+
+impl Placement {
+    /// Returns at least the first `count` storage candidates of `channel`, or the whole roster.
+    pub fn get_order(
+        &mut self,
+        roster: &Roster,
+        channel: ChannelId,
+        count: usize,
+    ) -> Arc<[Advertisement]> {
+        if self.roster_generation != roster.generation() || self.orders.len() >= MAX_CHANNELS {
+            self.roster_generation = roster.generation();
+            self.orders.clear();
+        }
+        let order = self.orders.entry(channel).or_default();
+        if order.len() < count.min(roster.len()) {
+            *order = roster.storage_order(channel, count).into();
+        }
+        order.clone()
+    }
+
+    /// Returns the index of `relay` in the storage order, if it is below [`MAX_ORDER_LENGTH`].
+    pub fn find_rank(
+        &mut self,
+        roster: &Roster,
+        channel: ChannelId,
+        relay: RelayId,
+    ) -> Option<usize> {
+        [SHORT_ORDER_LENGTH, MAX_ORDER_LENGTH]
+            .into_iter()
+            .find_map(|count| {
+                self.get_order(roster, channel, count)
+                    .iter()
+                    .position(|candidate| candidate.id() == relay)
+            })
+    }
+
+    /// Records that `holder` announced `sequences`. A full table keeps the best ranks, which a
+    /// relay cannot choose, so false announcements cannot displace the true holders.
+    pub fn insert_pointer(
+        &mut self,
+        now: Instant,
+        roster: &Roster,
+        channel: ChannelId,
+        holder: RelayId,
+        sequences: RangeInclusive<u64>,
+    ) {
+        let mut pointers = self.pointers.remove(&channel).unwrap_or_default();
+        pointers.retain(|pointer| pointer.holder != holder && now < pointer.expires_at);
+        pointers.push(Pointer {
+            holder,
+            sequences,
+            expires_at: now + POINTER_LIFETIME,
+        });
+        if pointers.len() > MAX_LISTING_POINTERS {
+            pointers.sort_by_cached_key(|pointer| {
+                self.find_rank(roster, channel, pointer.holder)
+                    .unwrap_or(usize::MAX)
+            });
+            pointers.truncate(MAX_LISTING_POINTERS);
+        }
+        if self.pointers.len() < MAX_CHANNELS {
+            self.pointers.insert(channel, pointers);
+        }
+    }
+
+    /// Returns the relays whose announcements overlap `sequences`.
+    pub fn find_holders(
+        &self,
+        now: Instant,
+        roster: &Roster,
+        channel: ChannelId,
+        sequences: &RangeInclusive<u64>,
+    ) -> Vec<Advertisement> {
+        let pointers = self.pointers.get(&channel).into_iter().flatten();
+        pointers
+            .filter(|pointer| {
+                now < pointer.expires_at
+                    && pointer.sequences.start() <= sequences.end()
+                    && sequences.start() <= pointer.sequences.end()
+            })
+            .filter_map(|pointer| roster.get(pointer.holder).cloned())
+            .collect()
+    }
+
+    pub fn has_pointer(&self, now: Instant, channel: ChannelId, holder: RelayId) -> bool {
+        let mut pointers = self.pointers.get(&channel).into_iter().flatten();
+        pointers.any(|pointer| pointer.holder == holder && now < pointer.expires_at)
+    }
+
+    pub fn remove_expired(&mut self, now: Instant) {
+        self.pointers
+            .retain(|_, pointers| pointers.iter().any(|pointer| now < pointer.expires_at));
+    }
+}

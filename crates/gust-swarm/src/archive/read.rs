@@ -1,0 +1,255 @@
+//! The read path: disk reads, what each is for, and comparison of late headers with stored ones.
+
+use gust_log::{
+    ChannelId, ConflictProof, Part, Position, SignedHeader, VerifiedHeader, is_conflict,
+};
+use gust_wire::{ArchiveMessage, Audit, ConnectionId, LiveMessage, ReplicaStatus};
+use rustc_hash::FxHashMap;
+
+use super::index::Entry;
+use super::inventory::compute_audit_hash;
+use super::{Archive, ArchiveContext, ArchiveEvent, DiskError, DiskRequest, Location};
+
+/// Pending reads above which late headers are not compared. The other homes compare them too.
+const MAX_READS_FOR_WITNESS: usize = 4096;
+/// Pending reads above which header requests and audits are not answered.
+const MAX_READS_FOR_QUERY: usize = 1024;
+/// Headers and queries that may share one read: a rival for each part, twice over.
+const MAX_PURPOSES_PER_READ: usize = 512;
+
+#[derive(Debug, Default)]
+pub(super) struct Reads {
+    pending: FxHashMap<u64, PendingRead>,
+    tokens: FxHashMap<Location, u64>,
+    next_token: u64,
+    pending_head_count: usize,
+}
+
+/// One disk read, shared by everything that needs the segment while it is in progress.
+#[derive(Debug)]
+struct PendingRead {
+    channel: ChannelId,
+    entry: Entry,
+    purposes: Vec<ReadPurpose>,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum ReadPurpose {
+    LoadHead,
+    Serve {
+        connection: ConnectionId,
+        request: u32,
+        token: u64,
+    },
+    SendHeader {
+        connection: ConnectionId,
+        part: u16,
+    },
+    CompareHeader(SignedHeader),
+    CompareVariants,
+    PrepareAudit(Audit),
+    AnswerAudit {
+        connection: ConnectionId,
+        nonce: u64,
+    },
+}
+
+impl Archive {
+    /// Returns whether the heads are loaded, so that [`Self::head`] reflects the disk.
+    pub fn is_ready(&self) -> bool {
+        self.reads.pending_head_count == 0
+    }
+
+    /// Compares `header` with the stored segments of its sequence. A rival yields
+    /// [`ArchiveEvent::Conflict`].
+    pub fn handle_witness(&mut self, header: &VerifiedHeader) {
+        self.compare_header(header);
+    }
+
+    /// Sends each stored header at `position` to `connection` as a `Witness`.
+    pub fn request_header(
+        &mut self,
+        connection: ConnectionId,
+        channel: ChannelId,
+        position: Position,
+    ) {
+        for entry in self.index.get_variants(channel, position.sequence).to_vec() {
+            self.try_read_segment(
+                channel,
+                entry,
+                ReadPurpose::SendHeader {
+                    connection,
+                    part: position.part,
+                },
+            );
+        }
+    }
+
+    pub(super) fn compare_header(&mut self, header: &SignedHeader) {
+        for entry in self
+            .index
+            .get_variants(header.channel, header.position.sequence)
+            .to_vec()
+        {
+            let may_conflict = entry.id.is_complete || header.position.part <= entry.id.last_part;
+            if may_conflict && entry.id.last_hash != header.hash() {
+                self.try_read_segment(
+                    header.channel,
+                    entry,
+                    ReadPurpose::CompareHeader(header.clone()),
+                );
+            }
+        }
+    }
+
+    /// Compares a new `entry` with the other variants, which may have been written concurrently.
+    pub(super) fn compare_variants(&mut self, channel: ChannelId, entry: Entry) {
+        if self.index.get_variants(channel, entry.id.sequence).len() > 1 {
+            self.read_segment(channel, entry, ReadPurpose::CompareVariants);
+        }
+    }
+
+    pub(super) fn load_heads(&mut self, channel: ChannelId) {
+        for entry in self.index.find_head_entries(channel) {
+            self.reads.pending_head_count += 1;
+            self.read_segment(channel, entry, ReadPurpose::LoadHead);
+        }
+    }
+
+    /// Starts a read that a peer caused, and returns false if it exceeds a limit.
+    pub(super) fn try_read_segment(
+        &mut self,
+        channel: ChannelId,
+        entry: Entry,
+        purpose: ReadPurpose,
+    ) -> bool {
+        let shared_read = self
+            .reads
+            .tokens
+            .get(&entry.location)
+            .and_then(|token| self.reads.pending.get(token));
+        let has_capacity = match (shared_read, &purpose) {
+            (Some(read), _) if read.purposes.contains(&purpose) => return true,
+            (Some(read), _) => read.purposes.len() < MAX_PURPOSES_PER_READ,
+            (None, ReadPurpose::CompareHeader(_)) => {
+                self.reads.pending.len() < MAX_READS_FOR_WITNESS
+            }
+            (None, _) => self.reads.pending.len() < MAX_READS_FOR_QUERY,
+        };
+        if has_capacity {
+            self.read_segment(channel, entry, purpose);
+        }
+        has_capacity
+    }
+
+    pub(super) fn read_segment(&mut self, channel: ChannelId, entry: Entry, purpose: ReadPurpose) {
+        let token = *self.reads.tokens.entry(entry.location).or_insert_with(|| {
+            let token = self.reads.next_token;
+            self.reads.next_token += 1;
+            self.disk_requests.push_back(DiskRequest::Read {
+                token,
+                location: entry.location,
+            });
+            token
+        });
+        let read = self.reads.pending.entry(token).or_insert(PendingRead {
+            channel,
+            entry,
+            purposes: Vec::new(),
+        });
+        read.purposes.push(purpose);
+    }
+
+    pub(super) fn handle_read(
+        &mut self,
+        context: &mut ArchiveContext,
+        token: u64,
+        result: Result<Vec<Part>, DiskError>,
+    ) {
+        let Some(PendingRead {
+            channel,
+            entry,
+            purposes,
+        }) = self.reads.pending.remove(&token)
+        else {
+            return;
+        };
+        self.reads.tokens.remove(&entry.location);
+        let result = result.and_then(|parts| {
+            let is_expected = parts
+                .last()
+                .is_some_and(|part| part.header.hash() == entry.id.last_hash);
+            is_expected.then_some(parts).ok_or(DiskError::Corrupt)
+        });
+        // Without its entry the segment differs from the next offer, and is repaired from there.
+        if matches!(result, Err(DiskError::Corrupt))
+            && self
+                .index
+                .remove_entries(channel, |location| location == entry.location)
+        {
+            self.stats.corrupt_count += 1;
+            if purposes.contains(&ReadPurpose::LoadHead) {
+                self.load_heads(channel);
+            }
+        }
+        let parts = result.unwrap_or_default();
+        for purpose in purposes {
+            self.complete_read(context, channel, purpose, &parts);
+        }
+    }
+
+    /// `parts` is empty if the read failed.
+    fn complete_read(
+        &mut self,
+        context: &mut ArchiveContext,
+        channel: ChannelId,
+        purpose: ReadPurpose,
+        parts: &[Part],
+    ) {
+        let hash_samples = |nonce| (!parts.is_empty()).then(|| compute_audit_hash(nonce, parts));
+        match purpose {
+            ReadPurpose::LoadHead => {
+                self.reads.pending_head_count -= 1;
+                if let Some(part) = parts.last() {
+                    self.index.insert_head(&part.header);
+                }
+            }
+            ReadPurpose::Serve {
+                connection,
+                request,
+                token,
+            } => self.send_segment(context, connection, request, token, parts),
+            ReadPurpose::SendHeader { connection, part } => {
+                if let Some(part) = parts.get(usize::from(part)) {
+                    context
+                        .outbox
+                        .send_control(connection, LiveMessage::Witness(part.header.clone()));
+                }
+            }
+            ReadPurpose::CompareHeader(second) => {
+                if let Some(part) = parts.iter().find(|part| is_conflict(&part.header, &second)) {
+                    self.events.push_back(ArchiveEvent::Conflict(ConflictProof {
+                        first: part.header.clone(),
+                        second,
+                    }));
+                }
+            }
+            ReadPurpose::CompareVariants => parts
+                .iter()
+                .for_each(|part| self.compare_header(&part.header)),
+            ReadPurpose::PrepareAudit(audit) => self.start_round(
+                context,
+                channel,
+                hash_samples(audit.nonce).map(|hash| (audit, hash)),
+            ),
+            ReadPurpose::AnswerAudit { connection, nonce } => {
+                let status = ReplicaStatus::Complete {
+                    audit_hash: hash_samples(nonce),
+                };
+                context
+                    .outbox
+                    .send_control(connection, ArchiveMessage::OfferReply { channel, status });
+            }
+        }
+    }
+}

@@ -1,0 +1,376 @@
+//! The holder's side of repair: rounds that offer each channel's inventory along its storage
+//! order until five relays in three domains count as copies.
+//!
+//! Every holder runs its own rounds and believes no other, so one honest holder is enough.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use gust_log::{Advertisement, ChannelId, HOME_COUNT, Hash, RelayId, SAVED_DOMAIN_COUNT};
+use gust_wire::{
+    ArchiveMessage, Audit, ConnectionId, Contact, Instant, Offer, ReplicaStatus, SessionMessage,
+};
+use rustc_hash::FxHashMap;
+
+use super::inventory::{select_offered, summarize_entries};
+use super::placement::{MAX_ORDER_LENGTH, SHORT_ORDER_LENGTH};
+use super::read::ReadPurpose;
+use super::{Archive, ArchiveContext};
+
+/// Leaves time for two rounds within the 30 s after which further holders may fail.
+const ROUND_INTERVAL: Duration = Duration::from_secs(10);
+/// A relay that has not answered an offer in this time is passed over for the round.
+const OFFER_TIMEOUT: Duration = Duration::from_secs(3);
+/// A link that carried no offer for three rounds is closed.
+const LINK_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// Consecutive passed audits after which a relay that failed one counts as a copy again.
+const PROBATION_AUDIT_COUNT: u8 = 3;
+
+#[derive(Debug, Default)]
+pub(super) struct Replication {
+    channels: BTreeMap<ChannelId, ChannelReplication>,
+    links: Links,
+}
+
+#[derive(Debug, Default)]
+struct ChannelReplication {
+    next_round_at: Instant,
+    round: Option<Box<Round>>,
+    /// The relays that were behind or failed an audit.
+    histories: BTreeMap<RelayId, ReplicaHistory>,
+}
+
+#[derive(Debug)]
+struct Round {
+    offer: Offer,
+    expected_audit_hash: Option<Hash>,
+    outcomes: Vec<(RelayId, Outcome)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Outcome {
+    Pending {
+        connection: ConnectionId,
+        deadline: Instant,
+    },
+    Counted,
+    Skipped,
+}
+
+#[derive(Debug, Default, PartialEq, Eq)]
+struct ReplicaHistory {
+    /// The lowest count that the relay reported since it was last complete.
+    missing_count: Option<u32>,
+    remaining_probation: u8,
+}
+
+/// The connections that the archive dialled, one per relay.
+#[derive(Debug, Default)]
+struct Links {
+    by_relay: BTreeMap<RelayId, Link>,
+    relays: FxHashMap<ConnectionId, RelayId>,
+}
+
+#[derive(Debug)]
+struct Link {
+    connection: ConnectionId,
+    /// When the link was dialled or last carried a reply.
+    active_at: Instant,
+}
+
+impl Replication {
+    pub fn is_dialled(&self, connection: ConnectionId) -> bool {
+        self.links.relays.contains_key(&connection)
+    }
+
+    /// Schedules rounds for `channel` at a random phase.
+    pub fn add_channel(&mut self, now: Instant, channel: ChannelId, rng: &mut fastrand::Rng) {
+        self.channels
+            .entry(channel)
+            .or_insert_with(|| ChannelReplication {
+                next_round_at: now + ROUND_INTERVAL.mul_f64(rng.f64()),
+                ..Default::default()
+            });
+    }
+
+    pub fn remove_connection(&mut self, connection: ConnectionId) {
+        if let Some(relay) = self.links.relays.remove(&connection) {
+            self.links.by_relay.remove(&relay);
+        }
+    }
+}
+
+impl Archive {
+    pub(super) fn update_replication(&mut self, context: &mut ArchiveContext) {
+        let now = context.now.instant;
+        let Replication { channels, links } = &mut self.replication;
+        links.close_idle(context);
+        let (mut due_channels, mut stalled_channels) = (Vec::new(), Vec::new());
+        for (&channel, state) in channels {
+            if let Some(round) = &mut state.round {
+                if round.skip_unresponsive(now, links) {
+                    stalled_channels.push(channel);
+                }
+            } else if now >= state.next_round_at && context.control.is_synchronized(context.now) {
+                state.next_round_at = now + ROUND_INTERVAL;
+                due_channels.push(channel);
+            }
+        }
+        for channel in stalled_channels {
+            self.advance_round(context, channel);
+        }
+        for channel in due_channels {
+            self.prepare_round(context, channel);
+        }
+    }
+
+    /// Reads a random segment for the round's audit, which also scrubs the relay's own disk.
+    fn prepare_round(&mut self, context: &ArchiveContext, channel: ChannelId) {
+        let entries = self.index.get_entries(channel);
+        if entries.is_empty() {
+            self.replication.channels.remove(&channel);
+        }
+        let offered: Vec<_> = select_offered(entries, context.now.instant).collect();
+        if self.is_permitted(context.control, channel)
+            && let Some(&entry) = self.rng.choice(offered)
+        {
+            let audit = Audit {
+                sequence: entry.id.sequence,
+                last_hash: entry.id.last_hash,
+                nonce: self.rng.u64(..),
+            };
+            self.read_segment(channel, entry, ReadPurpose::PrepareAudit(audit));
+        }
+    }
+
+    /// Starts a round with an audit and its expected answer, unless the segment was unreadable.
+    pub(super) fn start_round(
+        &mut self,
+        context: &mut ArchiveContext,
+        channel: ChannelId,
+        audit: Option<(Audit, Hash)>,
+    ) {
+        let blocks = summarize_entries(select_offered(
+            self.index.get_entries(channel),
+            context.now.instant,
+        ));
+        if let Some(state) = self.replication.channels.get_mut(&channel)
+            && state.round.is_none()
+            && !blocks.is_empty()
+        {
+            let (audit, expected_audit_hash) = audit.unzip();
+            state.round = Some(Box::new(Round {
+                offer: Offer {
+                    channel,
+                    blocks,
+                    audit,
+                },
+                expected_audit_hash,
+                outcomes: vec![(self.own_id, Outcome::Counted)],
+            }));
+            self.advance_round(context, channel);
+        }
+    }
+
+    pub(super) fn handle_offer_reply(
+        &mut self,
+        context: &mut ArchiveContext,
+        connection: ConnectionId,
+        channel: ChannelId,
+        status: ReplicaStatus,
+    ) {
+        let Some(relay) = self
+            .replication
+            .links
+            .record_reply(context.now.instant, connection)
+        else {
+            return;
+        };
+        let Some(ChannelReplication {
+            round: Some(round),
+            histories,
+            ..
+        }) = self.replication.channels.get_mut(&channel)
+        else {
+            return;
+        };
+        let Some((_, outcome @ Outcome::Pending { .. })) =
+            round.outcomes.iter_mut().find(|(id, _)| *id == relay)
+        else {
+            return;
+        };
+        let mut history = histories.remove(&relay).unwrap_or_default();
+        let is_copy = match status {
+            ReplicaStatus::Complete { audit_hash }
+                if round.expected_audit_hash.is_some()
+                    && audit_hash != round.expected_audit_hash =>
+            {
+                self.stats.failed_audit_count += 1;
+                history.remaining_probation = PROBATION_AUDIT_COUNT;
+                false
+            }
+            ReplicaStatus::Complete { .. } => {
+                history = ReplicaHistory {
+                    missing_count: None,
+                    remaining_probation: history.remaining_probation.saturating_sub(1),
+                };
+                true
+            }
+            ReplicaStatus::Repairing { missing_count } => history.record_progress(missing_count),
+            ReplicaStatus::Refused => false,
+        };
+        *outcome = if is_copy && history.remaining_probation == 0 {
+            Outcome::Counted
+        } else {
+            Outcome::Skipped
+        };
+        if history != ReplicaHistory::default() {
+            histories.insert(relay, history);
+        }
+        self.advance_round(context, channel);
+    }
+
+    /// Sends the offers that the round still needs, and ends it once none is pending.
+    fn advance_round(&mut self, context: &mut ArchiveContext, channel: ChannelId) {
+        let Some(state) = self.replication.channels.get_mut(&channel) else {
+            return;
+        };
+        let Some(round) = &mut state.round else {
+            return;
+        };
+        let roster = context.control.records().roster();
+        let is_available =
+            |relay: &Advertisement| round.get_outcome(relay.id()) != Some(Outcome::Skipped);
+        let mut targets = Vec::new();
+        for order_length in [SHORT_ORDER_LENGTH, MAX_ORDER_LENGTH] {
+            let order = self.placement.get_order(roster, channel, order_length);
+            targets = choose_targets(order.iter().filter(|relay| is_available(relay)));
+            if targets.len() == HOME_COUNT && count_domains(&targets) >= SAVED_DOMAIN_COUNT {
+                break;
+            }
+        }
+        for relay in targets {
+            if round.get_outcome(relay.id()).is_none() {
+                let connection = self.replication.links.get_or_dial(context, &relay);
+                context.outbox.send_control(
+                    connection,
+                    ArchiveMessage::Offer(Box::new(round.offer.clone())),
+                );
+                round.outcomes.push((
+                    relay.id(),
+                    Outcome::Pending {
+                        connection,
+                        deadline: context.now.instant + OFFER_TIMEOUT,
+                    },
+                ));
+            }
+        }
+        if !round
+            .outcomes
+            .iter()
+            .any(|(_, outcome)| matches!(outcome, Outcome::Pending { .. }))
+        {
+            state
+                .histories
+                .retain(|&relay, _| round.get_outcome(relay).is_some());
+            state.round = None;
+        }
+    }
+}
+
+impl Round {
+    fn get_outcome(&self, relay: RelayId) -> Option<Outcome> {
+        self.outcomes
+            .iter()
+            .find(|(id, _)| *id == relay)
+            .map(|&(_, outcome)| outcome)
+    }
+
+    /// Skips the relays whose offer timed out or whose link closed, and returns whether any did.
+    fn skip_unresponsive(&mut self, now: Instant, links: &Links) -> bool {
+        let mut has_changed = false;
+        for (_, outcome) in &mut self.outcomes {
+            if let Outcome::Pending {
+                connection,
+                deadline,
+            } = *outcome
+                && (now >= deadline || !links.relays.contains_key(&connection))
+            {
+                *outcome = Outcome::Skipped;
+                has_changed = true;
+            }
+        }
+        has_changed
+    }
+}
+
+impl ReplicaHistory {
+    /// Returns whether the relay is catching up by at least a segment a second. A relay that
+    /// claims to be repairing for ever would otherwise count as a copy without an audit.
+    fn record_progress(&mut self, missing_count: u32) -> bool {
+        let previous_count = self.missing_count.unwrap_or(u32::MAX);
+        self.missing_count = Some(previous_count.min(missing_count));
+        u64::from(previous_count.saturating_sub(missing_count)) >= ROUND_INTERVAL.as_secs()
+    }
+}
+
+impl Links {
+    fn get_or_dial(&mut self, context: &mut ArchiveContext, relay: &Advertisement) -> ConnectionId {
+        let link = self.by_relay.entry(relay.id()).or_insert_with(|| {
+            let connection = context.outbox.connect(Contact::from_relay(relay));
+            context.outbox.send_control(
+                connection,
+                SessionMessage::Hello(context.control.advertisement().clone()),
+            );
+            self.relays.insert(connection, relay.id());
+            Link {
+                connection,
+                active_at: context.now.instant,
+            }
+        });
+        link.connection
+    }
+
+    fn record_reply(&mut self, now: Instant, connection: ConnectionId) -> Option<RelayId> {
+        let relay = *self.relays.get(&connection)?;
+        self.by_relay.get_mut(&relay)?.active_at = now;
+        Some(relay)
+    }
+
+    fn close_idle(&mut self, context: &mut ArchiveContext) {
+        let now = context.now.instant;
+        for (_, link) in self
+            .by_relay
+            .extract_if(.., |_, link| now - link.active_at >= LINK_IDLE_TIMEOUT)
+        {
+            self.relays.remove(&link.connection);
+            context.outbox.close(link.connection);
+        }
+    }
+}
+
+/// Returns the first five `candidates` that span three domains, or as many domains as there are.
+fn choose_targets<'a>(candidates: impl Iterator<Item = &'a Advertisement>) -> Vec<Advertisement> {
+    let (mut targets, mut fallbacks) = (Vec::new(), Vec::new());
+    for candidate in candidates {
+        targets.push(candidate.clone());
+        if targets.len() - count_domains(&targets) > HOME_COUNT - SAVED_DOMAIN_COUNT {
+            fallbacks.extend(targets.pop());
+        }
+        if targets.len() == HOME_COUNT {
+            break;
+        }
+    }
+    targets.append(&mut fallbacks);
+    targets.truncate(HOME_COUNT);
+    targets
+}
+
+fn count_domains(relays: &[Advertisement]) -> usize {
+    let is_first_in_domain = |&index: &usize| {
+        relays[..index]
+            .iter()
+            .all(|other| other.certificate.domain != relays[index].certificate.domain)
+    };
+    (0..relays.len()).filter(is_first_in_domain).count()
+}

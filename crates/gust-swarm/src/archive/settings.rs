@@ -1,0 +1,70 @@
+//! Settings and counters of the archive.
+
+use std::time::Duration;
+
+use gust_log::SecretKey;
+
+/// The promised two hours.
+const DEFAULT_RETENTION: Duration = Duration::from_secs(7200);
+/// 100 Mbit/s: a fifth of a typical relay's link, and twice the rate at which it stores live data.
+const DEFAULT_REPAIR_BYTES_PER_SECOND: u64 = 12_500_000;
+/// Covers the delay between a relay's write and the third receipt.
+const MIN_EXPIRY_MARGIN: Duration = Duration::from_secs(10);
+
+/// Settings of an [`super::Archive`].
+#[derive(Clone, Debug)]
+pub struct ArchiveSettings {
+    /// The relay's key, which signs receipts.
+    pub key: SecretKey,
+    /// Seed of every random choice. Outside simulations it must be unpredictable.
+    pub seed: u64,
+    /// How long a segment stays fetchable after it is stored.
+    pub retention: Duration,
+    /// Limit on the rate at which repair downloads segments.
+    pub repair_bytes_per_second: u64,
+}
+
+impl ArchiveSettings {
+    /// Returns the default settings.
+    pub fn new(key: SecretKey, seed: u64) -> Self {
+        Self {
+            key,
+            seed,
+            retention: DEFAULT_RETENTION,
+            repair_bytes_per_second: DEFAULT_REPAIR_BYTES_PER_SECOND,
+        }
+    }
+
+    /// Returns how long a segment is kept beyond `retention`: 3 minutes by default.
+    pub(super) fn expiry_margin(&self) -> Duration {
+        (self.retention / 40).max(MIN_EXPIRY_MARGIN)
+    }
+
+    /// Returns the period of expiry, which is also the time span of a file: 1 minute by default.
+    pub(super) fn expiry_interval(&self) -> Duration {
+        self.expiry_margin() / 3
+    }
+}
+
+/// Gauges, and counters since the archive started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ArchiveStats {
+    /// Channels with a stored segment.
+    pub channel_count: u64,
+    /// Stored segments.
+    pub segment_count: u64,
+    /// Bytes in stored segments.
+    pub stored_bytes: u64,
+    /// Receipts signed.
+    pub receipt_count: u64,
+    /// Segments refused, or lost to a failed write.
+    pub refusal_count: u64,
+    /// Segments stored by repair.
+    pub repaired_count: u64,
+    /// Segments sent to clients and to repairing relays.
+    pub served_count: u64,
+    /// Records that were found corrupt.
+    pub corrupt_count: u64,
+    /// Audits that another relay failed.
+    pub failed_audit_count: u64,
+}
