@@ -3,6 +3,7 @@
 mod admin;
 mod browser_tls;
 mod config;
+mod doctor;
 mod host;
 mod identity;
 mod init;
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 
 pub use config::{BrowserConfig, ChannelsConfig, LimitsConfig, RelayConfig};
+pub use doctor::{Finding, Verdict, diagnose_relay};
 pub use host::{RecordObserver, RelayHost, RelayNode};
 pub use identity::RelayIdentity;
 pub use init::initialize_relay;

@@ -63,6 +63,16 @@ async fn connect_after(delay: Duration, address: SocketAddr) -> io::Result<TcpSt
         .await
 }
 
+/// Returns whether this process's sockets use BBR congestion control.
+pub(crate) fn is_bbr_available() -> bool {
+    cfg_select! {
+        target_os = "linux" => create_socket(([0; 4], 0).into())
+            .and_then(|socket| socket.tcp_congestion())
+            .is_ok_and(|name| name.starts_with(b"bbr")),
+        _ => false,
+    }
+}
+
 fn create_socket(address: SocketAddr) -> io::Result<Socket> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
     socket.set_nonblocking(true)?;

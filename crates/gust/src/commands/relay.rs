@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use clap::{Args, Subcommand};
-use gust_net::relay::{RelayConfig, RunningRelay, initialize_relay};
+use gust_net::relay::{RelayConfig, RunningRelay, Verdict, diagnose_relay, initialize_relay};
 
 use crate::exit::UsageError;
 use crate::shutdown::ShutdownSignal;
@@ -16,6 +16,8 @@ pub enum RelayCommand {
     Init(InitOptions),
     /// Run a relay. SIGINT or SIGTERM hands its viewers to other relays, then exits
     Run(ConfigOption),
+    /// Check a relay's certificates, reachability, clock, disk and limits
+    Doctor(ConfigOption),
 }
 
 #[derive(Args)]
@@ -55,6 +57,7 @@ pub async fn run_command(command: RelayCommand) -> anyhow::Result<()> {
     match command {
         RelayCommand::Init(options) => create_relay_files(options),
         RelayCommand::Run(file) => run_relay(&RelayConfig::load(&file.config)?).await,
+        RelayCommand::Doctor(file) => print_diagnosis(&RelayConfig::load(&file.config)?).await,
     }
 }
 
@@ -116,4 +119,31 @@ async fn run_relay(config: &RelayConfig) -> anyhow::Result<()> {
         () = shutdown.recv() => {}
     }
     Ok(relay.close().await?)
+}
+
+async fn print_diagnosis(config: &RelayConfig) -> anyhow::Result<()> {
+    let findings = diagnose_relay(config).await?;
+    for finding in &findings {
+        let label = match finding.verdict {
+            Verdict::Passed => "ok",
+            Verdict::Warning => "warning",
+            Verdict::Failed => "FAILED",
+        };
+        writeln!(
+            std::io::stdout(),
+            "{label:<8} {:<20} {}",
+            finding.subject,
+            finding.detail
+        )?;
+    }
+    let failure_count = findings
+        .iter()
+        .filter(|finding| finding.verdict == Verdict::Failed)
+        .count();
+    anyhow::ensure!(
+        failure_count == 0,
+        "{failure_count} of {} checks failed",
+        findings.len()
+    );
+    Ok(())
 }
