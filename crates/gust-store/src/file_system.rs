@@ -1,0 +1,53 @@
+//! The operations by which the segment store changes its disk, injectable for fault emulation.
+//! Reads use the operating system directly.
+
+use std::fmt::Debug;
+use std::fs::File;
+use std::io::{self, Write};
+use std::path::Path;
+
+/// Creates and removes files.
+pub trait FileSystem: Debug + Send + Sync {
+    /// Creates an empty file at `path`, replacing any existing one.
+    fn create_file(&self, path: &Path) -> io::Result<Box<dyn WritableFile>>;
+    /// Removes the file at `path`.
+    fn remove_file(&self, path: &Path) -> io::Result<()>;
+    /// Makes the content of the existing file or directory at `path` durable.
+    fn sync_path(&self, path: &Path) -> io::Result<()>;
+}
+
+/// An append-only file.
+pub trait WritableFile: Send {
+    /// Appends all of `bytes`. After an error, any prefix of them may have been written.
+    fn append(&mut self, bytes: &[u8]) -> io::Result<()>;
+    /// Makes the appended bytes durable.
+    fn sync(&mut self) -> io::Result<()>;
+}
+
+/// The real file system.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct OsFileSystem;
+
+impl FileSystem for OsFileSystem {
+    fn create_file(&self, path: &Path) -> io::Result<Box<dyn WritableFile>> {
+        Ok(Box::new(File::create(path)?))
+    }
+
+    fn remove_file(&self, path: &Path) -> io::Result<()> {
+        std::fs::remove_file(path)
+    }
+
+    fn sync_path(&self, path: &Path) -> io::Result<()> {
+        File::open(path)?.sync_all()
+    }
+}
+
+impl WritableFile for File {
+    fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.write_all(bytes)
+    }
+
+    fn sync(&mut self) -> io::Result<()> {
+        self.sync_data()
+    }
+}

@@ -1,0 +1,108 @@
+//! The store's directory: its file names, and reads of single records.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use gust_log::Part;
+use gust_swarm::archive::{DiskError, Location};
+
+use super::format::decode_record;
+use crate::FileSystem;
+
+/// The error number of a read from a bad sector.
+const EIO: i32 = 5;
+
+#[derive(Clone, Debug)]
+pub(super) struct Directory {
+    pub path: PathBuf,
+    pub file_system: Arc<dyn FileSystem>,
+}
+
+impl Directory {
+    /// Creates the directory and its missing ancestors durably.
+    pub fn create(path: PathBuf, file_system: Arc<dyn FileSystem>) -> io::Result<Self> {
+        let path = std::path::absolute(path)?;
+        // The data directory's own entry is synced too, since another store may have created it.
+        let missing_count = path
+            .ancestors()
+            .take_while(|ancestor| !ancestor.exists())
+            .count();
+        if missing_count > 0 {
+            fs::create_dir_all(&path)?;
+            for parent in path.ancestors().skip(1).take(missing_count + 1) {
+                match file_system.sync_path(parent) {
+                    Err(error) if error.kind() == ErrorKind::PermissionDenied => {}
+                    result => result?,
+                }
+            }
+        }
+        Ok(Self { path, file_system })
+    }
+
+    pub fn get_segment_path(&self, file: u32) -> PathBuf {
+        self.path.join(format!("{file:010}.segments"))
+    }
+
+    pub fn get_index_path(&self, file: u32) -> PathBuf {
+        self.path.join(format!("{file:010}.index"))
+    }
+
+    pub fn get_clock_path(&self) -> PathBuf {
+        self.path.join("clock")
+    }
+
+    /// Returns the numbers of the segment files in ascending order.
+    pub fn list_files(&self) -> io::Result<Vec<u32>> {
+        let mut files = Vec::new();
+        for entry in fs::read_dir(&self.path)? {
+            let path = entry?.path();
+            let file = path
+                .file_stem()
+                .and_then(|stem| stem.to_str()?.parse().ok());
+            files.extend(file.filter(|&file| self.get_segment_path(file) == path));
+        }
+        files.sort_unstable();
+        Ok(files)
+    }
+
+    /// Removes a segment file and its index, if they exist.
+    pub fn remove_files(&self, file: u32) -> io::Result<()> {
+        [self.get_index_path(file), self.get_segment_path(file)]
+            .iter()
+            .try_for_each(|path| match self.file_system.remove_file(path) {
+                Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+                result => result,
+            })
+    }
+
+    /// Writes an index or the clock without fsync. Recovery works without either.
+    pub fn write_metadata(&self, path: PathBuf, content: &[u8]) {
+        if let Err(error) = self
+            .file_system
+            .create_file(&path)
+            .and_then(|mut file| file.append(content))
+        {
+            tracing::warn!(path = %path.display(), %error, "cannot write segment store metadata");
+        }
+    }
+
+    pub fn read_segment(
+        &self,
+        location: Location,
+        buffer: &mut Vec<u8>,
+    ) -> Result<Vec<Part>, DiskError> {
+        let path = self.get_segment_path(location.file);
+        buffer.resize(location.length as usize, 0);
+        File::open(&path)
+            .and_then(|file| file.read_exact_at(buffer, location.offset.into()))
+            .and_then(|()| decode_record(buffer).ok_or_else(|| io::Error::new(ErrorKind::InvalidData, "checksum mismatch")))
+            .map_err(|error| {
+                tracing::warn!(path = %path.display(), location.offset, %error, "cannot read a segment");
+                let is_corrupt = matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof | ErrorKind::InvalidData);
+                if is_corrupt || error.raw_os_error() == Some(EIO) { DiskError::Corrupt } else { DiskError::Io }
+            })
+    }
+}

@@ -1,0 +1,164 @@
+//! Encoding of segment files, index files and the clock file. Integers are little-endian.
+
+use bytes::{Buf, BufMut};
+use gust_log::{ChannelId, Hash, Part};
+use gust_swarm::archive::{Location, StoredSegment};
+use gust_wire::SegmentId;
+
+/// Version of the segment, index and clock files.
+pub const SEGMENT_FORMAT_VERSION: u32 = 1;
+/// Magic, version and checksum.
+pub(super) const FILE_HEADER_LENGTH: usize = 16;
+pub(super) const RECORD_HEADER_LENGTH: usize = 111;
+pub(super) const CHECKSUM_LENGTH: usize = 4;
+pub(super) const CLOCK_FILE_LENGTH: usize = FILE_HEADER_LENGTH + 8 + CHECKSUM_LENGTH;
+const FILE_MAGIC: &[u8; 8] = b"GUSTSEGS";
+const RECORD_MAGIC: &[u8; 4] = b"GREC";
+
+/// Describes one record. An index file is a copy of its segment file's record headers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct RecordHeader {
+    pub channel: ChannelId,
+    pub id: SegmentId,
+    pub clock_seconds: u64,
+    /// The record's own offset, so that recovery ignores a record inside a payload.
+    pub offset: u32,
+    /// Length of the record, this header included.
+    pub length: u32,
+    pub body_checksum: u32,
+}
+
+impl RecordHeader {
+    pub fn to_stored_segment(self, file: u32) -> StoredSegment {
+        StoredSegment {
+            channel: self.channel,
+            id: self.id,
+            location: Location {
+                file,
+                offset: self.offset,
+                length: self.length,
+            },
+        }
+    }
+
+    /// Decodes the header that starts `bytes`.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let bytes = bytes
+            .get(..RECORD_HEADER_LENGTH)
+            .filter(|bytes| bytes.starts_with(RECORD_MAGIC))?;
+        let (channel, bytes) = strip_checksum(bytes)?[RECORD_MAGIC.len()..].split_first_chunk()?;
+        let (last_hash, mut bytes) = bytes.split_first_chunk()?;
+        let header = Self {
+            channel: ChannelId(*channel),
+            id: SegmentId {
+                last_hash: Hash(*last_hash),
+                sequence: bytes.get_u64_le(),
+                serial: bytes.get_u64_le(),
+                is_complete: bytes.get_u8() != 0,
+                last_part: bytes.get_u16_le(),
+            },
+            clock_seconds: bytes.get_u64_le(),
+            offset: bytes.get_u32_le(),
+            length: bytes.get_u32_le(),
+            body_checksum: bytes.get_u32_le(),
+        };
+        (header.length as usize > RECORD_HEADER_LENGTH).then_some(header)
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        let mut bytes = [&RECORD_MAGIC[..], &self.channel.0, &self.id.last_hash.0].concat();
+        bytes.put_u64_le(self.id.sequence);
+        bytes.put_u64_le(self.id.serial);
+        bytes.put_u8(self.id.is_complete.into());
+        bytes.put_u16_le(self.id.last_part);
+        bytes.put_u64_le(self.clock_seconds);
+        bytes.put_u32_le(self.offset);
+        bytes.put_u32_le(self.length);
+        bytes.put_u32_le(self.body_checksum);
+        append_checksum(bytes)
+    }
+}
+
+/// Replaces the content of `buffer` with the record of `parts`. Returns `None` if there are none.
+pub(super) fn encode_record(
+    parts: &[Part],
+    clock_seconds: u64,
+    offset: u32,
+    buffer: &mut Vec<u8>,
+) -> Option<RecordHeader> {
+    let last_header = &parts.last()?.header;
+    buffer.resize(RECORD_HEADER_LENGTH, 0);
+    postcard::to_extend(parts, &mut *buffer).ok()?;
+    let header = RecordHeader {
+        channel: last_header.channel,
+        id: SegmentId::from_last_header(last_header),
+        clock_seconds,
+        offset,
+        length: buffer.len().try_into().ok()?,
+        body_checksum: crc32fast::hash(&buffer[RECORD_HEADER_LENGTH..]),
+    };
+    buffer[..RECORD_HEADER_LENGTH].copy_from_slice(&header.encode());
+    Some(header)
+}
+
+/// Returns the body of `record` if both checksums match.
+pub(super) fn verify_record(record: &[u8]) -> Option<&[u8]> {
+    let header = RecordHeader::decode(record)?;
+    let body = &record[RECORD_HEADER_LENGTH..];
+    (record.len() == header.length as usize && crc32fast::hash(body) == header.body_checksum)
+        .then_some(body)
+}
+
+pub(super) fn decode_record(record: &[u8]) -> Option<Vec<Part>> {
+    postcard::from_bytes_exact(verify_record(record)?).ok()
+}
+
+pub(super) fn encode_file_header() -> Vec<u8> {
+    append_checksum([&FILE_MAGIC[..], &SEGMENT_FORMAT_VERSION.to_le_bytes()].concat())
+}
+
+/// Returns the version in the file header that starts `bytes`, unless the header is corrupt.
+pub(super) fn decode_file_version(bytes: &[u8]) -> Option<u32> {
+    let mut version = strip_checksum(bytes.get(..FILE_HEADER_LENGTH)?)?.strip_prefix(FILE_MAGIC)?;
+    Some(version.get_u32_le())
+}
+
+pub(super) fn encode_index(headers: &[RecordHeader]) -> Vec<u8> {
+    encode_metadata(headers.iter().flat_map(RecordHeader::encode))
+}
+
+pub(super) fn decode_index(bytes: &[u8]) -> Option<Vec<RecordHeader>> {
+    decode_metadata(bytes)?
+        .chunks(RECORD_HEADER_LENGTH)
+        .map(RecordHeader::decode)
+        .collect()
+}
+
+pub(super) fn encode_clock(clock_seconds: u64) -> Vec<u8> {
+    encode_metadata(clock_seconds.to_le_bytes())
+}
+
+pub(super) fn decode_clock(bytes: &[u8]) -> Option<u64> {
+    decode_metadata(bytes)?
+        .try_into()
+        .ok()
+        .map(u64::from_le_bytes)
+}
+
+fn encode_metadata(content: impl IntoIterator<Item = u8>) -> Vec<u8> {
+    append_checksum(encode_file_header().into_iter().chain(content).collect())
+}
+
+fn decode_metadata(bytes: &[u8]) -> Option<&[u8]> {
+    strip_checksum(bytes)?.strip_prefix(&*encode_file_header())
+}
+
+fn append_checksum(mut bytes: Vec<u8>) -> Vec<u8> {
+    bytes.put_u32_le(crc32fast::hash(&bytes));
+    bytes
+}
+
+fn strip_checksum(bytes: &[u8]) -> Option<&[u8]> {
+    let (content, checksum) = bytes.split_last_chunk::<CHECKSUM_LENGTH>()?;
+    (crc32fast::hash(content).to_le_bytes() == *checksum).then_some(content)
+}

@@ -1,0 +1,160 @@
+//! The segment store: append-only, time-bucketed files with group fsync and a hard quota.
+//! `docs/storage.md` specifies the formats.
+
+mod directory;
+mod format;
+mod recovery;
+mod writer;
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, mpsc};
+use std::thread::{self, JoinHandle};
+
+use gust_swarm::archive::{DiskRequest, DiskResponse, Location, Recovered};
+
+use crate::{FileSystem, OsFileSystem};
+use directory::Directory;
+pub use format::SEGMENT_FORMAT_VERSION;
+use writer::Writer;
+
+/// Enough concurrent reads of whole segments to saturate an SSD.
+const READER_THREAD_COUNT: usize = 4;
+
+/// Settings of a [`SegmentStore`].
+#[derive(Clone, Debug)]
+pub struct StoreOptions {
+    /// Limit on the total length of the store's files. A write that would exceed it fails.
+    pub quota_bytes: u64,
+    /// Executes every change to the disk.
+    pub file_system: Arc<dyn FileSystem>,
+}
+
+/// Why a [`SegmentStore`] could not be opened.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the error messages document the variants")]
+pub enum SegmentStoreError {
+    #[error("cannot open the segment store at {path}")]
+    Io { path: PathBuf, source: io::Error },
+    #[error("{path} has segment format version {version}; expected {SEGMENT_FORMAT_VERSION}")]
+    UnsupportedVersion { path: PathBuf, version: u32 },
+}
+
+/// Executes an archive's [`DiskRequest`]s on its own threads. Dropping it waits for them.
+#[derive(Debug)]
+pub struct SegmentStore {
+    writer: mpsc::Sender<DiskRequest>,
+    readers: Vec<mpsc::Sender<(u64, Location)>>,
+    /// Declared last, so that the senders are dropped before the threads are joined.
+    _threads: JoinedThreads,
+}
+
+#[derive(Debug, Default)]
+struct JoinedThreads(Vec<JoinHandle<()>>);
+
+impl StoreOptions {
+    /// Returns options for the real file system.
+    pub fn new(quota_bytes: u64) -> Self {
+        Self {
+            quota_bytes,
+            file_system: Arc::new(OsFileSystem),
+        }
+    }
+}
+
+impl SegmentStore {
+    /// Opens or creates the store in `data_directory/segments`, and returns the segments that it
+    /// holds. The store's threads call `on_response` with each response.
+    pub fn open(
+        data_directory: &Path,
+        options: StoreOptions,
+        on_response: impl Fn(DiskResponse) + Send + Sync + 'static,
+    ) -> Result<(Self, Recovered), SegmentStoreError> {
+        let path = data_directory.join("segments");
+        let directory = Directory::create(path.clone(), options.file_system)
+            .map_err(SegmentStoreError::at_path(&path))?;
+        let (recovered, files) = recovery::recover_store(&directory)?;
+        let writer = Writer::new(directory.clone(), files, options.quota_bytes);
+        let store = Self::spawn_threads(writer, &directory, Arc::new(on_response))
+            .map_err(SegmentStoreError::at_path(&path))?;
+        Ok((store, recovered))
+    }
+
+    /// Queues `request` without blocking. The archive bounds the requests that are outstanding.
+    pub fn submit(&self, request: DiskRequest) {
+        let is_queued = match request {
+            DiskRequest::Read { token, location } => self.readers
+                [token as usize % READER_THREAD_COUNT]
+                .send((token, location))
+                .is_ok(),
+            request => self.writer.send(request).is_ok(),
+        };
+        if !is_queued {
+            tracing::error!("a segment store thread has exited; the disk request is dropped");
+        }
+    }
+
+    fn spawn_threads(
+        writer: Writer,
+        directory: &Directory,
+        on_response: Arc<dyn Fn(DiskResponse) + Send + Sync>,
+    ) -> io::Result<Self> {
+        let mut threads = JoinedThreads::default();
+        let mut readers = Vec::new();
+        for _ in 0..READER_THREAD_COUNT {
+            let (sender, requests) = mpsc::channel();
+            let (directory, on_response) = (directory.clone(), on_response.clone());
+            threads
+                .0
+                .push(
+                    thread::Builder::new()
+                        .name("segment-reader".into())
+                        .spawn(move || {
+                            let mut buffer = Vec::new();
+                            for (token, location) in requests {
+                                on_response(DiskResponse::Read {
+                                    token,
+                                    result: directory.read_segment(location, &mut buffer),
+                                });
+                            }
+                        })?,
+                );
+            readers.push(sender);
+        }
+        let (sender, requests) = mpsc::channel();
+        threads.0.push(
+            thread::Builder::new()
+                .name("segment-writer".into())
+                .spawn(move || writer.process_requests(&requests, &*on_response))?,
+        );
+        Ok(Self {
+            writer: sender,
+            readers,
+            _threads: threads,
+        })
+    }
+}
+
+impl SegmentStoreError {
+    fn at_path(path: &Path) -> impl Fn(io::Error) -> Self {
+        move |source| Self::Io {
+            path: path.to_owned(),
+            source,
+        }
+    }
+}
+
+impl Drop for JoinedThreads {
+    fn drop(&mut self) {
+        // `on_response` may hold the last reference to the store, and a thread cannot join itself.
+        for handle in self
+            .0
+            .drain(..)
+            .filter(|handle| handle.thread().id() != thread::current().id())
+        {
+            if handle.join().is_err() {
+                tracing::error!("a segment store thread panicked");
+            }
+        }
+    }
+}
