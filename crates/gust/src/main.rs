@@ -5,6 +5,7 @@
 )]
 
 mod commands;
+mod credentials;
 mod events;
 mod exit;
 mod log_limit;
@@ -27,6 +28,13 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Create, delegate and revoke a channel's keys
+    #[command(subcommand)]
+    Key(commands::key::KeyCommand),
+    /// Sign a stream and publish it
+    Publish(commands::publish::PublishArgs),
+    /// Send your live viewers to another channel
+    Raid(commands::raid::RaidArgs),
     /// Watch a channel, writing its verified payload in order
     Watch(commands::watch::WatchArgs),
     /// Print a channel's verified state
@@ -57,6 +65,9 @@ async fn main() {
 
 async fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
+        Command::Key(command) => commands::key::run_command(command).await,
+        Command::Publish(args) => commands::publish::run_publish(args).await,
+        Command::Raid(args) => commands::raid::run_raid(args).await,
         Command::Watch(args) => commands::watch::run_watch(args).await,
         Command::Status(args) => commands::status::run_status(args).await,
         Command::Relay(command) => commands::relay::run_command(command).await,

@@ -8,6 +8,7 @@ use gust_viewer::{
     ViewerWarning,
 };
 
+use super::generate_seed;
 use crate::{ConnectionFailure, Driver, DriverOptions};
 
 /// Watches one channel at a time, and yields its verified parts in order.
@@ -124,10 +125,4 @@ pub async fn query_status(
             (Some(result), _) => return result.map_err(StatusError::Failed),
         }
     }
-}
-
-fn generate_seed() -> io::Result<[u8; 32]> {
-    let mut seed = [0; 32];
-    getrandom::fill(&mut seed).map_err(io::Error::other)?;
-    Ok(seed)
 }

@@ -1,0 +1,200 @@
+//! Publishes a channel.
+
+use std::path::Path;
+
+use gust_publisher::{
+    Chunk, ChunkError, DiskRequest, DiskResponse, MemoryDisk, Publisher, PublisherConfig,
+    PublisherEvent, StoredState,
+};
+use gust_wire::Now;
+use tokio::sync::mpsc;
+
+use super::generate_seed;
+use super::state_directory::{OpenError, StateDirectory};
+use crate::{ConnectionFailure, Driver, DriverOptions};
+
+/// Disk requests outstanding before input is paused: at most 256 MiB of parts.
+const MAX_PENDING_REQUEST_COUNT: usize = 4096;
+
+/// Signs chunks, delivers them to relays and keeps them until they are saved.
+///
+/// Its connections make progress only while [`Publication::next_event`] is being awaited.
+///
+/// ```no_run
+/// use gust_net::client::Publication;
+/// use gust_publisher::{Chunk, PublisherConfig, PublisherEvent};
+///
+/// # async fn run(config: PublisherConfig) -> Result<(), Box<dyn std::error::Error>> {
+/// let mut publication = Publication::open(config, Some("state".as_ref()), Default::default())?;
+/// publication.push_chunk(Chunk::from_bytes("hello", publication.now().instant))?;
+/// publication.finish();
+/// loop {
+///     if let PublisherEvent::Stopped(result) = publication.next_event().await {
+///         publication.close().await;
+///         return Ok(result?);
+///     }
+/// }
+/// # }
+/// ```
+pub struct Publication {
+    driver: Driver<Publisher>,
+    disk: Disk,
+}
+
+enum Disk {
+    Memory(MemoryDisk),
+    Thread(DiskThread),
+}
+
+/// Executes requests off the runtime, so that an fsync never delays a part.
+struct DiskThread {
+    requests: mpsc::UnboundedSender<DiskRequest>,
+    /// One message for each request.
+    completions: mpsc::UnboundedReceiver<Option<DiskResponse>>,
+    pending_count: usize,
+}
+
+impl Publication {
+    /// Starts publishing. Without `state_directory`, unsaved segments do not survive the process.
+    /// Blocks while it verifies the spool of an earlier run.
+    pub fn open(
+        config: PublisherConfig,
+        state_directory: Option<&Path>,
+        options: DriverOptions,
+    ) -> Result<Self, OpenError> {
+        let (disk, stored) = match state_directory {
+            None => (Disk::Memory(MemoryDisk::default()), StoredState::default()),
+            Some(root) => {
+                let (directory, stored) =
+                    StateDirectory::open(root, config.credentials.channel(), &config.network)?;
+                (Disk::Thread(DiskThread::spawn(directory)), stored)
+            }
+        };
+        let seed = generate_seed().map_err(OpenError::Random)?;
+        let publisher = Publisher::new(options.clock.now(), config, stored, seed);
+        Ok(Self {
+            driver: Driver::new(publisher, options),
+            disk,
+        })
+    }
+
+    /// Returns the state machine, for its status and session key.
+    pub fn publisher(&self) -> &Publisher {
+        self.driver.node()
+    }
+
+    /// Reads the clock on which capture instants are given.
+    pub fn now(&self) -> Now {
+        self.driver.now()
+    }
+
+    /// Returns whether [`Self::push_chunk`] has room. If not, await an event and ask again.
+    pub fn is_accepting_input(&self) -> bool {
+        let is_disk_behind = matches!(&self.disk, Disk::Thread(thread) if thread.pending_count >= MAX_PENDING_REQUEST_COUNT);
+        self.publisher().is_accepting_input() && !is_disk_behind
+    }
+
+    /// See [`Publisher::push_chunk`].
+    pub fn push_chunk(&mut self, chunk: Chunk) -> Result<(), ChunkError> {
+        let now = self.now();
+        self.driver.node_mut().push_chunk(now, chunk)
+    }
+
+    /// See [`Publisher::finish`].
+    pub fn finish(&mut self) {
+        let now = self.now();
+        self.driver.node_mut().finish(now);
+    }
+
+    /// See [`Publisher::rotate_key`].
+    pub fn rotate_key(&mut self) {
+        let now = self.now();
+        self.driver.node_mut().rotate_key(now);
+    }
+
+    /// Performs I/O until there is an event. Cancel-safe.
+    pub async fn next_event(&mut self) -> PublisherEvent {
+        loop {
+            self.submit_disk_requests();
+            if let Some(event) = self.driver.node_mut().poll_event() {
+                return event;
+            }
+            let Disk::Thread(thread) = &mut self.disk else {
+                self.driver.step().await;
+                continue;
+            };
+            tokio::select! {
+                biased;
+                Some(response) = thread.receive_completion() => self.deliver_response(response),
+                () = self.driver.step() => {}
+            }
+        }
+    }
+
+    /// Returns the latest connection failure, which explains an unreachable network.
+    pub fn last_failure(&self) -> Option<&ConnectionFailure> {
+        self.driver.last_failure()
+    }
+
+    /// Drops the connections, completes the pending disk writes and unlocks the state directory.
+    pub async fn close(mut self) {
+        self.submit_disk_requests();
+        drop(self.driver);
+        if let Disk::Thread(DiskThread {
+            requests,
+            mut completions,
+            ..
+        }) = self.disk
+        {
+            drop(requests);
+            while completions.recv().await.is_some() {}
+        }
+    }
+
+    fn submit_disk_requests(&mut self) {
+        while let Some(request) = self.driver.node_mut().poll_disk_request() {
+            match &mut self.disk {
+                Disk::Memory(disk) => {
+                    let response = disk.execute_request(request);
+                    self.deliver_response(response);
+                }
+                Disk::Thread(thread) => {
+                    thread.pending_count += usize::from(thread.requests.send(request).is_ok())
+                }
+            }
+        }
+    }
+
+    fn deliver_response(&mut self, response: Option<DiskResponse>) {
+        if let Some(response) = response {
+            let now = self.now();
+            self.driver.node_mut().handle_disk_response(now, response);
+        }
+    }
+}
+
+impl DiskThread {
+    fn spawn(mut directory: StateDirectory) -> Self {
+        let (requests, mut request_receiver) = mpsc::unbounded_channel();
+        let (completion_sender, completions) = mpsc::unbounded_channel();
+        std::thread::spawn(move || {
+            while let Some(request) = request_receiver.blocking_recv() {
+                // The writes of a dropped publication are completed all the same.
+                let _ = completion_sender.send(directory.execute_request(request));
+            }
+            // Unlocks the directory before the closed channel lets `close` return.
+            drop(directory);
+        });
+        Self {
+            requests,
+            completions,
+            pending_count: 0,
+        }
+    }
+
+    async fn receive_completion(&mut self) -> Option<Option<DiskResponse>> {
+        let response = self.completions.recv().await?;
+        self.pending_count -= 1;
+        Some(response)
+    }
+}

@@ -1,0 +1,215 @@
+//! A publisher's files: `CHANNEL/state.toml` and `CHANNEL/spool-NETWORK/SEQUENCE.segment`.
+
+use std::fs::{self, DirBuilder, File, TryLockError};
+use std::io::{self, Write};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use gust_log::{ChannelId, ChannelVerifier, Part, Position, PublicKey};
+use gust_publisher::{
+    DiskRequest, DiskResponse, MemoryDisk, PublisherState, SpooledSegment, StoredState,
+};
+use gust_wire::Network;
+
+use crate::files::TomlFile;
+
+/// A segment file is this magic, the version, and the postcard encoding of each part. Signatures
+/// and hashes take the role of checksums.
+const SEGMENT_MAGIC: &[u8; 8] = b"GUSTSPOL";
+const SEGMENT_VERSION: u8 = 1;
+const SEGMENT_SUFFIX: &str = ".segment";
+
+impl TomlFile for PublisherState {
+    const FORMAT: &'static str = "gust-publisher-state";
+}
+
+/// Why a [`super::Publication`] could not be opened.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the error messages document the variants")]
+pub enum OpenError {
+    #[error("another encoder is publishing this channel from the state directory {}", .0.display())]
+    Locked(PathBuf),
+    #[error("cannot use the state directory {}", .0.display())]
+    StateDirectory(PathBuf, #[source] io::Error),
+    #[error("cannot read the system's random source")]
+    Random(#[source] io::Error),
+}
+
+/// Returns the subdirectory of `state_directory` that holds the files of `channel`.
+pub fn get_channel_directory(state_directory: &Path, channel: ChannelId) -> PathBuf {
+    state_directory.join(channel.to_string().trim_start_matches("did:key:"))
+}
+
+/// One channel's directory, locked against other processes.
+pub(super) struct StateDirectory {
+    channel: ChannelId,
+    state_path: PathBuf,
+    spool_directory: PathBuf,
+    /// Holds the parts that could not be written, so that a full disk loses nothing.
+    unwritten: MemoryDisk,
+    /// The segment whose write failed. Its later parts must not follow a torn record.
+    failed_sequence: Option<u64>,
+    has_reported_failure: bool,
+    _lock: File,
+}
+
+impl StateDirectory {
+    pub fn open(
+        root: &Path,
+        channel: ChannelId,
+        network: &Network,
+    ) -> Result<(Self, StoredState), OpenError> {
+        let create_error = |error| OpenError::StateDirectory(root.to_owned(), error);
+        let channel_directory = get_channel_directory(root, channel);
+        // Media spooled for a private network must never be offered to another one.
+        let authority = network.authorities.first().unwrap_or(&PublicKey([0; 32]));
+        let spool_directory = channel_directory.join(format!("spool-{authority:.16}"));
+        DirBuilder::new()
+            .recursive(true)
+            .mode(0o700)
+            .create(&spool_directory)
+            .map_err(create_error)?;
+        let lock = File::open(&channel_directory).map_err(create_error)?;
+        lock.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => OpenError::Locked(root.to_owned()),
+            TryLockError::Error(error) => create_error(error),
+        })?;
+        let directory = Self {
+            channel,
+            state_path: channel_directory.join("state.toml"),
+            spool_directory,
+            unwritten: MemoryDisk::default(),
+            failed_sequence: None,
+            has_reported_failure: false,
+            _lock: lock,
+        };
+        let stored = StoredState {
+            state: directory.read_state(),
+            segments: directory.scan_spool().map_err(create_error)?,
+        };
+        Ok((directory, stored))
+    }
+
+    /// Executes one request. A failure is logged once, and publishing continues from memory.
+    pub fn execute_request(&mut self, request: DiskRequest) -> Option<DiskResponse> {
+        let result = match request {
+            DiskRequest::WriteState(state) => {
+                state.write_file(&self.state_path).map_err(io::Error::other)
+            }
+            DiskRequest::AppendPart(part) => self.append_part(part),
+            DiskRequest::SyncSegment(sequence) => {
+                [&self.get_segment_path(sequence), &self.spool_directory]
+                    .into_iter()
+                    .try_for_each(|path| File::open(path)?.sync_all())
+            }
+            DiskRequest::ReadSegment(sequence) => {
+                let mut parts = self.read_segment(sequence).unwrap_or_default();
+                parts.extend(self.unwritten.execute_request(request)?.parts);
+                return Some(DiskResponse { sequence, parts });
+            }
+            DiskRequest::RemoveSegment(sequence) => {
+                self.unwritten.execute_request(request);
+                fs::remove_file(self.get_segment_path(sequence))
+            }
+        };
+        if let Err(error) = result
+            && !std::mem::replace(&mut self.has_reported_failure, true)
+        {
+            tracing::warn!(%error, "cannot write {}; unsaved segments stay in memory and will not survive a restart", self.spool_directory.display());
+        }
+        None
+    }
+
+    fn read_state(&self) -> PublisherState {
+        PublisherState::read_file(&self.state_path).unwrap_or_else(|error| {
+            if !error.is_not_found() {
+                tracing::warn!("{error}; starting from the relays' state");
+            }
+            PublisherState::default()
+        })
+    }
+
+    fn scan_spool(&self) -> io::Result<Vec<SpooledSegment>> {
+        let mut segments = Vec::new();
+        for entry in fs::read_dir(&self.spool_directory)? {
+            let entry = entry?;
+            let name = entry.file_name();
+            let Some(sequence) = name
+                .to_str()
+                .and_then(|name| name.strip_suffix(SEGMENT_SUFFIX)?.parse().ok())
+            else {
+                continue;
+            };
+            match SpooledSegment::from_parts(&self.read_segment(sequence)?) {
+                Some(segment) => segments.push(segment),
+                None => {
+                    tracing::warn!(
+                        "removing {}, which holds no valid part",
+                        entry.path().display()
+                    );
+                    fs::remove_file(entry.path())?;
+                }
+            }
+        }
+        Ok(segments)
+    }
+
+    fn append_part(&mut self, part: Part) -> io::Result<()> {
+        let sequence = part.header.position.sequence;
+        let mut result = Ok(());
+        if self.failed_sequence != Some(sequence) {
+            result = self
+                .write_part(&part)
+                .inspect_err(|_| self.failed_sequence = Some(sequence));
+        }
+        if self.failed_sequence == Some(sequence) {
+            self.unwritten
+                .execute_request(DiskRequest::AppendPart(part));
+        }
+        result
+    }
+
+    fn write_part(&self, part: &Part) -> io::Result<()> {
+        let position = part.header.position;
+        let bytes = match position.part {
+            0 => postcard::to_vec(&(SEGMENT_MAGIC, SEGMENT_VERSION, part)),
+            _ => postcard::to_vec(part),
+        };
+        let mut file = File::options()
+            .create(true)
+            .append(true)
+            .open(self.get_segment_path(position.sequence))?;
+        file.write_all(&bytes.map_err(io::Error::other)?)
+    }
+
+    /// Returns the parts that precede the first torn or corrupt one.
+    fn read_segment(&self, sequence: u64) -> io::Result<Vec<Part>> {
+        let path = self.get_segment_path(sequence);
+        let bytes = fs::read(&path)?;
+        let mut remaining = match bytes.strip_prefix(SEGMENT_MAGIC) {
+            Some([SEGMENT_VERSION, records @ ..]) => records,
+            Some([version, ..]) => {
+                return Err(io::Error::other(format!(
+                    "{} has version {version} and this program reads version {SEGMENT_VERSION}",
+                    path.display()
+                )));
+            }
+            _ => &[],
+        };
+        let mut verifier = ChannelVerifier::new(self.channel);
+        let mut parts = Vec::new();
+        while let Ok((part, rest)) = postcard::take_from_bytes::<Part>(remaining)
+            && part.header.position == Position::new(sequence, parts.len() as u16)
+            && let Ok(part) = verifier.verify_part(part)
+        {
+            parts.push(part.to_part());
+            remaining = rest;
+        }
+        Ok(parts)
+    }
+
+    fn get_segment_path(&self, sequence: u64) -> PathBuf {
+        self.spool_directory
+            .join(format!("{sequence}{SEGMENT_SUFFIX}"))
+    }
+}

@@ -1,0 +1,93 @@
+//! Submits control records and raid notices.
+
+use std::io;
+use std::time::Duration;
+
+use gust_log::{ControlRecord, Delegated, RaidNotice};
+use gust_publisher::{RaidSender, SubmitError, SubmitProgress, Submitter};
+use gust_wire::{Network, Node};
+
+use super::generate_seed;
+use crate::{Driver, DriverOptions};
+
+/// Time in which some relay must answer.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// Time in which three domains must store a record. It outlasts the restart of a relay.
+const SUBMIT_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Why a record or notice was not delivered.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the error messages document the variants")]
+pub enum DeliveryError {
+    #[error("cannot read the system's random source")]
+    Random(#[from] io::Error),
+    #[error("no relay of the network is reachable; the last failure was {0}")]
+    Unreachable(String),
+    #[error(transparent)]
+    NotStored(#[from] SubmitError),
+}
+
+/// Submits `record`, and returns once relays in three certified domains hold it durably.
+/// `on_progress` is called whenever another relay has stored it.
+pub async fn submit_record(
+    network: &Network,
+    record: ControlRecord,
+    options: DriverOptions,
+    mut on_progress: impl FnMut(SubmitProgress),
+) -> Result<SubmitProgress, DeliveryError> {
+    let start = options.clock.now();
+    let mut driver = Driver::new(
+        Submitter::new(start, network, record, generate_short_seed()?),
+        options,
+    );
+    let mut progress = SubmitProgress::default();
+    loop {
+        if let Some(result) = driver.node().result() {
+            return Ok(result?);
+        }
+        let elapsed = driver.now().instant - start.instant;
+        if progress.relay_count == 0 && elapsed >= CONNECT_TIMEOUT {
+            return Err(explain_unreachable(&driver));
+        }
+        if elapsed >= SUBMIT_TIMEOUT {
+            return Err(SubmitError::TooFewDomains(progress).into());
+        }
+        driver.step().await;
+        if driver.node().progress() != progress {
+            progress = driver.node().progress();
+            on_progress(progress);
+        }
+    }
+}
+
+/// Sends `notice` to the homes of the channel that signed it. Returns how many relays received it.
+pub async fn send_raid_notice(
+    network: &Network,
+    notice: Delegated<RaidNotice>,
+    options: DriverOptions,
+) -> Result<usize, DeliveryError> {
+    let start = options.clock.now();
+    let mut driver = Driver::new(
+        RaidSender::new(start, network, notice, generate_short_seed()?),
+        options,
+    );
+    while !driver.node().is_finished() && driver.now().instant - start.instant < CONNECT_TIMEOUT {
+        driver.step().await;
+    }
+    match driver.node().delivered_count() {
+        0 => Err(explain_unreachable(&driver)),
+        count => Ok(count),
+    }
+}
+
+fn explain_unreachable(driver: &Driver<impl Node>) -> DeliveryError {
+    DeliveryError::Unreachable(
+        driver
+            .last_failure()
+            .map_or("a timeout".into(), ToString::to_string),
+    )
+}
+
+fn generate_short_seed() -> io::Result<u64> {
+    Ok(u64::from_le_bytes(generate_seed()?.as_chunks().0[0]))
+}

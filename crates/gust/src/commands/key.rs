@@ -1,0 +1,222 @@
+//! `gust key`: creates, delegates and revokes a channel's keys.
+
+use std::path::PathBuf;
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::ensure;
+use clap::{Args, Subcommand};
+use gust_log::{
+    CLOCK_TOLERANCE_SECONDS, ChannelId, ControlRecord, Revocation, SAVED_DOMAIN_COUNT, SecretKey,
+    Signed,
+};
+use gust_net::DriverOptions;
+use gust_net::client::{get_channel_directory, query_status, submit_record};
+use gust_net::files::{TomlFile, generate_secret_key};
+use gust_publisher::{MAX_KEY_LIFETIME, SubmitProgress, delegate_key};
+use gust_viewer::{ChannelStatus, ViewerConfig};
+use gust_wire::Network;
+use serde::{Deserialize, Serialize};
+
+use crate::credentials::{
+    IdentityOption, create_identity_file, read_session_key, write_session_key,
+};
+use crate::options::{NetworkOption, get_state_home, get_unix_ms};
+
+#[derive(Subcommand)]
+pub enum KeyCommand {
+    /// Create a channel's identity key and print the channel ID
+    Generate {
+        /// File to create; an existing file is never overwritten
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+    },
+    /// Create a session key for an encoder that must not hold the identity key
+    Delegate(DelegateArgs),
+    /// Revoke session keys
+    Revoke(RevokeArgs),
+}
+
+#[derive(Args)]
+pub struct DelegateArgs {
+    #[command(flatten)]
+    identity: IdentityOption,
+    /// Lifetime of the key from now, at most 24h
+    #[arg(long, default_value = "4h", value_name = "DURATION", value_parser = parse_key_lifetime)]
+    valid_for: Duration,
+    /// Session key file to write
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+}
+
+#[derive(Args)]
+pub struct RevokeArgs {
+    #[command(flatten)]
+    identity: IdentityOption,
+    #[command(flatten)]
+    network: NetworkOption,
+    /// Revoke this key and all older ones [default: every key issued so far]
+    #[arg(long, value_name = "FILE")]
+    session_key: Option<PathBuf>,
+    /// Revoke all past and future keys, because the identity key leaked. This ends the channel for good
+    #[arg(long, conflicts_with = "session_key")]
+    retire_channel: bool,
+}
+
+/// The highest serial or floor that this machine has signed for a channel. It keeps offline
+/// delegations and revocations in order when the clock steps back.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct SerialFile {
+    highest_serial: u64,
+}
+
+impl TomlFile for SerialFile {
+    const FORMAT: &'static str = "gust-key-serial";
+}
+
+pub async fn run_command(command: KeyCommand) -> anyhow::Result<()> {
+    match command {
+        KeyCommand::Generate { output } => {
+            let identity = generate_secret_key()?;
+            let channel = ChannelId::from(identity.public_key());
+            create_identity_file(&output, identity)?;
+            println!("{channel}");
+            Ok(())
+        }
+        KeyCommand::Delegate(args) => run_delegate(args),
+        KeyCommand::Revoke(args) => run_revoke(args).await,
+    }
+}
+
+/// Parses a duration between 1 s and 24 h.
+pub fn parse_key_lifetime(text: &str) -> anyhow::Result<Duration> {
+    let lifetime = humantime::parse_duration(text)?;
+    ensure!(
+        (Duration::from_secs(1)..=MAX_KEY_LIFETIME).contains(&lifetime),
+        "a key lasts between 1s and 24h"
+    );
+    Ok(lifetime)
+}
+
+fn run_delegate(args: DelegateArgs) -> anyhow::Result<()> {
+    let identity = args.identity.read_identity()?;
+    let channel = identity.public_key().into();
+    let serial = compute_next_serial(channel);
+    let sequence = get_unix_ms() / 1000;
+    let last_sequence = sequence + args.valid_for.as_secs();
+    // The range starts early in case this machine's clock is fast.
+    let sequences = sequence.saturating_sub(CLOCK_TOLERANCE_SECONDS)..=last_sequence;
+    write_session_key(
+        &args.output,
+        delegate_key(&identity, generate_secret_key()?, sequences, serial, 0),
+    )?;
+    record_serial(channel, serial);
+    let expiry = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(last_sequence));
+    eprintln!(
+        "Wrote {}: key serial {serial}, valid until {expiry}",
+        args.output.display()
+    );
+    Ok(())
+}
+
+async fn run_revoke(args: RevokeArgs) -> anyhow::Result<()> {
+    let identity = args.identity.read_identity()?;
+    let channel = ChannelId::from(identity.public_key());
+    let network = args.network.read_network()?;
+    if args.retire_channel {
+        return submit_revocation(&identity, &network, u64::MAX).await;
+    }
+    if let Some(path) = &args.session_key {
+        let delegation = read_session_key(path)?.delegation;
+        ensure!(
+            delegation.channel == channel,
+            "{} belongs to channel {}, but the identity key is for {channel}",
+            path.display(),
+            delegation.channel
+        );
+        return submit_revocation(&identity, &network, delegation.serial + 1).await;
+    }
+    // The first floor goes out at once. The status shows afterwards whether it was high enough.
+    let floor = compute_next_serial(channel);
+    record_serial(channel, floor);
+    let (result, status) = tokio::join!(
+        submit_revocation(&identity, &network, floor),
+        query_status(ViewerConfig::new(&network), channel)
+    );
+    result?;
+    let status = status.inspect_err(|error| {
+        tracing::warn!("cannot check for keys that are newer than this machine's clock: {error}")
+    });
+    let Some(floor) = status
+        .ok()
+        .and_then(|status| find_higher_floor(&status, floor))
+    else {
+        return Ok(());
+    };
+    eprintln!("The channel has a key that is newer than this machine's clock; revoking it too");
+    record_serial(channel, floor);
+    submit_revocation(&identity, &network, floor).await
+}
+
+/// Returns the floor that revokes the keys in `status` that `floor` missed. A key that carries
+/// `floor` was issued in response to it.
+fn find_higher_floor(status: &ChannelStatus, floor: u64) -> Option<u64> {
+    let proof_headers = status
+        .proof
+        .iter()
+        .flat_map(|proof| [&proof.first, &proof.second]);
+    proof_headers
+        .chain(status.head.as_deref())
+        .filter(|header| header.serial() >= floor && header.delegation.revocation_floor != floor)
+        .map(|header| header.serial() + 1)
+        .max()
+}
+
+async fn submit_revocation(
+    identity: &SecretKey,
+    network: &Network,
+    floor: u64,
+) -> anyhow::Result<()> {
+    let revocation = Revocation {
+        channel: identity.public_key().into(),
+        floor,
+    };
+    let record = ControlRecord::Revocation(Signed::sign(revocation, identity));
+    eprintln!("Revoking every key with a serial below {floor}");
+    let mut reported_count = 0;
+    let report_progress = |SubmitProgress { domain_count, .. }| {
+        if (reported_count + 1..=SAVED_DOMAIN_COUNT).contains(&domain_count) {
+            reported_count = domain_count;
+            eprintln!("Stored in {domain_count} of {SAVED_DOMAIN_COUNT} failure domains");
+        }
+    };
+    let SubmitProgress {
+        relay_count,
+        domain_count,
+    } = submit_record(network, record, DriverOptions::default(), report_progress).await?;
+    eprintln!(
+        "Revoked: {relay_count} relays in {domain_count} failure domains hold the revocation and pass it on"
+    );
+    Ok(())
+}
+
+fn get_serial_path(channel: ChannelId) -> anyhow::Result<PathBuf> {
+    Ok(get_channel_directory(&get_state_home()?, channel).join("serial.toml"))
+}
+
+/// Returns a value above every serial issued so far, as far as this machine knows.
+fn compute_next_serial(channel: ChannelId) -> u64 {
+    let file = get_serial_path(channel).and_then(|path| Ok(SerialFile::read_file(&path)?));
+    get_unix_ms()
+        .max(file.map_or(0, |file| file.highest_serial))
+        .saturating_add(1)
+}
+
+/// A read-only home directory must not prevent a revocation, so a failure is only logged.
+fn record_serial(channel: ChannelId, highest_serial: u64) {
+    let result = get_serial_path(channel)
+        .and_then(|path| Ok(SerialFile { highest_serial }.write_file(&path)?));
+    if let Err(error) = result {
+        tracing::warn!("{error:#}");
+    }
+}

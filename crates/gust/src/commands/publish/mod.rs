@@ -1,0 +1,205 @@
+//! `gust publish`: signs a stream and delivers it to the channel's relays.
+
+mod report;
+mod source;
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, bail, ensure};
+use clap::{ArgGroup, Args, value_parser};
+use gust_net::DriverOptions;
+use gust_net::client::{OpenError, Publication};
+use gust_publisher::{
+    DEFAULT_MAX_SPOOL_BYTES, PublishError, PublisherConfig, PublisherEvent, PublisherPhase,
+};
+use tokio::time::{MissedTickBehavior, interval, sleep};
+
+use self::report::Reporter;
+use self::source::Source;
+use super::key::parse_key_lifetime;
+use crate::credentials::CredentialOptions;
+use crate::events::EventWriter;
+use crate::options::{NetworkOption, create_share_link, get_state_home};
+use crate::shutdown::ShutdownSignal;
+
+/// Time in which a first home must accept the channel.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// Time after a stop signal in which a broadcast may still start, to publish the queued input.
+const STOP_START_TIMEOUT: Duration = Duration::from_secs(3);
+const STATUS_INTERVAL: Duration = Duration::from_millis(200);
+const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Args)]
+#[command(group = ArgGroup::new("source").required(true))]
+pub struct PublishArgs {
+    #[command(flatten)]
+    network: NetworkOption,
+    #[command(flatten)]
+    credentials: CredentialOptions,
+    /// Publish the bytes of this file unchanged; - is standard input
+    #[arg(long, group = "source", value_name = "FILE")]
+    input: Option<PathBuf>,
+    /// Publish random bytes
+    #[arg(long, group = "source")]
+    synthetic: bool,
+    /// Bits per second of --synthetic, such as 800k or 2.5M
+    #[arg(long, default_value = "2M", conflicts_with = "input", value_parser = source::parse_bitrate)]
+    bitrate: u64,
+    /// Length of the --synthetic stream [default: until interrupted]
+    #[arg(long, conflicts_with = "input", value_parser = humantime::parse_duration)]
+    duration: Option<Duration>,
+    /// Media per signed part, from 20ms to 1s. Shorter parts lower the delay and cost relays more
+    #[arg(long, default_value = "200ms", value_name = "DURATION", value_parser = parse_part_duration)]
+    part_duration: Duration,
+    /// Lifetime of the session keys that are issued automatically with --identity
+    #[arg(long, default_value = "10m", conflicts_with = "session_key", value_name = "DURATION", value_parser = parse_key_lifetime)]
+    key_lifetime: Duration,
+    /// Directory for the high-water mark and unsaved segments [default: ~/.local/state/gust]
+    #[arg(long, env = "GUST_STATE_DIRECTORY", value_name = "DIR")]
+    state_directory: Option<PathBuf>,
+    /// Limit on unsaved segments, in MiB. Input is paused at the limit
+    #[arg(long, default_value_t = DEFAULT_MAX_SPOOL_BYTES >> 20, value_name = "MIB", value_parser = value_parser!(u64).range(16..=1 << 16))]
+    spool_mib: u64,
+    /// Write events to this file as JSON Lines
+    #[arg(long, value_name = "FILE")]
+    events: Option<PathBuf>,
+}
+
+pub async fn run_publish(args: PublishArgs) -> anyhow::Result<()> {
+    let mut shutdown = ShutdownSignal::new()?;
+    let credentials = args.credentials.read_credentials()?;
+    let config = PublisherConfig {
+        key_lifetime: args.key_lifetime,
+        max_spool_bytes: args.spool_mib << 20,
+        connect_timeout: Some(CONNECT_TIMEOUT),
+        ..PublisherConfig::new(args.network.read_network()?, credentials)
+    };
+    let state_directory = args
+        .state_directory
+        .clone()
+        .map_or_else(get_state_home, Ok)?;
+    let mut reporter = Reporter::new(EventWriter::create(args.events.as_deref())?)?;
+    // Both steps can wait: for the writer of a named pipe, and for another encoder.
+    let open_both = async {
+        anyhow::Ok((
+            open_source(&args).await?,
+            open_publication(&config, &state_directory).await?,
+        ))
+    };
+    let (source, mut publication) = tokio::select! {
+        result = open_both => result?,
+        () = shutdown.recv() => bail!("interrupted before the broadcast started"),
+    };
+    eprintln!(
+        "Share link: {}",
+        create_share_link(config.credentials.channel(), &config.network)
+    );
+    let result = forward_source(source, &mut publication, &mut reporter, &mut shutdown).await;
+    let status = publication.publisher().status();
+    publication.close().await;
+    if status.unsaved_segment_count > 0 {
+        reporter.print_line(&format!(
+            "{} unsaved segments stay in {}; the next `gust publish` offers them again",
+            status.unsaved_segment_count,
+            state_directory.display()
+        ));
+    } else if let Some(sequence) = status.saved_through {
+        reporter.print_line(&format!("Saved through sequence {sequence}"));
+    }
+    result
+}
+
+async fn open_source(args: &PublishArgs) -> anyhow::Result<Source> {
+    match &args.input {
+        Some(path) => source::open_input(path, args.part_duration).await,
+        None => Ok(source::start_synthetic(
+            args.bitrate,
+            args.part_duration,
+            args.duration,
+        )),
+    }
+}
+
+/// Waits for an encoder that uses the same state directory, as the publisher does for a remote one.
+async fn open_publication(
+    config: &PublisherConfig,
+    state_directory: &Path,
+) -> anyhow::Result<Publication> {
+    let mut has_warned = false;
+    loop {
+        match Publication::open(
+            config.clone(),
+            Some(state_directory),
+            DriverOptions::default(),
+        ) {
+            Err(error @ OpenError::Locked(_)) => {
+                if !std::mem::replace(&mut has_warned, true) {
+                    eprintln!(
+                        "warning: {error}; waiting until it stops. If it is not yours, run `gust key revoke`"
+                    );
+                }
+                sleep(LOCK_RETRY_INTERVAL).await;
+            }
+            result => return Ok(result?),
+        }
+    }
+}
+
+/// Runs until the publisher stops. The first signal ends the input, and the second gives up.
+async fn forward_source(
+    mut source: Source,
+    publication: &mut Publication,
+    reporter: &mut Reporter,
+    shutdown: &mut ShutdownSignal,
+) -> anyhow::Result<()> {
+    let mut status_timer = interval(STATUS_INTERVAL);
+    status_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut input_result = Ok(());
+    let mut start_deadline = None;
+    loop {
+        tokio::select! {
+            event = publication.next_event() => match event {
+                PublisherEvent::Stopped(result) => return result.map_err(|error| explain_error(error, publication)).and(input_result),
+                event => reporter.report_event(event)?,
+            },
+            chunk = source.chunks.recv(), if publication.is_accepting_input() => match chunk {
+                Some(Ok(chunk)) => publication.push_chunk(chunk)?,
+                Some(Err(error)) => {
+                    input_result = Err(error).context("cannot read the input");
+                    publication.finish();
+                }
+                None => publication.finish(),
+            },
+            () = shutdown.recv() => {
+                ensure!(source.request_stop(), "interrupted before everything was saved");
+                start_deadline = Some(tokio::time::Instant::now() + STOP_START_TIMEOUT);
+                reporter.print_line("Ending the broadcast once it is saved; interrupt again to stop now");
+            }
+            now = status_timer.tick() => {
+                let status = publication.publisher().status();
+                let is_overdue = start_deadline.is_some_and(|deadline| now >= deadline);
+                ensure!(!(is_overdue && status.phase == PublisherPhase::Starting), "interrupted before the broadcast started");
+                reporter.show_status(&status, &source.detail.borrow());
+            }
+        }
+    }
+}
+
+fn explain_error(error: PublishError, publication: &Publication) -> anyhow::Error {
+    match (error, publication.last_failure()) {
+        (PublishError::Unreachable, Some(failure)) => {
+            anyhow!("{error}; the last failure was {failure}")
+        }
+        _ => error.into(),
+    }
+}
+
+fn parse_part_duration(text: &str) -> anyhow::Result<Duration> {
+    let duration = humantime::parse_duration(text)?;
+    ensure!(
+        (20..=1000).contains(&duration.as_millis()),
+        "a part lasts between 20ms and 1s"
+    );
+    Ok(duration)
+}

@@ -1,0 +1,154 @@
+//! What `gust publish` shows: the events file, warnings and the status line.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use gust_log::ControlRecord;
+use gust_publisher::{PublisherEvent, PublisherPhase, PublisherStatus, PublisherWarning, Receipt};
+use indicatif::{DecimalBytes, HumanDuration, ProgressBar, ProgressStyle};
+use serde_json::json;
+
+use crate::events::EventWriter;
+use crate::options::get_unix_ms;
+
+/// The bitrate is averaged over two keyframe intervals of a typical stream.
+const BITRATE_WINDOW: Duration = Duration::from_secs(4);
+/// Interval between status lines when standard error is not a terminal.
+const LOG_INTERVAL: Duration = Duration::from_secs(10);
+/// The open segment and its predecessor are normally unsaved.
+const NORMAL_UNSAVED_COUNT: usize = 2;
+
+pub struct Reporter {
+    events: EventWriter,
+    status_line: ProgressBar,
+    /// Totals of published bytes within the bitrate window.
+    byte_counts: VecDeque<(Instant, u64)>,
+    logged_at: Instant,
+}
+
+impl Reporter {
+    pub fn new(events: EventWriter) -> anyhow::Result<Self> {
+        let status_line =
+            ProgressBar::new_spinner().with_style(ProgressStyle::with_template("{wide_msg}")?);
+        Ok(Self {
+            events,
+            status_line,
+            byte_counts: VecDeque::new(),
+            logged_at: Instant::now(),
+        })
+    }
+
+    pub fn report_event(&mut self, event: PublisherEvent) -> anyhow::Result<()> {
+        let (name, fields) = match event {
+            PublisherEvent::Published(part) => {
+                let position = part.header.position;
+                if part.header.is_broadcast_start() {
+                    self.print_line(&format!("Live from sequence {}", position.sequence));
+                }
+                (
+                    "published",
+                    json!({"sequence": position.sequence, "part": position.part, "length": part.payload.len()}),
+                )
+            }
+            PublisherEvent::Saved { last, receipts } => {
+                let to_json = |receipt: &Receipt| json!({"relay": receipt.record.relay, "domain": receipt.domain});
+                let receipts: Vec<_> = receipts.iter().map(to_json).collect();
+                (
+                    "saved",
+                    json!({"sequence": last.position.sequence, "receipts": receipts}),
+                )
+            }
+            PublisherEvent::KeyChanged(delegation) => (
+                "key",
+                json!({"serial": delegation.serial, "first_sequence": delegation.first_sequence, "last_sequence": delegation.last_sequence}),
+            ),
+            PublisherEvent::PushHomeChanged(relay) => ("push_home", json!({"relay": relay})),
+            PublisherEvent::Abandoned { sequence, reason } => {
+                self.status_line
+                    .suspend(|| tracing::warn!("segment {sequence} is not saved: {reason}"));
+                (
+                    "abandoned",
+                    json!({"sequence": sequence, "message": reason.to_string()}),
+                )
+            }
+            PublisherEvent::Warning(warning) => return self.report_warning(warning),
+            PublisherEvent::Revocation(record) => {
+                self.print_line(&format!(
+                    "Keys with a serial below {} are revoked",
+                    record.version()
+                ));
+                return self.events.write_record(&record);
+            }
+            PublisherEvent::Conflict(proof) => {
+                return self.events.write_record(&ControlRecord::Conflict(proof));
+            }
+            PublisherEvent::Receipt(_) | PublisherEvent::Stopped(_) => return Ok(()),
+        };
+        self.events.write_event(name, fields)
+    }
+
+    /// Prints a line above the status line.
+    pub fn print_line(&self, line: &str) {
+        self.status_line.suspend(|| eprintln!("{line}"));
+    }
+
+    /// Updates the status line. `detail` describes the source.
+    pub fn show_status(&mut self, status: &PublisherStatus, detail: &str) {
+        let line = format_status(status, self.measure_bitrate(status.published_bytes), detail);
+        if !self.status_line.is_hidden() {
+            self.status_line.set_message(line);
+        } else if self.logged_at.elapsed() >= LOG_INTERVAL {
+            self.logged_at = Instant::now();
+            tracing::info!("{line}");
+        }
+    }
+
+    fn report_warning(&mut self, warning: PublisherWarning) -> anyhow::Result<()> {
+        self.print_line(&format!("warning: {warning}"));
+        self.events
+            .write_event("warning", json!({"message": warning.to_string()}))
+    }
+
+    fn measure_bitrate(&mut self, byte_count: u64) -> f64 {
+        let now = Instant::now();
+        self.byte_counts
+            .retain(|&(instant, _)| now - instant <= BITRATE_WINDOW);
+        let oldest = self.byte_counts.front().copied();
+        self.byte_counts.push_back((now, byte_count));
+        oldest.map_or(0.0, |(instant, old_count)| {
+            (byte_count - old_count) as f64 * 8.0 / (now - instant).as_secs_f64()
+        })
+    }
+}
+
+fn format_status(status: &PublisherStatus, bits_per_second: f64, detail: &str) -> String {
+    let phase = match status.phase {
+        PublisherPhase::Starting => "starting",
+        PublisherPhase::Live if status.home_count == 0 => "offline",
+        PublisherPhase::Live => "live",
+        PublisherPhase::Saving | PublisherPhase::Stopped => "saving",
+    };
+    let unsaved_count = status.unsaved_segment_count;
+    let fields = [
+        Some(format!(
+            "{phase} | {:.2} Mbit/s | {} relays",
+            bits_per_second / 1e6,
+            status.home_count
+        )),
+        status
+            .saved_through
+            .map(|sequence| format!("saved through {sequence}")),
+        (unsaved_count > NORMAL_UNSAVED_COUNT).then(|| {
+            format!(
+                "{unsaved_count} segments not saved ({})",
+                DecimalBytes(status.spool_bytes)
+            )
+        }),
+        (!detail.is_empty()).then(|| detail.to_owned()),
+        status.key_last_sequence.map(|sequence| {
+            let remaining = Duration::from_secs(sequence.saturating_sub(get_unix_ms() / 1000));
+            format!("key expires in {:#}", HumanDuration(remaining))
+        }),
+    ];
+    fields.into_iter().flatten().collect::<Vec<_>>().join(" | ")
+}

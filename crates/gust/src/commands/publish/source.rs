@@ -1,0 +1,177 @@
+//! Sources of chunks: a byte stream and synthetic bytes.
+
+use std::io;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use gust_log::MAX_PART_LENGTH;
+use gust_net::{Clock, SystemClock};
+use gust_publisher::{Chunk, MAX_BYTES_PER_SECOND};
+use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::{Instant, sleep_until};
+
+/// Chunks between a source and the publisher, whose own queue absorbs bursts.
+const CHUNK_QUEUE_CAPACITY: usize = 4;
+/// Time for the rest of a burst to arrive after its first byte.
+const MIN_GATHER_TIME: Duration = Duration::from_millis(5);
+
+/// The receiving end of a source that runs as a task.
+pub struct Source {
+    /// Closes at the end of input.
+    pub chunks: mpsc::Receiver<io::Result<Chunk>>,
+    /// Text for the status line.
+    pub detail: watch::Receiver<String>,
+    stop: Option<oneshot::Sender<()>>,
+}
+
+/// The task's end of a [`Source`].
+pub struct SourceSender {
+    pub chunks: mpsc::Sender<io::Result<Chunk>>,
+    pub detail: watch::Sender<String>,
+    /// Completes when the source should send what it holds and end.
+    pub stop: oneshot::Receiver<()>,
+}
+
+impl Source {
+    /// Spawns the task that `create_task` returns.
+    pub fn spawn<F: Future<Output = ()> + Send + 'static>(
+        create_task: impl FnOnce(SourceSender) -> F,
+    ) -> Self {
+        let (chunk_sender, chunks) = mpsc::channel(CHUNK_QUEUE_CAPACITY);
+        let (detail_sender, detail) = watch::channel(String::new());
+        let (stop, stop_receiver) = oneshot::channel();
+        tokio::spawn(create_task(SourceSender {
+            chunks: chunk_sender,
+            detail: detail_sender,
+            stop: stop_receiver,
+        }));
+        Self {
+            chunks,
+            detail,
+            stop: Some(stop),
+        }
+    }
+
+    /// Asks the source to end. Returns `false` if it was asked before.
+    pub fn request_stop(&mut self) -> bool {
+        self.stop.take().is_some()
+    }
+}
+
+/// Reads the file at `path`, or standard input if it is `-`.
+pub async fn open_input(path: &Path, part_duration: Duration) -> anyhow::Result<Source> {
+    let reader: Box<dyn AsyncRead + Send + Unpin> = if path == "-" {
+        Box::new(tokio::io::stdin())
+    } else {
+        ensure!(
+            !path.is_dir(),
+            "the input {} is a directory",
+            path.display()
+        );
+        let file = tokio::fs::File::open(path).await;
+        Box::new(file.with_context(|| format!("cannot open the input {}", path.display()))?)
+    };
+    Ok(Source::spawn(|sender| {
+        forward_bytes(reader, part_duration, sender)
+    }))
+}
+
+/// Generates incompressible bytes on a fixed schedule, for `duration` or until stopped.
+pub fn start_synthetic(
+    bits_per_second: u64,
+    part_duration: Duration,
+    duration: Option<Duration>,
+) -> Source {
+    Source::spawn(async move |mut sender: SourceSender| {
+        let (timer_start, capture_start) = (Instant::now(), SystemClock.now().instant);
+        let count_bytes = |elapsed: Duration| {
+            (elapsed.as_micros() * u128::from(bits_per_second) / 8_000_000) as usize
+        };
+        let (mut begin, duration) = (Duration::ZERO, duration.unwrap_or(Duration::MAX));
+        while begin < duration {
+            let end = duration.min(begin + part_duration);
+            tokio::select! {
+                () = sleep_until(timer_start + end) => {}
+                _ = &mut sender.stop => return,
+            }
+            let mut data = vec![0; count_bytes(end) - count_bytes(begin)];
+            fastrand::fill(&mut data);
+            if sender
+                .chunks
+                .send(Ok(Chunk::from_bytes(data, capture_start + begin)))
+                .await
+                .is_err()
+            {
+                return;
+            }
+            begin = end;
+        }
+    })
+}
+
+/// Parses bits per second, such as `2M`, `2.5Mbit/s`, `800kbps` or `64000`.
+pub fn parse_bitrate(text: &str) -> anyhow::Result<u64> {
+    const SYNTAX: &str = "expected bits per second, such as 800k or 2.5M";
+    let text = text.trim();
+    let (number, unit) = text.split_at(text.find(char::is_alphabetic).unwrap_or(text.len()));
+    let (multiplier, suffix) = match unit.split_at_checked(1) {
+        Some(("k" | "K", suffix)) => (1e3, suffix),
+        Some(("m" | "M", suffix)) => (1e6, suffix),
+        _ => (1.0, unit),
+    };
+    ensure!(["", "bit", "bit/s", "bps"].contains(&suffix), SYNTAX);
+    let bitrate = (number.trim().parse::<f64>().ok().context(SYNTAX)? * multiplier) as u64;
+    let max_bitrate = MAX_BYTES_PER_SECOND * 8;
+    ensure!(
+        (1000..=max_bitrate).contains(&bitrate),
+        "the bitrate must be between 1k and {}M",
+        max_bitrate / 1_000_000
+    );
+    Ok(bitrate)
+}
+
+/// Sends a chunk when it is full, and otherwise at most once per `part_duration`. Bytes that follow
+/// a silence therefore leave at once.
+async fn forward_bytes(
+    mut reader: impl AsyncRead + Unpin,
+    part_duration: Duration,
+    mut sender: SourceSender,
+) {
+    let mut deadline = Instant::now();
+    let mut end: Option<io::Result<()>> = None;
+    while end.is_none() {
+        let mut data = Vec::with_capacity(MAX_PART_LENGTH);
+        let mut captured_at = None;
+        while end.is_none() && data.len() < MAX_PART_LENGTH {
+            tokio::select! {
+                result = reader.read_buf(&mut data) => match result {
+                    Ok(0) | Err(_) => end = Some(result.map(drop)),
+                    Ok(_) if captured_at.is_some() => {}
+                    Ok(_) => {
+                        captured_at = Some(SystemClock.now().instant);
+                        deadline = deadline.max(Instant::now() + MIN_GATHER_TIME);
+                    }
+                },
+                () = sleep_until(deadline), if captured_at.is_some() => break,
+                _ = &mut sender.stop => end = Some(Ok(())),
+            }
+        }
+        deadline = Instant::now() + part_duration;
+        data.shrink_to_fit();
+        if let Some(captured_at) = captured_at
+            && sender
+                .chunks
+                .send(Ok(Chunk::from_bytes(data, captured_at)))
+                .await
+                .is_err()
+        {
+            return;
+        }
+    }
+    if let Some(Err(error)) = end {
+        // The receiver is gone only if the command has already ended.
+        let _ = sender.chunks.send(Err(error)).await;
+    }
+}

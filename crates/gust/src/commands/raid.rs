@@ -1,0 +1,76 @@
+//! `gust raid`: sends a channel's viewers to another channel.
+
+use anyhow::{Context, ensure};
+use clap::Args;
+use gust_log::{RaidNotice, SessionKey, VerifiedHeader};
+use gust_net::DriverOptions;
+use gust_net::client::{query_status, send_raid_notice};
+use gust_net::files::generate_secret_key;
+use gust_publisher::{Credentials, PublishError, delegate_key};
+use gust_viewer::{ChannelState, ViewerConfig};
+
+use crate::credentials::CredentialOptions;
+use crate::exit::UsageError;
+use crate::options::ChannelOptions;
+
+#[derive(Args)]
+pub struct RaidArgs {
+    #[command(flatten)]
+    target: ChannelOptions,
+    #[command(flatten)]
+    credentials: CredentialOptions,
+}
+
+pub async fn run_raid(args: RaidArgs) -> anyhow::Result<()> {
+    let credentials = args.credentials.read_credentials()?;
+    let channel = credentials.channel();
+    let link = args.target.resolve_link()?;
+    let target = link.channel;
+    ensure!(
+        target != channel,
+        UsageError(
+            "CHANNEL is your own channel; name the one that your viewers should move to".into()
+        )
+    );
+    let status = query_status(ViewerConfig::new(&link.network), channel).await?;
+    let head = status.head.filter(|_| status.state == ChannelState::Live);
+    let head = head.with_context(|| {
+        format!("your channel {channel} is not live; raid before you stop publishing")
+    })?;
+    let key = select_key(credentials, &head, status.revocation_floor)?;
+    let notice = key.sign_record(RaidNotice {
+        channel,
+        delegation_hash: key.delegation.hash(),
+        sequence: head.position.sequence,
+        target,
+    });
+    let relay_count = send_raid_notice(&link.network, notice, DriverOptions::default()).await?;
+    eprintln!("Sent the raid notice for {target} to {relay_count} relays");
+    Ok(())
+}
+
+fn select_key(
+    credentials: Credentials,
+    head: &VerifiedHeader,
+    floor: u64,
+) -> anyhow::Result<SessionKey> {
+    let sequence = head.position.sequence;
+    match credentials {
+        // It shares the live key's serial, so that any revocation treats both alike.
+        Credentials::Identity(identity) => Ok(delegate_key(
+            &identity,
+            generate_secret_key()?,
+            sequence..=sequence,
+            head.serial(),
+            floor,
+        )),
+        Credentials::Session(key) => {
+            ensure!(key.delegation.serial >= floor, PublishError::KeyRevoked);
+            ensure!(
+                key.delegation.covers_sequence(sequence),
+                PublishError::KeyExpired
+            );
+            Ok(key)
+        }
+    }
+}

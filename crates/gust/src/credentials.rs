@@ -1,0 +1,136 @@
+//! A streamer's key files, and the options that name them.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use clap::Args;
+use gust_log::{Delegation, SecretKey, SessionKey, Signed};
+use gust_net::files::TomlFile;
+use gust_publisher::Credentials;
+use serde::{Deserialize, Serialize};
+
+use crate::options::resolve_config_path;
+
+/// A channel's identity key. The public key shows a damaged file, which would otherwise silently
+/// become another channel.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct IdentityFile {
+    public_key: gust_log::PublicKey,
+    secret_key: SecretKey,
+}
+
+impl TomlFile for IdentityFile {
+    const FORMAT: &'static str = "gust-identity-key";
+    const IS_SECRET: bool = true;
+}
+
+/// An exported session key.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct SessionKeyFile {
+    secret_key: SecretKey,
+    delegation: Signed<Delegation>,
+}
+
+impl TomlFile for SessionKeyFile {
+    const FORMAT: &'static str = "gust-session-key";
+    const IS_SECRET: bool = true;
+}
+
+/// The `--identity` option.
+#[derive(Args, Clone, Debug)]
+pub struct IdentityOption {
+    /// Identity key file [default: ~/.config/gust/identity.key]
+    #[arg(long, env = "GUST_IDENTITY", value_name = "FILE")]
+    identity: Option<PathBuf>,
+}
+
+impl IdentityOption {
+    /// Reads the given identity key, or the default one.
+    pub fn read_identity(&self) -> anyhow::Result<SecretKey> {
+        let path = resolve_config_path(self.identity.clone(), "identity.key", "--identity FILE")?;
+        let IdentityFile {
+            public_key,
+            secret_key,
+        } = IdentityFile::read_file(&path)?;
+        ensure!(
+            secret_key.public_key() == public_key,
+            "{} is damaged: secret_key does not match public_key",
+            path.display()
+        );
+        Ok(secret_key)
+    }
+
+    fn is_from_command_line(&self) -> bool {
+        self.identity != std::env::var_os("GUST_IDENTITY").map(PathBuf::from)
+    }
+}
+
+/// `--identity` or `--session-key`.
+#[derive(Args, Clone, Debug)]
+pub struct CredentialOptions {
+    #[command(flatten)]
+    identity: IdentityOption,
+    /// Session key file from `gust key delegate`, used instead of the identity key
+    #[arg(long, value_name = "FILE")]
+    session_key: Option<PathBuf>,
+}
+
+impl CredentialOptions {
+    /// Reads the key. `--session-key` overrides `GUST_IDENTITY`, which clap would report as a conflict.
+    pub fn read_credentials(&self) -> anyhow::Result<Credentials> {
+        match &self.session_key {
+            Some(_) if self.identity.is_from_command_line() => Err(crate::exit::UsageError(
+                "pass either --identity or --session-key, not both".into(),
+            )
+            .into()),
+            Some(path) => read_session_key(path).map(Credentials::Session),
+            None => self.identity.read_identity().map(Credentials::Identity),
+        }
+    }
+}
+
+/// Writes a new identity key file. It never overwrites.
+pub fn create_identity_file(path: &Path, secret_key: SecretKey) -> anyhow::Result<()> {
+    Ok(IdentityFile {
+        public_key: secret_key.public_key(),
+        secret_key,
+    }
+    .create_file(path)?)
+}
+
+/// Writes a session key file. It replaces an older session key, but no other kind of file.
+pub fn write_session_key(path: &Path, key: SessionKey) -> anyhow::Result<()> {
+    let file = SessionKeyFile {
+        secret_key: key.secret_key,
+        delegation: key.delegation,
+    };
+    let is_renewal = SessionKeyFile::read_file(path)
+        .is_ok_and(|old| old.delegation.channel == file.delegation.channel);
+    Ok(if is_renewal {
+        file.write_file(path)
+    } else {
+        file.create_file(path)
+    }?)
+}
+
+/// Reads a session key and verifies its delegation.
+pub fn read_session_key(path: &Path) -> anyhow::Result<SessionKey> {
+    let SessionKeyFile {
+        secret_key,
+        delegation,
+    } = SessionKeyFile::read_file(path)?;
+    delegation
+        .verify(delegation.channel)
+        .with_context(|| format!("{} is damaged: its delegation is invalid", path.display()))?;
+    ensure!(
+        secret_key.public_key() == delegation.session_key,
+        "{} is damaged: secret_key does not match the delegation",
+        path.display()
+    );
+    Ok(SessionKey {
+        secret_key,
+        delegation,
+    })
+}
