@@ -1,11 +1,13 @@
 //! Connects a relay's state machine to its stores, which run on threads of their own.
 
 use std::borrow::BorrowMut;
-use std::sync::mpsc;
+use std::path::Path;
+use std::sync::{Arc, OnceLock, mpsc};
 use std::thread::{self, JoinHandle};
 
 use gust_log::ControlRecord;
-use gust_store::ControlStore;
+use gust_store::{ControlStore, SegmentStore, SegmentStoreError, StoreOptions};
+use gust_swarm::archive::Recovered;
 use gust_swarm::{Relay, RelayEvent};
 use gust_wire::{Command, Input, Instant, Node, Now};
 
@@ -24,23 +26,48 @@ pub struct RelayHost<N> {
     /// The relay or its wrapper.
     pub node: N,
     control_writer: StoreThread<(u64, Vec<ControlRecord>)>,
+    segment_store: SegmentStore,
     record_observer: RecordObserver,
+}
+
+/// An open segment store whose responses go to a server that has yet to start.
+pub(super) struct PendingSegmentStore<N> {
+    store: SegmentStore,
+    handle: Arc<OnceLock<ServerHandle<RelayHost<N>>>>,
+}
+
+impl<N: RelayNode> PendingSegmentStore<N> {
+    pub fn open(
+        directory: &Path,
+        options: StoreOptions,
+    ) -> Result<(Self, Recovered), SegmentStoreError> {
+        let handle: Arc<OnceLock<ServerHandle<RelayHost<N>>>> = Arc::default();
+        let receiver = handle.clone();
+        let (store, recovered) = SegmentStore::open(directory, options, move |response| {
+            receiver
+                .wait()
+                .submit_task(|host, now| host.relay_mut().handle_disk_response(now, response));
+        })?;
+        Ok((Self { store, handle }, recovered))
+    }
 }
 
 impl<N: RelayNode> RelayHost<N> {
     pub(super) fn new(
         node: N,
         control_store: ControlStore,
+        segments: PendingSegmentStore<N>,
         record_observer: RecordObserver,
         handle: &ServerHandle<Self>,
     ) -> Self {
-        let handle = handle.clone();
+        let handle = segments.handle.get_or_init(|| handle.clone()).clone();
         let control_writer = StoreThread::spawn(move |batches| {
             write_control_records(control_store, &batches, &handle)
         });
         Self {
             node,
             control_writer,
+            segment_store: segments.store,
             record_observer,
         }
     }
@@ -56,6 +83,9 @@ impl<N: RelayNode> RelayHost<N> {
     }
 
     fn dispatch_disk_work(&mut self) {
+        while let Some(request) = self.relay_mut().poll_disk_request() {
+            self.segment_store.submit(request);
+        }
         while let Some(event) = self.relay_mut().poll_event() {
             match event {
                 RelayEvent::Persist { batch, records } => {

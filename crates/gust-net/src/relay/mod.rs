@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gust_log::{RelayAdvertisement, RelayId, Signed};
-use gust_store::{ControlStore, ControlStoreError};
+use gust_store::{ControlStore, ControlStoreError, SegmentStoreError, StoreOptions};
 use gust_swarm::{ChannelPolicy, Relay, RelaySettings};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
@@ -55,6 +55,8 @@ pub enum RelayError {
     Pem { path: PathBuf, problem: String },
     #[error(transparent)]
     ControlStore(#[from] ControlStoreError),
+    #[error(transparent)]
+    SegmentStore(#[from] SegmentStoreError),
     #[error("{operation}: {error}")]
     Io { operation: String, error: io::Error },
 }
@@ -91,6 +93,8 @@ pub struct RelayEnvironment {
     pub server_options: ServerOptions,
     /// The store of control records.
     pub control_store: ControlStore,
+    /// The quota and file system of the segment store.
+    pub store_options: StoreOptions,
     /// Called on the relay's thread.
     pub record_observer: RecordObserver,
 }
@@ -106,6 +110,7 @@ impl RelayEnvironment {
         Ok(Self {
             server_options: config.limits.to_server_options(),
             control_store: ControlStore::open(directory)?,
+            store_options: StoreOptions::new(u64::from(config.limits.disk_mb.get()) * BYTES_PER_MB),
             record_observer: Box::new(|_| {}),
         })
     }
@@ -175,13 +180,17 @@ impl<N: RelayNode> RunningRelay<N> {
         let RelayEnvironment {
             server_options,
             control_store,
+            store_options,
             record_observer,
         } = environment;
+        let (segments, recovered) =
+            host::PendingSegmentStore::open(&config.data_directory, store_options)?;
         let records = control_store.load_records()?.into_iter().collect();
         let now = server_options.clock.now();
         let settings = build_settings(config, &identity, &sockets.addresses, now.unix_ms)?;
-        let node = wrap_relay(Relay::new(settings, records, now));
-        let create_host = |handle: &_| RelayHost::new(node, control_store, record_observer, handle);
+        let node = wrap_relay(Relay::new(settings, records, recovered, now));
+        let create_host =
+            |handle: &_| RelayHost::new(node, control_store, segments, record_observer, handle);
         let server = Server::start(
             &identity.key,
             sockets.listeners,

@@ -75,6 +75,12 @@ impl Channel {
             .as_ref()
             .and_then(|feed| feed.window.latest())
             .map(|latest| latest.to_signed());
+        // A relay would take the head of an offline channel for an offer of its parts.
+        let head = head.or_else(|| {
+            context
+                .get_stored_head(channel)
+                .filter(|_| role == Role::Viewer)
+        });
         context.outbox.send_control(
             peer.connection,
             LiveMessage::Subscribed {

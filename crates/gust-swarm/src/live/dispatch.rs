@@ -23,7 +23,7 @@ impl Live {
             Message::Ingest(IngestMessage::Publish(channel)) => *channel,
             _ => return,
         };
-        if context.control.is_channel_synchronized(context.now, id) {
+        if is_ready_for(context, id, &message) {
             self.process_message(context, peer, id, message);
         } else {
             context
@@ -39,11 +39,9 @@ impl Live {
         if self.deferred.is_empty() {
             return;
         }
-        let ready = self.deferred.extract_messages(|entry| {
-            context
-                .control
-                .is_channel_synchronized(context.now, entry.channel)
-        });
+        let ready = self
+            .deferred
+            .extract_messages(|entry| is_ready_for(context, entry.channel, &entry.message));
         for DeferredMessage {
             peer,
             channel,
@@ -115,6 +113,9 @@ impl Live {
             Message::Live(LiveMessage::Subscribe(_)) => {
                 self.refuse_message(context, peer, id, &message, ReferralReason::Full)
             }
+            Message::Live(LiveMessage::GetHeader { position, .. }) if !has_feed => context
+                .archive
+                .request_header(peer.connection, id, position),
             Message::Live(message) if has_feed => {
                 let result = self.process_feed_message(context, peer, id, message);
                 context.record_result(peer.connection, result);
@@ -288,4 +289,12 @@ impl Live {
     fn has_room_for(&self, id: ChannelId) -> bool {
         self.channels.len() < MAX_CHANNEL_COUNT || self.channels.contains_key(&id)
     }
+}
+
+/// A publisher starts above the head that it is told, so the stored head must be known first.
+fn is_ready_for(context: &Context, channel: ChannelId, message: &Message) -> bool {
+    context
+        .control
+        .is_channel_synchronized(context.now, channel)
+        && (!matches!(message, Message::Ingest(_)) || context.archive.is_ready())
 }

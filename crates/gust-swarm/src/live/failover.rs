@@ -234,6 +234,9 @@ impl Carrier<'_> {
         if let Some(failed) = failed {
             self.penalize_upstream(failed, FAILOVER_TIMEOUT);
         }
+        if let Some(publisher) = self.feed.find_publisher(supplier) {
+            publisher.record_request(self.now);
+        }
         let is_promoted = source != Some(supplier)
             && (source.is_none() || source == failed)
             && !self

@@ -11,7 +11,7 @@ use super::feed::Carrier;
 const MAX_PUBLISHER_COUNT: usize = 8;
 /// A part that had to be requested from the publisher marks the feed as degraded for this long.
 const DEPENDENCE_DURATION: Duration = Duration::from_millis(600);
-/// Such parts in a row before the relay looks for the substitute that receives the push.
+/// Such parts in a row before a home looks for the substitute that receives the push.
 const MIN_DEPENDENT_PART_COUNT: u8 = 4;
 
 #[derive(Debug)]
@@ -23,9 +23,9 @@ pub(super) struct Publisher {
     pub has_answered: bool,
     /// The highest header that it has delivered since it gained standing.
     head: Option<VerifiedHeader>,
-    /// Parts in a row that had to be requested from it, and when the last one arrived.
+    /// Parts in a row that had to be requested from it, and when the last one was.
     requested_count: u8,
-    supplied_at: Instant,
+    requested_at: Instant,
 }
 
 /// How a header reached the relay.
@@ -48,6 +48,16 @@ impl Publisher {
             .is_some_and(|head| position <= head.position)
     }
 
+    pub fn record_request(&mut self, now: Instant) {
+        let is_repeated = now - self.requested_at < DEPENDENCE_DURATION;
+        self.requested_count = if is_repeated {
+            self.requested_count.saturating_add(1)
+        } else {
+            1
+        };
+        self.requested_at = now;
+    }
+
     pub fn remove_revoked(&mut self, floor: u64) {
         self.head.take_if(|head| head.serial() < floor);
     }
@@ -65,10 +75,15 @@ impl Carrier<'_> {
                 has_answered: false,
                 head: None,
                 requested_count: 0,
-                supplied_at: self.now,
+                requested_at: self.now,
             });
         }
-        let head = self.feed.window.head().map(VerifiedHeader::to_signed);
+        self.context.archive.add_publisher(self.channel, connection);
+        let heads = [
+            self.feed.window.head().map(VerifiedHeader::to_signed),
+            self.context.get_stored_head(self.channel),
+        ];
+        let head = heads.into_iter().flatten().max_by_key(|head| head.position);
         self.context.outbox.send_control(
             connection,
             IngestMessage::Accepted {
@@ -117,15 +132,7 @@ impl Carrier<'_> {
         if !publisher.can_supply(header.position) {
             publisher.head = Some(header.clone());
         }
-        if arrival == Arrival::Requested {
-            let is_repeated = now - publisher.supplied_at < DEPENDENCE_DURATION;
-            publisher.requested_count = if is_repeated {
-                publisher.requested_count.saturating_add(1)
-            } else {
-                1
-            };
-            publisher.supplied_at = now;
-        } else {
+        if arrival != Arrival::Requested {
             publisher.is_pushing = arrival == Arrival::Pushed;
         }
         if arrival == Arrival::Pushed {
@@ -139,14 +146,23 @@ impl Carrier<'_> {
 
     /// Returns whether parts keep arriving only because this relay asks the publisher for them.
     pub fn depends_on_requests(&self) -> bool {
+        let min_count = if self.placement.is_home() {
+            MIN_DEPENDENT_PART_COUNT
+        } else {
+            1
+        };
         self.feed.publishers.iter().any(|publisher| {
-            publisher.requested_count >= MIN_DEPENDENT_PART_COUNT
-                && self.now - publisher.supplied_at < DEPENDENCE_DURATION
+            publisher.requested_count >= min_count
+                && self.now - publisher.requested_at < DEPENDENCE_DURATION
         })
     }
 
-    /// Acknowledges a new part to every publisher, whoever supplied it.
+    /// Saves a new part on a root, and acknowledges it to every publisher, whoever supplied it.
     pub fn store_part(&mut self, part: &VerifiedPart) {
+        if self.is_root() {
+            let (archive, mut context) = self.context.borrow_archive();
+            archive.handle_live_part(&mut context, part);
+        }
         for publisher in &self.feed.publishers {
             self.context.outbox.send_control(
                 publisher.connection,

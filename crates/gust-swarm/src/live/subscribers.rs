@@ -14,6 +14,8 @@ const ORDINARY_ARRIVAL_COUNT: usize = 2;
 /// A surge is expected to continue for this many periods: a raid lasts about 10 s.
 const SURGE_PERIOD_COUNT: usize = 5;
 
+type Recipients = Arc<[ConnectionId]>;
+
 /// The sender of a message on an accepted connection.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Peer {
@@ -49,7 +51,7 @@ pub(super) enum Group {
 pub(super) struct Subscribers {
     entries: FxHashMap<ConnectionId, Subscriber>,
     /// Rebuilt on first use after a change, so that a burst of joins costs one scan per part.
-    cached_groups: Option<Box<[Option<Arc<[ConnectionId]>>; 3]>>,
+    cached_groups: Option<Box<[Option<Recipients>; 3]>>,
     group_sizes: [u32; 3],
     viewer_count: u32,
     demand_count: u32,
@@ -145,7 +147,7 @@ impl Subscribers {
     }
 
     /// Returns the connections of `group`, unless it is empty.
-    pub fn get_group(&mut self, group: Group) -> Option<Arc<[ConnectionId]>> {
+    pub fn get_group(&mut self, group: Group) -> Option<Recipients> {
         if self.group_size(group) == 0 {
             return None;
         }

@@ -87,6 +87,10 @@ impl Carrier<'_> {
             self.context
                 .outbox
                 .send_control(sender, LiveMessage::Witness(header));
+        } else {
+            self.context
+                .archive
+                .request_header(sender, self.channel, position);
         }
     }
 
@@ -192,6 +196,7 @@ impl Carrier<'_> {
             self.forward_witness(&unconfirmed);
         }
         if is_from_publisher {
+            self.context.archive.handle_witness(header);
             self.report_to_homes(header);
         }
     }
@@ -214,6 +219,7 @@ impl Carrier<'_> {
     /// Uses the tiers where it can, so that a header shown to every relay reaches each home only
     /// a few times.
     fn forward_witness(&mut self, header: &VerifiedHeader) {
+        self.context.archive.handle_witness(header);
         self.send_to_suppliers(&LiveMessage::Witness(header.to_signed()));
         let is_connecting =
             self.feed.window.head().is_none() && self.now < self.feed.health.starved_at();

@@ -1,9 +1,10 @@
 //! The state that every part of a relay shares.
 
-use gust_log::{Advertisement, ChannelId, ConflictProof, ControlRecord, Rejection};
-use gust_wire::{ConnectionId, ControlMessage, Now, Outbox};
+use gust_log::{Advertisement, ChannelId, ConflictProof, ControlRecord, Rejection, SignedHeader};
+use gust_wire::{ConnectionId, ControlMessage, Input, Now, Outbox};
 
 use super::{ChannelPolicy, RelaySettings, RelayStats};
+use crate::archive::{Archive, ArchiveContext, ArchiveSettings, Recovered};
 use crate::control::{ControlConfig, ControlPlane, RecordSet};
 use crate::live::{Links, Load, Reports};
 
@@ -13,6 +14,7 @@ pub(crate) struct Context {
     pub now: Now,
     pub outbox: Outbox,
     pub control: ControlPlane,
+    pub archive: Archive,
     pub links: Links,
     pub reports: Reports,
     pub load: Load,
@@ -25,7 +27,12 @@ pub(crate) struct Context {
 }
 
 impl Context {
-    pub fn new(settings: RelaySettings, records: RecordSet, now: Now) -> Self {
+    pub fn new(
+        settings: RelaySettings,
+        records: RecordSet,
+        recovered: Recovered,
+        now: Now,
+    ) -> Self {
         let RelaySettings {
             key,
             advertisement,
@@ -33,9 +40,19 @@ impl Context {
             seed,
             bandwidth_mbit,
             cache_bytes,
+            retention,
             channel_policy,
         } = settings;
         let mut rng = fastrand::Rng::with_seed(seed);
+        let mut archive = Archive::new(
+            ArchiveSettings {
+                retention,
+                ..ArchiveSettings::new(key.clone(), rng.u64(..))
+            },
+            recovered,
+            now,
+        );
+        archive.set_channel_policy(channel_policy.clone());
         Self {
             now,
             outbox: Outbox::default(),
@@ -49,6 +66,7 @@ impl Context {
                 records,
                 now,
             ),
+            archive,
             links: Links::default(),
             reports: Reports::default(),
             load: Load::new(bandwidth_mbit, cache_bytes),
@@ -58,6 +76,34 @@ impl Context {
             offenders: Vec::new(),
             channel_policy,
         }
+    }
+
+    /// Returns the archive with what it borrows during a call.
+    pub fn borrow_archive(&mut self) -> (&mut Archive, ArchiveContext<'_>) {
+        (
+            &mut self.archive,
+            ArchiveContext {
+                now: self.now,
+                outbox: &mut self.outbox,
+                control: &self.control,
+            },
+        )
+    }
+
+    /// Offers `input` to the control plane and the archive, and returns it unless one consumed it.
+    pub fn offer_input(&mut self, input: Input) -> Option<Input> {
+        let input = self
+            .control
+            .handle_input(self.now, &mut self.outbox, input)?;
+        let (archive, mut context) = self.borrow_archive();
+        archive.handle_input(&mut context, input)
+    }
+
+    /// Returns the newest stored header of an unrevoked key.
+    pub fn get_stored_head(&self, channel: ChannelId) -> Option<SignedHeader> {
+        self.archive
+            .head(channel, self.control.records().floor(channel))
+            .cloned()
     }
 
     /// Returns whether both the network and the operator admit `channel`.

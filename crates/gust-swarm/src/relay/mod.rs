@@ -14,6 +14,7 @@ use gust_wire::{
     SessionMessage, Welcome,
 };
 
+use crate::archive::{ArchiveEvent, ArchiveStats, DiskRequest, DiskResponse, Recovered};
 use crate::control::{ControlEvent, RecordSet};
 use crate::live::{LinkFailure, Live, Peer};
 pub(crate) use context::Context;
@@ -39,8 +40,8 @@ pub enum RelayEvent {
     RecordAccepted(ControlRecord),
 }
 
-/// A relay. After each call that takes `&mut self`, the host drains [`Node::poll_command`] and
-/// [`Relay::poll_event`].
+/// A relay. After each call that takes `&mut self`, the host drains [`Node::poll_command`],
+/// [`Relay::poll_event`] and [`Relay::poll_disk_request`].
 #[derive(Debug)]
 pub struct Relay {
     context: Context,
@@ -52,10 +53,15 @@ pub struct Relay {
 }
 
 impl Relay {
-    /// Creates a relay from the control `records` on its disk.
-    pub fn new(settings: RelaySettings, records: RecordSet, now: Now) -> Self {
+    /// Creates a relay from the control `records` and the `recovered` segments on its disk.
+    pub fn new(
+        settings: RelaySettings,
+        records: RecordSet,
+        recovered: Recovered,
+        now: Now,
+    ) -> Self {
         let mut relay = Self {
-            context: Context::new(settings, records, now),
+            context: Context::new(settings, records, recovered, now),
             sessions: Sessions::default(),
             live: Live::default(),
             events: VecDeque::new(),
@@ -83,6 +89,28 @@ impl Relay {
             control.handle_persist_failed(outbox, batch);
         }
         self.process_events();
+    }
+
+    /// Returns the next request for the segment store.
+    pub fn poll_disk_request(&mut self) -> Option<DiskRequest> {
+        self.context.archive.poll_disk_request()
+    }
+
+    /// Processes a response from the segment store.
+    pub fn handle_disk_response(&mut self, now: Now, response: DiskResponse) {
+        self.context.now = now;
+        let (archive, mut context) = self.context.borrow_archive();
+        let was_ready = archive.is_ready();
+        archive.handle_disk_response(&mut context, response);
+        if !was_ready && archive.is_ready() {
+            self.live.resume_deferred(&mut self.context);
+        }
+        self.process_events();
+    }
+
+    /// Returns the archive's counters and gauges.
+    pub fn archive_stats(&self) -> ArchiveStats {
+        self.context.archive.stats()
     }
 
     /// Returns the control records and the roster.
@@ -115,7 +143,8 @@ impl Relay {
     /// Returns whether a drain has finished or timed out.
     pub fn is_drained(&self) -> bool {
         self.drain_deadline.is_some_and(|deadline| {
-            self.context.now.instant >= deadline || !self.live.has_media_peers(&self.context)
+            self.context.now.instant >= deadline
+                || !self.live.has_media_peers(&self.context) && self.context.archive.is_flushed()
         })
     }
 
@@ -143,12 +172,7 @@ impl Relay {
 
     fn handle_message(&mut self, connection: ConnectionId, message: Message) {
         let Context {
-            now,
-            control,
-            outbox,
-            links,
-            stats,
-            ..
+            now, links, stats, ..
         } = &mut self.context;
         let is_link = links.record_activity(now.instant, connection);
         let Some(peer) = self
@@ -158,14 +182,10 @@ impl Relay {
             stats.rate_limited_total += 1;
             return;
         };
-        let Some(Input::Message { message, .. }) = control.handle_input(
-            *now,
-            outbox,
-            Input::Message {
-                connection,
-                message,
-            },
-        ) else {
+        let Some(Input::Message { message, .. }) = self.context.offer_input(Input::Message {
+            connection,
+            message,
+        }) else {
             return;
         };
         if !is_link && !self.sessions.contains(connection) {
@@ -221,10 +241,7 @@ impl Relay {
 
     fn handle_connection_input(&mut self, input: Input) {
         let context = &mut self.context;
-        match context
-            .control
-            .handle_input(context.now, &mut context.outbox, input)
-        {
+        match context.offer_input(input) {
             Some(Input::Accepted { connection, peer }) => {
                 self.sessions.insert(context.now.instant, connection, peer);
                 let welcome = Welcome {
@@ -284,6 +301,7 @@ impl Relay {
 
     fn remove_connection(&mut self, connection: ConnectionId, failure: LinkFailure) {
         self.sessions.remove(connection);
+        self.context.archive.remove_connection(connection);
         self.live.close_link(&mut self.context, connection, failure);
         self.live.remove_connection(&mut self.context, connection);
     }
@@ -293,10 +311,28 @@ impl Relay {
         loop {
             if let Some(event) = self.context.control.poll_event() {
                 self.handle_control_event(event);
+            } else if let Some(event) = self.context.archive.poll_event() {
+                self.handle_archive_event(event);
             } else if let Some(connection) = self.context.offenders.pop() {
                 self.close_connection(connection, LinkFailure::Misbehaviour);
             } else {
                 return;
+            }
+        }
+    }
+
+    fn handle_archive_event(&mut self, event: ArchiveEvent) {
+        match event {
+            ArchiveEvent::Conflict(proof) => self.context.submit_proof(proof),
+            ArchiveEvent::Rejected { connection, reason } => {
+                self.context.stats.count_rejection(reason);
+                // The archive closes the connections that it dialled itself.
+                if reason.is_misbehaviour() && self.sessions.contains(connection) {
+                    self.close_connection(connection, LinkFailure::Misbehaviour);
+                }
+            }
+            ArchiveEvent::Unresponsive(connection) => {
+                self.close_connection(connection, LinkFailure::Unreachable)
             }
         }
     }
@@ -345,12 +381,15 @@ impl Node for Relay {
             self.handle_tick();
         }
         self.live.handle_timeout(&mut self.context);
+        let (archive, mut context) = self.context.borrow_archive();
+        archive.handle_timeout(&mut context);
         self.process_events();
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
         let deadlines = [
             self.context.control.poll_timeout(),
+            self.context.archive.poll_timeout(),
             self.live.poll_timeout(),
         ];
         Some(

@@ -1,9 +1,12 @@
 //! The settings of a relay.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use gust_log::{Advertisement, ChannelId, SecretKey};
 use gust_wire::Network;
+
+use crate::archive::DEFAULT_RETENTION;
 
 /// Holds 10 s of 50 channels at 2 Mbit/s, twice a relay's share at the target scale.
 const DEFAULT_CACHE_BYTES: u64 = 128 * 1024 * 1024;
@@ -23,6 +26,8 @@ pub struct RelaySettings {
     pub bandwidth_mbit: u32,
     /// Limit on the payload bytes that live delivery holds in memory.
     pub cache_bytes: u64,
+    /// How long a stored segment stays fetchable.
+    pub retention: Duration,
     /// The channels that the operator carries.
     pub channel_policy: ChannelPolicy,
 }
@@ -46,6 +51,7 @@ impl RelaySettings {
             network,
             seed,
             cache_bytes: DEFAULT_CACHE_BYTES,
+            retention: DEFAULT_RETENTION,
             channel_policy: ChannelPolicy::default(),
         }
     }

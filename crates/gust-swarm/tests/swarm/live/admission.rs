@@ -1,0 +1,160 @@
+use std::time::Duration;
+
+use gust_log::fixtures::derive_key;
+use gust_log::{ChannelId, RaidNotice};
+use gust_wire::{
+    IngestMessage, LiveMessage, ReferralReason, SessionMessage, Start, SubscriptionMode,
+};
+
+use super::network::{Client, FIRST_SEQUENCE, TestNetwork};
+
+fn ask_relay(network: &mut TestNetwork, rank: usize) -> Client {
+    network.subscribe_client(rank, SubscriptionMode::Push, Start::Keyframe, false)
+}
+
+#[test]
+fn viewer_of_a_small_channel_is_referred_to_the_homes() {
+    let mut network = TestNetwork::new(30);
+    let mut encoder = network.add_encoder(0..5, 0);
+    let viewer = ask_relay(&mut network, 20);
+    network.stream_for(&mut encoder, 1);
+    let (reason, ranks) = network.get_referral(viewer).unwrap();
+    assert_eq!(reason, ReferralReason::NotCarried);
+    assert!(!ranks.is_empty() && ranks.iter().all(|&rank| rank < 5));
+    assert_eq!(network.count_carriers(), 5);
+}
+
+#[test]
+fn swarm_grows_in_tiers_during_a_surge_and_shrinks_afterwards() {
+    let mut network = TestNetwork::new(40);
+    let mut encoder = network.add_encoder(0..5, 0);
+    network.stream_for(&mut encoder, 1);
+    let viewers: Vec<_> = (0..40 * 40)
+        .map(|index| ask_relay(&mut network, index % 40))
+        .collect();
+    network.stream_for(&mut encoder, 2);
+    assert_eq!(network.count_carriers(), 40);
+    assert_eq!(
+        [4, 5, 24, 25].map(|rank| network.relays[rank].channel_stats()[0].tier),
+        [0, 1, 1, 2]
+    );
+    assert_eq!(
+        network.get_parts(viewers[viewers.len() - 1]).last(),
+        encoder.parts.last()
+    );
+    for viewer in viewers {
+        network.close_client(viewer);
+    }
+    network.stream_for(&mut encoder, 8);
+    assert_eq!(network.count_carriers(), 5);
+}
+
+#[test]
+fn full_relay_refers_newcomers_and_keeps_room_for_children() {
+    let mut network = TestNetwork::with_settings(6, |settings| settings.bandwidth_mbit = 40);
+    let viewers: Vec<_> = (0..5 * 20)
+        .map(|index| network.add_viewer(index % 5))
+        .collect();
+    network.run_for(Duration::from_millis(100));
+    let downstream_viewer = network.add_viewer(5);
+    let mut encoder = network.add_encoder(0..5, 0);
+    network.stream_for(&mut encoder, 3);
+    let (served, refused): (Vec<_>, Vec<_>) = viewers
+        .into_iter()
+        .partition(|&viewer| network.get_referral(viewer).is_none());
+    assert!(
+        (60..=75).contains(&served.len()),
+        "{} viewers were served",
+        served.len()
+    );
+    assert_eq!(
+        network.get_referral(refused[0]).unwrap().0,
+        ReferralReason::Full
+    );
+    for viewer in served.into_iter().chain([downstream_viewer]) {
+        network.assert_received(viewer, &encoder.parts);
+    }
+}
+
+#[test]
+fn blocked_channel_is_neither_ingested_nor_served() {
+    let channel: ChannelId = derive_key("identity", 0).public_key().into();
+    let mut network = TestNetwork::with_settings(2, |settings| {
+        settings.channel_policy.blocked = [channel].into()
+    });
+    let viewer = network.add_viewer(0);
+    let mut encoder = network.add_encoder([0], 0);
+    network.stream_for(&mut encoder, 1);
+    let reason = ReferralReason::NotAdmitted;
+    assert_eq!(network.get_referral(viewer), Some((reason, vec![1])));
+    assert!(
+        network
+            .get_messages(encoder.links[0])
+            .contains(&IngestMessage::Refused { channel, reason }.into())
+    );
+    assert_eq!(network.relays[0].stats().parts_total, 0);
+}
+
+#[test]
+fn idle_and_impersonating_connections_are_closed_and_floods_are_limited() {
+    let mut network = TestNetwork::new(2);
+    let subscriber = network.subscribe_client(0, SubscriptionMode::Control, Start::Keyframe, false);
+    let [flooder, impostor] = [0; 2].map(|rank| network.connect_client(rank));
+    network.send_message(
+        impostor,
+        SessionMessage::Hello(network.relays[1].advertisement().clone()),
+    );
+    for _ in 0..1000 {
+        network.send_message(flooder, SessionMessage::Ping);
+    }
+    network.run_for(Duration::from_secs(1));
+    assert_eq!(network.relays[0].stats().rate_limited_total, 800);
+    assert_eq!(
+        network.relays[0].stats().rejections_total,
+        [("wrong_relay", 1)].into()
+    );
+    assert_eq!(
+        [flooder, impostor].map(|client| network.is_connected(client)),
+        [true, false]
+    );
+    network.run_for(Duration::from_secs(61));
+    assert_eq!(
+        [subscriber, flooder].map(|client| network.is_connected(client)),
+        [true, false]
+    );
+}
+
+#[test]
+fn raid_notice_reaches_each_viewer_once_and_warms_the_target() {
+    let mut network = TestNetwork::new(12);
+    let viewer = network.add_viewer(11);
+    let mut encoder = network.add_encoder(0..5, 0);
+    network.stream_for(&mut encoder, 15);
+    let target = derive_key("identity", 1).public_key().into();
+    for sequence in [FIRST_SEQUENCE, FIRST_SEQUENCE + 14] {
+        let notice = RaidNotice {
+            channel: network.channel,
+            delegation_hash: encoder.key.delegation.hash(),
+            sequence,
+            target,
+        };
+        network.send_message(
+            encoder.links[3],
+            LiveMessage::Raid(encoder.key.sign_record(notice)),
+        );
+    }
+    network.stream_for(&mut encoder, 1);
+    let sequences = network
+        .get_live_messages(viewer)
+        .filter_map(|message| match message {
+            LiveMessage::Raid(notice) => Some(notice.sequence),
+            _ => None,
+        });
+    assert_eq!(sequences.collect::<Vec<_>>(), [FIRST_SEQUENCE + 14]);
+    assert!(
+        network.relays[11]
+            .channel_stats()
+            .iter()
+            .any(|stats| stats.channel == target)
+    );
+}

@@ -1,0 +1,189 @@
+use std::time::Duration;
+
+use gust_log::Payload;
+use gust_wire::{LiveMessage, Start, SubscriptionMode};
+
+use super::network::{Client, Filter, PART_LENGTH, TestNetwork};
+
+const SETTLE_DURATION: Duration = Duration::from_secs(2);
+
+const WITHHOLD_ALL: Filter =
+    |message| matches!(message, LiveMessage::Subscribe(_)).then_some(Duration::ZERO);
+const WITHHOLD_PARTS: Filter =
+    |message| (!matches!(message, LiveMessage::Part(_))).then_some(Duration::ZERO);
+const DELAY_ALL: Filter = |message| {
+    Some(Duration::from_secs(
+        if matches!(message, LiveMessage::Subscribe(_)) {
+            0
+        } else {
+            6
+        },
+    ))
+};
+const ALTER_PARTS: Filter = |message| {
+    if let LiveMessage::Part(part) = message {
+        part.payload = Payload::new("altered");
+    }
+    Some(Duration::ZERO)
+};
+
+fn count_requests(network: &TestNetwork, links: &[Client]) -> usize {
+    let messages = links
+        .iter()
+        .flat_map(|&link| network.get_live_messages(link));
+    messages
+        .filter(|message| matches!(message, LiveMessage::GetParts { .. }))
+        .count()
+}
+
+#[test]
+fn viewer_waiting_on_any_relay_receives_every_part_once() {
+    for relay_count in [1, 2, 6, 40] {
+        let mut network = TestNetwork::new(relay_count as u64);
+        let viewers: Vec<_> = (0..relay_count)
+            .map(|rank| network.add_viewer(rank))
+            .collect();
+        network.run_for(Duration::from_secs(70));
+        let mut encoder = network.add_encoder(0..relay_count.min(5), 0);
+        network.stream_for(&mut encoder, 4);
+        for viewer in viewers {
+            network.assert_received(viewer, &encoder.parts);
+        }
+        assert_eq!(count_requests(&network, &encoder.links), 0);
+        assert!(
+            network
+                .relays
+                .iter()
+                .all(|relay| relay.stats().duplicate_bytes_total == 0)
+        );
+    }
+}
+
+#[test]
+fn late_viewer_starts_at_the_newest_keyframe_or_its_position() {
+    let mut network = TestNetwork::new(12);
+    let mut encoder = network.add_encoder(0..5, 0);
+    network.stream_for(&mut encoder, 8);
+    let resume = Start::Position(encoder.parts[22].header.position);
+    let joining = [network.add_viewer(2), network.add_viewer(10)];
+    let resuming =
+        [3, 11].map(|rank| network.subscribe_client(rank, SubscriptionMode::Push, resume, true));
+    network.run_for(Duration::from_millis(150));
+    network.stream_for(&mut encoder, 2);
+    for (joining, resuming) in joining.into_iter().zip(resuming) {
+        network.assert_received(joining, &encoder.parts[30..]);
+        network.assert_received(resuming, &encoder.parts[22..]);
+    }
+}
+
+#[test]
+fn one_honest_home_is_enough() {
+    for filter in [WITHHOLD_ALL, WITHHOLD_PARTS, DELAY_ALL, ALTER_PARTS] {
+        for honest_rank in 0..5 {
+            let mut network = TestNetwork::new(12);
+            let viewer = network.add_viewer(11);
+            let mut encoder = network.add_encoder(0..5, 0);
+            network.stream_for(&mut encoder, 3);
+            network.filters.extend(
+                (0..5)
+                    .filter(|&rank| rank != honest_rank)
+                    .map(|rank| (rank, filter)),
+            );
+            network.stream_for(&mut encoder, 6);
+            network.run_for(SETTLE_DURATION);
+            network.assert_received(viewer, &encoder.parts);
+        }
+    }
+}
+
+#[test]
+fn slow_source_is_replaced() {
+    for fast_rank in 0..3 {
+        let mut network = TestNetwork::new(4);
+        let viewer = network.add_viewer(3);
+        let mut encoder = network.add_encoder(0..3, 0);
+        for second in 0..8 {
+            if second == 2 {
+                let delay: Filter = |message| {
+                    Some(Duration::from_millis(
+                        if matches!(message, LiveMessage::Part(_)) {
+                            250
+                        } else {
+                            0
+                        },
+                    ))
+                };
+                network.filters.extend(
+                    (0..3)
+                        .filter(|&rank| rank != fast_rank)
+                        .map(|rank| (rank, delay)),
+                );
+            }
+            for _ in 0..5 {
+                let part = encoder.sign_part(network.now);
+                for &link in &encoder.links {
+                    network.send_message(link, LiveMessage::Part(part.clone()));
+                }
+                network.run_for(Duration::from_millis(200));
+            }
+        }
+        network.assert_received(viewer, &encoder.parts);
+    }
+}
+
+#[test]
+fn relays_find_the_substitutes_of_unreachable_homes() {
+    let mut network = TestNetwork::new(30);
+    network.is_reachable = |from, to| (from < 5) == (to < 5);
+    let viewer = network.add_viewer(29);
+    let mut encoder = network.add_encoder(5..10, 0);
+    network.stream_for(&mut encoder, 4);
+    let received = network.get_parts(viewer);
+    assert!(received.len() >= 10 && encoder.parts.ends_with(&received));
+    let request_count = count_requests(&network, &encoder.links);
+    network.stream_for(&mut encoder, 10);
+    assert_eq!(count_requests(&network, &encoder.links), request_count);
+    assert!(encoder.parts.ends_with(&network.get_parts(viewer)));
+}
+
+#[test]
+fn relay_cut_off_from_every_lower_rank_takes_a_detour() {
+    let mut network = TestNetwork::new(12);
+    network.is_reachable = |from, to| from.max(to) != 5;
+    let mut encoder = network.add_encoder(0..5, 0);
+    let viewer = network.add_viewer(5);
+    network.stream_for(&mut encoder, 4);
+    assert_eq!(network.get_parts(viewer).last(), encoder.parts.last());
+    network.close_client(viewer);
+    network.stream_for(&mut encoder, 8);
+    assert_eq!(network.count_carriers(), 5);
+}
+
+#[test]
+fn memory_stays_within_the_cache_limit() {
+    let limit = 20 * PART_LENGTH as u64;
+    let mut network = TestNetwork::with_settings(1, |settings| settings.cache_bytes = limit);
+    let mut encoder = network.add_encoder([0], 0);
+    network.stream_for(&mut encoder, 9);
+    assert_eq!(network.relays[0].stats().cache_bytes, limit);
+    network.close_client(encoder.links[0]);
+    network.run_for(Duration::from_secs(35));
+    assert_eq!(network.relays[0].stats().cache_bytes, 0);
+}
+
+#[test]
+fn draining_homes_hand_their_children_over_without_loss() {
+    let mut network = TestNetwork::new(12);
+    let viewers: Vec<_> = (5..12).map(|rank| network.add_viewer(rank)).collect();
+    let mut encoder = network.add_encoder([0], 0);
+    network.stream_for(&mut encoder, 3);
+    let now = network.now;
+    network.relays[1..5]
+        .iter_mut()
+        .for_each(|relay| relay.begin_drain(now));
+    network.stream_for(&mut encoder, 2);
+    assert!(network.relays[1..5].iter().all(|relay| relay.is_drained()));
+    for viewer in viewers {
+        network.assert_received(viewer, &encoder.parts);
+    }
+}

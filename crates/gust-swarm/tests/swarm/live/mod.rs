@@ -1,0 +1,7 @@
+//! Live delivery on a network of relays in virtual time, with scripted publishers and viewers.
+
+mod admission;
+mod delivery;
+mod forks;
+mod freshness;
+mod network;
