@@ -9,6 +9,7 @@ mod session;
 use serde::{Deserialize, Serialize};
 
 pub use fault::{CrashMode, EclipsedViewer, Fault, FaultKind, Targets};
+pub(crate) use session::{Entry, PlayRun};
 pub use session::{SessionInfo, SessionLog, ViewerRecord, ViewerState};
 
 /// Microseconds since the start of load, on the harness's clock (never a skewed one).
@@ -17,6 +18,16 @@ pub type Time = i64;
 pub const MILLISECOND: Time = 1_000;
 /// One second as a [`Time`].
 pub const SECOND: Time = 1_000_000;
+
+/// Converts seconds to a [`Time`].
+pub fn convert_seconds(seconds: f64) -> Time {
+    (seconds * SECOND as f64).round() as Time
+}
+
+/// Converts a [`Time`] to seconds.
+pub fn to_seconds(time: Time) -> f64 {
+    time as f64 / SECOND as f64
+}
 
 /// A channel's popularity rank, from 1.
 pub type ChannelRank = u32;

@@ -154,6 +154,21 @@ impl SessionLog {
     }
 }
 
+impl PlayRun {
+    pub fn count_plays(&self) -> usize {
+        self.intervals.len() + 1
+    }
+
+    /// Returns the time of each play, rounded up to [`PLAY_TIME_UNIT`].
+    pub fn iter_times(&self, first_time: Time) -> impl Iterator<Item = Time> {
+        let later_times = self.intervals.iter().scan(first_time, |time, &interval| {
+            *time += Time::from(interval) * PLAY_TIME_UNIT;
+            Some(*time)
+        });
+        std::iter::once(first_time).chain(later_times)
+    }
+}
+
 impl Part {
     /// Hashes every field. The fingerprint of a run is the wrapping sum over its parts.
     pub(crate) fn compute_fingerprint(&self) -> u64 {

@@ -9,14 +9,14 @@ mod validate;
 
 use std::path::{Path, PathBuf};
 
-use gust_check::{ChannelRank, Criteria, Goals, SECOND, SiteIndex, Time};
+use gust_check::{ChannelRank, Criteria, Goals, SiteIndex, Time};
 use serde::{Deserialize, Serialize};
 
 pub use event::{
     Behaviour, EquivocateMode, Event, EventKind, LeakMode, Pick, Role, StopMode, Target, Trigger,
     TriggerKind,
 };
-pub use gust_check::CrashMode;
+pub use gust_check::{CrashMode, convert_seconds};
 
 /// Why a scenario cannot be run.
 #[derive(Debug, thiserror::Error)]
@@ -193,11 +193,6 @@ impl Scenario {
             .iter()
             .position(|event| event.id.as_deref() == Some(id))
     }
-}
-
-/// Converts the value of an `_s` field.
-pub fn convert_seconds(seconds: f64) -> Time {
-    (seconds * SECOND as f64).round() as Time
 }
 
 /// Converts the value of an `_ms` field.

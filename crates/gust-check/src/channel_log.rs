@@ -1,0 +1,174 @@
+//! Everything that the history says about one channel, indexed for the checks.
+
+use std::collections::BTreeMap;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::history::PlayRun;
+use crate::interval::IntervalSet;
+use crate::{
+    Author, ChannelRank, Digest, Fetch, KeySerial, Position, RelayIndex, SessionLog, Sign,
+    SiteIndex, Time,
+};
+
+#[derive(Default)]
+pub struct ChannelLog {
+    pub rank: ChannelRank,
+    /// Capture time and length of each offer.
+    pub offers: Vec<(Time, u32)>,
+    /// The signing log, in position order.
+    pub signs: Vec<(Time, Sign)>,
+    pub delegations: FxHashMap<KeySerial, Delegation>,
+    pub revocations: Vec<Revocation>,
+    /// The start of each leak (`true`) or equivocation (`false`).
+    pub attacks: Vec<(Time, bool)>,
+    /// When the encoder is stopped.
+    pub stopped: IntervalSet,
+    /// The start and end of each raid on this channel.
+    pub raids: Vec<(Time, Time)>,
+    pub relays: BTreeMap<RelayIndex, Knowledge>,
+    pub segments: BTreeMap<u64, SegmentLog>,
+    pub fetches: Vec<(Time, Fetch)>,
+    pub streamer_traffic: Vec<(Time, u64)>,
+    pub streamer_contacts: Vec<Time>,
+    pub sessions: Vec<SessionLog>,
+    /// What a viewer should receive, in capture order: the streamer's non-empty parts by index into
+    /// `signs`, and `None` for each offer that was never signed.
+    pub media: Vec<(Time, Option<usize>)>,
+    sign_by_header: FxHashMap<Digest, usize>,
+    /// The highest signed position over time.
+    heads: Vec<(Time, Position)>,
+}
+
+pub struct Delegation {
+    pub sequences: std::ops::RangeInclusive<u64>,
+    pub expiry_time: Time,
+}
+
+#[derive(Clone, Copy)]
+pub struct Revocation {
+    pub time: Time,
+    pub floor: KeySerial,
+    pub site: SiteIndex,
+}
+
+/// What one relay or viewer received about the channel.
+#[derive(Default)]
+pub struct Knowledge {
+    pub headers: Vec<(Time, Digest)>,
+    pub floors: Vec<(Time, KeySerial)>,
+    pub proofs: Vec<(Time, [Digest; 2])>,
+    pub marks: Vec<Time>,
+}
+
+#[derive(Default)]
+pub struct SegmentLog {
+    pub acks: Vec<(Time, RelayIndex, Digest)>,
+    pub saved_time: Option<Time>,
+}
+
+impl ChannelLog {
+    /// Sorts the records and builds the indices.
+    pub fn build_indices(&mut self) {
+        self.offers.sort_unstable();
+        self.revocations.sort_by_key(|revocation| revocation.time);
+        self.attacks.sort_unstable();
+        self.raids.sort_unstable();
+        self.streamer_traffic.sort_unstable();
+        self.sessions.sort_by_key(|session| session.info.session);
+        // Equal content that is signed twice is one part, dated by its first signature.
+        self.signs
+            .sort_by_key(|(time, sign)| (sign.part.position, sign.part.header, *time));
+        self.signs.dedup_by_key(|(_, sign)| sign.part.header);
+        self.sign_by_header = self
+            .signs
+            .iter()
+            .enumerate()
+            .map(|(index, (_, sign))| (sign.part.header, index))
+            .collect();
+
+        self.heads = self
+            .signs
+            .iter()
+            .map(|(time, sign)| (*time, sign.part.position))
+            .collect();
+        self.heads.sort_unstable();
+        self.heads.dedup_by(|later, earlier| later.1 <= earlier.1);
+
+        let signs = self.signs.iter().map(|(_, sign)| sign).enumerate();
+        let signed = signs.filter(|(_, sign)| sign.author == Author::Streamer && sign.length > 0);
+        self.media = signed
+            .map(|(index, sign)| (sign.capture_time, Some(index)))
+            .collect();
+        let signed_times: FxHashSet<Time> = self.media.iter().map(|&(time, _)| time).collect();
+        let unsigned = self
+            .offers
+            .iter()
+            .filter(|(time, _)| !signed_times.contains(time));
+        self.media.extend(unsigned.map(|&(time, _)| (time, None)));
+        self.media.sort_unstable();
+    }
+
+    pub fn find_sign(&self, header: Digest) -> Option<&(Time, Sign)> {
+        self.sign_by_header
+            .get(&header)
+            .map(|&index| &self.signs[index])
+    }
+
+    /// Follows the backlinks from `header`, yielding indices into `signs`.
+    pub fn iter_chain(&self, header: Digest) -> impl Iterator<Item = usize> {
+        std::iter::successors(self.sign_by_header.get(&header).copied(), |&index| {
+            self.sign_by_header
+                .get(&self.signs[index].1.part.previous)
+                .copied()
+        })
+    }
+
+    /// Returns the parts of `run` as indices into `signs`, or `None` unless all were signed.
+    pub fn resolve_run(&self, run: &PlayRun) -> Option<Vec<usize>> {
+        let mut indices: Vec<usize> = self
+            .iter_chain(run.last.header)
+            .take(run.count_plays())
+            .collect();
+        indices.reverse();
+        let fingerprints = indices
+            .iter()
+            .map(|&index| self.signs[index].1.part.compute_fingerprint());
+        (fingerprints.fold(0, u64::wrapping_add) == run.fingerprint).then_some(indices)
+    }
+
+    /// Returns the signatures at the positions from `first` to `last`.
+    pub fn get_signs_between(&self, first: Position, last: Position) -> &[(Time, Sign)] {
+        let signs = &self.signs[self
+            .signs
+            .partition_point(|(_, sign)| sign.part.position < first)..];
+        &signs[..signs.partition_point(|(_, sign)| sign.part.position <= last)]
+    }
+
+    /// Returns the highest position that anyone had signed by `time`.
+    pub fn find_head(&self, time: Time) -> Option<Position> {
+        let count = self
+            .heads
+            .partition_point(|&(head_time, _)| head_time <= time);
+        self.heads[..count].last().map(|&(_, position)| position)
+    }
+
+    /// Returns the two signatures of a proof if they conflict and both existed by `time`.
+    pub fn resolve_proof(&self, headers: [Digest; 2], time: Time) -> Option<[&Sign; 2]> {
+        let ((left_time, left), (right_time, right)) =
+            (self.find_sign(headers[0])?, self.find_sign(headers[1])?);
+        (is_conflict(left, right) && *left_time.max(right_time) <= time).then_some([left, right])
+    }
+}
+
+/// Returns whether two parts belong to different versions of one segment.
+pub fn is_conflict(left: &Sign, right: &Sign) -> bool {
+    let (lower, higher) = if left.part.position <= right.part.position {
+        (left, right)
+    } else {
+        (right, left)
+    };
+    lower.part.header != higher.part.header
+        && lower.part.position.sequence == higher.part.position.sequence
+        && (lower.part.position == higher.part.position || lower.is_last)
+}

@@ -1,0 +1,383 @@
+//! Replays one session against the signing log: P1, P2, and what was on display.
+
+use super::summary::{Counter, Summary};
+use super::{Context, format_time};
+use crate::history::PlayRun;
+use crate::interval::IntervalSet;
+use crate::{
+    Author, Entry, KeySerial, MILLISECOND, Position, Property, SessionLog, Sign, Time,
+    ViewerRecord, ViewerState,
+};
+
+/// Records of one instant may differ by the rounding of play times and capture times.
+pub const ROUNDING_TOLERANCE: Time = 2 * MILLISECOND;
+
+/// What a session released, displayed and reported.
+#[derive(Default)]
+pub struct Playback {
+    /// The index into the signing log and the release time of each play, in index order.
+    pub plays: Vec<(usize, Time)>,
+    pub first_play_time: Option<Time>,
+    /// The parts that a real-speed player displayed, in order.
+    pub displayed: Vec<DisplayedPart>,
+    /// When the reported state is live.
+    pub live: IntervalSet,
+    /// When the state first left `starting`.
+    pub started_time: Option<Time>,
+    /// For each gap or flush, the period before it that is as long as the skipped media.
+    pub skipped: IntervalSet,
+}
+
+#[derive(Clone, Copy)]
+pub struct DisplayedPart {
+    pub display_time: Time,
+    pub capture_time: Time,
+    release_time: Time,
+    key: KeySerial,
+}
+
+pub fn replay_session(context: &Context, session: &SessionLog, summary: &mut Summary) -> Playback {
+    let mut replay = Replay {
+        context,
+        session,
+        summary,
+        playback: Playback::default(),
+        floor: find_inherited_floor(context, session),
+        learned_floors: Vec::new(),
+        compromised_keys: Vec::new(),
+        expected: None,
+        last_played: None,
+        has_gap: false,
+        has_flush: false,
+        display_delay: None,
+        live_since: None,
+        rival_capture_times: Vec::new(),
+    };
+    for (time, entry) in &session.entries {
+        match entry {
+            Entry::Plays(run) => replay.handle_run(*time, run),
+            Entry::Other(record) => replay.handle_record(*time, *record),
+        }
+    }
+    replay.finish()
+}
+
+/// Returns the highest floor that the client learned in its earlier sessions on this channel.
+fn find_inherited_floor(context: &Context, session: &SessionLog) -> KeySerial {
+    let floors = &context.client_floors;
+    let floors = &floors[floors.partition_point(|&(client, ..)| client < session.info.client)..];
+    let earlier = floors.iter().take_while(|&&(client, time, _)| {
+        client == session.info.client && time < session.info.join_time
+    });
+    earlier.map(|&(.., floor)| floor).max().unwrap_or(0)
+}
+
+struct Replay<'a> {
+    context: &'a Context<'a>,
+    session: &'a SessionLog,
+    summary: &'a mut Summary,
+    playback: Playback,
+    floor: KeySerial,
+    learned_floors: Vec<(Time, KeySerial)>,
+    compromised_keys: Vec<KeySerial>,
+    /// The position that the next play or gap must start at.
+    expected: Option<Position>,
+    last_played: Option<&'a Sign>,
+    /// A gap follows `last_played`.
+    has_gap: bool,
+    /// A flush follows `last_played`.
+    has_flush: bool,
+    /// Display time minus capture time, until the next flush.
+    display_delay: Option<Time>,
+    live_since: Option<Time>,
+    rival_capture_times: Vec<Time>,
+}
+
+impl<'a> Replay<'a> {
+    fn handle_run(&mut self, first_time: Time, run: &PlayRun) {
+        self.playback.first_play_time.get_or_insert(first_time);
+        for property in [Property::P1, Property::P2] {
+            self.summary
+                .add_count(Counter::Checks(property), run.count_plays() as u64);
+        }
+        let Some(indices) = self.context.channel.resolve_run(run) else {
+            let (first, last) = (run.first_position, run.last.position);
+            self.report(
+                Property::P1,
+                first_time,
+                &format!("played a part in {first} to {last} that nobody signed for this channel"),
+            );
+            (self.expected, self.last_played) = (None, None);
+            return;
+        };
+        for (index, time) in indices.into_iter().zip(run.iter_times(first_time)) {
+            let (sign_time, sign) = &self.context.channel.signs[index];
+            self.check_authenticity(time, *sign_time, sign);
+            self.check_order(time, sign);
+            self.display_part(time, sign);
+            self.playback.plays.push((index, time));
+            self.summary.get_bucket(time).played_bytes += u64::from(sign.length);
+        }
+    }
+
+    fn check_authenticity(&mut self, time: Time, sign_time: Time, sign: &Sign) {
+        let (setup, key, position) = (self.context.setup, sign.part.key, sign.part.position);
+        let delegation = self
+            .context
+            .channel
+            .delegations
+            .get(&key)
+            .filter(|delegation| delegation.sequences.contains(&position.sequence));
+        // P5a bounds the age of the streamer's own parts. A thief can sign at any time.
+        let expiry_tolerance =
+            self.context.convert_bound(setup.criteria.live_lag_max_s) + 2 * setup.clock_error;
+        let is_live_rival = sign.author != Author::Streamer && self.live_since.is_some();
+        let (property, problem) = match delegation {
+            None => (Property::P1, "that no delegation covers"),
+            Some(_) if sign_time > time + setup.clock_uncertainty => {
+                (Property::P1, "before it was signed")
+            }
+            Some(_) if key < self.floor => (Property::P1, "after learning that the key is revoked"),
+            Some(delegation)
+                if is_live_rival && time > delegation.expiry_time + expiry_tolerance =>
+            {
+                (Property::P1, "as live after the key expired")
+            }
+            Some(_) if self.compromised_keys.contains(&key) => {
+                (Property::P3, "after receiving a conflict proof for the key")
+            }
+            Some(_) => return,
+        };
+        self.report(
+            property,
+            time,
+            &format!("played {position} of key {key} {problem}"),
+        );
+    }
+
+    fn check_order(&mut self, time: Time, sign: &'a Sign) {
+        let position = sign.part.position;
+        // Leaving a revoked key's chain is explicit if the player was flushed. It may lead to a
+        // lower position, but only if a rival had signed the higher one.
+        let abandoned = self
+            .last_played
+            .filter(|last| self.has_flush && last.part.key < self.floor);
+        if let Some(expected) = self.expected.filter(|&expected| expected != position) {
+            if position > expected || abandoned.is_none_or(|last| last.author == Author::Streamer) {
+                self.report(
+                    Property::P2,
+                    time,
+                    &format!("played {position}, expected {expected}"),
+                );
+            }
+        } else if let Some(last) = self
+            .last_played
+            .filter(|last| last.part.header != sign.part.previous)
+        {
+            let is_restart = sign.is_discontinuity && sign.author == last.author;
+            if !(self.has_gap || is_restart || abandoned.is_some()) {
+                self.report(
+                    Property::P2,
+                    time,
+                    &format!("played {position}, which does not link to the part played before it"),
+                );
+            }
+        }
+        self.expected = Some(get_successor(position, sign.is_last));
+        self.last_played = Some(sign);
+        (self.has_gap, self.has_flush) = (false, false);
+    }
+
+    fn display_part(&mut self, release_time: Time, sign: &Sign) {
+        let capture_time = sign.capture_time;
+        let delay = self
+            .display_delay
+            .unwrap_or(Time::MIN)
+            .max(release_time - capture_time);
+        self.display_delay = Some(delay);
+        let previous_time = self
+            .playback
+            .displayed
+            .last()
+            .map_or(Time::MIN, |part| part.display_time);
+        let display_time = previous_time.max(capture_time + delay);
+        self.playback.displayed.push(DisplayedPart {
+            display_time,
+            capture_time,
+            release_time,
+            key: sign.part.key,
+        });
+        if sign.author != Author::Streamer {
+            self.rival_capture_times.push(capture_time);
+        }
+    }
+
+    fn handle_record(&mut self, time: Time, record: ViewerRecord) {
+        match record {
+            ViewerRecord::Gap { first, last } => self.handle_gap(time, first, last),
+            ViewerRecord::Flush => self.handle_flush(time),
+            ViewerRecord::State(state) => self.handle_state(time, state),
+            ViewerRecord::Learn { floor } => {
+                self.floor = self.floor.max(floor);
+                self.learned_floors.push((time, floor));
+            }
+            ViewerRecord::Proof { headers } => {
+                let keys = headers.map(|header| {
+                    self.context
+                        .channel
+                        .find_sign(header)
+                        .map(|(_, sign)| sign.part.key)
+                });
+                // A conflict with a revoked key does not taint the other key.
+                if keys.iter().all(|&key| key >= Some(self.floor)) {
+                    self.compromised_keys.extend(keys.into_iter().flatten());
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_gap(&mut self, time: Time, first: Position, last: Position) {
+        let (channel, setup) = (self.context.channel, self.context.setup);
+        self.summary.add_count(Counter::Gaps, 1);
+        let expected = self.expected.unwrap_or(first);
+        let is_open_ended = last.part == Position::END_OF_SEGMENT;
+        let highest_named = if is_open_ended {
+            Position { part: 0, ..last }
+        } else {
+            last
+        };
+        if first != expected || last < first {
+            self.report(
+                Property::P2,
+                time,
+                &format!("declared the gap {first} to {last}, expected {expected}"),
+            );
+        } else if Some(highest_named) > channel.find_head(time + setup.clock_uncertainty) {
+            self.report(
+                Property::P2,
+                time,
+                &format!("declared the gap {first} to {last} above the highest signed position"),
+            );
+        }
+        let signs = channel.get_signs_between(first, last);
+        let ends_segment = signs
+            .iter()
+            .any(|(_, sign)| sign.is_last && sign.part.position == last);
+        self.expected = Some(get_successor(last, is_open_ended || ends_segment));
+        self.has_gap = true;
+        let media = signs
+            .iter()
+            .map(|(_, sign)| sign)
+            .filter(|sign| sign.author == Author::Streamer && sign.length > 0);
+        let captured: IntervalSet = media
+            .map(|sign| sign.capture_time..sign.capture_time + setup.offer_duration)
+            .collect();
+        self.playback
+            .skipped
+            .insert(time - captured.sum_durations()..time);
+    }
+
+    fn handle_flush(&mut self, time: Time) {
+        let displayed = &mut self.playback.displayed;
+        let kept_count = displayed.partition_point(|part| part.display_time <= time);
+        if let Some(last) = displayed.drain(kept_count..).next_back() {
+            let dropped_duration = last.display_time + self.context.setup.offer_duration - time;
+            self.playback.skipped.insert(time - dropped_duration..time);
+        }
+        self.display_delay = None;
+        self.has_flush = true;
+    }
+
+    fn handle_state(&mut self, time: Time, state: ViewerState) {
+        if let Some(start) = self.live_since.take() {
+            self.playback.live.insert(start..time);
+        }
+        self.live_since = (state == ViewerState::Live).then_some(time);
+        if state != ViewerState::Starting {
+            self.playback.started_time.get_or_insert(time);
+        }
+        let deadline = time + self.context.setup.clock_uncertainty;
+        if state == ViewerState::Ended
+            && !self
+                .context
+                .channel
+                .signs
+                .iter()
+                .any(|(sign_time, sign)| sign.is_end && *sign_time <= deadline)
+        {
+            self.report(
+                Property::P2,
+                time,
+                "reported `ended` without a signed end marker",
+            );
+        }
+    }
+
+    fn finish(mut self) -> Playback {
+        let leave_time = self.context.get_session_period(self.session).end;
+        if let Some(start) = self.live_since {
+            self.playback.live.insert(start..leave_time);
+        }
+        for (time, floor) in std::mem::take(&mut self.learned_floors) {
+            let was_buffered = |part: &&DisplayedPart| {
+                part.release_time <= time
+                    && (time + ROUNDING_TOLERANCE..leave_time).contains(&part.display_time)
+            };
+            if let Some(&DisplayedPart {
+                key, display_time, ..
+            }) = self
+                .playback
+                .displayed
+                .iter()
+                .filter(was_buffered)
+                .find(|part| part.key < floor)
+            {
+                self.report(
+                    Property::P1,
+                    display_time,
+                    &format!(
+                        "displayed a buffered part of key {key}, known to be revoked since {}",
+                        format_time(time)
+                    ),
+                );
+            }
+        }
+        let duration = self.context.setup.offer_duration;
+        let rival_media: IntervalSet = self
+            .rival_capture_times
+            .iter()
+            .map(|&time| time..time + duration)
+            .collect();
+        self.summary.max_rival_play_time = self
+            .summary
+            .max_rival_play_time
+            .max(rival_media.sum_durations());
+        self.playback.plays.sort_unstable();
+        self.playback
+    }
+
+    fn report(&mut self, property: Property, time: Time, message: &str) {
+        self.summary
+            .add_violation(self.context.build_viewer_violation(
+                property,
+                time,
+                self.session,
+                message,
+            ));
+    }
+}
+
+fn get_successor(position: Position, ends_segment: bool) -> Position {
+    if ends_segment {
+        Position {
+            sequence: position.sequence.saturating_add(1),
+            part: 0,
+        }
+    } else {
+        Position {
+            part: position.part + 1,
+            ..position
+        }
+    }
+}

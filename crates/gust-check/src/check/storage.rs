@@ -1,0 +1,259 @@
+//! P4: segments are saved in three true domains, in time, and stay fetchable.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use super::summary::{Counter, Summary};
+use super::{Context, format_time};
+use crate::channel_log::SegmentLog;
+use crate::interval::IntervalSet;
+use crate::topology::SAVE_DOMAIN_COUNT;
+use crate::{CrashMode, Digest, Fetch, Position, Property, RelayIndex, SECOND, Time};
+
+/// Saved segments survive the loss of this many relays at once.
+const TOLERATED_LOSS_COUNT: usize = 2;
+/// Lost copies are rebuilt within this time, after which more relays may be lost.
+const REPAIR_TIME: Time = 30 * SECOND;
+
+/// `quorum` is when the streamer is connected to three domains.
+pub fn check_storage(context: &Context, quorum: &IntervalSet, summary: &mut Summary) {
+    let channel = context.channel;
+    summary.add_count(
+        Counter::OfferedBytes,
+        channel
+            .offers
+            .iter()
+            .map(|&(_, length)| u64::from(length))
+            .sum(),
+    );
+    for (&sequence, segment) in &channel.segments {
+        let Some(time) = segment.saved_time else {
+            continue;
+        };
+        summary.add_count(Counter::Checks(Property::P4), 1);
+        if find_saved_header(context, sequence, segment).is_none() {
+            let ackers = segment
+                .acks
+                .iter()
+                .filter(|&&(ack_time, ..)| ack_time <= time)
+                .map(|&(_, relay, _)| relay);
+            let message = format!(
+                "segment {sequence} was called saved without matching acks from three domains; ackers [{}]",
+                context.describe_relays(ackers, time)
+            );
+            summary.add_violation(context.build_violation(Property::P4, time, message));
+        }
+    }
+    check_save_times(context, quorum, summary);
+    for (end_time, fetch) in &channel.fetches {
+        check_fetch(context, *end_time, fetch, summary);
+    }
+}
+
+/// Returns the signed header that relays in three true domains had acknowledged at the save.
+fn find_saved_header(context: &Context, sequence: u64, segment: &SegmentLog) -> Option<Digest> {
+    let saved_time = segment.saved_time?;
+    let mut domains = BTreeMap::<Digest, BTreeSet<&str>>::new();
+    for &(_, relay, header) in segment
+        .acks
+        .iter()
+        .filter(|&&(time, ..)| time <= saved_time)
+    {
+        domains
+            .entry(header)
+            .or_default()
+            .insert(&context.setup.relays[relay as usize].domain);
+    }
+    let is_signed = |header| {
+        context
+            .channel
+            .find_sign(header)
+            .is_some_and(|(_, sign)| sign.part.position.sequence == sequence)
+    };
+    domains
+        .into_iter()
+        .find(|(header, domains)| domains.len() >= SAVE_DOMAIN_COUNT && is_signed(*header))
+        .map(|(header, _)| header)
+}
+
+/// Judges each segment whose streamer stayed connected until the save or its deadline.
+fn check_save_times(context: &Context, quorum: &IntervalSet, summary: &mut Summary) {
+    let (setup, channel) = (context.setup, context.channel);
+    let bound = context.convert_bound(setup.criteria.save_max_s);
+    let excused = context.compute_excused(context.streamer_site, &IntervalSet::all());
+    let judged = quorum
+        .subtract(&channel.stopped)
+        .subtract(&excused)
+        .clip(setup.warmup_end_time..setup.end_time);
+    // Offers that were never signed have no sequence. Each second of them counts as one segment.
+    let mut offer_times = BTreeMap::<Result<u64, Time>, Time>::new();
+    for &(capture_time, sign_index) in &channel.media {
+        let segment = sign_index
+            .map(|index| channel.signs[index].1.part.position.sequence)
+            .ok_or(capture_time / SECOND);
+        offer_times.insert(segment, capture_time + setup.offer_duration);
+    }
+    for (segment, offer_time) in offer_times {
+        let saved_time = segment
+            .ok()
+            .and_then(|sequence| channel.segments.get(&sequence)?.saved_time);
+        let delay = saved_time.map(|time| time - offer_time);
+        if !judged.covers(offer_time..offer_time + delay.unwrap_or(bound).min(bound)) {
+            continue;
+        }
+        summary.save.record(delay);
+        if delay.is_none_or(|delay| delay > bound) {
+            let message = match segment {
+                Ok(sequence) => format!(
+                    "segment {sequence} was saved {}",
+                    super::spread::describe_delay(delay)
+                ),
+                Err(_) => "offered media was never signed".to_owned(),
+            };
+            summary.add_miss(
+                Counter::SlowSaves,
+                context.build_violation(Property::P4, offer_time, message),
+            );
+        }
+    }
+}
+
+fn check_fetch(context: &Context, end_time: Time, fetch: &Fetch, summary: &mut Summary) {
+    let Fetch {
+        sequence,
+        start_time,
+        ..
+    } = *fetch;
+    let is_retained = |segment: &&SegmentLog| {
+        segment
+            .saved_time
+            .is_some_and(|time| start_time <= time + context.setup.retention)
+    };
+    let Some(segment) = context.channel.segments.get(&sequence).filter(is_retained) else {
+        return;
+    };
+    let window = start_time..start_time + context.convert_bound(context.setup.criteria.fetch_max_s);
+    let is_exact = fetch
+        .result
+        .as_ref()
+        .is_ok_and(|payloads| is_saved_content(context, sequence, segment, payloads));
+    summary.add_count(Counter::Checks(Property::P4), 1);
+    summary
+        .fetch
+        .record(is_exact.then_some(end_time - start_time));
+    let problem = match &fetch.result {
+        Ok(_) if !is_exact => "returned other bytes than were saved".to_owned(),
+        Ok(_) if end_time > window.end => format!("took {}", format_time(end_time - start_time)),
+        Ok(_) => return,
+        Err(error) => format!("failed ({error})"),
+    };
+    summary.add_count(Counter::LostSegments, 1);
+    let ackers: BTreeMap<RelayIndex, Time> = segment
+        .acks
+        .iter()
+        .filter(|&&(time, ..)| time <= start_time)
+        .map(|&(time, relay, _)| (relay, time))
+        .collect();
+    let message = format!(
+        "the fetch of saved segment {sequence} {problem}; ackers [{}], bootstrap relays [{}]",
+        context.describe_relays(ackers.keys().copied(), start_time),
+        context.describe_relays(fetch.bootstrap_relays.iter().copied(), start_time),
+    );
+    let violation = context.build_violation(Property::P4, start_time, message);
+    if (fetch.result.is_ok() && !is_exact) || is_fetch_promised(context, fetch, &ackers, window) {
+        summary.add_violation(violation);
+    } else {
+        summary
+            .notes
+            .push(format!("Lost outside the promise: {violation}"));
+    }
+}
+
+/// Returns whether `payloads` are the saved parts. A segment that a crash cut short may come back
+/// with further signed parts of the same chain.
+fn is_saved_content(
+    context: &Context,
+    sequence: u64,
+    segment: &SegmentLog,
+    payloads: &[Digest],
+) -> bool {
+    let channel = context.channel;
+    let Some(part) = (payloads.len() as u32).checked_sub(1) else {
+        return false;
+    };
+    let last_position = Position { sequence, part };
+    let saved_header = find_saved_header(context, sequence, segment);
+    channel
+        .get_signs_between(last_position, last_position)
+        .iter()
+        .any(|(_, last)| {
+            let chain = || {
+                channel
+                    .iter_chain(last.part.header)
+                    .take(payloads.len())
+                    .map(|index| channel.signs[index].1.part)
+            };
+            chain()
+                .map(|part| part.payload)
+                .eq(payloads.iter().rev().copied())
+                && saved_header.is_none_or(|header| chain().any(|part| part.header == header))
+        })
+}
+
+/// Returns whether an honest acker was reachable, or three of them suffered only tolerated losses.
+fn is_fetch_promised(
+    context: &Context,
+    fetch: &Fetch,
+    ackers: &BTreeMap<RelayIndex, Time>,
+    window: Range<Time>,
+) -> bool {
+    let topology = context.topology;
+    let is_reachable = |relay| {
+        topology
+            .compute_reachability(fetch.site, relay)
+            .covers(window.clone())
+    };
+    let has_copy = |relay, ack_time| {
+        !topology
+            .get_relay(relay)
+            .crashes
+            .iter()
+            .any(|&(time, mode)| {
+                mode == CrashMode::Destroy && (ack_time - SECOND..window.end).contains(&time)
+            })
+    };
+    let honest_count = ackers
+        .keys()
+        .filter(|&&relay| topology.get_relay(relay).is_honest)
+        .count();
+    let first_ack_time = ackers.values().copied().min().unwrap_or(0);
+    fetch
+        .bootstrap_relays
+        .iter()
+        .any(|&relay| is_reachable(relay))
+        && (ackers
+            .iter()
+            .any(|(&relay, &time)| is_reachable(relay) && has_copy(relay, time))
+            || (honest_count >= SAVE_DOMAIN_COUNT
+                && is_within_fault_budget(context, first_ack_time, window.clone())))
+}
+
+/// Returns whether `window` has no partition, and relays were lost from `since` to its end no
+/// faster than repair must keep up with.
+pub fn is_within_fault_budget(context: &Context, since: Time, window: Range<Time>) -> bool {
+    let topology = context.topology;
+    let stop_times = topology
+        .relays
+        .iter()
+        .flat_map(|relay| relay.running.iter().map(|period| period.end));
+    let mut loss_times: Vec<Time> = stop_times
+        .filter(|time| (since..window.end).contains(time))
+        .collect();
+    loss_times.sort_unstable();
+    loss_times
+        .windows(TOLERATED_LOSS_COUNT + 1)
+        .all(|times| times[TOLERATED_LOSS_COUNT] - times[0] >= REPAIR_TIME)
+        && topology
+            .iter_sites()
+            .all(|site| topology.get_link(0, site).covers(window.clone()))
+}

@@ -1,0 +1,298 @@
+//! Judges the shares, and turns a summary into a report.
+
+use std::collections::BTreeSet;
+
+use super::text::{describe_cohort, describe_fault};
+use super::{
+    CohortResult, FaultMark, Figures, GoalResult, PropertyResult, Report, TimelinePoint,
+    ViewerFigures, Violation,
+};
+use crate::check::summary::{Cohort, Counter, Experience, RelayUsage, Summary};
+use crate::{Fault, FaultKind, Property, RelayIndex, Setup, Time, to_seconds};
+
+/// A run whose load generator is later than this at p99 is void.
+const MAX_GENERATOR_LATENESS_MS: f64 = 100.0;
+
+impl Report {
+    pub(crate) fn new(setup: &Setup, faults: &[(Time, Fault)], mut summary: Summary) -> Self {
+        let figures = build_figures(setup, faults, &summary);
+        judge_live_shares(setup, &mut summary);
+        let join_count = summary.get_count(Counter::Checks(Property::P8));
+        judge_misses(
+            &mut summary,
+            Counter::SlowJoins,
+            join_count,
+            setup.criteria.live_share_min,
+        );
+        let save_count = summary.save.count_values();
+        judge_misses(
+            &mut summary,
+            Counter::SlowSaves,
+            save_count,
+            setup.criteria.saved_share_min,
+        );
+        if let Some(lateness) = figures
+            .generator_lateness_p99_ms
+            .filter(|&lateness| lateness > MAX_GENERATOR_LATENESS_MS)
+        {
+            summary.void_reasons.push(format!("the load generator's p99 lateness is {lateness:.0} ms; the limit is {MAX_GENERATOR_LATENESS_MS} ms"));
+        }
+        if summary.get_count(Counter::OfferedBytes) == 0 {
+            summary.void_reasons.push("no media was offered".to_owned());
+        }
+
+        let is_judged = |property| {
+            property == Property::Stability || setup.criteria.properties.contains(&property)
+        };
+        let properties = Property::ALL.map(|property| PropertyResult {
+            property,
+            is_judged: is_judged(property),
+            check_count: if property == Property::Stability {
+                setup.relays.len() as u64
+            } else {
+                summary.get_count(Counter::Checks(property))
+            },
+            violation_count: summary.get_count(Counter::Violations(property)),
+        });
+        let cohorts = summary
+            .cohorts
+            .iter()
+            .map(|(&cohort, experience)| CohortResult {
+                name: describe_cohort(setup, cohort),
+                judged_viewer_s: to_seconds(experience.judged_time),
+                figures: experience.into(),
+            });
+        let faults = faults.iter().map(|(time, fault)| FaultMark {
+            start_s: to_seconds(*time),
+            end_s: fault.end_time.map(to_seconds),
+            description: describe_fault(setup, &fault.kind),
+        });
+        let violations: Vec<_> = summary
+            .violations
+            .values()
+            .flatten()
+            .filter(|violation| is_judged(violation.property))
+            .cloned()
+            .collect();
+        Self {
+            scenario: setup.name.clone(),
+            backend: setup.backend.clone(),
+            seed: setup.seed,
+            passed: violations.is_empty() && summary.void_reasons.is_empty(),
+            properties: properties.into(),
+            violations,
+            goals: judge_goals(setup, &figures),
+            figures,
+            cohorts: cohorts.collect(),
+            faults: faults.collect(),
+            timeline: build_timeline(&summary),
+            worst_outages: summary.outages,
+            void_reasons: BTreeSet::from_iter(summary.void_reasons)
+                .into_iter()
+                .collect(),
+            notes: BTreeSet::from_iter(summary.notes).into_iter().collect(),
+        }
+    }
+}
+
+impl From<&Experience> for ViewerFigures {
+    fn from(experience: &Experience) -> Self {
+        Self {
+            latency_p50_ms: experience.latency.get_quantile_ms(0.5),
+            latency_p99_ms: experience.latency.get_quantile_ms(0.99),
+            join_p50_ms: experience.join.get_quantile_ms(0.5),
+            join_p99_ms: experience.join.get_quantile_ms(0.99),
+            live_share: compute_ratio(
+                (experience.judged_time - experience.outage_time) as u64,
+                experience.judged_time as u64,
+            ),
+        }
+    }
+}
+
+fn build_figures(setup: &Setup, faults: &[(Time, Fault)], summary: &Summary) -> Figures {
+    let all = summary
+        .cohorts
+        .get(&Cohort::All)
+        .cloned()
+        .unwrap_or_default();
+    let ViewerFigures {
+        latency_p50_ms,
+        latency_p99_ms,
+        join_p50_ms,
+        join_p99_ms,
+        live_share,
+    } = (&all).into();
+    let usage = sum_honest_usage(faults, summary);
+    let played_bytes = summary
+        .buckets
+        .iter()
+        .map(|bucket| bucket.played_bytes)
+        .sum();
+    let (save_count, fetch_count) = (summary.save.count_values(), summary.fetch.count_values());
+    Figures {
+        relay_count: setup.relays.len(),
+        channel_count: setup.channels.len(),
+        peak_viewer_count: summary
+            .buckets
+            .iter()
+            .map(|bucket| bucket.viewer_count)
+            .max()
+            .unwrap_or(0),
+        session_count: summary.get_count(Counter::Sessions),
+        sessions_without_honest_relay: summary.get_count(Counter::SessionsWithoutHonestRelay),
+        latency_p50_ms,
+        latency_p99_ms,
+        worst_cohort_latency_p99_ms: summary
+            .cohorts
+            .values()
+            .filter_map(|cohort| cohort.latency.get_quantile_ms(0.99))
+            .reduce(f64::max),
+        steady_latency_p99_ms: summary.steady_latency.get_quantile_ms(0.99),
+        missing_part_share: compute_ratio(all.latency.count_infinite(), all.latency.count_values()),
+        missing_at_join_share: compute_ratio(
+            summary.get_count(Counter::PartsBeforeFirstPlay),
+            all.latency.count_values(),
+        ),
+        join_p50_ms,
+        join_p99_ms,
+        live_share,
+        frozen_share: compute_ratio(
+            summary.get_count(Counter::FrozenTime),
+            all.judged_time as u64,
+        ),
+        gap_count: summary.get_count(Counter::Gaps),
+        revocation_max_ms: summary.revocation.get_quantile_ms(1.0),
+        proof_max_ms: summary.proof.get_quantile_ms(1.0),
+        fork_detect_max_ms: summary.fork_detection.get_quantile_ms(1.0),
+        rival_played_max_s: to_seconds(summary.max_rival_play_time),
+        save_p99_ms: summary.save.get_quantile_ms(0.99),
+        saved_share: compute_ratio(
+            save_count - summary.get_count(Counter::SlowSaves),
+            save_count,
+        ),
+        fetch_count,
+        fetch_p99_ms: summary.fetch.get_quantile_ms(0.99),
+        saved_lost_share: compute_ratio(summary.get_count(Counter::LostSegments), fetch_count),
+        played_bytes,
+        relay_sent_bytes: usage.sent_bytes,
+        overhead: compute_ratio(
+            usage.sent_bytes,
+            played_bytes + 3 * summary.get_count(Counter::OfferedBytes),
+        ),
+        payload_copies_per_relay: compute_ratio(usage.payload_bytes, usage.distinct_payload_bytes),
+        streamer_growth: summary.streamer_growths.iter().copied().reduce(f64::max),
+        relay_cpu_seconds_per_gb: (usage.cpu_time > 0)
+            .then(|| to_seconds(usage.cpu_time) / (played_bytes as f64 / 1e9)),
+        generator_lateness_p99_ms: summary.lateness.get_quantile_ms(0.99),
+    }
+}
+
+fn sum_honest_usage(faults: &[(Time, Fault)], summary: &Summary) -> RelayUsage {
+    let mut malicious = BTreeSet::<RelayIndex>::new();
+    for (_, fault) in faults {
+        if let FaultKind::Malicious { relays } = &fault.kind {
+            malicious.extend(relays);
+        }
+    }
+    let mut total = RelayUsage::default();
+    for (_, usage) in summary
+        .relay_usage
+        .iter()
+        .filter(|(relay, _)| !malicious.contains(relay))
+    {
+        total.sent_bytes += usage.sent_bytes;
+        total.payload_bytes += usage.payload_bytes;
+        total.distinct_payload_bytes += usage.distinct_payload_bytes;
+        total.cpu_time += usage.cpu_time;
+    }
+    total
+}
+
+fn judge_live_shares(setup: &Setup, summary: &mut Summary) {
+    let shares: Vec<_> = summary
+        .cohorts
+        .iter()
+        .map(|(&cohort, experience)| (cohort, ViewerFigures::from(experience).live_share))
+        .collect();
+    for (cohort, share) in shares {
+        let minimum = if cohort == Cohort::All {
+            setup.criteria.live_share_min
+        } else {
+            setup.criteria.cohort_live_share_min
+        };
+        if let Some(share) = share.filter(|&share| share < minimum) {
+            let message = format!(
+                "the live share of {} is {share:.5}, expected at least {minimum}",
+                describe_cohort(setup, cohort)
+            );
+            summary.add_violation(Violation::new(
+                Property::P5b,
+                setup.warmup_end_time,
+                message,
+            ));
+        }
+    }
+}
+
+/// Turns the misses under `counter` into violations if too few of `total` succeeded.
+fn judge_misses(summary: &mut Summary, counter: Counter, total: u64, minimum_share: f64) {
+    let miss_count = summary.get_count(counter);
+    if compute_ratio(total - miss_count, total).is_some_and(|share| share < minimum_share)
+        && let Some(misses) = summary.misses.remove(&counter)
+    {
+        summary.add_count(
+            Counter::Violations(misses[0].property),
+            miss_count - misses.len() as u64,
+        );
+        misses
+            .into_iter()
+            .for_each(|miss| summary.add_violation(miss));
+    }
+}
+
+fn judge_goals(setup: &Setup, figures: &Figures) -> Vec<GoalResult> {
+    let goals = [
+        (
+            "latency_p99_ms",
+            setup.goals.latency_p99_ms,
+            figures.latency_p99_ms,
+        ),
+        ("join_p99_ms", setup.goals.join_p99_ms, figures.join_p99_ms),
+        ("overhead", setup.goals.overhead_max, figures.overhead),
+        (
+            "saved_lost_share",
+            setup.goals.saved_lost_share_max,
+            figures.saved_lost_share,
+        ),
+    ];
+    goals
+        .into_iter()
+        .filter_map(|(figure, limit, value)| {
+            limit.map(|limit| GoalResult {
+                figure,
+                limit,
+                value,
+                is_met: value.map(|value| value <= limit),
+            })
+        })
+        .collect()
+}
+
+fn build_timeline(summary: &Summary) -> Vec<TimelinePoint> {
+    let convert_to_mbit_s = |bytes: u64| bytes as f64 * 8.0 / summary.bucket_width as f64;
+    let points = (0..)
+        .zip(&summary.buckets)
+        .map(|(index, bucket)| TimelinePoint {
+            time_s: to_seconds(index * summary.bucket_width),
+            viewer_count: bucket.viewer_count,
+            sent_mbit_s: convert_to_mbit_s(bucket.sent_bytes),
+            played_mbit_s: convert_to_mbit_s(bucket.played_bytes),
+            figures: (&bucket.experience).into(),
+        });
+    points.collect()
+}
+
+fn compute_ratio(numerator: u64, denominator: u64) -> Option<f64> {
+    (denominator > 0).then(|| numerator as f64 / denominator as f64)
+}

@@ -1,0 +1,206 @@
+//! The verdict and figures of a run. It serializes to `report.json`, in which an infinite figure
+//! is `null`, like one that does not apply.
+
+mod build;
+mod html;
+mod plot;
+mod text;
+
+use serde::Serialize;
+
+pub use text::format_figure;
+
+use crate::{ChannelRank, Property, RelayIndex, SessionIndex, Time, to_seconds};
+
+/// The result of [`crate::check_history`].
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    /// The scenario's name.
+    pub scenario: String,
+    /// The backend's name.
+    pub backend: String,
+    /// The scenario's seed.
+    pub seed: u64,
+    /// The run is not void, and no judged property was violated.
+    pub passed: bool,
+    /// Why the run is void, if it is.
+    pub void_reasons: Vec<String>,
+    /// The figures.
+    #[serde(flatten)]
+    pub figures: Figures,
+    /// The verdict on each property.
+    pub properties: Vec<PropertyResult>,
+    /// The earliest violations of each judged property.
+    pub violations: Vec<Violation>,
+    /// The scenario's goals. They do not decide the run.
+    pub goals: Vec<GoalResult>,
+    /// Figures for all viewers, and then for each cohort.
+    pub cohorts: Vec<CohortResult>,
+    /// The longest breaches of P5b.
+    pub worst_outages: Vec<Outage>,
+    /// The scenario's events as they happened.
+    pub faults: Vec<FaultMark>,
+    /// Limitations of the backend, and losses that no property covers.
+    pub notes: Vec<String>,
+    /// Figures over time.
+    pub timeline: Vec<TimelinePoint>,
+}
+
+/// The figures of a run. `None` means that a figure does not apply.
+#[derive(Clone, Debug, Serialize)]
+#[allow(missing_docs, reason = "docs/lab.md defines each figure")]
+pub struct Figures {
+    pub relay_count: usize,
+    pub channel_count: usize,
+    pub peak_viewer_count: u64,
+    pub session_count: u64,
+    pub sessions_without_honest_relay: u64,
+    pub latency_p50_ms: Option<f64>,
+    pub latency_p99_ms: Option<f64>,
+    pub worst_cohort_latency_p99_ms: Option<f64>,
+    pub steady_latency_p99_ms: Option<f64>,
+    pub missing_part_share: Option<f64>,
+    pub missing_at_join_share: Option<f64>,
+    pub join_p50_ms: Option<f64>,
+    pub join_p99_ms: Option<f64>,
+    pub live_share: Option<f64>,
+    pub frozen_share: Option<f64>,
+    pub gap_count: u64,
+    pub revocation_max_ms: Option<f64>,
+    pub proof_max_ms: Option<f64>,
+    pub fork_detect_max_ms: Option<f64>,
+    pub rival_played_max_s: f64,
+    pub save_p99_ms: Option<f64>,
+    pub saved_share: Option<f64>,
+    pub fetch_count: u64,
+    pub fetch_p99_ms: Option<f64>,
+    pub saved_lost_share: Option<f64>,
+    pub played_bytes: u64,
+    pub relay_sent_bytes: u64,
+    pub overhead: Option<f64>,
+    pub payload_copies_per_relay: Option<f64>,
+    pub streamer_growth: Option<f64>,
+    pub relay_cpu_seconds_per_gb: Option<f64>,
+    pub generator_lateness_p99_ms: Option<f64>,
+}
+
+/// The verdict on one property.
+#[derive(Clone, Debug, Serialize)]
+pub struct PropertyResult {
+    /// The property.
+    pub property: Property,
+    /// It decides the run.
+    pub is_judged: bool,
+    /// The plays, sessions, nodes or segments that were examined. With 0 the run did not test it.
+    pub check_count: u64,
+    /// All violations, listed or not.
+    pub violation_count: u64,
+}
+
+/// One breach of a property.
+#[derive(Clone, Debug, Serialize)]
+pub struct Violation {
+    /// The property.
+    pub property: Property,
+    /// Seconds since the start of load.
+    pub time_s: f64,
+    /// The channel concerned.
+    pub channel: Option<ChannelRank>,
+    /// The viewer session concerned.
+    pub viewer: Option<SessionIndex>,
+    /// The relay concerned.
+    pub relay: Option<RelayIndex>,
+    /// What happened.
+    pub message: String,
+}
+
+/// One goal and the figure that it bounds.
+#[derive(Clone, Debug, Serialize)]
+pub struct GoalResult {
+    /// The figure's name.
+    pub figure: &'static str,
+    /// The goal.
+    pub limit: f64,
+    /// The measured value.
+    pub value: Option<f64>,
+    /// The value is within the goal; `None` if it does not apply.
+    pub is_met: Option<bool>,
+}
+
+/// What a group of viewers experienced.
+#[derive(Clone, Copy, Debug, Serialize)]
+#[allow(missing_docs, reason = "docs/lab.md defines each figure")]
+pub struct ViewerFigures {
+    pub latency_p50_ms: Option<f64>,
+    pub latency_p99_ms: Option<f64>,
+    pub join_p50_ms: Option<f64>,
+    pub join_p99_ms: Option<f64>,
+    pub live_share: Option<f64>,
+}
+
+/// The figures of one cohort.
+#[derive(Clone, Debug, Serialize)]
+pub struct CohortResult {
+    /// The cohort's name.
+    pub name: String,
+    /// The viewer time to which P5b applies.
+    pub judged_viewer_s: f64,
+    /// Its figures.
+    #[serde(flatten)]
+    pub figures: ViewerFigures,
+}
+
+/// A period in which a viewer with an honest path was not live.
+#[derive(Clone, Debug, Serialize)]
+pub struct Outage {
+    /// The viewer session.
+    pub viewer: SessionIndex,
+    /// Its channel.
+    pub channel: ChannelRank,
+    /// Seconds since the start of load.
+    pub start_s: f64,
+    /// The length of the outage.
+    pub duration_s: f64,
+    /// The viewer's site and relays.
+    pub detail: String,
+}
+
+/// One scenario event.
+#[derive(Clone, Debug, Serialize)]
+pub struct FaultMark {
+    /// When it started.
+    pub start_s: f64,
+    /// When it was undone or complete.
+    pub end_s: Option<f64>,
+    /// What was done, and to whom.
+    pub description: String,
+}
+
+/// The figures of one step of time.
+#[derive(Clone, Debug, Serialize)]
+pub struct TimelinePoint {
+    /// The start of the step.
+    pub time_s: f64,
+    /// Sessions in progress at that time.
+    pub viewer_count: u64,
+    /// Bytes sent by all relays.
+    pub sent_mbit_s: f64,
+    /// Payload bytes played by all viewers.
+    pub played_mbit_s: f64,
+    /// Figures for the parts offered and the sessions started in this step.
+    #[serde(flatten)]
+    pub figures: ViewerFigures,
+}
+
+impl Violation {
+    pub(crate) fn new(property: Property, time: Time, message: String) -> Self {
+        Self {
+            property,
+            time_s: to_seconds(time),
+            channel: None,
+            viewer: None,
+            relay: None,
+            message,
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! What the checker must know about a run besides its history.
+
+use crate::{ChannelRank, Criteria, Goals, SiteIndex, Time};
+
+/// The fixed facts of a run.
+#[derive(Clone, Debug)]
+pub struct Setup {
+    /// The scenario's name.
+    pub name: String,
+    /// The backend's name.
+    pub backend: String,
+    /// The scenario's seed.
+    pub seed: u64,
+    /// The bounds that decide the run.
+    pub criteria: Criteria,
+    /// The bounds that are only reported.
+    pub goals: Goals,
+    /// Before this time only safety is judged.
+    pub warmup_end_time: Time,
+    /// The end of load.
+    pub load_end_time: Time,
+    /// The end of the drain period.
+    pub end_time: Time,
+    /// How long a saved segment must stay fetchable.
+    pub retention: Time,
+    /// The media duration of one offer.
+    pub offer_duration: Time,
+    /// The largest error that the scenario gives a party's wall clock.
+    pub clock_error: Time,
+    /// The disagreement between the harness's own clocks. It is the only slack on a deadline.
+    pub clock_uncertainty: Time,
+    /// Site names, by [`SiteIndex`].
+    pub sites: Vec<String>,
+    /// Relays, by index.
+    pub relays: Vec<RelayInfo>,
+    /// Channels, in rank order.
+    pub channels: Vec<ChannelInfo>,
+    /// The capacity of each class of last mile.
+    pub link_mbit_s: Vec<f64>,
+}
+
+/// One relay of a [`Setup`].
+#[derive(Clone, Debug)]
+pub struct RelayInfo {
+    /// Its site.
+    pub site: SiteIndex,
+    /// Its true failure domain.
+    pub domain: String,
+    /// When it first starts.
+    pub start_time: Time,
+}
+
+/// One channel of a [`Setup`].
+#[derive(Clone, Copy, Debug)]
+pub struct ChannelInfo {
+    /// Its streamer's site.
+    pub site: SiteIndex,
+    /// Its mean media rate.
+    pub mbit_s: f64,
+}
+
+impl Setup {
+    pub(crate) fn get_channel(&self, rank: ChannelRank) -> ChannelInfo {
+        self.channels[rank as usize - 1]
+    }
+}
