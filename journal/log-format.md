@@ -39,7 +39,7 @@ Taken over: short-lived session keys (C2PA), `did:key` identities (S2PA), a tag 
 ## Decisions inside the format
 
 - **Each part carries its delegation, and keyframes and parts 0 carry the codec init.** Sending them
-  once per connection would save 153 bytes of a 50 KB part (0.3%). It would also give every
+  once per connection would save 146 bytes of a 50 KB part (0.3%). It would also give every
   connection its own state: one shared buffer could not serve all viewers, and a queue that drops a
   message could make later ones unverifiable.
 - **The hash covers re-encoded content.** LEB128 has non-minimal encodings. Hashing received bytes

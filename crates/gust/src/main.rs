@@ -1,8 +1,4 @@
 //! The `gust` command.
-#![allow(
-    dead_code,
-    reason = "shared options precede the commands that use them"
-)]
 
 mod commands;
 mod credentials;
@@ -10,7 +6,9 @@ mod events;
 mod exit;
 mod log_limit;
 mod options;
+mod process;
 mod shutdown;
+mod submit;
 
 use std::io::IsTerminal;
 
@@ -28,6 +26,8 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run relays, a publisher and a viewer on this machine
+    Demo(commands::demo::DemoOptions),
     /// Create, delegate and revoke a channel's keys
     #[command(subcommand)]
     Key(commands::key::KeyCommand),
@@ -42,6 +42,12 @@ enum Command {
     /// Set up, run and check a relay
     #[command(subcommand)]
     Relay(commands::relay::RelayCommand),
+    /// Create a network, and admit or expel its relays and channels
+    #[command(subcommand)]
+    Network(commands::network::NetworkCommand),
+    /// Run a local network of relay processes
+    #[command(subcommand)]
+    Cluster(commands::cluster::ClusterCommand),
     /// Print a shell completion script
     Completions { shell: clap_complete::Shell },
 }
@@ -71,6 +77,9 @@ async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Watch(args) => commands::watch::run_watch(args).await,
         Command::Status(args) => commands::status::run_status(args).await,
         Command::Relay(command) => commands::relay::run_command(command).await,
+        Command::Demo(options) => commands::demo::run_demo(options).await,
+        Command::Network(command) => commands::network::run_network(command).await,
+        Command::Cluster(command) => commands::cluster::run_cluster(command).await,
         Command::Completions { shell } => {
             clap_complete::generate(shell, &mut Cli::command(), "gust", &mut std::io::stdout());
             Ok(())

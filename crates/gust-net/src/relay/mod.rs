@@ -133,7 +133,7 @@ impl LimitsConfig {
 }
 
 /// Raises the soft open-file limit to the hard one, and returns the connections that it allows.
-fn raise_connection_limit() -> usize {
+pub fn raise_connection_limit() -> usize {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     if let Err(error) = setrlimit(
         Resource::Nofile,

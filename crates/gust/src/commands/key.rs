@@ -5,14 +5,10 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::ensure;
 use clap::{Args, Subcommand};
-use gust_log::{
-    CLOCK_TOLERANCE_SECONDS, ChannelId, ControlRecord, Revocation, SAVED_DOMAIN_COUNT, SecretKey,
-    Signed,
-};
-use gust_net::DriverOptions;
-use gust_net::client::{get_channel_directory, query_status, submit_record};
+use gust_log::{CLOCK_TOLERANCE_SECONDS, ChannelId, ControlRecord, Revocation, SecretKey, Signed};
+use gust_net::client::{get_channel_directory, query_status};
 use gust_net::files::{TomlFile, generate_secret_key};
-use gust_publisher::{MAX_KEY_LIFETIME, SubmitProgress, delegate_key};
+use gust_publisher::{MAX_KEY_LIFETIME, delegate_key};
 use gust_viewer::{ChannelStatus, ViewerConfig};
 use gust_wire::Network;
 use serde::{Deserialize, Serialize};
@@ -183,21 +179,7 @@ async fn submit_revocation(
     };
     let record = ControlRecord::Revocation(Signed::sign(revocation, identity));
     eprintln!("Revoking every key with a serial below {floor}");
-    let mut reported_count = 0;
-    let report_progress = |SubmitProgress { domain_count, .. }| {
-        if (reported_count + 1..=SAVED_DOMAIN_COUNT).contains(&domain_count) {
-            reported_count = domain_count;
-            eprintln!("Stored in {domain_count} of {SAVED_DOMAIN_COUNT} failure domains");
-        }
-    };
-    let SubmitProgress {
-        relay_count,
-        domain_count,
-    } = submit_record(network, record, DriverOptions::default(), report_progress).await?;
-    eprintln!(
-        "Revoked: {relay_count} relays in {domain_count} failure domains hold the revocation and pass it on"
-    );
-    Ok(())
+    crate::submit::submit_with_progress(network, record).await
 }
 
 fn get_serial_path(channel: ChannelId) -> anyhow::Result<PathBuf> {

@@ -1,6 +1,9 @@
 //! One module per subcommand.
 
+pub mod cluster;
+pub mod demo;
 pub mod key;
+pub mod network;
 pub mod publish;
 pub mod raid;
 pub mod relay;

@@ -1,0 +1,273 @@
+//! Provisions and supervises relay processes on loopback.
+
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use gust_log::RelayId;
+use gust_net::files::{Overwrite, TomlFile, write_atomically};
+use gust_net::relay::{RelayConfig, initialize_relay, raise_connection_limit};
+use gust_wire::{Admission, Contact, Network};
+use serde::Serialize;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpSocket, TcpStream};
+use tokio::process::Child;
+
+use crate::commands::network::Authority;
+use crate::process::create_child_command;
+
+/// Covers 1,000 relays starting on two cores.
+const READY_TIMEOUT: Duration = Duration::from_secs(120);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// Loopback has no link to fill, so admission control should not refuse viewers early.
+const WEIGHT_MBIT: u32 = 10_000;
+const CERTIFICATE_LIFETIME: Duration = Duration::from_secs(365 * 24 * 3600);
+
+/// Running relay processes, which are killed on drop.
+pub struct LocalCluster {
+    directory: PathBuf,
+    network: Network,
+    relays: Vec<LocalRelay>,
+    processes: Vec<Child>,
+    _directory_lock: std::fs::File,
+}
+
+/// One entry of `cluster.json`.
+#[derive(Serialize)]
+struct LocalRelay {
+    id: RelayId,
+    domain: String,
+    address: SocketAddr,
+    admin_address: SocketAddr,
+    browser_url: String,
+    pid: Option<u32>,
+    config: PathBuf,
+    data_directory: PathBuf,
+    log: PathBuf,
+    #[serde(skip)]
+    _port_reservations: [TcpSocket; 3],
+}
+
+impl LocalCluster {
+    /// Writes each relay's files under `directory` and starts the processes.
+    pub fn spawn(
+        directory: &Path,
+        relay_count: usize,
+        domain_count: usize,
+    ) -> anyhow::Result<Self> {
+        let directory = std::path::absolute(directory)?;
+        let directory_lock = lock_directory(&directory)?;
+        raise_connection_limit();
+        remove_stale_file(&directory.join("cluster.json"))?;
+        let authority = load_authority(&directory)?;
+        let mut relays = (0..relay_count)
+            .map(|index| {
+                LocalRelay::provision(
+                    &directory.join(format!("relay-{index}")),
+                    format!("d{}", index % domain_count),
+                    &authority,
+                )
+            })
+            .collect::<anyhow::Result<Vec<_>>>()?;
+        let network = Network {
+            authorities: [authority.public_key()].into(),
+            admission: Admission::Open,
+            bootstrap: relays.iter().flat_map(LocalRelay::get_contacts).collect(),
+        };
+        network.write_file(&directory.join(RELAY_NETWORK_FILE_NAME))?;
+        let processes = relays
+            .iter_mut()
+            .map(LocalRelay::spawn_process)
+            .collect::<anyhow::Result<_>>()?;
+        Ok(Self {
+            directory,
+            network,
+            relays,
+            processes,
+            _directory_lock: directory_lock,
+        })
+    }
+
+    /// Waits until every relay is ready, then writes `network.toml` and `cluster.json`.
+    pub async fn wait_until_ready(&mut self) -> anyhow::Result<()> {
+        let deadline = Instant::now() + READY_TIMEOUT;
+        for (relay, process) in self.relays.iter().zip(&mut self.processes) {
+            tokio::time::timeout_at(deadline.into(), relay.wait_until_ready(process))
+                .await
+                .with_context(|| format!("a relay is not ready; see {}", relay.log.display()))??;
+        }
+        self.network.write_file(&self.network_path())?;
+        let manifest = format!(
+            "{:#}\n",
+            serde_json::json!({"version": 1, "relays": serde_json::to_value(&self.relays)?})
+        );
+        write_atomically(
+            &self.directory.join("cluster.json"),
+            manifest.as_bytes(),
+            0o644,
+            Overwrite::Allow,
+        )
+        .context("cannot write cluster.json")
+    }
+
+    /// Returns the network that clients use.
+    pub fn network(&self) -> &Network {
+        &self.network
+    }
+
+    /// Returns the path of `network.toml`.
+    pub fn network_path(&self) -> PathBuf {
+        self.directory.join("network.toml")
+    }
+
+    /// Reports each relay that exits, without restarting it. Returns only on error.
+    pub async fn reap_relays(&mut self) -> anyhow::Result<()> {
+        loop {
+            for (relay, process) in self.relays.iter().zip(&mut self.processes) {
+                if process.id().is_some()
+                    && let Some(status) = process.try_wait()?
+                {
+                    tracing::warn!("the relay at {} exited ({status})", relay.address);
+                }
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Kills the relays. What they acknowledged is durable, and no relay is left to drain to.
+    pub async fn stop_relays(mut self) {
+        // Both calls fail only for a process that has already been reaped.
+        for process in &mut self.processes {
+            let _ = process.start_kill();
+        }
+        for process in &mut self.processes {
+            let _ = process.wait().await;
+        }
+    }
+}
+
+/// The relays read their own copy, since `network.toml` appears only once they are ready.
+const RELAY_NETWORK_FILE_NAME: &str = "relay-network.toml";
+
+impl LocalRelay {
+    fn provision(directory: &Path, domain: String, authority: &Authority) -> anyhow::Result<Self> {
+        let reservations = [reserve_port()?, reserve_port()?, reserve_port()?];
+        let browser_address = reservations[2].local_addr()?;
+        let mut config = RelayConfig {
+            listen: reservations[0].local_addr()?,
+            admin_listen: reservations[1].local_addr()?,
+            network: Path::new("..").join(RELAY_NETWORK_FILE_NAME),
+            ..RelayConfig::default()
+        };
+        config.browser.listen = Some(browser_address);
+        let config_path = directory.join("relay.toml");
+        remove_stale_file(&config_path)?;
+        let id = initialize_relay(&config_path, &config)?;
+        authority
+            .sign_certificate(id, &domain, WEIGHT_MBIT, CERTIFICATE_LIFETIME)
+            .write_file(&directory.join(&config.certificate))?;
+        Ok(Self {
+            id,
+            domain,
+            address: config.listen,
+            admin_address: config.admin_listen,
+            browser_url: format!("ws://{browser_address}"),
+            pid: None,
+            config: config_path,
+            data_directory: directory.join(&config.data_directory),
+            log: directory.join("relay.log"),
+            _port_reservations: reservations,
+        })
+    }
+
+    fn get_contacts(&self) -> [Contact; 2] {
+        [self.address.to_string(), self.browser_url.clone()].map(|address| Contact {
+            id: Some(self.id),
+            address: address.into(),
+        })
+    }
+
+    fn spawn_process(&mut self) -> anyhow::Result<Child> {
+        let process = create_child_command(std::env::current_exe()?)
+            .args(["relay", "run", "--config"])
+            .arg(&self.config)
+            .stdout(Stdio::null())
+            .stderr(std::fs::File::create(&self.log)?)
+            .spawn()
+            .context("cannot start a relay process")?;
+        self.pid = process.id();
+        Ok(process)
+    }
+
+    async fn wait_until_ready(&self, process: &mut Child) -> anyhow::Result<()> {
+        while !self.query_readiness().await.unwrap_or(false) {
+            if let Some(status) = process.try_wait()? {
+                let log = std::fs::read_to_string(&self.log)?;
+                bail!(
+                    "the relay of {} exited ({status}): {}",
+                    self.config.display(),
+                    log.lines().last().unwrap_or_default()
+                );
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    async fn query_readiness(&self) -> io::Result<bool> {
+        let mut stream = TcpStream::connect(self.admin_address).await?;
+        stream
+            .write_all(b"GET /readyz HTTP/1.0\r\nHost: localhost\r\n\r\n")
+            .await?;
+        let mut response = String::new();
+        stream.read_to_string(&mut response).await?;
+        Ok(response.split(' ').nth(1) == Some("200"))
+    }
+}
+
+/// Binds a free port without listening. The relay can still listen on it, and the kernel gives it
+/// to nobody else, also while that relay is down.
+fn reserve_port() -> io::Result<TcpSocket> {
+    let socket = TcpSocket::new_v4()?;
+    socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
+    socket.set_reuseaddr(true)?;
+    Ok(socket)
+}
+
+fn lock_directory(directory: &Path) -> anyhow::Result<std::fs::File> {
+    let lock = std::fs::create_dir_all(directory)
+        .and_then(|()| std::fs::File::open(directory))
+        .with_context(|| format!("cannot create {}", directory.display()))?;
+    ensure!(
+        lock.try_lock().is_ok(),
+        "another cluster is running in {}",
+        directory.display()
+    );
+    Ok(lock)
+}
+
+/// Reuses an earlier cluster's authority, and refuses to overwrite another network's files.
+fn load_authority(directory: &Path) -> anyhow::Result<Authority> {
+    let path = directory.join("cluster-authority.key");
+    if !path.exists() {
+        for name in ["network.toml", "relay-0"] {
+            ensure!(
+                !directory.join(name).exists(),
+                "{name} in {} belongs to another network; choose another --directory",
+                directory.display()
+            );
+        }
+        Authority::generate()?.create_file(&path)?;
+    }
+    Ok(Authority::read_file(&path)?)
+}
+
+fn remove_stale_file(path: &Path) -> anyhow::Result<()> {
+    if path.exists() {
+        std::fs::remove_file(path).with_context(|| format!("cannot remove {}", path.display()))?;
+    }
+    Ok(())
+}

@@ -1,0 +1,54 @@
+//! `gust cluster`: a network of relay processes on loopback.
+
+mod local;
+
+use std::path::PathBuf;
+
+use clap::{Args, Subcommand};
+
+use crate::shutdown::ShutdownSignal;
+pub use local::LocalCluster;
+
+#[derive(Subcommand)]
+pub enum ClusterCommand {
+    /// Start relays on loopback, and stop them on SIGINT or SIGTERM
+    Up(UpOptions),
+}
+
+#[derive(Args)]
+pub struct UpOptions {
+    /// Number of relay processes
+    #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u16).range(1..=1000))]
+    relays: u16,
+    /// Number of failure domains
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..))]
+    domains: u16,
+    /// Where to write network.toml, cluster.json and each relay's files. Keys and saved segments
+    /// from an earlier run are kept
+    #[arg(long, value_name = "DIR")]
+    directory: PathBuf,
+}
+
+pub async fn run_cluster(ClusterCommand::Up(options): ClusterCommand) -> anyhow::Result<()> {
+    let mut shutdown = ShutdownSignal::new()?;
+    let mut cluster = LocalCluster::spawn(
+        &options.directory,
+        options.relays.into(),
+        options.domains.into(),
+    )?;
+    let serve_cluster = async {
+        cluster.wait_until_ready().await?;
+        eprintln!(
+            "{} relays are ready. Use --network {}",
+            options.relays,
+            cluster.network_path().display()
+        );
+        cluster.reap_relays().await
+    };
+    let result = tokio::select! {
+        result = serve_cluster => result,
+        () = shutdown.recv() => Ok(()),
+    };
+    cluster.stop_relays().await;
+    result
+}

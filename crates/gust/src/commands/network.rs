@@ -1,0 +1,291 @@
+//! `gust network`: the authority's commands.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use clap::{Args, Subcommand};
+use gust_log::{
+    ChannelGrant, ChannelId, ControlRecord, Denial, Hash, PublicKey, RelayCertificate, RelayId,
+    SecretKey, Signed,
+};
+use gust_net::files::{TomlFile, generate_secret_key};
+use gust_wire::{Admission, Contact, Network};
+use serde::{Deserialize, Serialize};
+
+use crate::exit::UsageError;
+use crate::options::{NetworkOption, get_unix_ms, resolve_config_path};
+
+const AUTHORITY_FILE_NAME: &str = "authority.key";
+
+#[derive(Subcommand)]
+pub enum NetworkCommand {
+    /// Create a network: an authority key and network.toml
+    Init {
+        /// Where to write authority.key and network.toml
+        #[arg(long, value_name = "DIR", default_value = ".")]
+        directory: PathBuf,
+        /// A relay to contact first: HOST:PORT, or a wss:// URL for browsers. Repeat it, and
+        /// name five or more relays of different operators
+        #[arg(long, value_name = "ADDRESS", value_delimiter = ',')]
+        bootstrap: Vec<Contact>,
+        /// Carry any channel without a grant. Anyone who can reach the relays can fill their disks
+        #[arg(long)]
+        open: bool,
+    },
+    /// Certify a relay and its failure domain, or renew its certificate. Works offline
+    Certify(CertifyOptions),
+    /// Admit a channel
+    Grant {
+        /// Channel ID
+        channel: ChannelId,
+        #[command(flatten)]
+        issue: IssueOptions,
+    },
+    /// Expel a relay or channel
+    Deny {
+        /// Relay ID or channel ID
+        #[arg(value_parser = parse_subject)]
+        subject: PublicKey,
+        /// Lift an earlier denial
+        #[arg(long)]
+        undo: bool,
+        #[command(flatten)]
+        issue: IssueOptions,
+    },
+    /// Send a grant or denial that was signed offline with --output
+    Submit {
+        /// The record file
+        file: PathBuf,
+        #[command(flatten)]
+        network: NetworkOption,
+    },
+}
+
+#[derive(Args)]
+pub struct CertifyOptions {
+    /// Relay ID, as printed by `gust relay init`
+    relay: RelayId,
+    /// Failure domain. Give one name to all relays that can fail together, such as one operator's
+    #[arg(long)]
+    domain: String,
+    /// Capacity in Mbit/s. Values above 1,000 rank like 1,000
+    #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..))]
+    weight_mbit: u32,
+    /// Lifetime of the certificate
+    #[arg(long, default_value = "365d", value_parser = humantime::parse_duration)]
+    valid_for: Duration,
+    /// Where to write the certificate
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+    #[command(flatten)]
+    authority: AuthorityOption,
+}
+
+#[derive(Args)]
+pub struct IssueOptions {
+    /// Write the record to this new file for `gust network submit`, instead of sending it
+    #[arg(long, value_name = "FILE")]
+    output: Option<PathBuf>,
+    #[command(flatten)]
+    authority: AuthorityOption,
+    #[command(flatten)]
+    network: NetworkOption,
+}
+
+#[derive(Args)]
+struct AuthorityOption {
+    /// Authority key file [default: ~/.config/gust/authority.key]
+    #[arg(long, env = "GUST_AUTHORITY", value_name = "FILE")]
+    authority: Option<PathBuf>,
+}
+
+/// A network authority's private key.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Authority {
+    secret_key: SecretKey,
+}
+
+impl TomlFile for Authority {
+    const FORMAT: &'static str = "gust-authority-key";
+    const IS_SECRET: bool = true;
+}
+
+#[derive(Serialize, Deserialize)]
+struct RecordFile(ControlRecord);
+
+impl TomlFile for RecordFile {
+    const FORMAT: &'static str = "gust-control-record";
+}
+
+pub async fn run_network(command: NetworkCommand) -> anyhow::Result<()> {
+    match command {
+        NetworkCommand::Init {
+            directory,
+            bootstrap,
+            open,
+        } => {
+            let (key_path, network_path) = (
+                directory.join(AUTHORITY_FILE_NAME),
+                directory.join("network.toml"),
+            );
+            ensure!(
+                !network_path.exists(),
+                "{} already exists",
+                network_path.display()
+            );
+            let authority = Authority::generate()?;
+            authority.create_file(&key_path)?;
+            let admission = if open {
+                Admission::Open
+            } else {
+                Admission::Granted
+            };
+            Network {
+                authorities: [authority.public_key()].into(),
+                admission,
+                bootstrap,
+            }
+            .create_file(&network_path)?;
+            eprintln!(
+                "Publish {}. Back up {} and keep it off every relay.",
+                network_path.display(),
+                key_path.display()
+            );
+            Ok(())
+        }
+        NetworkCommand::Certify(options) => certify_relay(options),
+        NetworkCommand::Grant { channel, issue } => {
+            issue_record(issue, |key| {
+                ControlRecord::Grant(Signed::sign(
+                    ChannelGrant {
+                        authority: key.public_key(),
+                        channel,
+                    },
+                    key,
+                ))
+            })
+            .await
+        }
+        NetworkCommand::Deny {
+            subject,
+            undo,
+            issue,
+        } => {
+            issue_record(issue, |key| {
+                let denial = Denial {
+                    authority: key.public_key(),
+                    subject,
+                    serial: get_unix_ms(),
+                    is_denied: !undo,
+                };
+                ControlRecord::Denial(Signed::sign(denial, key))
+            })
+            .await
+        }
+        NetworkCommand::Submit { file, network } => {
+            send_record(RecordFile::read_file(&file)?.0, &network).await
+        }
+    }
+}
+
+fn certify_relay(options: CertifyOptions) -> anyhow::Result<()> {
+    let authority = options.authority.read_authority()?;
+    // "Acme" and "acme " must not count as two of the three domains that save a segment.
+    let domain = options.domain.trim().to_lowercase();
+    let certificate = authority.sign_certificate(
+        options.relay,
+        &domain,
+        options.weight_mbit,
+        options.valid_for,
+    );
+    certificate
+        .verify(&[authority.public_key()])
+        .map_err(|error| UsageError(format!("invalid --domain: {error}")))?;
+    // A renewal replaces the old certificate. Any other file, such as a key, is never overwritten.
+    match Signed::<RelayCertificate>::read_file(&options.output) {
+        Ok(_) => certificate.write_file(&options.output)?,
+        Err(_) => certificate.create_file(&options.output)?,
+    }
+    eprintln!(
+        "Certified relay {} in domain {domain:?}. Send {} to its operator.",
+        options.relay,
+        options.output.display()
+    );
+    Ok(())
+}
+
+async fn issue_record(
+    options: IssueOptions,
+    sign_record: impl FnOnce(&SecretKey) -> ControlRecord,
+) -> anyhow::Result<()> {
+    let record = sign_record(&options.authority.read_authority()?.secret_key);
+    match options.output {
+        Some(path) => Ok(RecordFile(record).create_file(&path)?),
+        None => send_record(record, &options.network).await,
+    }
+}
+
+async fn send_record(record: ControlRecord, network: &NetworkOption) -> anyhow::Result<()> {
+    let network = network.read_network()?;
+    record
+        .verify(&network.authorities)
+        .context("the network would reject this record")?;
+    crate::submit::submit_with_progress(&network, record).await
+}
+
+fn parse_subject(text: &str) -> anyhow::Result<PublicKey> {
+    Ok(if text.contains(':') {
+        text.parse::<ChannelId>()?.into()
+    } else {
+        text.parse()?
+    })
+}
+
+impl AuthorityOption {
+    fn read_authority(self) -> anyhow::Result<Authority> {
+        Ok(Authority::read_file(&resolve_config_path(
+            self.authority,
+            AUTHORITY_FILE_NAME,
+            "--authority FILE",
+        )?)?)
+    }
+}
+
+impl Authority {
+    /// Generates a new authority key.
+    pub fn generate() -> std::io::Result<Self> {
+        generate_secret_key().map(|secret_key| Self { secret_key })
+    }
+
+    /// Returns the key that `network.toml` lists.
+    pub fn public_key(&self) -> PublicKey {
+        self.secret_key.public_key()
+    }
+
+    /// Signs a certificate. The rank salt is a keyed hash of the relay ID, so it is unpredictable
+    /// to the operator and the same at every renewal, with no state to keep.
+    pub fn sign_certificate(
+        &self,
+        relay: RelayId,
+        domain: &str,
+        weight_mbit: u32,
+        lifetime: Duration,
+    ) -> Signed<RelayCertificate> {
+        let hash =
+            Hash::compute(&[&b"gust/rank-salt"[..], &self.secret_key.to_seed(), &relay.0].concat());
+        let certificate = RelayCertificate {
+            authority: self.public_key(),
+            relay,
+            domain: domain.into(),
+            weight_mbit,
+            // TOML integers are signed.
+            rank_salt: u64::from_le_bytes(hash.0.as_chunks::<8>().0[0]) >> 1,
+            expires_at_seconds: (get_unix_ms() / 1000)
+                .saturating_add(lifetime.as_secs())
+                .min(gust_log::MAX_SEQUENCE),
+        };
+        Signed::sign(certificate, &self.secret_key)
+    }
+}
