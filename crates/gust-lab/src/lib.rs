@@ -1,4 +1,9 @@
 //! Scenarios, simulator and benchmarks for Gust.
 
+pub mod actors;
+pub mod director;
+mod inspect;
+pub mod malicious;
 pub mod scenario;
+pub mod simulator;
 pub mod workload;

@@ -1,0 +1,204 @@
+//! The one node type behind every client: streamer, viewer, rival encoder, revoker and auditor.
+
+use std::sync::Arc;
+
+use gust_check::{ChannelRank, Fetch, Time};
+use gust_wire::{Command, ConnectionId, Input, Instant, Node, Now};
+
+use super::auditor::Auditor;
+use super::revoker::Revoker;
+use super::rival::Rival;
+use super::streamer::Streamer;
+use super::viewer::ViewingClient;
+use super::{Environment, Output, Recorder, convert_to_instant};
+use crate::director::{ClientAction, ClientTask};
+use crate::workload::Party;
+
+/// The part of a client that depends on its job.
+pub(super) trait Role: Send {
+    /// Returns the state machine, unless it is not running.
+    fn get_node(&mut self) -> Option<&mut dyn Node>;
+    /// Performs the workload that is due and records the state machine's events. Returns when the
+    /// workload is next due.
+    fn advance(&mut self, now: Now, recorder: &mut Recorder) -> Option<Time>;
+    fn handle_action(&mut self, _now: Now, _action: ClientAction, _recorder: &mut Recorder) {}
+    fn observe_command(&mut self, _command: &Command, _recorder: &mut Recorder) {}
+    fn is_finished(&self) -> bool;
+    /// Records what is still open when the run ends.
+    fn finish(&mut self, _now: Now, _recorder: &mut Recorder) {}
+}
+
+/// A client that follows the workload. It only dials out.
+pub struct ClientActor {
+    role: Box<dyn Role>,
+    recorder: Recorder,
+    timeout: Option<Instant>,
+    /// Added to the state machine's connection IDs, which start again at 0 after a crash.
+    connection_offset: u64,
+    next_connection: u64,
+    /// Connections from this one up to `connection_offset` belong to a crashed state machine.
+    next_orphan: u64,
+}
+
+impl ClientActor {
+    /// Starts a viewing client. Call it at the `join_time` of session number `client`.
+    pub fn start_viewer(environment: Arc<Environment>, client: u32, now: Now) -> Self {
+        Self::start(Box::new(ViewingClient::new(client)), environment, now)
+    }
+
+    /// Starts the client of a [`crate::director::Action::Spawn`].
+    pub fn start_task(
+        environment: Arc<Environment>,
+        party: Party,
+        task: ClientTask,
+        now: Now,
+    ) -> Self {
+        let role: Box<dyn Role> = match task {
+            ClientTask::PublishRival {
+                event,
+                relays,
+                export,
+            } => Box::new(Rival::new(&environment, event, &relays, *export, now)),
+            ClientTask::Revoke { channel, floor } => {
+                Box::new(Revoker::new(&environment, party, channel, floor, now))
+            }
+            ClientTask::Fetch {
+                channel,
+                sequence,
+                site,
+                start_time,
+            } => {
+                let bootstrap_relays = environment.plan.draw_bootstrap_relays(party);
+                let fetch = Fetch {
+                    channel,
+                    sequence,
+                    start_time,
+                    site,
+                    bootstrap_relays,
+                    result: Ok(Vec::new()),
+                };
+                Box::new(Auditor::new(&environment, party, fetch, now))
+            }
+        };
+        Self::start(role, environment, now)
+    }
+
+    /// Starts a channel's streamer. Call it [`super::STREAMER_LEAD_TIME`] before the start of load.
+    pub fn start_streamer(environment: Arc<Environment>, channel: ChannelRank, now: Now) -> Self {
+        Self::start(
+            Box::new(Streamer::new(&environment, channel, now)),
+            environment,
+            now,
+        )
+    }
+
+    fn start(role: Box<dyn Role>, environment: Arc<Environment>, now: Now) -> Self {
+        let recorder = Recorder::new(environment);
+        let mut actor = Self {
+            role,
+            recorder,
+            timeout: None,
+            connection_offset: 0,
+            next_connection: 0,
+            next_orphan: 0,
+        };
+        actor.advance(now);
+        actor
+    }
+
+    /// Makes the actor emit [`Output::Trace`].
+    pub fn enable_tracing(&mut self) {
+        self.recorder.is_traced = true;
+    }
+
+    /// Follows an instruction of the director.
+    pub fn handle_action(&mut self, now: Now, action: ClientAction) {
+        if matches!(action, ClientAction::Crash) {
+            self.connection_offset = self.next_connection;
+        }
+        self.role.handle_action(now, action, &mut self.recorder);
+        self.advance(now);
+    }
+
+    /// Returns the next record or observation.
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.recorder.outputs.pop_front()
+    }
+
+    /// Returns whether the backend may drain this actor, close its connections and drop it.
+    pub fn is_finished(&self) -> bool {
+        self.role.is_finished()
+    }
+
+    /// Ends the actor at the end of the run. Drain its outputs afterwards.
+    pub fn finish(&mut self, now: Now) {
+        self.role.finish(now, &mut self.recorder);
+    }
+
+    fn advance(&mut self, now: Now) {
+        let workload_timeout = self
+            .role
+            .advance(now, &mut self.recorder)
+            .map(convert_to_instant);
+        let node_timeout = self.role.get_node().and_then(|node| node.poll_timeout());
+        self.timeout = workload_timeout.into_iter().chain(node_timeout).min();
+    }
+}
+
+impl Node for ClientActor {
+    fn handle_input(&mut self, now: Now, mut input: Input) {
+        let (Input::Connected { connection, .. }
+        | Input::Accepted { connection, .. }
+        | Input::Message { connection, .. }
+        | Input::Overflowed { connection }
+        | Input::Closed { connection, .. }) = &mut input;
+        if let Some(id) = connection.0.checked_sub(self.connection_offset)
+            && let Some(node) = self.role.get_node()
+        {
+            connection.0 = id;
+            node.handle_input(now, input);
+            self.advance(now);
+        }
+    }
+
+    fn handle_timeout(&mut self, now: Now) {
+        // Media that is due reaches the publisher before its own timers run.
+        self.role.advance(now, &mut self.recorder);
+        if let Some(node) = self.role.get_node() {
+            node.handle_timeout(now);
+        }
+        self.advance(now);
+    }
+
+    fn poll_timeout(&self) -> Option<Instant> {
+        self.timeout
+    }
+
+    fn poll_command(&mut self) -> Option<Command> {
+        let offset = self.connection_offset;
+        if self.next_orphan < offset {
+            self.next_orphan += 2;
+            return Some(Command::Close {
+                connection: ConnectionId(self.next_orphan - 2),
+            });
+        }
+        let mut command = self.role.get_node()?.poll_command()?;
+        self.role.observe_command(&command, &mut self.recorder);
+        match &mut command {
+            Command::Connect { connection, .. } => {
+                connection.0 += offset;
+                self.next_connection = self.next_connection.max(connection.0 + 2);
+            }
+            Command::Send { connection, .. } | Command::Close { connection } => {
+                connection.0 += offset
+            }
+            Command::Broadcast { connections, .. } => {
+                *connections = connections
+                    .iter()
+                    .map(|id| ConnectionId(id.0 + offset))
+                    .collect();
+            }
+        }
+        Some(command)
+    }
+}

@@ -1,0 +1,224 @@
+//! A viewing client: one [`Viewer`] through the chain of its planned sessions.
+
+use gust_check::{SECOND, SessionIndex, SessionLog, Time, ViewerRecord};
+use gust_log::RelayId;
+use gust_viewer::{Playback, StartAt, Viewer, ViewerConfig, ViewerEvent, ViewerState};
+use gust_wire::{Node, Now};
+
+use super::client::Role;
+use super::{
+    Environment, Output, Recorder, convert_position, convert_to_time, digest_hash, digest_proof,
+};
+use crate::director::ClientAction;
+use crate::workload::Party;
+
+/// How long a rewind session waits for the director to name its segment before it starts live.
+const REWIND_INSTRUCTION_TIMEOUT: Time = SECOND;
+
+pub(super) struct ViewingClient {
+    viewer: Option<Viewer>,
+    /// The current session, or `None` after the last.
+    session: Option<SessionIndex>,
+    log: Option<SessionLog>,
+    /// When the session starts or ends.
+    deadline: Time,
+    source: Option<RelayId>,
+    rewind_start: Option<(SessionIndex, StartAt)>,
+    is_crashed: bool,
+    /// A restarted viewer remembers nothing, so the checker must see a new client.
+    restart_time: Option<Time>,
+}
+
+impl ViewingClient {
+    pub fn new(client: u32) -> Self {
+        Self {
+            viewer: None,
+            session: Some(client),
+            log: None,
+            deadline: Time::MIN,
+            source: None,
+            rewind_start: None,
+            is_crashed: false,
+            restart_time: None,
+        }
+    }
+
+    fn follow_plan(&mut self, now: Now, recorder: &mut Recorder) {
+        let time = convert_to_time(now.instant);
+        while let Some(session) = self.session {
+            let planned = recorder.environment.plan.sessions[session as usize];
+            self.deadline = planned.leave_time;
+            if self.log.is_none() && !self.is_crashed {
+                let instruction_deadline = self
+                    .deadline
+                    .min(planned.join_time + REWIND_INSTRUCTION_TIMEOUT);
+                let start = self
+                    .rewind_start
+                    .filter(|(index, _)| *index == session)
+                    .map(|(_, start)| start);
+                if planned.is_rewind && start.is_none() && time < instruction_deadline {
+                    self.deadline = instruction_deadline;
+                    return;
+                }
+                self.start_session(
+                    now,
+                    session,
+                    start.unwrap_or_default(),
+                    &recorder.environment,
+                );
+            }
+            if time < planned.leave_time {
+                return;
+            }
+            self.end_session(time, recorder);
+            self.session = planned.next_session;
+        }
+        if let Some(viewer) = &mut self.viewer {
+            viewer.leave();
+        }
+    }
+
+    fn start_session(
+        &mut self,
+        now: Now,
+        session: SessionIndex,
+        start: StartAt,
+        environment: &Environment,
+    ) {
+        let mut info = environment.plan.build_session_info(session);
+        let viewer = self
+            .viewer
+            .get_or_insert_with(|| create_viewer(environment, info.client, now));
+        viewer.watch(now, environment.get_channel_id(info.channel), start);
+        info.is_rewind = start != StartAt::Live;
+        if let Some(restart_time) = self.restart_time {
+            info.join_time = info.join_time.max(restart_time);
+            info.client = !info.client;
+        }
+        self.log = Some(SessionLog::new(info));
+        self.source = None;
+    }
+
+    fn end_session(&mut self, time: Time, recorder: &mut Recorder) {
+        self.record_events(time, recorder);
+        if let Some(mut log) = self.log.take() {
+            log.record(time, ViewerRecord::Leave);
+            recorder.outputs.push_back(Output::Session(Box::new(log)));
+        }
+    }
+
+    fn record_events(&mut self, time: Time, recorder: &mut Recorder) {
+        while let Some(event) = self.viewer.as_mut().and_then(Viewer::poll_event) {
+            if !matches!(event, ViewerEvent::Play(_) | ViewerEvent::Header(_)) {
+                recorder.trace(format_args!("{event:?}"));
+            }
+            let Some(log) = &mut self.log else {
+                continue;
+            };
+            let record = match event {
+                ViewerEvent::Play(play) => {
+                    recorder.trace(format_args!(
+                        "Play {}, lag {} ms",
+                        play.part.header.position, play.lag_ms
+                    ));
+                    if self.source.replace(play.relay) != Some(play.relay)
+                        && let Some(relay) = recorder.environment.find_relay(play.relay)
+                    {
+                        log.record(time, ViewerRecord::Source { relay });
+                    }
+                    ViewerRecord::Play(recorder.describe_part(&play.part))
+                }
+                ViewerEvent::Gap(gap) => ViewerRecord::Gap {
+                    first: convert_position(gap.first),
+                    last: convert_position(gap.last),
+                },
+                ViewerEvent::Flush => ViewerRecord::Flush,
+                ViewerEvent::State(state) => ViewerRecord::State(convert_state(state)),
+                ViewerEvent::Revocation(record) => ViewerRecord::Learn {
+                    floor: record.version(),
+                },
+                ViewerEvent::Conflict(proof) => ViewerRecord::Proof {
+                    headers: digest_proof(&proof),
+                },
+                ViewerEvent::Header(header) => ViewerRecord::Got {
+                    header: digest_hash(header.hash()),
+                },
+                ViewerEvent::Rejected { .. }
+                | ViewerEvent::Raid { .. }
+                | ViewerEvent::Warning(_) => continue,
+            };
+            log.record(time, record);
+        }
+    }
+}
+
+impl Role for ViewingClient {
+    fn get_node(&mut self) -> Option<&mut dyn Node> {
+        Some(self.viewer.as_mut()?)
+    }
+
+    fn advance(&mut self, now: Now, recorder: &mut Recorder) -> Option<Time> {
+        let time = convert_to_time(now.instant);
+        if time >= self.deadline {
+            self.follow_plan(now, recorder);
+        }
+        self.record_events(time, recorder);
+        self.session.map(|_| self.deadline)
+    }
+
+    fn handle_action(&mut self, now: Now, action: ClientAction, recorder: &mut Recorder) {
+        let time = convert_to_time(now.instant);
+        match action {
+            ClientAction::Rewind { session, sequence } => {
+                self.rewind_start =
+                    Some((session, sequence.map_or(StartAt::Live, StartAt::Sequence)));
+            }
+            ClientAction::Crash => {
+                self.end_session(time, recorder);
+                (self.viewer, self.is_crashed) = (None, true);
+            }
+            ClientAction::Restart => (self.restart_time, self.is_crashed) = (Some(time), false),
+            _ => {}
+        }
+        self.deadline = time;
+    }
+
+    fn is_finished(&self) -> bool {
+        self.session.is_none()
+    }
+
+    fn finish(&mut self, now: Now, recorder: &mut Recorder) {
+        self.end_session(convert_to_time(now.instant).min(self.deadline), recorder);
+    }
+}
+
+fn create_viewer(environment: &Environment, client: u32, now: Now) -> Viewer {
+    let plan = &environment.plan;
+    let party = Party::Viewer(client);
+    let get_session = |index: SessionIndex| plan.sessions[index as usize];
+    let mut sessions = std::iter::successors(Some(get_session(client)), |session| {
+        session.next_session.map(get_session)
+    });
+    let config = ViewerConfig {
+        playback: Playback::Paced,
+        reports_headers: sessions.any(|session| plan.get_channel(session.channel).is_contested),
+        ..ViewerConfig::new(&environment.build_network(party))
+    };
+    Viewer::new(
+        config,
+        environment.derive_seed(party, convert_to_time(now.instant)),
+    )
+}
+
+fn convert_state(state: ViewerState) -> gust_check::ViewerState {
+    use gust_check::ViewerState as Recorded;
+    match state {
+        ViewerState::Starting => Recorded::Starting,
+        ViewerState::Live => Recorded::Live,
+        ViewerState::Rewind => Recorded::Rewind,
+        ViewerState::Stalled => Recorded::Stalled,
+        ViewerState::Ended => Recorded::Ended,
+        ViewerState::Revoked => Recorded::Revoked,
+        ViewerState::Compromised => Recorded::Compromised,
+    }
+}

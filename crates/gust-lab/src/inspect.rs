@@ -1,0 +1,49 @@
+//! Finds the media inside a message.
+
+use gust_log::{Part, SignedHeader};
+use gust_wire::{ArchiveMessage, IngestMessage, LiveMessage, Message};
+
+/// Expands to the same match for a shared and for a mutable reference.
+macro_rules! match_part {
+    ($message:expr, $part:ident => $found:expr, $other:ident => $fallback:expr) => {
+        match $message {
+            Message::Live(LiveMessage::Part($part))
+            | Message::Archive(ArchiveMessage::Store { part: $part, .. }) => $found,
+            $other => $fallback,
+        }
+    };
+}
+
+macro_rules! match_header {
+    ($message:expr) => {
+        match $message {
+            Message::Live(
+                LiveMessage::Header(header)
+                | LiveMessage::Witness(header)
+                | LiveMessage::Subscribed {
+                    head: Some(header), ..
+                },
+            )
+            | Message::Ingest(IngestMessage::Accepted {
+                head: Some(header), ..
+            }) => Some(header),
+            _ => None,
+        }
+    };
+}
+
+pub(crate) fn get_part(message: &Message) -> Option<&Part> {
+    match_part!(message, part => Some(part), _other => None)
+}
+
+pub(crate) fn get_part_mut(message: &mut Message) -> Option<&mut Part> {
+    match_part!(message, part => Some(part), _other => None)
+}
+
+pub(crate) fn get_header(message: &Message) -> Option<&SignedHeader> {
+    match_part!(message, part => Some(&part.header), other => match_header!(other))
+}
+
+pub(crate) fn get_header_mut(message: &mut Message) -> Option<&mut SignedHeader> {
+    match_part!(message, part => Some(&mut part.header), other => match_header!(other))
+}

@@ -1,0 +1,85 @@
+//! A relay's disk. A write is durable, and is answered, only after the next group fsync.
+
+use gust_check::{CrashMode, MILLISECOND, RelayIndex, Time};
+use gust_log::ControlRecord;
+use gust_swarm::control::RecordSet;
+use gust_swarm::{Relay, RelayEvent, RelaySettings};
+use gust_wire::Now;
+
+use super::World;
+use super::event::{EventKind, Scheduler};
+
+/// The time from a request to the end of its group fsync or read, as on a network block device.
+const DISK_LATENCY: Time = 20 * MILLISECOND;
+
+pub(super) struct Disk {
+    records: RecordSet,
+    unsynced_batches: Vec<(u64, Vec<ControlRecord>)>,
+    is_full: bool,
+    is_busy: bool,
+}
+
+impl Disk {
+    /// A relay that runs from the start has the roster on its disk. Others start empty.
+    pub fn new(world: &World, relay: RelayIndex) -> Self {
+        let planned = &world.environment.plan.relays[relay as usize];
+        Self {
+            records: if planned.start_time == 0 {
+                world.initial_records.clone()
+            } else {
+                RecordSet::default()
+            },
+            unsynced_batches: Vec::new(),
+            is_full: false,
+            is_busy: false,
+        }
+    }
+
+    pub fn load_relay(&mut self, settings: RelaySettings, now: Now) -> Relay {
+        Relay::new(settings, self.records.clone(), now)
+    }
+
+    pub fn set_full(&mut self, is_full: bool) {
+        self.is_full = is_full;
+    }
+
+    pub fn crash(&mut self, mode: CrashMode) {
+        let unsynced_records = self
+            .unsynced_batches
+            .drain(..)
+            .flat_map(|(_, records)| records);
+        match mode {
+            CrashMode::Kill => {
+                unsynced_records.for_each(|record| _ = self.records.insert_verified(record))
+            }
+            CrashMode::PowerLoss => {}
+            CrashMode::Destroy => self.records = RecordSet::default(),
+        }
+        self.is_busy = false;
+    }
+
+    pub fn accept_requests(&mut self, scheduler: &mut Scheduler, relay: &mut Relay) {
+        while let Some(event) = relay.poll_event() {
+            if let RelayEvent::Persist { batch, records } = event {
+                self.unsynced_batches.push((batch, records));
+                self.schedule_completion(scheduler);
+            }
+        }
+    }
+
+    pub fn complete_operations(&mut self, now: Now, relay: &mut Relay) {
+        self.is_busy = false;
+        for (batch, records) in self.unsynced_batches.drain(..) {
+            for record in records.into_iter().filter(|_| !self.is_full) {
+                self.records.insert_verified(record);
+            }
+            relay.handle_persisted(now, batch, !self.is_full);
+        }
+    }
+
+    fn schedule_completion(&mut self, scheduler: &mut Scheduler) {
+        if !std::mem::replace(&mut self.is_busy, true) {
+            scheduler.schedule_local(scheduler.now + DISK_LATENCY, EventKind::DiskDone);
+        }
+    }
+}

@@ -1,0 +1,283 @@
+//! The simulator backend: the product's state machines in seeded virtual time.
+//!
+//! Time advances in windows no longer than the shortest network delay. Shards run a window in
+//! parallel; between windows the director acts. `docs/simulator.md` describes the model.
+
+mod disk;
+mod event;
+mod host;
+mod shard;
+mod topology;
+mod trace;
+mod transport;
+
+use std::io::{BufWriter, Write};
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+
+use gust_check::{FaultKind, History, Record, SECOND, Time};
+use gust_log::ControlRecord;
+use gust_swarm::control::RecordSet;
+use indicatif::{ProgressBar, ProgressStyle};
+use rand::prelude::*;
+use rayon::prelude::*;
+
+use self::event::{Event, EventKey, EventKind, HostControl};
+use self::shard::{Inbox, Shard};
+use self::topology::{HostId, Topology, format_address};
+pub use self::trace::TraceFilter;
+use crate::actors::{Environment, STREAMER_LEAD_TIME};
+use crate::director::{Action, Director};
+use crate::scenario::convert_seconds;
+use crate::workload::{Party, Plan, derive_rng};
+
+/// Relays start within one second from this long before the load, and are ready before streamers.
+const RELAY_LEAD_TIME: Time = STREAMER_LEAD_TIME + 4 * SECOND;
+/// With fewer sessions than this per thread, synchronization costs more than the thread gains.
+const SESSIONS_PER_THREAD: usize = 5_000;
+/// Several shards per thread even out the work within a window.
+const SHARDS_PER_THREAD: usize = 4;
+
+const NOTE: &str = "Simulated in virtual time. Nodes share rosters and payload bytes, and each signature and payload \
+    hash is computed once and cached for all of them. Messages are measured but not encoded.";
+
+/// How to run a simulation. Neither option changes its result.
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct SimulatorOptions {
+    /// Threads of the simulator [default: by the size of the scenario].
+    #[arg(long, value_name = "COUNT")]
+    pub threads: Option<NonZeroUsize>,
+    /// Print the simulated messages and events of relay:INDEX, streamer:RANK, session:INDEX,
+    /// event:INDEX, auditor:INDEX or channel:RANK to stdout.
+    #[arg(long, value_name = "KIND:NUMBER", value_delimiter = ',')]
+    pub trace: Vec<TraceFilter>,
+}
+
+/// Simulates `plan` and returns its history.
+pub fn run(plan: &Arc<Plan>, options: &SimulatorOptions) -> anyhow::Result<History> {
+    let useful_thread_count = plan.sessions.len() / SESSIONS_PER_THREAD + 1;
+    let thread_count = match options.threads {
+        Some(count) => count.get(),
+        None => useful_thread_count.min(std::thread::available_parallelism()?.get()),
+    };
+    let shard_count = if thread_count == 1 {
+        1
+    } else {
+        thread_count * SHARDS_PER_THREAD
+    };
+    let pool = rayon::ThreadPoolBuilder::new()
+        .num_threads(thread_count)
+        .build()?;
+    pool.install(|| Simulation::new(plan, options, shard_count).run_to_end())
+}
+
+/// What every shard reads during a window.
+struct World {
+    environment: Arc<Environment>,
+    topology: Topology,
+    window_length: Time,
+    /// The roster on the disks of the relays that run from the start.
+    initial_records: RecordSet,
+    trace_filters: Vec<TraceFilter>,
+}
+
+struct Simulation {
+    world: World,
+    director: Director,
+    shards: Vec<Shard>,
+    inboxes: Vec<Inbox>,
+    control_count: u32,
+    end_time: Time,
+}
+
+impl Simulation {
+    fn new(plan: &Arc<Plan>, options: &SimulatorOptions, shard_count: usize) -> Self {
+        let addresses: Vec<_> = (0..plan.relays.len() as HostId)
+            .map(format_address)
+            .collect();
+        let environment = Environment::new(plan.clone(), &addresses).with_shared_payloads();
+        let initial_records = (plan.relays.iter().zip(&environment.advertisements))
+            .filter(|(relay, _)| relay.start_time == 0)
+            .map(|(_, advertisement)| ControlRecord::Advertisement(advertisement.clone()))
+            .collect();
+        let topology = Topology::new(plan.clone());
+        let mut simulation = Self {
+            world: World {
+                environment: Arc::new(environment),
+                window_length: topology.compute_window_length(),
+                topology,
+                initial_records,
+                trace_filters: options.trace.clone(),
+            },
+            director: Director::new(plan.clone()),
+            shards: (0..shard_count).map(|_| Shard::new(shard_count)).collect(),
+            inboxes: (0..shard_count).map(|_| Inbox::default()).collect(),
+            control_count: 0,
+            end_time: plan.get_end_time()
+                + plan.scenario.late_audit_age_s.map_or(0, convert_seconds),
+        };
+        simulation.schedule_starts(plan);
+        simulation
+    }
+
+    fn schedule_starts(&mut self, plan: &Plan) {
+        let mut rng = derive_rng(plan.scenario.seed, "start", 0);
+        for (index, relay) in (0..).zip(&plan.relays) {
+            let lead_time = RELAY_LEAD_TIME - rng.random_range(0..SECOND);
+            let time = if relay.start_time == 0 {
+                -lead_time
+            } else {
+                relay.start_time
+            };
+            self.control_party(Party::Relay(index), time, HostControl::Start);
+        }
+        for channel in &plan.channels {
+            let time = rng.random_range(0..SECOND) - STREAMER_LEAD_TIME;
+            self.control_party(Party::Streamer(channel.rank), time, HostControl::Start);
+        }
+        for (_, session) in (0..)
+            .zip(&plan.sessions)
+            .filter(|(index, session)| session.client == *index)
+        {
+            self.control_party(
+                Party::Viewer(session.client),
+                session.join_time,
+                HostControl::Start,
+            );
+        }
+    }
+
+    fn run_to_end(mut self) -> anyhow::Result<History> {
+        let start = std::time::Instant::now();
+        let window_length = self.world.window_length;
+        let windows =
+            (-RELAY_LEAD_TIME).div_euclid(window_length)..self.end_time / window_length + 1;
+        let style =
+            ProgressStyle::with_template("simulating {wide_bar} {pos}/{len} s, {eta} left")?;
+        let progress = ProgressBar::new((self.end_time / SECOND) as u64).with_style(style);
+        let mut trace_output = BufWriter::new(std::io::stdout());
+        for window in windows {
+            let now = window * window_length;
+            self.run_director(now);
+            let (world, inboxes) = (&self.world, &self.inboxes);
+            let shards = self.shards.par_iter_mut().enumerate().with_max_len(1);
+            shards.for_each(|(index, shard)| shard.run_window(world, inboxes, index, window));
+            for (_, _, line) in self.collect_results(|results| &mut results.trace_lines) {
+                writeln!(trace_output, "{line}")?;
+            }
+            if now.rem_euclid(SECOND) < window_length {
+                progress.set_position((now / SECOND).max(0) as u64);
+                let event_count: u64 = self
+                    .shards
+                    .iter()
+                    .map(|shard| shard.results.event_count)
+                    .sum();
+                tracing::info!(virtual_s = now / SECOND, elapsed = ?start.elapsed(), event_count);
+            }
+        }
+        trace_output.flush()?;
+        progress.finish_and_clear();
+        Ok(self.finish())
+    }
+
+    fn finish(self) -> History {
+        let mut history = self.director.finish(self.end_time);
+        history.record(0, Record::Note { text: NOTE.into() });
+        let shards = self
+            .shards
+            .into_par_iter()
+            .map(|shard| shard.finish(&self.world, self.end_time));
+        for results in shards.collect::<Vec<_>>() {
+            history.merge(results.history);
+        }
+        history
+    }
+
+    /// Takes entries from every shard, in an order that does not depend on the shard count.
+    fn collect_results<T>(
+        &mut self,
+        select: impl Fn(&mut shard::Results) -> &mut Vec<(Time, HostId, T)>,
+    ) -> Vec<(Time, HostId, T)> {
+        let mut entries = Vec::new();
+        for shard in &mut self.shards {
+            entries.append(select(&mut shard.results));
+        }
+        entries.sort_by_key(|&(time, host, _)| (time, host));
+        entries
+    }
+
+    fn run_director(&mut self, now: Time) {
+        for (_, _, observation) in self.collect_results(|results| &mut results.observations) {
+            self.director.handle_observation(now, observation);
+        }
+        self.director.handle_timeout(now);
+        while let Some(action) = self.director.poll_action() {
+            match action {
+                Action::StartFault { event, fault } => {
+                    self.control_targets(now, &fault, true);
+                    self.world.topology.set_fault(event, Some(fault));
+                }
+                Action::EndFault { event, fault } => {
+                    self.control_targets(now, &fault, false);
+                    self.world.topology.set_fault(event, None);
+                }
+                Action::Relay { relay, action } => {
+                    self.control_host(relay, now, HostControl::Relay(action))
+                }
+                Action::Client { party, action } => {
+                    self.control_party(party, now, HostControl::Client(action))
+                }
+                Action::Spawn { party, site, task } => {
+                    self.world
+                        .topology
+                        .add_host(self.world.topology.get_host(party), site);
+                    self.control_party(party, now, HostControl::Spawn(*task));
+                }
+            }
+        }
+    }
+
+    /// Applies the part of a fault that changes hosts, as opposed to the network.
+    fn control_targets(&mut self, now: Time, fault: &FaultKind, is_starting: bool) {
+        let list_hosts = |targets| self.world.topology.list_hosts(targets);
+        let (hosts, control) = match (fault, is_starting) {
+            (FaultKind::Crash { targets, mode }, true) => {
+                (list_hosts(targets), HostControl::Crash(*mode))
+            }
+            (FaultKind::Crash { targets, .. }, false) => (list_hosts(targets), HostControl::Start),
+            (FaultKind::Pause { targets }, false) => (list_hosts(targets), HostControl::Resume),
+            (FaultKind::DiskFull { relays }, _) => {
+                (relays.clone(), HostControl::SetDiskFull(is_starting))
+            }
+            (FaultKind::ClockStep { targets, offset }, true) => {
+                (list_hosts(targets), HostControl::StepClock(*offset))
+            }
+            (FaultKind::ClockStep { targets, offset }, false) => {
+                (list_hosts(targets), HostControl::StepClock(-offset))
+            }
+            _ => return,
+        };
+        for host in hosts {
+            self.control_host(host, now, control.clone());
+        }
+    }
+
+    fn control_party(&mut self, party: Party, time: Time, control: HostControl) {
+        self.control_host(self.world.topology.get_host(party), time, control);
+    }
+
+    fn control_host(&mut self, host: HostId, time: Time, control: HostControl) {
+        self.control_count += 1;
+        let key = EventKey {
+            time,
+            source: HostId::MAX,
+            sequence: self.control_count,
+        };
+        let event = Event {
+            host,
+            key,
+            kind: EventKind::Control(Box::new(control)),
+        };
+        self.shards[host as usize % self.inboxes.len()].insert_event(&self.world, event);
+    }
+}

@@ -1,0 +1,172 @@
+//! One end of a TCP connection: pacing, slow start, loss and retransmission backoff.
+
+use gust_check::{MILLISECOND, SECOND, Time};
+use gust_wire::ConnectionId;
+
+use super::queue::SendQueue;
+use crate::simulator::topology::{HostId, Path, Reachability};
+
+/// Payload of one packet at an MTU of 1,500 bytes.
+pub(super) const PACKET_LENGTH: u32 = 1448;
+/// Linux's initial congestion window.
+const INITIAL_WINDOW: u32 = 10 * PACKET_LENGTH;
+/// Linux's largest send buffer.
+const MAX_WINDOW: u32 = 4 << 20;
+/// What socket buffers absorb while the receiver neither reads nor acknowledges.
+const UNACKNOWLEDGED_LIMIT: u32 = 256 * 1024;
+/// Linux's lowest retransmission timeout. It doubles with each attempt.
+const MIN_RETRANSMISSION_TIMEOUT: Time = 200 * MILLISECOND;
+/// The real sockets' `TCP_USER_TIMEOUT`.
+const USER_TIMEOUT: Time = 60 * SECOND;
+
+/// The other end of a connection.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Remote {
+    pub host: HostId,
+    pub connection: ConnectionId,
+    /// Chosen by the dialler. It tells this connection from one with the same ID before a restart.
+    pub token: u32,
+}
+
+pub(super) struct Connection {
+    pub remote: Remote,
+    pub is_established: bool,
+    /// A `ConnectionReady` event is scheduled.
+    pub is_waiting: bool,
+    /// When the next frame may start.
+    pub ready_time: Time,
+    /// When the newest sent packet arrives. Later ones never arrive before it.
+    pub last_arrival_time: Time,
+    /// When the newest received packet leaves the ingress queue.
+    pub last_delivery_time: Time,
+    pub queue: Option<Box<SendQueue>>,
+    /// When the first failed transmission was attempted, or `Time::MAX`.
+    blocked_since: Time,
+    unacknowledged_bytes: u32,
+    window: u32,
+    round_start: Time,
+    round_bytes: u32,
+}
+
+/// Whether a connection can transmit.
+pub(super) enum Readiness {
+    Ready,
+    WaitUntil(Time),
+    TimedOut,
+}
+
+impl Connection {
+    pub fn new(now: Time, remote: Remote) -> Self {
+        Self {
+            remote,
+            is_established: false,
+            is_waiting: false,
+            ready_time: now,
+            last_arrival_time: now,
+            last_delivery_time: Time::MIN,
+            queue: None,
+            blocked_since: Time::MAX,
+            unacknowledged_bytes: 0,
+            window: INITIAL_WINDOW,
+            round_start: now,
+            round_bytes: 0,
+        }
+    }
+
+    /// A frame may be committed if it can start by `horizon`.
+    pub fn check_readiness(&mut self, now: Time, horizon: Time, path: &Path) -> Readiness {
+        let retry_time = now + MIN_RETRANSMISSION_TIMEOUT + 2 * path.delay;
+        match path.reachability {
+            Reachability::Open => {
+                self.blocked_since = Time::MAX;
+                self.unacknowledged_bytes = 0;
+            }
+            Reachability::Unacknowledged if self.unacknowledged_bytes < UNACKNOWLEDGED_LIMIT => {}
+            reachability => {
+                self.blocked_since = self.blocked_since.min(now);
+                return match now - self.blocked_since {
+                    USER_TIMEOUT.. => Readiness::TimedOut,
+                    elapsed if reachability == Reachability::Blocked => {
+                        Readiness::WaitUntil(retry_time + elapsed)
+                    }
+                    _ => Readiness::WaitUntil(retry_time),
+                };
+            }
+        }
+        if self.ready_time > horizon {
+            Readiness::WaitUntil(self.ready_time)
+        } else {
+            Readiness::Ready
+        }
+    }
+
+    /// Returns when the last of `length` bytes leaves, if the first is available at `start`.
+    pub fn pace_bytes(&mut self, start: Time, length: u32, path: &Path) -> Time {
+        let start = start.max(self.ready_time);
+        let round_trip = 2 * path.delay;
+        if start >= self.round_start + round_trip {
+            self.window = self.window.max(2 * self.round_bytes).min(MAX_WINDOW);
+            (self.round_start, self.round_bytes) = (start, 0);
+        }
+        self.round_bytes += length;
+        while self.round_bytes > self.window {
+            self.round_bytes -= self.window;
+            self.round_start += round_trip;
+            self.window = (2 * self.window).min(MAX_WINDOW);
+        }
+        let transmit = |byte_count: u32| (byte_count as f32 / path.bytes_per_micro) as Time;
+        self.unacknowledged_bytes += length;
+        self.ready_time =
+            (start + transmit(length)).max(self.round_start + transmit(self.round_bytes));
+        self.ready_time
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PATH: Path = Path {
+        delay: 50 * MILLISECOND,
+        bytes_per_micro: 125.0,
+        loss: 0.0,
+        reachability: Reachability::Open,
+    };
+
+    fn create_connection() -> Connection {
+        Connection::new(
+            -SECOND,
+            Remote {
+                host: 0,
+                connection: ConnectionId(0),
+                token: 0,
+            },
+        )
+    }
+
+    #[test]
+    fn slow_start_delays_only_the_first_part() {
+        let mut connection = create_connection();
+        // 14.5 KB, then 29 KB, then the rest: two extra round trips.
+        assert_eq!(connection.pace_bytes(0, 50_000, &PATH) / MILLISECOND, 200);
+        assert_eq!(connection.pace_bytes(SECOND, 50_000, &PATH), SECOND + 400);
+    }
+
+    #[test]
+    fn retransmission_backs_off_until_the_user_timeout() {
+        let path = Path {
+            reachability: Reachability::Blocked,
+            ..PATH
+        };
+        let mut connection = create_connection();
+        let (mut now, mut attempts_ms) = (0, Vec::new());
+        while let Readiness::WaitUntil(time) = connection.check_readiness(now, now, &path) {
+            now = time;
+            attempts_ms.push(now / MILLISECOND);
+        }
+        assert_eq!(
+            attempts_ms,
+            [300, 900, 2100, 4500, 9300, 18_900, 38_100, 76_500]
+        );
+    }
+}

@@ -1,0 +1,82 @@
+//! The CPU cost of a host's work. Work delays what the host sends next.
+
+use gust_check::Time;
+use gust_wire::{ControlMessage, LiveMessage, Message};
+
+use super::queue::Frame;
+
+/// Costs in microseconds, measured on one core of an AMD EPYC with rustls and ed25519-dalek.
+const WRITE_COST: f32 = 12.0;
+const READ_COST: f32 = 5.0;
+const SIGNATURE_COST: f32 = 48.0;
+const HANDSHAKE_COST: f32 = 300.0;
+/// Copying and sealing a sent byte, or opening and hashing a received one.
+const BYTE_COST: f32 = 0.000_27;
+/// An operator provides one core for each 2 Gbit/s of capacity, and at least one.
+const BYTES_PER_MICRO_PER_CORE: f32 = 250.0;
+
+pub(super) struct Cpu {
+    core_count: f32,
+    idle_time: Time,
+    /// The real server gives handshakes their own time slices, so they queue apart from media.
+    handshake_idle_time: Time,
+    used_time: Time,
+}
+
+impl Cpu {
+    pub fn new(bytes_per_micro: f32) -> Self {
+        Self {
+            core_count: (bytes_per_micro / BYTES_PER_MICRO_PER_CORE).ceil(),
+            idle_time: Time::MIN,
+            handshake_idle_time: Time::MIN,
+            used_time: 0,
+        }
+    }
+
+    pub fn get_idle_time(&self) -> Time {
+        self.idle_time
+    }
+
+    pub fn take_used_time(&mut self) -> Time {
+        std::mem::take(&mut self.used_time)
+    }
+
+    /// Returns when the handshake's computation is finished.
+    pub fn charge_handshake(&mut self, now: Time) -> Time {
+        self.handshake_idle_time =
+            self.handshake_idle_time.max(now) + self.use_time(HANDSHAKE_COST);
+        self.handshake_idle_time
+    }
+
+    pub fn charge_write(&mut self, now: Time, frame: &Frame) {
+        self.idle_time =
+            self.idle_time.max(now) + self.use_time(WRITE_COST + frame.length as f32 * BYTE_COST);
+    }
+
+    pub fn charge_read(&mut self, now: Time, frame: &Frame) {
+        let cost = READ_COST
+            + frame.length as f32 * BYTE_COST
+            + count_signatures(&frame.message) as f32 * SIGNATURE_COST;
+        self.idle_time = self.idle_time.max(now) + self.use_time(cost);
+    }
+
+    fn use_time(&mut self, cost: f32) -> Time {
+        self.used_time += cost as Time;
+        (cost / self.core_count) as Time
+    }
+}
+
+/// An upper bound: a relay skips the signatures that it has already checked.
+fn count_signatures(message: &Message) -> usize {
+    match message {
+        Message::Live(
+            LiveMessage::Part(_)
+            | LiveMessage::Header(_)
+            | LiveMessage::Witness(_)
+            | LiveMessage::Freshness { .. },
+        )
+        | Message::Control(ControlMessage::Submit(_)) => 1,
+        Message::Control(ControlMessage::Records(records)) => records.len(),
+        _ => 0,
+    }
+}

@@ -1,0 +1,248 @@
+//! The uplink: strict priority between queues, and round robin between connections.
+
+use gust_check::{MILLISECOND, Time};
+use gust_wire::{CloseReason, ConnectionId, MAX_FRAME_LENGTH, Message, Priority, measure_frame};
+use rand::prelude::*;
+
+use super::connection::{Connection, PACKET_LENGTH, Readiness};
+use super::queue::{Frame, PRIORITY_COUNT};
+use super::{Packet, Transport, TransportEvent};
+use crate::simulator::event::{EventKind, Scheduler};
+use crate::simulator::topology::{Path, Reachability};
+
+/// How far ahead frames are committed to the kernel, where nothing overtakes them.
+const COMMIT_HORIZON: Time = 3 * MILLISECOND;
+/// A TLS record adds 22 bytes to at most 16 KiB.
+const RECORD_OVERHEAD: usize = 22;
+const RECORD_LENGTH: usize = 1 << 14;
+
+const fn add_tls_overhead(length: usize) -> u32 {
+    (length + length.div_ceil(RECORD_LENGTH) * RECORD_OVERHEAD) as u32
+}
+
+impl Frame {
+    pub(super) fn new(message: Message) -> Self {
+        Self {
+            length: add_tls_overhead(measure_frame(&message)),
+            message,
+        }
+    }
+}
+
+impl Transport {
+    pub(super) fn send_frame(
+        &mut self,
+        scheduler: &mut Scheduler,
+        id: ConnectionId,
+        frame: Frame,
+        priority: Priority,
+    ) {
+        let now = scheduler.now;
+        let is_uplink_free =
+            !self.is_egress_scheduled && self.get_uplink_idle_time() <= now + COMMIT_HORIZON;
+        let Some(connection) = self.connections.get_mut(&id) else {
+            return;
+        };
+        if frame.length > add_tls_overhead(MAX_FRAME_LENGTH) {
+            return scheduler
+                .schedule_transport(now, TransportEvent::Failed(id, CloseReason::Disconnected));
+        }
+        if is_uplink_free && connection.is_established && connection.queue.is_none() {
+            let path = scheduler
+                .topology
+                .get_path(scheduler.host, connection.remote.host);
+            if let Readiness::Ready = connection.check_readiness(now, now + COMMIT_HORIZON, &path) {
+                return self.transmit_frame(scheduler, id, &path, frame);
+            }
+        }
+        match connection
+            .queue
+            .get_or_insert_default()
+            .push(now, frame, priority)
+        {
+            Some(1) if connection.is_established && !connection.is_waiting => {
+                self.backlog[priority as usize].push_back(id);
+                self.drain_backlog(scheduler);
+            }
+            Some(_) => {}
+            None if priority == Priority::Control => {
+                scheduler
+                    .schedule_transport(now, TransportEvent::Failed(id, CloseReason::QueueFull));
+            }
+            None => scheduler.schedule_transport(now, TransportEvent::Overflowed(id)),
+        }
+    }
+
+    /// Returns a connection that was not ready to the uplink's backlog.
+    pub(super) fn resume_connection(&mut self, scheduler: &mut Scheduler, id: ConnectionId) {
+        let Some(connection) = self.connections.get_mut(&id) else {
+            return;
+        };
+        connection.is_waiting = false;
+        if let Some(queue) = &connection.queue {
+            for index in (0..PRIORITY_COUNT).filter(|&index| queue.has_frames(index)) {
+                self.backlog[index].push_back(id);
+            }
+            self.drain_backlog(scheduler);
+        }
+    }
+
+    pub(super) fn drain_backlog(&mut self, scheduler: &mut Scheduler) {
+        while !self.is_egress_scheduled
+            && let Some(index) = self.backlog.iter().position(|waiting| !waiting.is_empty())
+        {
+            let idle_time = self.get_uplink_idle_time();
+            if idle_time > scheduler.now + COMMIT_HORIZON {
+                self.is_egress_scheduled = true;
+                scheduler
+                    .schedule_transport(idle_time - MILLISECOND / 10, TransportEvent::EgressReady);
+            } else if let Some(id) = self.backlog[index].pop_front() {
+                self.serve_connection(scheduler, id, index);
+            }
+        }
+    }
+
+    /// Sends the queued control messages, then a reset.
+    pub(super) fn close_connection(&mut self, scheduler: &mut Scheduler, id: ConnectionId) {
+        let Some(connection) = self.connections.get_mut(&id) else {
+            return;
+        };
+        let path = scheduler
+            .topology
+            .get_path(scheduler.host, connection.remote.host);
+        if connection.is_established
+            && path.reachability != Reachability::Blocked
+            && let Some(mut queue) = connection.queue.take()
+        {
+            while let Some(frame) = queue.pop(Priority::Control as usize) {
+                self.transmit_frame(scheduler, id, &path, frame);
+            }
+        }
+        if let Some(mut connection) = self.connections.remove(&id) {
+            connection.send_reset(scheduler, id);
+        }
+    }
+
+    fn get_uplink_idle_time(&self) -> Time {
+        self.egress_idle_time.max(self.cpu.get_idle_time())
+    }
+
+    fn serve_connection(
+        &mut self,
+        scheduler: &mut Scheduler,
+        id: ConnectionId,
+        priority_index: usize,
+    ) -> Option<()> {
+        let now = scheduler.now;
+        let connection = self
+            .connections
+            .get_mut(&id)
+            .filter(|connection| !connection.is_waiting)?;
+        let path = scheduler
+            .topology
+            .get_path(scheduler.host, connection.remote.host);
+        match connection.check_readiness(now, now + COMMIT_HORIZON, &path) {
+            Readiness::Ready => {
+                let queue = connection.queue.as_mut()?;
+                let frame = queue.pop(priority_index);
+                if queue.has_frames(priority_index) {
+                    self.backlog[priority_index].push_back(id);
+                } else if queue.is_empty() {
+                    connection.queue = None;
+                }
+                self.transmit_frame(scheduler, id, &path, frame?);
+            }
+            Readiness::WaitUntil(time) => {
+                connection.is_waiting = true;
+                scheduler.schedule_transport(time, TransportEvent::ConnectionReady(id));
+            }
+            Readiness::TimedOut => {
+                scheduler
+                    .schedule_transport(now, TransportEvent::Failed(id, CloseReason::Disconnected));
+            }
+        }
+        Some(())
+    }
+
+    fn transmit_frame(
+        &mut self,
+        scheduler: &mut Scheduler,
+        id: ConnectionId,
+        path: &Path,
+        frame: Frame,
+    ) {
+        self.cpu.charge_write(scheduler.now, &frame);
+        let start = self.get_uplink_idle_time();
+        let Some(connection) = self.connections.get_mut(&id) else {
+            return;
+        };
+        let link = scheduler.topology.get_link(scheduler.host);
+        self.egress_idle_time = start + (frame.length as f32 / link.bytes_per_micro) as Time;
+        self.usage.sent_bytes += u64::from(frame.length);
+        let packet_count = frame.length.div_ceil(PACKET_LENGTH) as i32;
+        let is_lost =
+            path.loss > 0.0 && self.rng.random::<f32>() >= (1.0 - path.loss).powi(packet_count);
+        let arrival_time = connection.pace_bytes(start, frame.length, path)
+            + path.delay
+            + self.rng.random_range(0..=scheduler.topology.jitter)
+            + if is_lost { 2 * path.delay } else { 0 };
+        connection.send_packet(scheduler, id, arrival_time, Packet::Data(frame));
+    }
+}
+
+impl Connection {
+    /// Sends `packet` after everything sent before. `id` is this end's ID.
+    pub(super) fn send_packet(
+        &mut self,
+        scheduler: &mut Scheduler,
+        id: ConnectionId,
+        arrival_time: Time,
+        packet: Packet,
+    ) {
+        self.last_arrival_time = self.last_arrival_time.max(arrival_time);
+        self.schedule_arrival(scheduler, id, self.last_arrival_time, packet);
+    }
+
+    /// A reset is not retransmitted: a peer that misses it finds out when it next sends.
+    pub(super) fn send_reset(&mut self, scheduler: &mut Scheduler, id: ConnectionId) {
+        let path = scheduler
+            .topology
+            .get_path(scheduler.host, self.remote.host);
+        if path.reachability != Reachability::Blocked {
+            self.send_packet(scheduler, id, scheduler.now + path.delay, Packet::Reset);
+        }
+    }
+
+    /// Asks the peer to send nothing that would arrive before `time`.
+    pub(super) fn send_throttle(&self, scheduler: &mut Scheduler, id: ConnectionId, time: Time) {
+        let delay = scheduler
+            .topology
+            .get_path(scheduler.host, self.remote.host)
+            .delay;
+        if time - delay > scheduler.now + delay {
+            self.schedule_arrival(
+                scheduler,
+                id,
+                scheduler.now + delay,
+                Packet::Throttle(time - delay),
+            );
+        }
+    }
+
+    fn schedule_arrival(
+        &self,
+        scheduler: &mut Scheduler,
+        reply_to: ConnectionId,
+        time: Time,
+        packet: Packet,
+    ) {
+        let (connection, token) = (self.remote.connection, self.remote.token);
+        let arrival = TransportEvent::Arrival {
+            connection,
+            reply_to,
+            token,
+            packet,
+        };
+        scheduler.schedule_event(self.remote.host, time, EventKind::Transport(arrival));
+    }
+}

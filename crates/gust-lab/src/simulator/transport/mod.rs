@@ -1,0 +1,444 @@
+//! One host's network stack: it turns a node's commands into packets, and packets into inputs.
+
+mod connection;
+mod cpu;
+mod egress;
+mod queue;
+
+use std::collections::VecDeque;
+
+use gust_check::{MILLISECOND, SECOND, Time};
+use gust_log::RelayId;
+use gust_wire::{CloseReason, Command, ConnectionId, Contact, Input};
+use rustc_hash::FxHashMap;
+
+use self::connection::{Connection, PACKET_LENGTH, Remote};
+use self::cpu::Cpu;
+use self::queue::{Frame, PRIORITY_COUNT};
+use super::event::{EventKind, Scheduler};
+use super::topology::{HostId, Link, Reachability};
+use crate::actors::Environment;
+use crate::workload::SeededRng;
+
+/// The real driver's limit on connecting.
+const HANDSHAKE_TIMEOUT: Time = 10 * SECOND;
+/// Linux repeats its first SYN packets at this interval.
+const SYN_INTERVAL: Time = SECOND;
+/// The buffer in front of a host's downlink. A longer backlog slows the senders instead.
+const INGRESS_BUFFER: Time = 30 * MILLISECOND;
+
+pub(super) enum TransportEvent {
+    /// The TCP handshake is complete and the TLS ClientHello arrives from the event's source.
+    Open {
+        connection: ConnectionId,
+        token: u32,
+    },
+    /// A packet reaches the downlink. `reply_to` is the sender's ID for the connection.
+    Arrival {
+        connection: ConnectionId,
+        reply_to: ConnectionId,
+        token: u32,
+        packet: Packet,
+    },
+    /// A packet leaves the ingress queue.
+    Delivery {
+        connection: ConnectionId,
+        packet: Packet,
+    },
+    Overflowed(ConnectionId),
+    Failed(ConnectionId, CloseReason),
+    ConnectionReady(ConnectionId),
+    EgressReady,
+    HandshakeTimer,
+}
+
+pub(super) enum Packet {
+    /// The server's handshake flight, with its ID for the connection.
+    ServerFinished(ConnectionId),
+    ClientFinished,
+    Data(Frame),
+    /// Stands for congestion control: the sender starts no frame before this time.
+    Throttle(Time),
+    Reset,
+}
+
+/// Counters since they were last taken.
+#[derive(Default)]
+pub(super) struct Usage {
+    pub sent_bytes: u64,
+    pub received_bytes: u64,
+    pub cpu_time: Time,
+}
+
+struct Dial {
+    connection: ConnectionId,
+    start_time: Time,
+    is_sent: bool,
+}
+
+pub(super) struct Transport {
+    connections: FxHashMap<ConnectionId, Connection>,
+    next_accepted: u64,
+    /// Outbound handshakes. A `HandshakeTimer` event is scheduled unless this is empty.
+    dials: Vec<Dial>,
+    /// For each priority, the connections that wait for the uplink.
+    backlog: [VecDeque<ConnectionId>; PRIORITY_COUNT],
+    is_egress_scheduled: bool,
+    egress_idle_time: Time,
+    ingress_idle_time: Time,
+    cpu: Cpu,
+    rng: SeededRng,
+    usage: Usage,
+}
+
+impl Scheduler<'_> {
+    fn schedule_transport(&mut self, time: Time, event: TransportEvent) {
+        self.schedule_local(time, EventKind::Transport(event));
+    }
+}
+
+impl Transport {
+    pub fn new(link: &Link, rng: SeededRng) -> Self {
+        Self {
+            connections: FxHashMap::default(),
+            next_accepted: 1,
+            dials: Vec::new(),
+            backlog: Default::default(),
+            is_egress_scheduled: false,
+            egress_idle_time: Time::MIN,
+            ingress_idle_time: Time::MIN,
+            cpu: Cpu::new(link.bytes_per_micro),
+            rng,
+            usage: Usage::default(),
+        }
+    }
+
+    pub fn get_peer(&self, connection: ConnectionId) -> Option<HostId> {
+        Some(self.connections.get(&connection)?.remote.host)
+    }
+
+    pub fn take_usage(&mut self) -> Usage {
+        Usage {
+            cpu_time: self.cpu.take_used_time(),
+            ..std::mem::take(&mut self.usage)
+        }
+    }
+
+    pub fn execute_command(
+        &mut self,
+        scheduler: &mut Scheduler,
+        environment: &Environment,
+        command: Command,
+    ) {
+        match command {
+            Command::Connect {
+                connection,
+                contact,
+            } => self.connect(scheduler, environment, connection, &contact),
+            Command::Send {
+                connection,
+                message,
+                priority,
+            } => {
+                self.send_frame(scheduler, connection, Frame::new(message), priority);
+            }
+            Command::Broadcast {
+                connections,
+                message,
+                priority,
+            } => {
+                let frame = Frame::new(message);
+                for &connection in connections.iter() {
+                    self.send_frame(scheduler, connection, frame.clone(), priority);
+                }
+            }
+            Command::Close { connection } => self.close_connection(scheduler, connection),
+        }
+    }
+
+    /// Drops every connection. A host with power resets them, as the kernel does for a dead process.
+    pub fn drop_connections(&mut self, scheduler: &mut Scheduler, has_power: bool) {
+        for (id, mut connection) in std::mem::take(&mut self.connections) {
+            if has_power {
+                connection.send_reset(scheduler, id);
+            }
+        }
+        self.backlog = Default::default();
+        self.dials.clear();
+        self.is_egress_scheduled = false;
+    }
+
+    /// Processes an event from `source`, and returns what the node must be told.
+    pub fn handle_event(
+        &mut self,
+        scheduler: &mut Scheduler,
+        environment: &Environment,
+        source: HostId,
+        event: TransportEvent,
+    ) -> Option<Input> {
+        match event {
+            TransportEvent::Open { connection, token } => {
+                self.accept(
+                    scheduler,
+                    Remote {
+                        host: source,
+                        connection,
+                        token,
+                    },
+                );
+            }
+            TransportEvent::Arrival {
+                connection,
+                reply_to,
+                token,
+                packet,
+            } => {
+                let remote = Remote {
+                    host: source,
+                    connection: reply_to,
+                    token,
+                };
+                let packet = self.admit_packet(scheduler, connection, remote, packet)?;
+                return self.deliver_packet(scheduler, environment, connection, packet);
+            }
+            TransportEvent::Delivery { connection, packet } => {
+                self.connections.get(&connection)?;
+                return self.deliver_packet(scheduler, environment, connection, packet);
+            }
+            TransportEvent::Overflowed(connection) => {
+                return Some(Input::Overflowed { connection });
+            }
+            TransportEvent::Failed(connection, reason) => {
+                self.connections
+                    .remove(&connection)?
+                    .send_reset(scheduler, connection);
+                return Some(Input::Closed { connection, reason });
+            }
+            TransportEvent::ConnectionReady(connection) => {
+                self.resume_connection(scheduler, connection)
+            }
+            TransportEvent::EgressReady => {
+                self.is_egress_scheduled = false;
+                self.drain_backlog(scheduler);
+            }
+            TransportEvent::HandshakeTimer => self.retry_dials(scheduler),
+        }
+        None
+    }
+
+    /// Answers an event for a host that has power but runs no process.
+    pub fn refuse_event(scheduler: &mut Scheduler, host: HostId, event: TransportEvent) {
+        let (connection, token) = match event {
+            TransportEvent::Arrival {
+                packet: Packet::Reset,
+                ..
+            } => return,
+            TransportEvent::Arrival {
+                reply_to, token, ..
+            } => (reply_to, token),
+            TransportEvent::Open { connection, token } => (connection, token),
+            _ => return,
+        };
+        Connection::new(
+            scheduler.now,
+            Remote {
+                host,
+                connection,
+                token,
+            },
+        )
+        .send_reset(scheduler, connection);
+    }
+
+    fn connect(
+        &mut self,
+        scheduler: &mut Scheduler,
+        environment: &Environment,
+        id: ConnectionId,
+        contact: &Contact,
+    ) {
+        let host = scheduler.topology.resolve_address(&contact.address);
+        let host = host
+            .filter(|&host| contact.id.is_none() || contact.id == get_relay_id(environment, host));
+        let remote = Remote {
+            host: host.unwrap_or_default(),
+            connection: id,
+            token: scheduler.take_sequence(),
+        };
+        self.connections
+            .insert(id, Connection::new(scheduler.now, remote));
+        if host.is_none() {
+            let failure = TransportEvent::Failed(id, CloseReason::ConnectFailed);
+            return scheduler.schedule_transport(scheduler.now + MILLISECOND, failure);
+        }
+        if self.dials.is_empty() {
+            scheduler
+                .schedule_transport(scheduler.now + SYN_INTERVAL, TransportEvent::HandshakeTimer);
+        }
+        let is_sent = send_open(scheduler, id, remote);
+        self.dials.push(Dial {
+            connection: id,
+            start_time: scheduler.now,
+            is_sent,
+        });
+    }
+
+    fn retry_dials(&mut self, scheduler: &mut Scheduler) {
+        for mut dial in std::mem::take(&mut self.dials) {
+            let connection = self.connections.get(&dial.connection);
+            let Some(connection) = connection.filter(|connection| !connection.is_established)
+            else {
+                continue;
+            };
+            if scheduler.now - dial.start_time >= HANDSHAKE_TIMEOUT {
+                let failure = TransportEvent::Failed(dial.connection, CloseReason::ConnectFailed);
+                scheduler.schedule_transport(scheduler.now, failure);
+            } else {
+                dial.is_sent =
+                    dial.is_sent || send_open(scheduler, dial.connection, connection.remote);
+                self.dials.push(dial);
+            }
+        }
+        if !self.dials.is_empty() {
+            scheduler
+                .schedule_transport(scheduler.now + SYN_INTERVAL, TransportEvent::HandshakeTimer);
+        }
+    }
+
+    fn accept(&mut self, scheduler: &mut Scheduler, remote: Remote) {
+        let id = ConnectionId(self.next_accepted);
+        self.next_accepted += 2;
+        let mut connection = Connection::new(scheduler.now, remote);
+        let delay = scheduler
+            .topology
+            .get_path(scheduler.host, remote.host)
+            .delay;
+        let arrival_time = self.cpu.charge_handshake(scheduler.now) + delay;
+        connection.send_packet(scheduler, id, arrival_time, Packet::ServerFinished(id));
+        self.connections.insert(id, connection);
+    }
+
+    /// Passes a packet through the downlink. Returns it unless it must wait or is unexpected.
+    fn admit_packet(
+        &mut self,
+        scheduler: &mut Scheduler,
+        id: ConnectionId,
+        remote: Remote,
+        packet: Packet,
+    ) -> Option<Packet> {
+        let now = scheduler.now;
+        let Some(connection) = self.connections.get_mut(&id).filter(|connection| {
+            (connection.remote.host, connection.remote.token) == (remote.host, remote.token)
+        }) else {
+            if !matches!(packet, Packet::Reset | Packet::Throttle(_)) {
+                Connection::new(now, remote).send_reset(scheduler, id);
+            }
+            return None;
+        };
+        let mut delivery_time = now;
+        match &packet {
+            Packet::Throttle(time) => {
+                connection.ready_time = connection.ready_time.max(*time);
+                return None;
+            }
+            Packet::Data(frame) => {
+                let link = scheduler.topology.get_link(scheduler.host);
+                let duration = (frame.length as f32 / link.bytes_per_micro) as Time;
+                self.ingress_idle_time = (self.ingress_idle_time + duration).max(now);
+                delivery_time = self.ingress_idle_time;
+                if frame.length <= PACKET_LENGTH {
+                    delivery_time = delivery_time.min(now + INGRESS_BUFFER);
+                } else if delivery_time > now + INGRESS_BUFFER {
+                    connection.send_throttle(scheduler, id, delivery_time);
+                }
+            }
+            _ => {}
+        }
+        if delivery_time == now && connection.last_delivery_time < now {
+            return Some(packet);
+        }
+        connection.last_delivery_time = connection.last_delivery_time.max(delivery_time);
+        let delivery = TransportEvent::Delivery {
+            connection: id,
+            packet,
+        };
+        scheduler.schedule_transport(connection.last_delivery_time, delivery);
+        None
+    }
+
+    fn deliver_packet(
+        &mut self,
+        scheduler: &mut Scheduler,
+        environment: &Environment,
+        id: ConnectionId,
+        packet: Packet,
+    ) -> Option<Input> {
+        match packet {
+            Packet::Data(frame) => {
+                self.usage.received_bytes += u64::from(frame.length);
+                self.cpu.charge_read(scheduler.now, &frame);
+                Some(Input::Message {
+                    connection: id,
+                    message: frame.message,
+                })
+            }
+            Packet::ServerFinished(remote_id) => {
+                let connection = self.connections.get_mut(&id)?;
+                connection.remote.connection = remote_id;
+                connection.is_established = true;
+                let peer = connection.remote.host;
+                let delay = scheduler.topology.get_path(scheduler.host, peer).delay;
+                let arrival_time = self.cpu.charge_handshake(scheduler.now) + delay;
+                connection.send_packet(scheduler, id, arrival_time, Packet::ClientFinished);
+                self.resume_connection(scheduler, id);
+                Some(Input::Connected {
+                    connection: id,
+                    peer: get_relay_id(environment, peer),
+                })
+            }
+            Packet::ClientFinished => {
+                let connection = self.connections.get_mut(&id)?;
+                connection.is_established = true;
+                Some(Input::Accepted {
+                    connection: id,
+                    peer: get_relay_id(environment, connection.remote.host),
+                })
+            }
+            Packet::Reset => {
+                let reason = match self.connections.remove(&id)?.is_established {
+                    true => CloseReason::Disconnected,
+                    false => CloseReason::ConnectFailed,
+                };
+                Some(Input::Closed {
+                    connection: id,
+                    reason,
+                })
+            }
+            Packet::Throttle(_) => None,
+        }
+    }
+}
+
+/// Starts the handshake, and returns `false` if its packets are lost in either direction.
+fn send_open(
+    scheduler: &mut Scheduler,
+    connection: ConnectionId,
+    Remote { host, token, .. }: Remote,
+) -> bool {
+    let paths = [(scheduler.host, host), (host, scheduler.host)]
+        .map(|(from, to)| scheduler.topology.get_path(from, to));
+    if paths
+        .iter()
+        .any(|path| path.reachability == Reachability::Blocked)
+    {
+        return false;
+    }
+    let open = EventKind::Transport(TransportEvent::Open { connection, token });
+    // SYN, SYN-ACK and ClientHello.
+    scheduler.schedule_event(host, scheduler.now + 3 * paths[0].delay, open);
+    true
+}
+
+fn get_relay_id(environment: &Environment, host: HostId) -> Option<RelayId> {
+    Some(environment.advertisements.get(host as usize)?.id())
+}
