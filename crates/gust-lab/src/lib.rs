@@ -4,6 +4,7 @@ pub mod actors;
 pub mod director;
 mod inspect;
 pub mod malicious;
+pub mod report;
 pub mod scenario;
 pub mod simulator;
 pub mod workload;

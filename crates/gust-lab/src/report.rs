@@ -1,0 +1,62 @@
+//! Checks a finished run and writes its report files.
+
+use std::path::Path;
+
+use anyhow::Context;
+use gust_check::{ChannelInfo, History, RelayInfo, Report, Setup, Time};
+
+use crate::scenario::{convert_milliseconds, convert_seconds};
+use crate::workload::Plan;
+
+/// Checks the `history` that `backend` recorded for `plan`. `clock_uncertainty` is the
+/// disagreement between the clocks of the hosts, and 0 on one machine.
+pub fn check_run(plan: &Plan, backend: &str, clock_uncertainty: Time, history: History) -> Report {
+    let scenario = &plan.scenario;
+    let relays = plan.relays.iter().map(|relay| RelayInfo {
+        site: relay.site,
+        domain: relay.domain.clone(),
+        start_time: relay.start_time,
+    });
+    let channels = plan.channels.iter().map(|channel| ChannelInfo {
+        site: channel.site,
+        mbit_s: channel.mbit_s,
+    });
+    let setup = Setup {
+        name: scenario.name.clone(),
+        backend: backend.to_owned(),
+        seed: scenario.seed,
+        criteria: scenario.pass.clone(),
+        goals: scenario.goals.clone(),
+        warmup_end_time: convert_seconds(scenario.warmup_s),
+        load_end_time: plan.get_load_end_time(),
+        end_time: plan.get_end_time(),
+        retention: convert_seconds(scenario.retention_s),
+        offer_duration: convert_milliseconds(
+            scenario
+                .channels
+                .part_ms
+                .min(scenario.channels.segment_ms)
+                .into(),
+        ),
+        clock_error: convert_milliseconds(scenario.clock_error_ms),
+        clock_uncertainty,
+        sites: scenario.network.sites.clone(),
+        relays: relays.collect(),
+        channels: channels.collect(),
+        link_mbit_s: scenario.viewers.link_mbit_s.clone(),
+    };
+    gust_check::check_history(&setup, history)
+}
+
+/// Writes `report.json` and `report.html` into `output_directory`, creating it if needed.
+pub fn write_report(report: &Report, output_directory: &Path) -> anyhow::Result<()> {
+    let write_files = || {
+        std::fs::create_dir_all(output_directory)?;
+        std::fs::write(
+            output_directory.join("report.json"),
+            serde_json::to_vec_pretty(report)?,
+        )?;
+        std::fs::write(output_directory.join("report.html"), report.render_html())
+    };
+    write_files().with_context(|| format!("cannot write the report to {output_directory:?}"))
+}
