@@ -5,6 +5,7 @@ pub mod director;
 mod inspect;
 pub mod malicious;
 pub mod report;
+pub mod run;
 pub mod scenario;
 pub mod simulator;
 pub mod workload;

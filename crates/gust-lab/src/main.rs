@@ -4,6 +4,8 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
+use gust_check::Report;
+use gust_lab::run::{RunOptions, run_scenario};
 use gust_lab::scenario::Scenario;
 use gust_lab::workload::Plan;
 use tracing_subscriber::EnvFilter;
@@ -18,6 +20,8 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run a scenario and check its properties. Exits 0 only if it passes.
+    Run(RunOptions),
     /// Validate a scenario file and print the size of its workload.
     Validate {
         /// The scenario file.
@@ -38,7 +42,17 @@ fn main() -> ExitCode {
 
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
+        Command::Run(options) => return Ok(print_report(&run_scenario(&options)?)),
         Command::Validate { scenario } => println!("{}", Plan::new(Scenario::load(&scenario)?)),
     }
     Ok(ExitCode::SUCCESS)
+}
+
+fn print_report(report: &Report) -> ExitCode {
+    println!("{report}");
+    if report.passed {
+        ExitCode::SUCCESS
+    } else {
+        ExitCode::FAILURE
+    }
 }

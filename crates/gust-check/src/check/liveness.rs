@@ -3,10 +3,10 @@
 use std::ops::Range;
 
 use super::playback::{Playback, ROUNDING_TOLERANCE};
-use super::summary::{Cohort, Counter, Summary};
+use super::summary::{Cohort, Counter, Summary, WorstCases};
 use super::{Context, format_time, storage};
 use crate::interval::{END_OF_TIME, IntervalSet};
-use crate::report::Outage;
+use crate::report::WorstCase;
 use crate::{Property, SessionLog, Time, to_seconds};
 
 pub fn check_liveness(
@@ -222,13 +222,7 @@ impl SessionCheck<'_> {
             experience.outage_time += outages.sum_durations();
         }
         for Range { start, end } in outages.iter() {
-            summary.add_outages([Outage {
-                viewer: self.session.info.session,
-                channel: self.session.info.channel,
-                start_s: to_seconds(start),
-                duration_s: to_seconds(end - start),
-                detail: self.context.describe_viewer(self.session, start),
-            }]);
+            self.add_worst_case(&mut summary.worst_outages, start..end);
             if end - start > self.context.convert_bound(setup.criteria.outage_max_s) {
                 let message = format!(
                     "was not live for {} despite an honest path",
@@ -256,6 +250,10 @@ impl SessionCheck<'_> {
             return;
         }
         summary.add_count(Counter::Checks(Property::P8), 1);
+        self.add_worst_case(
+            &mut summary.worst_joins,
+            join_time..self.playback.first_play_time.unwrap_or(self.period.end),
+        );
         summary.get_bucket(join_time).experience.join.record(delay);
         for &cohort in &self.cohorts {
             summary
@@ -313,12 +311,23 @@ impl SessionCheck<'_> {
                 .is_none_or(|time| time > deadline)
     }
 
+    fn add_worst_case(&self, cases: &mut WorstCases, Range { start, end }: Range<Time>) {
+        cases.add_case(end - start, || WorstCase {
+            viewer: self.session.info.session,
+            channel: self.session.info.channel,
+            start_s: to_seconds(start),
+            duration_s: to_seconds(end - start),
+            detail: self.context.describe_viewer(self.session, start),
+        });
+    }
+
     /// Measures every part that is offered on an honest path that lasts another `max_lag`.
     fn measure_latency(&self, summary: &mut Summary) {
         let (setup, media) = (self.context.setup, &self.context.channel.media);
         let plays = &self.playback.plays;
         let first_play_time = self.playback.first_play_time.unwrap_or(END_OF_TIME);
         let mut latencies = Vec::new();
+        let mut slowest = None;
         for window in self
             .path
             .trim(0, self.max_lag)
@@ -343,7 +352,14 @@ impl SessionCheck<'_> {
                     summary.add_count(Counter::PartsBeforeFirstPlay, 1);
                 }
                 latencies.push(latency);
+                slowest = slowest.max(latency.map(|latency| (latency, capture_time)));
             }
+        }
+        if let Some((latency, capture_time)) = slowest {
+            self.add_worst_case(
+                &mut summary.worst_latencies,
+                capture_time..capture_time + latency,
+            );
         }
         for &cohort in &self.cohorts {
             let distribution = &mut summary.cohorts.entry(cohort).or_default().latency;

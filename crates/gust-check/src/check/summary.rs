@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 
 use crate::distribution::Distribution;
 use crate::interval::IntervalSet;
-use crate::report::{Outage, Violation};
+use crate::report::{Violation, WorstCase};
 use crate::{Property, RelayIndex, SECOND, Setup, SiteIndex, Time};
 
 /// The report lists the earliest violations of each property, and counts the rest.
 const MAX_LISTED_VIOLATIONS: usize = 20;
-/// The report lists this many of the longest outages.
-const MAX_LISTED_OUTAGES: usize = 20;
+/// The report lists this many of the longest outages, joins and latencies.
+const MAX_WORST_CASES: usize = 20;
 /// Enough points for a plot. Longer runs get wider buckets.
 const MAX_BUCKET_COUNT: Time = 300;
 
@@ -47,6 +47,10 @@ pub struct Bucket {
     pub played_bytes: u64,
 }
 
+/// The longest durations of one kind, in descending order.
+#[derive(Default)]
+pub struct WorstCases(pub Vec<WorstCase>);
+
 #[derive(Clone, Copy, Default)]
 pub struct RelayUsage {
     pub sent_bytes: u64,
@@ -76,7 +80,9 @@ pub struct Summary {
     pub violations: BTreeMap<Property, Vec<Violation>>,
     /// Misses that become violations only if their share exceeds the scenario's allowance.
     pub misses: BTreeMap<Counter, Vec<Violation>>,
-    pub outages: Vec<Outage>,
+    pub worst_outages: WorstCases,
+    pub worst_joins: WorstCases,
+    pub worst_latencies: WorstCases,
     pub cohorts: BTreeMap<Cohort, Experience>,
     pub bucket_width: Time,
     pub buckets: Vec<Bucket>,
@@ -128,17 +134,6 @@ impl Summary {
         keep_earliest(self.misses.entry(counter).or_default(), [miss]);
     }
 
-    pub fn add_outages(&mut self, outages: impl IntoIterator<Item = Outage>) {
-        self.outages.extend(outages);
-        self.outages.sort_by(|left, right| {
-            right
-                .duration_s
-                .total_cmp(&left.duration_s)
-                .then(left.viewer.cmp(&right.viewer))
-        });
-        self.outages.truncate(MAX_LISTED_OUTAGES);
-    }
-
     /// Returns the bucket that contains `time`, or the nearest one.
     pub fn get_bucket(&mut self, time: Time) -> &mut Bucket {
         let index = (time / self.bucket_width).clamp(0, self.buckets.len() as Time - 1);
@@ -178,7 +173,9 @@ impl Summary {
         for (counter, amount) in other.counters {
             self.add_count(counter, amount);
         }
-        self.add_outages(other.outages);
+        self.worst_outages.merge(other.worst_outages);
+        self.worst_joins.merge(other.worst_joins);
+        self.worst_latencies.merge(other.worst_latencies);
         self.steady_latency.merge(&other.steady_latency);
         self.save.merge(&other.save);
         self.fetch.merge(&other.fetch);
@@ -192,6 +189,30 @@ impl Summary {
         self.void_reasons.extend(other.void_reasons);
         self.notes.extend(other.notes);
         self
+    }
+}
+
+impl WorstCases {
+    /// Adds the case that `describe` builds, unless `duration` is too short to be listed.
+    pub fn add_case(&mut self, duration: Time, describe: impl FnOnce() -> WorstCase) {
+        if self
+            .0
+            .get(MAX_WORST_CASES - 1)
+            .is_none_or(|last| crate::to_seconds(duration) >= last.duration_s)
+        {
+            self.merge(Self(vec![describe()]));
+        }
+    }
+
+    fn merge(&mut self, other: Self) {
+        self.0.extend(other.0);
+        self.0.sort_by(|left, right| {
+            right
+                .duration_s
+                .total_cmp(&left.duration_s)
+                .then(left.viewer.cmp(&right.viewer))
+        });
+        self.0.truncate(MAX_WORST_CASES);
     }
 }
 

@@ -86,7 +86,9 @@ impl Report {
             cohorts: cohorts.collect(),
             faults: faults.collect(),
             timeline: build_timeline(&summary),
-            worst_outages: summary.outages,
+            worst_outages: summary.worst_outages.0,
+            worst_joins: summary.worst_joins.0,
+            worst_latencies: summary.worst_latencies.0,
             void_reasons: BTreeSet::from_iter(summary.void_reasons)
                 .into_iter()
                 .collect(),

@@ -4,8 +4,11 @@ use maud::{DOCTYPE, Markup, PreEscaped, html};
 
 use super::plot::render_plot;
 use super::text::{format_figure, format_milliseconds, format_share};
-use super::{PropertyResult, Report};
+use super::{PropertyResult, Report, WorstCase};
 use crate::Property;
+
+/// The page shows this many worst cases of each kind. `report.json` has more.
+const MAX_SHOWN_CASES: usize = 5;
 
 impl Report {
     /// Renders the report as a self-contained page.
@@ -32,7 +35,9 @@ impl Report {
                     div.columns { @for plot in self.render_plots() { (plot) } }
                     div.columns { div { (self.render_properties()) } div { (self.render_faults()) (self.render_goals()) } }
                     (self.render_cohorts())
-                    (self.render_outages())
+                    (render_worst_cases("Longest outages", &self.worst_outages))
+                    (render_worst_cases("Slowest joins", &self.worst_joins))
+                    (render_worst_cases("Highest latencies", &self.worst_latencies))
                     (render_table("Notes", &[], self.notes.iter().map(|note| html! { td { (note) } })))
                 }
             }
@@ -158,23 +163,23 @@ impl Report {
             rows,
         )
     }
+}
 
-    fn render_outages(&self) -> Markup {
-        let rows = self.worst_outages.iter().map(|outage| {
-            html! {
-                td.nowrap { (format!("{:.2} s", outage.duration_s)) }
-                td.nowrap { (format!("{:.2} s", outage.start_s)) }
-                td { (outage.viewer) }
-                td { (outage.channel) }
-                td { (outage.detail) }
-            }
-        });
-        render_table(
-            "Longest outages",
-            &["Length", "From", "Viewer", "Channel", "Detail"],
-            rows,
-        )
-    }
+fn render_worst_cases(title: &str, cases: &[WorstCase]) -> Markup {
+    let rows = cases.iter().take(MAX_SHOWN_CASES).map(|case| {
+        html! {
+            td.nowrap { (format!("{:.2} s", case.duration_s)) }
+            td.nowrap { (format!("{:.2} s", case.start_s)) }
+            td { (case.viewer) }
+            td { (case.channel) }
+            td { (case.detail) }
+        }
+    });
+    render_table(
+        title,
+        &["Length", "From", "Viewer", "Channel", "Detail"],
+        rows,
+    )
 }
 
 /// Renders a titled table, or nothing if there are no rows.

@@ -37,7 +37,11 @@ pub struct Report {
     /// Figures for all viewers, and then for each cohort.
     pub cohorts: Vec<CohortResult>,
     /// The longest breaches of P5b.
-    pub worst_outages: Vec<Outage>,
+    pub worst_outages: Vec<WorstCase>,
+    /// The longest waits from join to first play.
+    pub worst_joins: Vec<WorstCase>,
+    /// The sessions with the longest finite time from a capture to its release.
+    pub worst_latencies: Vec<WorstCase>,
     /// The scenario's events as they happened.
     pub faults: Vec<FaultMark>,
     /// Limitations of the backend, and losses that no property covers.
@@ -150,16 +154,16 @@ pub struct CohortResult {
     pub figures: ViewerFigures,
 }
 
-/// A period in which a viewer with an honest path was not live.
+/// An outage, join or latency of a viewer with an honest path.
 #[derive(Clone, Debug, Serialize)]
-pub struct Outage {
+pub struct WorstCase {
     /// The viewer session.
     pub viewer: SessionIndex,
     /// Its channel.
     pub channel: ChannelRank,
     /// Seconds since the start of load.
     pub start_s: f64,
-    /// The length of the outage.
+    /// How long it lasted.
     pub duration_s: f64,
     /// The viewer's site and relays.
     pub detail: String,
