@@ -36,7 +36,7 @@ impl Disk {
     }
 
     pub fn load_relay(&mut self, settings: RelaySettings, now: Now) -> Relay {
-        Relay::new(settings, self.records.clone(), now)
+        Relay::new(settings, self.records.clone(), Default::default(), now)
     }
 
     pub fn set_full(&mut self, is_full: bool) {
