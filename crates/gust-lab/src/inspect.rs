@@ -8,7 +8,10 @@ macro_rules! match_part {
     ($message:expr, $part:ident => $found:expr, $other:ident => $fallback:expr) => {
         match $message {
             Message::Live(LiveMessage::Part($part))
-            | Message::Archive(ArchiveMessage::Store { part: $part, .. }) => $found,
+            | Message::Archive(
+                ArchiveMessage::Store { part: $part, .. }
+                | ArchiveMessage::Data { part: $part, .. },
+            ) => $found,
             $other => $fallback,
         }
     };

@@ -10,6 +10,10 @@ use gust_lab::scenario::Scenario;
 use gust_lab::workload::Plan;
 use tracing_subscriber::EnvFilter;
 
+/// The simulator frees most allocations on another thread than the one that made them.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Runs Gust under load, faults and malicious relays, and checks its properties.
 #[derive(Parser)]
 #[command(version)]

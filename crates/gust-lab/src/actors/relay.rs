@@ -8,7 +8,7 @@ use std::time::Duration;
 use gust_check::{ChannelRank, Digest, Record, RelayIndex, SECOND, Time};
 use gust_log::{ChannelId, ControlRecord, RecordKey, RecordKind, SignedHeader};
 use gust_swarm::Relay;
-use gust_wire::{Command, Input, Instant, LiveMessage, Message, Node, Now};
+use gust_wire::{ArchiveMessage, Command, Input, Instant, LiveMessage, Message, Node, Now};
 use rustc_hash::FxHashSet;
 
 use super::{
@@ -123,9 +123,25 @@ impl RelayActor {
                 self.distinct_payload_bytes += part.payload.len() as u64;
             }
         }
+        if let Message::Archive(ArchiveMessage::Data { part, .. }) = message
+            && part.header.flags.is_last
+        {
+            self.observe_stored(part.header.channel, part.header.position.sequence);
+        }
         match get_header(message) {
             Some(header) => self.observe_header(time, header).is_some(),
             None => matches!(message, Message::Control(_)),
+        }
+    }
+
+    /// A relay holds the segments that it acknowledges and those that it fetches for repair.
+    fn observe_stored(&mut self, channel: ChannelId, sequence: u64) {
+        if let Some(channel) = self.recorder.environment.find_observed_channel(channel) {
+            self.recorder.observe(Observation::Stored {
+                relay: self.index,
+                channel,
+                sequence,
+            });
         }
     }
 
@@ -262,6 +278,9 @@ impl Node for RelayActor {
             } => (message, connections.len()),
             _ => return Some(command),
         };
+        if let Message::Archive(ArchiveMessage::Receipt(receipt)) = message {
+            self.observe_stored(receipt.channel, receipt.last.position.sequence);
+        }
         if let Some(part) = get_part(message) {
             let channel = self
                 .channels

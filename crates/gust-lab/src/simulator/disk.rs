@@ -2,6 +2,7 @@
 
 use gust_check::{CrashMode, MILLISECOND, RelayIndex, Time};
 use gust_log::ControlRecord;
+use gust_swarm::archive::{DiskResponse, MemoryStore};
 use gust_swarm::control::RecordSet;
 use gust_swarm::{Relay, RelayEvent, RelaySettings};
 use gust_wire::Now;
@@ -15,6 +16,10 @@ const DISK_LATENCY: Time = 20 * MILLISECOND;
 pub(super) struct Disk {
     records: RecordSet,
     unsynced_batches: Vec<(u64, Vec<ControlRecord>)>,
+    segments: MemoryStore,
+    quota_bytes: u64,
+    /// Answers to reads and refused writes.
+    responses: Vec<DiskResponse>,
     is_full: bool,
     is_busy: bool,
 }
@@ -30,35 +35,49 @@ impl Disk {
                 RecordSet::default()
             },
             unsynced_batches: Vec::new(),
+            segments: MemoryStore::new(planned.disk_bytes),
+            quota_bytes: planned.disk_bytes,
+            responses: Vec::new(),
             is_full: false,
             is_busy: false,
         }
     }
 
     pub fn load_relay(&mut self, settings: RelaySettings, now: Now) -> Relay {
-        Relay::new(settings, self.records.clone(), Default::default(), now)
+        Relay::new(settings, self.records.clone(), self.segments.recover(), now)
     }
 
     pub fn set_full(&mut self, is_full: bool) {
         self.is_full = is_full;
+        self.segments
+            .set_quota(if is_full { 0 } else { self.quota_bytes });
     }
 
     pub fn crash(&mut self, mode: CrashMode) {
-        let unsynced_records = self
-            .unsynced_batches
-            .drain(..)
+        let unsynced_records = std::mem::take(&mut self.unsynced_batches)
+            .into_iter()
             .flat_map(|(_, records)| records);
         match mode {
             CrashMode::Kill => {
-                unsynced_records.for_each(|record| _ = self.records.insert_verified(record))
+                unsynced_records.for_each(|record| _ = self.records.insert_verified(record));
+                self.segments.sync();
             }
-            CrashMode::PowerLoss => {}
-            CrashMode::Destroy => self.records = RecordSet::default(),
+            CrashMode::PowerLoss => self.segments.lose_power(),
+            CrashMode::Destroy => {
+                self.records = RecordSet::default();
+                self.segments = MemoryStore::new(0);
+                self.set_full(self.is_full);
+            }
         }
+        self.responses.clear();
         self.is_busy = false;
     }
 
     pub fn accept_requests(&mut self, scheduler: &mut Scheduler, relay: &mut Relay) {
+        while let Some(request) = relay.poll_disk_request() {
+            self.responses.extend(self.segments.submit(request));
+            self.schedule_completion(scheduler);
+        }
         while let Some(event) = relay.poll_event() {
             if let RelayEvent::Persist { batch, records } = event {
                 self.unsynced_batches.push((batch, records));
@@ -69,6 +88,9 @@ impl Disk {
 
     pub fn complete_operations(&mut self, now: Now, relay: &mut Relay) {
         self.is_busy = false;
+        for response in self.responses.drain(..).chain(self.segments.sync()) {
+            relay.handle_disk_response(now, response);
+        }
         for (batch, records) in self.unsynced_batches.drain(..) {
             for record in records.into_iter().filter(|_| !self.is_full) {
                 self.records.insert_verified(record);

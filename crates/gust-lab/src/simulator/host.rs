@@ -279,12 +279,14 @@ impl Host {
                 .schedule_local(time + SECOND, EventKind::Sample);
             Box::new(Disk::new(context.world, index))
         });
-        let settings = RelaySettings::new(
+        let mut settings = RelaySettings::new(
             derive_key(&environment.plan, self.party),
             environment.advertisements[index as usize].clone(),
             environment.build_network(self.party),
             SeededRng::from_seed(environment.derive_seed(self.party, time)).random(),
         );
+        settings.retention =
+            std::time::Duration::from_secs_f64(environment.plan.scenario.retention_s);
         let mut actor = RelayActor::new(
             environment.clone(),
             index,
