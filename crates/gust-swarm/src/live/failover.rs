@@ -55,7 +55,8 @@ impl Carrier<'_> {
     pub fn subscribe_upstream(&mut self, connection: ConnectionId) {
         let is_cold = self.feed.source.connection.is_none()
             && self.feed.window.head().is_none()
-            && self.feed.publishers.is_empty();
+            && self.feed.publishers.is_empty()
+            && !self.is_root();
         if is_cold {
             self.promote_upstream(connection);
         } else {
@@ -66,10 +67,18 @@ impl Carrier<'_> {
 
     /// Requests every overdue part, and schedules the timer for the others.
     pub fn repair_window(&mut self) {
+        self.feed.health.awaited_since = None;
         for index in self.feed.window.find_unsettled() {
             let Some(missing) = self.feed.window.find_missing(index) else {
                 continue;
             };
+            let slot = self.feed.window.slot(index);
+            if slot.part.is_none() && !self.feed.has_publisher() {
+                self.feed
+                    .health
+                    .awaited_since
+                    .get_or_insert(slot.seen_at.max(self.feed.source.busy_until()));
+            }
             let Some(supplier) = self.choose_supplier(index, *missing.end()) else {
                 continue;
             };
@@ -236,7 +245,10 @@ impl Carrier<'_> {
         }
         if let Some(publisher) = self.feed.find_publisher(supplier) {
             publisher.record_request(self.now);
+            // The source may now take the part from this relay, and would send it back.
+            self.demote_source();
         }
+
         let is_promoted = source != Some(supplier)
             && (source.is_none() || source == failed)
             && !self

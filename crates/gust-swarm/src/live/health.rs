@@ -11,6 +11,8 @@ const MIN_PART_DURATION_MS: u64 = 200;
 const MAX_PART_DURATION_MS: u64 = 1000;
 /// Silence beyond one part's duration after which a feed is starved.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(400);
+/// A part that one failover has not obtained suggests that every upstream only announces.
+const PAYLOAD_TIMEOUT: Duration = Duration::from_millis(700);
 /// A header that arrives this long after it was signed is late.
 const MAX_HEADER_AGE_MS: i64 = 1000;
 /// Consecutive late headers after which a feed is starved. One may be a lost packet.
@@ -20,6 +22,8 @@ const CLOCK_LIFETIME: Duration = Duration::from_secs(60);
 
 #[derive(Debug, Default)]
 pub(super) struct Health {
+    /// Since when an announced part has been missing.
+    pub awaited_since: Option<Instant>,
     /// When the head last advanced, or the feed was attached.
     advanced_at: Instant,
     /// A decaying maximum of the intervals between capture times.
@@ -51,9 +55,11 @@ impl Health {
         if self.late_count >= MAX_LATE_COUNT {
             return self.advanced_at;
         }
-        self.advanced_at
+        let silent_at = self.advanced_at
             + Duration::from_millis(self.part_duration_ms.max(MIN_PART_DURATION_MS))
-            + SILENCE_TIMEOUT
+            + SILENCE_TIMEOUT;
+        self.awaited_since
+            .map_or(silent_at, |since| silent_at.min(since + PAYLOAD_TIMEOUT))
     }
 
     /// Records that `head` has replaced `previous`.

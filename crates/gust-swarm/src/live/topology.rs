@@ -312,7 +312,21 @@ impl Carrier<'_> {
         }
     }
 
+    /// Prefers a passive upstream that has answered, since it is known to be reachable.
     fn add_detour(&mut self) {
+        let reachable = self
+            .feed
+            .upstreams
+            .iter_mut()
+            .filter(|upstream| upstream.answered_at.is_some());
+        if let Some(upstream) = reachable.min_by_key(|_| self.context.rng.u32(..)) {
+            upstream.kind = UpstreamKind::Detour;
+            let connection = upstream.connection;
+            if self.feed.source.connection == Some(connection) {
+                self.feed.source = Source::default();
+            }
+            return self.subscribe_upstream(connection);
+        }
         let mut rng = self.context.rng.fork();
         let is_eligible = |relay: &Advertisement| {
             self.is_candidate(relay.id(), EXCLUSION_DURATION)

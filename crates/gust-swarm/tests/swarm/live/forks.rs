@@ -3,7 +3,11 @@ use std::time::Duration;
 use gust_log::{ControlRecord, Hash, Link, LogWriter, PartHeader, Position, Revocation, Signed};
 use gust_wire::{ControlMessage, LiveMessage, Message, Start, SubscriptionMode};
 
-use super::network::{Client, FIRST_SEQUENCE, PART_DURATION, TestNetwork, create_writer};
+use super::network::{
+    Client, FIRST_SEQUENCE, PART_DURATION, Reachability, TestNetwork, create_writer,
+};
+
+type Mutation = fn(&mut PartHeader);
 
 fn has_proof(network: &TestNetwork, client: Client) -> bool {
     network.get_messages(client).iter().any(|message| {
@@ -29,7 +33,7 @@ fn revoke_first_key(network: &mut TestNetwork, rank: usize) {
 
 #[test]
 fn every_kind_of_rival_marks_every_node_wherever_it_enters() {
-    let mutations: [(u64, fn(&mut PartHeader)); 4] = [
+    let mutations: [(u64, Mutation); 4] = [
         (1, |header| header.payload_hash = Hash([1; 32])),
         (2, |_| {}),
         (1, |header| {
@@ -93,7 +97,7 @@ fn every_kind_of_rival_marks_every_node_wherever_it_enters() {
 
 #[test]
 fn fork_of_an_unwatched_channel_is_found_after_a_partition_heals() {
-    let partitions: [(usize, fn(usize, usize) -> bool); 2] = [
+    let partitions: [(usize, Reachability); 2] = [
         (11, |from, to| (from < 8) == (to < 8)),
         (4, |from, to| (from < 4) == (to < 4)),
     ];

@@ -25,6 +25,9 @@ const ONE_WAY_DELAY: Duration = Duration::from_millis(10);
 /// Decides the extra delay of a relay's outgoing live message, or drops it with `None`.
 pub type Filter = fn(&mut LiveMessage) -> Option<Duration>;
 
+/// Decides whether two ranks can exchange packets.
+pub type Reachability = fn(usize, usize) -> bool;
+
 /// A client's connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Client(End);
@@ -39,8 +42,7 @@ pub struct TestNetwork {
     pub channel: ChannelId,
     pub relays: Vec<Relay>,
     pub filters: BTreeMap<usize, Filter>,
-    /// Whether two ranks can exchange packets.
-    pub is_reachable: fn(usize, usize) -> bool,
+    pub is_reachable: Reachability,
     /// Relays that process nothing.
     pub paused: BTreeSet<usize>,
     stores: Vec<MemoryStore>,
