@@ -4,6 +4,7 @@ mod commands;
 mod credentials;
 mod events;
 mod exit;
+mod listener;
 mod log_limit;
 mod options;
 mod process;

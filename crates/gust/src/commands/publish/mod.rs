@@ -1,6 +1,7 @@
 //! `gust publish`: signs a stream and delivers it to the channel's relays.
 
 mod report;
+mod rtmp;
 mod source;
 
 use std::path::{Path, PathBuf};
@@ -8,6 +9,8 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use clap::{ArgGroup, Args, value_parser};
+use gust_log::ChannelId;
+use gust_media::rtmp::IngestConfig;
 use gust_net::DriverOptions;
 use gust_net::client::{OpenError, Publication};
 use gust_publisher::{
@@ -37,6 +40,12 @@ pub struct PublishArgs {
     network: NetworkOption,
     #[command(flatten)]
     credentials: CredentialOptions,
+    /// Accept an encoder such as OBS at rtmp://ADDRESS/live/KEY [default: 127.0.0.1:1935]
+    #[arg(long, group = "source", value_name = "ADDRESS", num_args = 0..=1, default_missing_value = "127.0.0.1:1935")]
+    rtmp: Option<String>,
+    /// Stream key of --rtmp [default: a random key, saved in the state directory]
+    #[arg(long, env = "GUST_STREAM_KEY", hide_env_values = true, value_name = "KEY", value_parser = rtmp::parse_stream_key)]
+    stream_key: Option<String>,
     /// Publish the bytes of this file unchanged; - is standard input
     #[arg(long, group = "source", value_name = "FILE")]
     input: Option<PathBuf>,
@@ -44,10 +53,10 @@ pub struct PublishArgs {
     #[arg(long, group = "source")]
     synthetic: bool,
     /// Bits per second of --synthetic, such as 800k or 2.5M
-    #[arg(long, default_value = "2M", conflicts_with = "input", value_parser = source::parse_bitrate)]
+    #[arg(long, default_value = "2M", conflicts_with_all = ["input", "rtmp"], value_parser = source::parse_bitrate)]
     bitrate: u64,
     /// Length of the --synthetic stream [default: until interrupted]
-    #[arg(long, conflicts_with = "input", value_parser = humantime::parse_duration)]
+    #[arg(long, conflicts_with_all = ["input", "rtmp"], value_parser = humantime::parse_duration)]
     duration: Option<Duration>,
     /// Media per signed part, from 20ms to 1s. Shorter parts lower the delay and cost relays more
     #[arg(long, default_value = "200ms", value_name = "DURATION", value_parser = parse_part_duration)]
@@ -83,7 +92,7 @@ pub async fn run_publish(args: PublishArgs) -> anyhow::Result<()> {
     // Both steps can wait: for the writer of a named pipe, and for another encoder.
     let open_both = async {
         anyhow::Ok((
-            open_source(&args).await?,
+            open_source(&args, &state_directory, config.credentials.channel()).await?,
             open_publication(&config, &state_directory).await?,
         ))
     };
@@ -110,7 +119,22 @@ pub async fn run_publish(args: PublishArgs) -> anyhow::Result<()> {
     result
 }
 
-async fn open_source(args: &PublishArgs) -> anyhow::Result<Source> {
+async fn open_source(
+    args: &PublishArgs,
+    state_directory: &Path,
+    channel: ChannelId,
+) -> anyhow::Result<Source> {
+    if let Some(address) = &args.rtmp {
+        let stream_key = match &args.stream_key {
+            Some(stream_key) => stream_key.clone(),
+            None => rtmp::load_stream_key(state_directory, channel)?,
+        };
+        let config = IngestConfig {
+            stream_key,
+            fragment_duration: args.part_duration,
+        };
+        return rtmp::start_rtmp(address, config).await;
+    }
     match &args.input {
         Some(path) => source::open_input(path, args.part_duration).await,
         None => Ok(source::start_synthetic(

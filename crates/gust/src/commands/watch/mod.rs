@@ -1,7 +1,9 @@
 //! `gust watch`: writes a channel's verified payload in order.
 
+mod hls;
 mod output;
 mod report;
+pub mod web;
 
 use std::path::PathBuf;
 
@@ -12,9 +14,11 @@ use gust_net::client::Watcher;
 use gust_viewer::{StartAt, ViewerConfig, ViewerEvent, ViewerState};
 use gust_wire::{Contact, ShareLink, Transport};
 
+use self::hls::HlsOutput;
 use self::output::{Output, WriteOutcome};
 use self::report::Reporter;
 use crate::exit::UsageError;
+use crate::listener::EPHEMERAL_ADDRESS;
 use crate::options::ChannelOptions;
 use crate::shutdown::ShutdownSignal;
 
@@ -35,6 +39,13 @@ pub struct WatchArgs {
     /// Stay on this channel when its streamer raids another
     #[arg(long)]
     ignore_raids: bool,
+    /// Serve the verified video as HLS [default: a free loopback port]
+    #[arg(long, value_name = "ADDRESS", num_args = 0..=1, default_missing_value = EPHEMERAL_ADDRESS)]
+    hls: Option<String>,
+    /// Serve the browser player, which verifies by itself [default: a free loopback port]
+    #[arg(long, value_name = "ADDRESS", num_args = 0..=1, default_missing_value = EPHEMERAL_ADDRESS)]
+    #[arg(conflicts_with_all = ["output", "events", "from", "ignore_raids", "hls"])]
+    web: Option<String>,
 }
 
 /// The channel, and the relays through which it is reached.
@@ -65,10 +76,20 @@ impl ViewerOptions {
 }
 
 pub async fn run_watch(args: WatchArgs) -> anyhow::Result<()> {
+    if let Some(address) = &args.web {
+        return serve_player(address, &args.viewer).await;
+    }
     let (link, config) = args.viewer.resolve_config()?;
     let mut shutdown = ShutdownSignal::new()?;
     let mut reporter = Reporter::new(args.events.as_deref())?;
-    let mut output = Output::open(args.output.as_deref())?;
+    let mut output = match (&args.output, &args.hls) {
+        (None, Some(_)) => Output::default(),
+        (path, _) => Output::open(path.as_deref())?,
+    };
+    let mut hls = match &args.hls {
+        Some(address) => Some(HlsOutput::start(address).await?),
+        None => None,
+    };
     let mut watcher = Watcher::new(config)?;
     watcher.watch(link.channel, args.from.unwrap_or_default());
     loop {
@@ -82,17 +103,35 @@ pub async fn run_watch(args: WatchArgs) -> anyhow::Result<()> {
             () = shutdown.recv() => return output.close().await,
         };
         reporter.report_event(&event, &watcher)?;
+        if let Some(hls) = &mut hls {
+            hls.handle_event(&event);
+        }
         match event {
             ViewerEvent::Play(play) => output.start_write(&play.part),
             ViewerEvent::Gap(_) | ViewerEvent::Flush => output.handle_gap(),
-            ViewerEvent::State(ViewerState::Ended) => return Ok(()),
+            ViewerEvent::State(ViewerState::Ended) => {
+                if let Some(hls) = &hls {
+                    hls.drain_players(&mut shutdown).await;
+                }
+                return Ok(());
+            }
             ViewerEvent::Raid { target } if !args.ignore_raids => {
                 output.handle_gap();
+                hls.iter_mut().for_each(HlsOutput::handle_gap);
                 watcher.watch(target, StartAt::Live);
             }
             _ => {}
         }
     }
+}
+
+async fn serve_player(address: &str, options: &ViewerOptions) -> anyhow::Result<()> {
+    let mut shutdown = ShutdownSignal::new()?;
+    let link = options.channel.resolve_link()?;
+    let url = web::spawn_player_server(address, &link, options.only_relay.as_ref()).await?;
+    eprintln!("Player: {url}");
+    shutdown.recv().await;
+    Ok(())
 }
 
 fn parse_start(text: &str) -> anyhow::Result<StartAt> {

@@ -16,6 +16,7 @@ use tokio::task::JoinHandle;
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A file or pipe with at most one part in flight.
+#[derive(Default)]
 pub struct Output {
     /// `None` discards the payload.
     file: Option<Arc<File>>,

@@ -1,0 +1,172 @@
+//! The `--rtmp` source: an encoder such as OBS.
+
+use std::net::SocketAddr;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use gust_log::ChannelId;
+use gust_media::rtmp::{IngestConfig, IngestEvent, spawn_ingest};
+use gust_media::transmux::{MediaChunk, StreamFormat};
+use gust_net::files::TomlFile;
+use gust_net::{Clock, SystemClock};
+use gust_publisher::Chunk;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+use super::source::{Source, SourceSender};
+use crate::listener::{bind_listener, get_local_address};
+
+/// Above this, joins and recovery from a gap are noticeably slow.
+const LONG_KEYFRAME_INTERVAL: Duration = Duration::from_secs(4);
+/// Anyone who can reach the port can be refused, so that message is rate-limited.
+const REFUSAL_LOG_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_STREAM_KEY_LENGTH: usize = 256;
+const WAITING_DETAIL: &str = "waiting for the encoder";
+
+/// The generated stream key. It is saved so that the encoder's settings survive a restart.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct StreamKeyFile {
+    stream_key: String,
+}
+
+impl TomlFile for StreamKeyFile {
+    const FORMAT: &'static str = "gust-stream-key";
+    const IS_SECRET: bool = true;
+}
+
+/// Returns the channel's saved stream key, generating it on first use.
+pub fn load_stream_key(state_directory: &Path, channel: ChannelId) -> anyhow::Result<String> {
+    let name = channel.to_string().replace("did:key:", "");
+    let path = state_directory.join(format!("stream-keys/{name}.toml"));
+    match StreamKeyFile::read_file(&path) {
+        Err(error) if error.is_not_found() => {
+            let stream_key = format!("{:016x}{:016x}", getrandom::u64()?, getrandom::u64()?);
+            let file = StreamKeyFile { stream_key };
+            file.create_file(&path)?;
+            Ok(file.stream_key)
+        }
+        file => parse_stream_key(&file?.stream_key).with_context(|| path.display().to_string()),
+    }
+}
+
+/// Accepts only characters that every encoder passes through an RTMP URL unchanged.
+pub fn parse_stream_key(text: &str) -> anyhow::Result<String> {
+    let key = text.trim();
+    let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_".contains(&byte);
+    ensure!(
+        (1..=MAX_STREAM_KEY_LENGTH).contains(&key.len()) && key.bytes().all(is_allowed),
+        "a stream key consists of 1 to {MAX_STREAM_KEY_LENGTH} letters, digits, '-' and '_'"
+    );
+    Ok(key.to_owned())
+}
+
+/// Listens for an encoder and prints its settings. The source ends only when it is stopped.
+pub async fn start_rtmp(address: &str, config: IngestConfig) -> anyhow::Result<Source> {
+    let listener = bind_listener("--rtmp", address).await?;
+    print_settings(get_local_address(&listener)?, &config.stream_key);
+    Ok(Source::spawn(
+        async |SourceSender {
+                   chunks,
+                   detail,
+                   stop,
+               }| {
+            let mut events = spawn_ingest(listener, config, async { drop(stop.await) });
+            let mut reporter = EncoderReporter::new(detail);
+            while let Some(event) = events.recv().await {
+                reporter.report_event(&event);
+                if let IngestEvent::Chunk(chunk, _) = event
+                    && chunks.send(Ok(convert_chunk(chunk))).await.is_err()
+                {
+                    return;
+                }
+            }
+        },
+    ))
+}
+
+fn print_settings(address: SocketAddr, stream_key: &str) {
+    eprintln!(
+        "In OBS, open Settings > Stream and select the service \"Custom\":\n  \
+         Server:     rtmp://{address}/live\n  \
+         Stream key: {stream_key}"
+    );
+}
+
+fn convert_chunk(chunk: MediaChunk) -> Chunk {
+    let captured_at = SystemClock.now().instant - chunk.captured_at.elapsed();
+    Chunk {
+        is_keyframe: chunk.is_keyframe,
+        is_discontinuity: chunk.is_discontinuity,
+        init: Some(chunk.init),
+        ..Chunk::from_bytes(chunk.data, captured_at)
+    }
+}
+
+/// Describes the encoder in the log and on the status line.
+struct EncoderReporter {
+    detail: watch::Sender<String>,
+    has_warned_of_keyframes: bool,
+    next_refusal_log: Instant,
+}
+
+impl EncoderReporter {
+    fn new(detail: watch::Sender<String>) -> Self {
+        detail.send_replace(WAITING_DETAIL.into());
+        Self {
+            detail,
+            has_warned_of_keyframes: false,
+            next_refusal_log: Instant::now(),
+        }
+    }
+
+    fn report_event(&mut self, event: &IngestEvent) {
+        match event {
+            IngestEvent::Connected(address) => {
+                self.has_warned_of_keyframes = false;
+                tracing::info!("encoder connected from {address}");
+            }
+            IngestEvent::Chunk(chunk, format) => {
+                self.detail.send_replace(describe_format(format));
+                if chunk.is_keyframe {
+                    self.check_keyframe_interval(format.keyframe_interval);
+                }
+            }
+            IngestEvent::Disconnected(error) => {
+                self.detail.send_replace(WAITING_DETAIL.into());
+                match error {
+                    Some(error) => tracing::warn!("encoder disconnected: {error}"),
+                    None => {
+                        tracing::info!("encoder disconnected; reconnect it, or press Ctrl-C to end")
+                    }
+                }
+            }
+            IngestEvent::Refused(address, error) if Instant::now() >= self.next_refusal_log => {
+                self.next_refusal_log = Instant::now() + REFUSAL_LOG_INTERVAL;
+                tracing::warn!("refused an RTMP connection from {address}: {error}");
+            }
+            IngestEvent::Refused(..) => {}
+        }
+    }
+
+    fn check_keyframe_interval(&mut self, interval: Duration) {
+        if interval > LONG_KEYFRAME_INTERVAL && !self.has_warned_of_keyframes {
+            self.has_warned_of_keyframes = true;
+            tracing::warn!(
+                "keyframes are {:.1} s apart, which slows joins and recovery from gaps; in OBS, set \
+                 Settings > Output > Output Mode to Advanced and Keyframe Interval to 2 s",
+                interval.as_secs_f64()
+            );
+        }
+    }
+}
+
+fn describe_format(format: &StreamFormat) -> String {
+    let interval = format.keyframe_interval.as_secs_f64();
+    match format.resolution {
+        Some((width, height)) => format!("{width}x{height}, keyframes {interval:.1} s"),
+        None => "audio only".into(),
+    }
+}

@@ -1,0 +1,38 @@
+//! The local listeners of `--rtmp`, `--hls` and `--web`.
+
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+
+use anyhow::Context;
+use tokio::net::TcpListener;
+
+/// Loopback, on a port that the system chooses.
+pub const EPHEMERAL_ADDRESS: &str = "127.0.0.1:0";
+
+/// Binds `address`, which is the value of the command-line option `option`.
+pub async fn bind_listener(option: &str, address: &str) -> anyhow::Result<TcpListener> {
+    TcpListener::bind(address.trim())
+        .await
+        .with_context(|| format!("cannot listen on {address:?} ({option} HOST:PORT)"))
+}
+
+/// Returns the address at which this machine reaches `listener`.
+pub fn get_local_address(listener: &TcpListener) -> std::io::Result<SocketAddr> {
+    let address = listener.local_addr()?;
+    Ok(match address {
+        _ if !address.ip().is_unspecified() => address,
+        SocketAddr::V4(_) => (Ipv4Addr::LOCALHOST, address.port()).into(),
+        SocketAddr::V6(_) => (Ipv6Addr::LOCALHOST, address.port()).into(),
+    })
+}
+
+/// Serves `router` until the process exits, and returns its base URL.
+pub async fn spawn_http_server(
+    option: &str,
+    address: &str,
+    router: axum::Router,
+) -> anyhow::Result<String> {
+    let listener = bind_listener(option, address).await?;
+    let url = format!("http://{}", get_local_address(&listener)?);
+    tokio::spawn(axum::serve(listener, router).into_future());
+    Ok(url)
+}

@@ -1,0 +1,262 @@
+var y=class{#e=.35;#n;#t=1;get targetSeconds(){return this.#e}handleUnderrun(){this.#e=Math.min(this.#e*1.6,2.5)}handleSeek(){this.#n=void 0}updateRate(e,t){let n=Math.exp(-t/120);this.#e=Math.max(this.#e*n,.35);let s=1-Math.exp(-t/.5);this.#n??=e,this.#n+=s*(e-this.#n);let r=this.#n/this.#e-1;return r>.3?this.#t=1.1:r<-.3?this.#t=.9:Math.sign(r)!==Math.sign(this.#t-1)&&(this.#t=1),this.#t}};var P=window.ManagedMediaSource??window.MediaSource,b=class{#e;#n;#t;#i=new AbortController;#s=[];#r=[];#o;#a;#u=!1;static isSupported(e){return P?.isTypeSupported(e)??!1}constructor(e,t,n){this.#e=e,this.#o=t,this.#t=n,this.#n=new P;let s={once:!0,signal:this.#i.signal};this.#n.addEventListener("sourceopen",()=>this.#c(),s),e.disableRemotePlayback=!0,e.src=URL.createObjectURL(this.#n)}isCompatible(e){let t=n=>n.replace(/\.[\w.]+/g,"");return t(e)===t(this.#o)}appendFragment(e){e.init&&((e.hasNewInit||!this.#u)&&this.#s.push(e.init),this.#u=!0,this.#r.push(e.startSeconds)),this.#s.push(e.data),this.#h()}endStream(){this.#s.push("end"),this.#h()}detach(){this.#i.abort(),URL.revokeObjectURL(this.#e.src),this.#e.removeAttribute("src"),this.#e.load()}#c(){this.#a=this.#n.addSourceBuffer(this.#o);let e={signal:this.#i.signal};this.#a.addEventListener("updateend",()=>this.#h(),e),this.#e.addEventListener("error",this.#t,e),this.#h()}#h(){let e=this.#a;if(!(!e||e.updating))try{if(this.#f(e))return;let t=this.#s.shift();t instanceof Uint8Array?e.appendBuffer(t):t&&this.#n.readyState==="open"&&this.#n.endOfStream()}catch(t){console.warn("gust-player: cannot append media",t),this.#t()}}#f(e){let[t]=this.#r;return t===void 0||t>this.#e.currentTime-10?!1:(this.#r.shift(),t>0&&e.remove(0,t),e.updating)}};var W=1,O=30,j=500,z=.5,G=12,v=class{isFollowingEdge=!0;#e;#n;#t=new y;#i=new AbortController;#s=0;#r;#o=[];#a=!1;#u=!0;#c=!1;#h=0;#f=0;#l=0;#d=0;#p=0;constructor(e,t){this.#e=e,this.#n=t;let n=(s,r)=>e.addEventListener(s,r,{signal:this.#i.signal});n("pause",()=>this.#a||=!e.ended&&!this.#_),n("play",()=>this.#a=!1),n("playing",()=>this.#c=!0),n("waiting",()=>{this.#c&&!e.seeking&&this.#t.handleUnderrun()}),n("seeked",()=>{this.#p=(performance.now()-this.#d)/1e3}),this.#m()}get isPaused(){return this.#a}get hasMedia(){return this.#r!==void 0}get isAudioOnly(){return this.hasMedia&&!this.#u}get isBufferFull(){return(this.#o.at(-1)?.startSeconds??0)-this.#e.currentTime>G}get targetBufferSeconds(){return this.#t.targetSeconds}get#_(){return document.hidden&&this.#e.muted}pushFragment(e){if(!b.isSupported(e.mimeType))return!1;if(this.#r?.isCompatible(e.mimeType)===!1&&this.discardMedia(),!this.#r&&!e.init)return!0;this.#r??=new b(this.#e,e.mimeType,()=>this.discardMedia()),this.#u=e.mimeType.startsWith("video/");let{startSeconds:t,captureTimeMs:n}=e;this.#o.push({startSeconds:t,captureTimeMs:n});let s=performance.now();return s-this.#f>O&&(this.#h=s),this.#f=s,this.#r.appendFragment(e),!0}endStream(){this.#r?.endStream()}discardMedia(){this.#r?.detach(),this.#r=void 0,this.#o=[],this.#c=!1}close(){this.discardMedia(),this.#i.abort(),this.#e.cancelVideoFrameCallback(this.#s)}setPaused(e){this.#a=e,e?this.#e.pause():this.updatePosition()}updatePosition(){let e=this.#e,t=performance.now(),n=(t-this.#l)/1e3;this.#l=t,!(e.buffered.length===0||(!(this.#u&&!document.hidden)&&!e.seeking&&this.#w(e.currentTime),t-this.#f<O&&t-this.#h<j||this.#a&&this.#c))&&(this.isFollowingEdge?!e.seeking&&!this.#a&&this.#y(n):e.playbackRate=1,this.#v(),e.paused&&!e.ended&&!this.#a&&this.#g())}async#g(){try{await this.#e.play()}catch(e){if(!(e instanceof DOMException&&e.name==="NotAllowedError"))return;this.#a=this.#e.muted,this.#e.muted=!0,this.#a||await this.#g()}}#y(e){let{buffered:t,currentTime:n}=this.#e,s=t.end(t.length-1)-n,r=s-this.#t.targetSeconds,o=W+this.#p,d=!this.#c&&this.#e.paused;r>(d?0:o)?(this.#c&&this.#n.handleSkip(r),this.#b(n+r)):this.#e.playbackRate=this.#t.updateRate(s,e)}#v(){let{buffered:e,currentTime:t,readyState:n}=this.#e;if(!(n>=HTMLMediaElement.HAVE_FUTURE_DATA))for(let s=0;s<e.length;s++){if(e.start(s)>t)return this.#b(e.start(s)+.001);if(e.end(s)>t+z)return}}#b(e){this.#d=performance.now(),this.#t.handleSeek(),this.#e.currentTime=e}#m(){this.#s=this.#e.requestVideoFrameCallback((e,{mediaTime:t})=>{this.#m(),this.#w(t)})}#w(e){let t=this.#o;for(;t[1]&&t[1].startSeconds<=e;)t.shift();t[0]&&this.#n.handleDisplayed(t[0].captureTimeMs)}};var p=class{__destroy_into_raw(){let e=this.__wbg_ptr;return this.__wbg_ptr=0,L.unregister(this),e}free(){let e=this.__destroy_into_raw();a.__wbg_browserviewer_free(e,0)}get channel(){let e,t;try{let n=a.browserviewer_channel(this.__wbg_ptr);return e=n[0],t=n[1],f(n[0],n[1])}finally{a.__wbindgen_free(e,t,1)}}handleClose(e,t){a.browserviewer_handleClose(this.__wbg_ptr,e,t)}handleDisplayed(e){a.browserviewer_handleDisplayed(this.__wbg_ptr,e)}handleMessage(e,t){let n=+e,s=N(t,a.__wbindgen_malloc),r=c;a.browserviewer_handleMessage(this.__wbg_ptr,n,s,r)}handleOpen(e){a.browserviewer_handleOpen(this.__wbg_ptr,e)}handleTimeout(){a.browserviewer_handleTimeout(this.__wbg_ptr)}get lagMs(){let e=a.browserviewer_lagMs(this.__wbg_ptr);return e[0]===0?void 0:e[1]}get link(){let e,t;try{let n=a.browserviewer_link(this.__wbg_ptr);return e=n[0],t=n[1],f(n[0],n[1])}finally{a.__wbindgen_free(e,t,1)}}constructor(e,t,n){let s,r,o,d,l,h;try{s=A(e,a.__wbindgen_malloc,a.__wbindgen_realloc),r=c,o=k(t)?0:A(t,a.__wbindgen_malloc,a.__wbindgen_realloc),d=c,l=N(n,a.__wbindgen_malloc),h=c}catch(H){throw l&&a.__wbindgen_free(l,h*1,1),o&&a.__wbindgen_free(o,d*1,1),s&&a.__wbindgen_free(s,r*1,1),H}let g=a.browserviewer_new(s,r,o,d,l,h);if(g[2])throw S(g[1]);return this.__wbg_ptr=g[0],L.register(this,this.__wbg_ptr,this),this}pollOutput(){let e=a.browserviewer_pollOutput(this.__wbg_ptr);if(e[2])throw S(e[1]);return S(e[0])}setPaused(e){a.browserviewer_setPaused(this.__wbg_ptr,e)}get state(){let e,t;try{let n=a.browserviewer_state(this.__wbg_ptr);return e=n[0],t=n[1],f(n[0],n[1])}finally{a.__wbindgen_free(e,t,1)}}watchChannel(e,t){let n=+(k(t)?0:t),s=A(e,a.__wbindgen_malloc,a.__wbindgen_realloc),r=c,o=a.browserviewer_watchChannel(this.__wbg_ptr,s,r,!k(t),n);if(o[1])throw S(o[0])}};Symbol.dispose&&(p.prototype[Symbol.dispose]=p.prototype.free);function $(){return{__proto__:null,"./gust_wasm_bg.js":{__proto__:null,__wbg_Error_02b8ce375795f720:function(e,t){return Error(f(e,t))},__wbg___wbindgen_throw_5fdf39e2e70b75b3:function(e,t){throw new Error(f(e,t))},__wbg_from_f741e2e8467abdf2:function(e){return Array.from(e)},__wbg_new_5171a2fe04949f0c:function(e){return new Uint8Array(e)},__wbg_new_5c129466051b228f:function(){return new Object},__wbg_now_71a1220041b4defb:function(){return performance.now()},__wbg_now_c73242cdec0241eb:function(){return Date.now()},__wbg_set_e4b9a833d288759a:function(e,t,n){e[t]=n},__wbindgen_generic_0000000000000001:function(e){return e},__wbindgen_generic_0000000000000002:function(e,t){return q(e,t)},__wbindgen_generic_0000000000000003:function(e,t){return f(e,t)},__wbindgen_generic_0000000000000004:function(e){return BigInt.asUintN(64,e)},__wbindgen_init_externref_table:function(){let e=a.__wbindgen_externrefs;e.set(0,void 0),e.set(1024,void 0),e.set(1025,null),e.set(1026,!0),e.set(1027,!1)}}}}var L=typeof FinalizationRegistry>"u"?{register:()=>{},unregister:()=>{}}:new FinalizationRegistry(i=>a.__wbg_browserviewer_free(i,1));function q(i,e){return i=i>>>0,u().subarray(i/1,i/1+e)}function f(i,e){if(i=i>>>0,e<=12){let t=u(),n=i+e,s="",r=i;for(;r+4<=n;r+=4){let o=t[r],d=t[r+1],l=t[r+2],h=t[r+3];if((o|d|l|h)>127)break;s+=String.fromCharCode(o,d,l,h)}for(;r<n&&!(t[r]>127);r++)s+=String.fromCharCode(t[r]);if(r===n)return s}return K(u().subarray(i,i+e))}var w=null;function u(){return(w===null||w.byteLength===0)&&(w=new Uint8Array(a.memory.buffer)),w}function k(i){return i==null}function N(i,e){let t=e(i.length*1,1)>>>0;return u().set(i,t/1),c=i.length,t}function A(i,e,t){if(t===void 0){let d=_.encode(i),l=e(d.length,1)>>>0;return u().subarray(l,l+d.length).set(d),c=d.length,l}let n=i.length,s=e(n,1)>>>0,r=u(),o=0;for(;o<n;o++){let d=i.charCodeAt(o);if(d>127)break;r[s+o]=d}if(o!==n){o!==0&&(i=i.slice(o)),s=t(s,n,n=o+i.length*3,1)>>>0;let d=u().subarray(s+o,s+n),l=_.encodeInto(i,d);o+=l.written,s=t(s,n,o,1)>>>0}return c=o,s}function S(i){let e=a.__wbindgen_externrefs.get(i);return a.__externref_table_dealloc(i),e}var E=new TextDecoder("utf-8",{ignoreBOM:!0});E.decode();var X=2146435072,C=0;function K(i){return C+=i.length,C>=X&&(E=new TextDecoder("utf-8",{ignoreBOM:!0}),E.decode(),C=i.length),E.decode(i)}var _=new TextEncoder;"encodeInto"in _||(_.encodeInto=function(i,e){let t=_.encode(i);return e.set(t),{read:i.length,written:t.length}});var c=0,Y,Q,a;function J(i,e){return Q=i,a=i.exports,Y=e,w=null,a.__wbindgen_start(),a}async function Z(i,e){if(typeof Response=="function"&&i instanceof Response){if(!i.ok)throw new Error(`failed to fetch Wasm: ${i.status} ${i.statusText} fetching '${i.url}'`);if(typeof WebAssembly.instantiateStreaming=="function")try{return await WebAssembly.instantiateStreaming(i,e)}catch(s){if(t(i.type)&&i.headers.get("Content-Type")!=="application/wasm")console.warn("`WebAssembly.instantiateStreaming` failed because your server does not serve Wasm with `application/wasm` MIME type. Falling back to `WebAssembly.instantiate` which is slower. Original error:\n",s);else throw s}let n=await i.arrayBuffer();return await WebAssembly.instantiate(n,e)}else{let n=await WebAssembly.instantiate(i,e);return n instanceof WebAssembly.Instance?{instance:n,module:i}:n}function t(n){switch(n){case"basic":case"cors":case"default":return!0}return!1}}var m;async function F(i){return a!==void 0?a:(m===void 0&&(m=ee(i),m.catch(()=>{m=void 0})),m)}async function ee(i){i!==void 0&&(Object.getPrototypeOf(i)===Object.prototype?{module_or_path:i}=i:console.warn("using deprecated parameters for the initialization function; pass a single object instead")),i===void 0&&(i=new URL("gust_wasm_bg.wasm",import.meta.url));let e=$();(typeof i=="string"||typeof Request=="function"&&i instanceof Request||typeof URL=="function"&&i instanceof URL)&&(i=fetch(i));let{instance:t,module:n}=await Z(await i,e);return J(t,n)}var B;function D(){return B??=F({module_or_path:new URL("gust-player.wasm",import.meta.url)}),B}var T=class{#e;#n;#t=new Map;#i=!1;constructor(e,t,n){this.#e=new p(e,t,crypto.getRandomValues(new Uint8Array(32))),this.#n=n}get status(){return this.#e}updateViewer(e){e?.(this.#e),this.#e.handleTimeout();for(let t;!this.#i&&(t=this.#e.pollOutput());)t.kind==="connect"?this.#s(t.connection,t.url,t.protocol):t.kind==="send"?this.#r(t.connection,t.frame):t.kind==="close"?this.#o(t.connection):this.#n(t)}close(){this.#i=!0;for(let e of this.#t.keys())this.#o(e);this.#e.free()}#s(e,t,n){let s;try{s=new WebSocket(t,n)}catch{this.#e.handleClose(e,!1);return}let r={socket:s,pendingFrames:[]};this.#t.set(e,r),s.binaryType="arraybuffer",s.onopen=()=>{r.pendingFrames?.forEach(o=>s.send(o)),r.pendingFrames=void 0,this.updateViewer(o=>o.handleOpen(e))},s.onmessage=({data:o})=>{let d=o instanceof ArrayBuffer?new Uint8Array(o):new Uint8Array;this.updateViewer(l=>l.handleMessage(e,d))},s.onclose=()=>{this.#t.delete(e),this.updateViewer(o=>o.handleClose(e,!r.pendingFrames))}}#r(e,t){let n=this.#t.get(e);n?.pendingFrames?n.pendingFrames.push(t):n?.socket.send(t)}#o(e){let t=this.#t.get(e)?.socket;t&&(this.#t.delete(e),t.onopen=t.onmessage=t.onclose=null,t.close())}};var te=7200,x=class{#e;#n;#t;#i;#s={};#r=!1;#o="";constructor(e,t,n,s){this.#e=e,this.#n=s,this.#t=new T(t,n,r=>this.#c(r)),this.#i=new v(e,{handleDisplayed:r=>this.#f(r),handleSkip:r=>this.#l(Math.round(r),"late")})}get link(){return this.#t.status.link}updateStatus(){let e=this.#i;this.#t.updateViewer(r=>{this.#r!==e.isBufferFull&&(this.#r=e.isBufferFull,r.setPaused(this.#r))}),e.updatePosition();let{state:t,channel:n,lagMs:s}=this.#t.status;return t==="ended"&&this.#o!==t&&e.endStream(),this.#o=t,{...this.#s,state:this.#u(t),channel:n,delayMs:s,hasMedia:e.hasMedia,isAudioOnly:e.isAudioOnly,targetBufferSeconds:e.targetBufferSeconds}}togglePause(){this.#i.setPaused(!this.#i.isPaused)}seekTo(e){this.#a(this.#t.status.channel,e),this.#i.setPaused(!1)}close(){this.#i.close(),this.#t.close()}#a(e,t){this.#i.discardMedia(),this.#i.isFollowingEdge=t===void 0,this.#o="",this.#t.updateViewer(n=>n.watchChannel(e,t))}#u(e){if(e==="revoked"||e==="compromised")return e;if(this.#i.isPaused)return"paused";let t=!this.#e.ended&&this.#e.readyState>=HTMLMediaElement.HAVE_FUTURE_DATA;return!this.#i.isFollowingEdge&&t?"rewind":e}#c(e){let t=this.#s;switch(e.kind){case"fragment":{let n=e.fragment.firstSequence;t.timeline??={first:n,current:n,last:n};let s=this.#i.pushFragment(e.fragment);t.warning=s?void 0:`this browser cannot decode ${e.fragment.mimeType}`;return}case"gap":return this.#l(e.seconds,e.reason);case"flush":return this.#i.discardMedia();case"conflict":t.proof=new Blob([e.proof],{type:"application/octet-stream"});return;case"rejected":t.rejectedCount=(t.rejectedCount??0)+1;return;case"raid":return this.#h(e.channel);case"warning":t.warning=e.message;return}}#h(e){this.#i.isFollowingEdge&&(this.#s={},this.#a(e),this.#n.handleNotice("Raid: you are now watching a different streamer"),this.#n.handleRaid())}#f(e){this.#t.updateViewer(s=>s.handleDisplayed(e));let{timeline:t}=this.#s;if(!t)return;let n=this.#o==="ended"?0:this.#t.status.lagMs??0;t.current=Math.floor(e/1e3),t.last=Math.max(t.last,Math.floor((e+n)/1e3)),t.first=Math.max(t.first,t.last-te),this.#i.isFollowingEdge&&(t.current=t.last)}#l(e,t){this.#s.gapCount=(this.#s.gapCount??0)+1;let n={late:"skipped to return to live",restart:"between two broadcasts",revoked:"signed by a revoked key"};this.#n.handleNotice(`Gap: ${e} s ${n[t]??"missing"}`)}};var U=`:host {
+  --tone: #a3b0c2;
+  --muted: #94a1b3;
+  container-type: inline-size;
+  display: flex;
+  flex-direction: column;
+  overflow: hidden;
+  border-radius: 14px;
+  background: #141a23;
+  color: #e9eef5;
+  color-scheme: dark;
+  font:
+    14px/1.4 Inter,
+    system-ui,
+    sans-serif;
+}
+:host([state="live"]) {
+  --tone: #4ade9b;
+}
+:host([state="rewind"]) {
+  --tone: #74b9ff;
+}
+:host([state="stalled"]) {
+  --tone: #fbc450;
+}
+:host(:is([state="revoked"], [state="compromised"], [state="error"])) {
+  --tone: #ff8585;
+}
+
+[hidden],
+:host([hidden]),
+[aria-pressed="true"] .off,
+[aria-pressed="false"] .on,
+:host(:not([state="live"], [state="rewind"])) #check-mark,
+:host(:not([state="revoked"], [state="compromised"])) #overlay-icon {
+  display: none !important;
+}
+
+svg {
+  flex: none;
+  width: 22px;
+  height: 22px;
+  fill: none;
+  stroke: currentColor;
+  stroke-width: 2;
+  stroke-linecap: round;
+  stroke-linejoin: round;
+}
+
+#stage {
+  position: relative;
+  display: grid;
+  width: 100%;
+  aspect-ratio: 16 / 9;
+  background: #000;
+}
+:host(:fullscreen) {
+  border-radius: 0;
+}
+:host(:fullscreen) #stage {
+  flex: 1;
+  aspect-ratio: auto;
+}
+#video {
+  position: absolute;
+  width: 100%;
+  height: 100%;
+}
+#overlay {
+  z-index: 1;
+  display: grid;
+  place-content: center;
+  justify-items: center;
+  gap: 10px;
+  padding: 16px;
+  background: #080b10d0;
+  text-align: center;
+}
+#overlay-icon {
+  width: clamp(28px, 6cqw, 56px);
+  height: auto;
+  color: var(--tone);
+}
+#overlay-title {
+  margin: 0;
+  color: var(--tone);
+  font-size: clamp(17px, 2.8cqw, 28px);
+}
+#overlay-detail {
+  max-width: 52ch;
+  margin: 0;
+  overflow-wrap: anywhere;
+  font-size: clamp(13px, 1.6cqw, 16px);
+}
+#notice {
+  position: absolute;
+  z-index: 1;
+  margin: 12px;
+  padding: 6px 12px;
+  border-radius: 8px;
+  background: #141a23e6;
+  color: #fbc450;
+  overflow-wrap: anywhere;
+}
+
+#controls {
+  display: flex;
+  align-items: center;
+  gap: 2px;
+  padding: 4px 8px;
+}
+button {
+  display: grid;
+  flex: none;
+  place-items: center;
+  min-width: 44px;
+  height: 44px;
+  border: 0;
+  border-radius: 10px;
+  background: none;
+  color: inherit;
+  font: inherit;
+  cursor: pointer;
+}
+button:hover {
+  background: #ffffff14;
+}
+button:disabled {
+  opacity: 0.4;
+  cursor: default;
+}
+#live,
+#proof {
+  height: auto;
+  padding: 7px 12px;
+  border-radius: 8px;
+  background: #e9eef5;
+  color: #141a23;
+  font-weight: 600;
+  text-decoration: none;
+}
+#timeline {
+  flex: 1;
+  min-width: 0;
+  margin: 0 10px;
+  accent-color: var(--tone);
+}
+#volume {
+  width: 80px;
+  margin-right: 8px;
+  accent-color: #e9eef5;
+}
+
+#footer {
+  display: flex;
+  flex-wrap: wrap;
+  align-items: center;
+  gap: 12px;
+  padding: 14px 18px;
+  border-top: 1px solid #ffffff12;
+}
+#identicon {
+  width: 25px;
+  height: 25px;
+  border: 7px solid transparent;
+  border-radius: 7px;
+  background: #ffffff12;
+  image-rendering: pixelated;
+}
+#identity {
+  display: grid;
+  flex: 1 1 200px;
+  color: var(--muted);
+  font-size: 12px;
+}
+#channel {
+  color: #e9eef5;
+  font:
+    13px/1.4 ui-monospace,
+    monospace;
+  overflow-wrap: anywhere;
+  user-select: all;
+}
+#gaps {
+  color: var(--muted);
+}
+#badge {
+  display: flex;
+  align-items: center;
+  gap: 7px;
+  padding: 7px 14px 7px 10px;
+  border-radius: 20px;
+  background: color-mix(in srgb, var(--tone) 14%, transparent);
+  color: var(--tone);
+}
+#label {
+  font-weight: 600;
+}
+#delay {
+  font-variant-numeric: tabular-nums;
+}
+
+@container (width < 560px) {
+  #volume {
+    display: none;
+  }
+  #badge {
+    flex: 1;
+    justify-content: center;
+  }
+}
+`;var V=`<div id="stage">
+  <video id="video" playsinline></video>
+  <div id="overlay">
+    <svg id="overlay-icon" viewBox="0 0 24 24" aria-hidden="true">
+      <path d="M12 3l8 3v6c0 4.5-3.2 8-8 9.5C7.2 20 4 16.5 4 12V6zM12 8v5M12 16.3v.2" />
+    </svg>
+    <h2 id="overlay-title"></h2>
+    <p id="overlay-detail"></p>
+    <a id="proof" download="conflict.gust" hidden>Download the proof</a>
+  </div>
+  <p id="notice" role="status" hidden></p>
+</div>
+<div id="controls">
+  <button id="pause" aria-label="Pause">
+    <svg viewBox="0 0 24 24">
+      <path class="off" d="M8 5v14M16 5v14" stroke-width="3.5" />
+      <path class="on" d="M7 5v14l12-7z" fill="currentColor" />
+    </svg>
+  </button>
+  <button id="rewind" aria-label="Rewind 10 seconds" title="Rewind 10 seconds">
+    <svg viewBox="0 0 24 24"><path d="M4 4v5h5M4.5 9A8 8 0 1 1 4.3 14.5" /></svg>
+  </button>
+  <input id="timeline" type="range" min="-1" max="0" value="0" aria-label="Playback position" />
+  <button id="live" hidden>Back to live</button>
+  <button id="mute" aria-label="Mute">
+    <svg viewBox="0 0 24 24">
+      <path d="M3 9.5v5h3.5L11 19V5L6.5 9.5z" fill="currentColor" />
+      <path class="off" d="M15 9a4.5 4.5 0 0 1 0 6M18 6a8.5 8.5 0 0 1 0 12" />
+      <path class="on" d="M15.5 9.5l5 5m0-5l-5 5" />
+    </svg>
+  </button>
+  <input id="volume" type="range" min="0" max="1" step="0.05" value="1" aria-label="Volume" />
+  <button id="fullscreen" aria-label="Full screen">
+    <svg viewBox="0 0 24 24"><path d="M4 9V4h5M15 4h5v5M20 15v5h-5M9 20H4v-5" /></svg>
+  </button>
+</div>
+<!-- The status stays outside the picture, where a stream cannot imitate it. -->
+<div id="footer">
+  <canvas id="identicon" width="5" height="5" aria-hidden="true"></canvas>
+  <div id="identity"><span>Streamer identity</span><code id="channel"></code></div>
+  <span id="gaps" hidden></span>
+  <div id="badge">
+    <svg viewBox="0 0 24 24" aria-hidden="true">
+      <path d="M12 3l8 3v6c0 4.5-3.2 8-8 9.5C7.2 20 4 16.5 4 12V6z" />
+      <path id="check-mark" d="M8.5 12l2.5 2.5 4.5-5" />
+    </svg>
+    <span id="label" role="status"></span>
+    <span id="delay"></span>
+  </div>
+</div>
+`;var se=5e3,re=10,oe=3,ae=1e3,I={starting:{label:"Starting"},live:{label:"Verified live"},rewind:{label:"Verified replay"},paused:{label:"Paused",detail:"Press play to watch."},stalled:{label:"Stalled",detail:"No provably live video is arriving. The streamer may be offline. Playback resumes automatically."},ended:{label:"Ended",detail:"The streamer ended this broadcast."},revoked:{label:"Key revoked",detail:"The streamer revoked the key that signed this video. Playback resumes with a new key."},compromised:{label:"Compromised",detail:"Two conflicting streams were signed with this channel's keys. Nothing plays until the streamer revokes them."},error:{label:"Cannot play",detail:""}},M=class{video;#e;#n;#t;#i;#s=!1;#r=0;#o;constructor(e,t){this.#e=e,this.#n=e.attachShadow({mode:"open"}),this.#n.innerHTML=V;let n=new CSSStyleSheet;n.replaceSync(U),this.#n.adoptedStyleSheets=[n],this.video=this.#d("video"),this.#t=this.#d("timeline"),this.#a(t)}renderStatus(e){let t=this.#i;this.#i=e;let{state:n,gapCount:s=0}=e;n!==t?.state&&this.#e.setAttribute("state",n),e.channel!==t?.channel&&this.#h(e.channel??""),e.proof!==t?.proof&&this.#f(e.proof),(n!==t?.state||performance.now()-this.#r>ae)&&(this.#r=performance.now(),this.#l("delay",de(e))),this.#l("label",I[n].label),this.#l("gaps",s===0?"":s===1?"1 gap":`${s} gaps`),this.#u(e),this.#c(e)}showNotice(e){this.#l("notice",e),clearTimeout(this.#o),this.#o=window.setTimeout(()=>this.#l("notice",""),se)}#a(e){let t=this.#t,n=this.#d("volume");this.#d("pause").onclick=()=>e.togglePause(),this.#d("overlay").onclick=()=>{this.#i?.state==="paused"&&e.togglePause()},this.#d("live").onclick=()=>e.seekTo(),this.#d("rewind").onclick=()=>e.seekTo(Math.max(t.valueAsNumber-re,Number(t.min))),t.oninput=()=>this.#s=!0,t.onblur=()=>this.#s=!1,t.onchange=()=>{this.#s=!1;let s=t.valueAsNumber>Number(t.max)-oe;e.seekTo(s?void 0:t.valueAsNumber)},this.#d("mute").onclick=()=>this.video.muted=!this.video.muted,n.oninput=()=>Object.assign(this.video,{volume:n.valueAsNumber,muted:!1}),this.#d("fullscreen").hidden=!document.fullscreenEnabled,this.#d("fullscreen").onclick=()=>document.fullscreenElement?document.exitFullscreen():this.#e.requestFullscreen()}#u({state:e,warning:t,hasMedia:n,isAudioOnly:s,proof:r}){let{label:o,detail:d}=I[e],l=d===void 0&&n===!0;this.#d("overlay").hidden=l&&!s,this.#l("overlay-title",l?"Audio only":o);let g=t&&(e==="starting"||e==="stalled"||e==="error")?le(t):d;this.#l("overlay-detail",l?"":g??"Waiting for verified video."),this.#d("proof").hidden=e!=="compromised"||!r}#c({state:e,timeline:t}){this.#d("pause").ariaPressed=String(e==="paused"),this.#d("mute").ariaPressed=String(this.video.muted),this.#d("live").hidden=e!=="rewind"&&t?.current===t?.last,this.#d("rewind").disabled=this.#t.disabled=!t,t&&!this.#s&&Object.assign(this.#t,{min:t.first,max:t.last,value:t.current})}#h(e){this.#l("channel",e);let t=this.#d("identicon").getContext("2d"),n=s=>e.charCodeAt(e.length-1-s);t.clearRect(0,0,5,5),t.fillStyle=`hsl(${n(15)*n(16)} 75% 68%)`;for(let s=0;s<15;s++){if(n(s)%2!==1)continue;let[r,o]=[s%3,Math.floor(s/3)];t.fillRect(r,o,1,1),t.fillRect(4-r,o,1,1)}}#f(e){let t=this.#d("proof");URL.revokeObjectURL(t.href),t.href=e?URL.createObjectURL(e):""}#l(e,t){let n=this.#d(e);n.textContent!==t&&(n.textContent=t),n.hidden=t===""}#d(e){return this.#n.getElementById(e)}};function de({state:i,delayMs:e}){if(e===void 0)return"";if(i==="live")return`${(e/1e3).toFixed(1)} s delay`;if(i!=="rewind")return"";let t=Math.round(e/1e3);return`${Math.floor(t/60)}:${String(t%60).padStart(2,"0")} behind`}function le(i){return`${i.charAt(0).toUpperCase()}${i.slice(1)}.`}var ce=40,R=class extends HTMLElement{static observedAttributes=["src","only-relay"];#e=new M(this,{togglePause:()=>this.#n?.togglePause(),seekTo:e=>this.#n?.seekTo(e)});#n;#t={state:"starting"};#i=new AbortController;get status(){return this.#t}get currentSrc(){return this.#n?.link??""}connectedCallback(){this.#s()}disconnectedCallback(){this.#o()}attributeChangedCallback(){this.#s()}async#s(){this.#o();let e=this.getAttribute("src");if(!e||!this.isConnected)return;let{signal:t}=this.#i=new AbortController;this.#a({state:"starting"});try{await D(),t.aborted||this.#r(e,t)}catch(n){let s=n instanceof Error?n.message:String(n);t.aborted||this.#a({state:"error",warning:s})}}#r(e,t){let n=new x(this.#e.video,e,this.getAttribute("only-relay"),{handleNotice:o=>this.#e.showNotice(o),handleRaid:()=>this.dispatchEvent(new Event("raid"))});this.#n=n;let s=()=>this.#a(n.updateStatus()),r=setInterval(s,ce);t.addEventListener("abort",()=>clearInterval(r)),document.addEventListener("visibilitychange",s,{signal:t}),s()}#o(){this.#i.abort(),this.#n?.close(),this.#n=void 0}#a(e){let t=e.state!==this.#t.state;this.#t=e,this.#e.renderStatus(e),t&&this.dispatchEvent(new Event("statechange"))}};customElements.define("gust-player",R);export{R as GustPlayerElement};

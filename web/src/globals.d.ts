@@ -1,0 +1,14 @@
+declare module "*.css" {
+  const text: string;
+  export default text;
+}
+
+declare module "*.html" {
+  const text: string;
+  export default text;
+}
+
+interface Window {
+  /** The only kind of MediaSource on an iPhone. */
+  ManagedMediaSource?: typeof MediaSource;
+}

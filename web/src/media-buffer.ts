@@ -1,0 +1,97 @@
+import type { Fragment } from "./session";
+
+/** Played media kept in the buffer, in seconds. Rewinding refetches from relays instead. */
+const BACK_BUFFER_SECONDS = 10;
+
+const Source = window.ManagedMediaSource ?? window.MediaSource;
+
+/** One MediaSource with one SourceBuffer, and the queue of data to append to it. */
+export class MediaBuffer {
+  readonly #video: HTMLVideoElement;
+  readonly #source: MediaSource;
+  readonly #handleError: () => void;
+  readonly #listeners = new AbortController();
+  readonly #queue: (Uint8Array<ArrayBuffer> | "end")[] = [];
+  readonly #keyframeTimes: number[] = [];
+  readonly #mimeType: string;
+  #sourceBuffer: SourceBuffer | undefined;
+  #hasInit = false;
+
+  static isSupported(mimeType: string): boolean {
+    return Source?.isTypeSupported(mimeType) ?? false;
+  }
+
+  /** Attaches to `video`. `mimeType` must be supported. */
+  constructor(video: HTMLVideoElement, mimeType: string, handleError: () => void) {
+    this.#video = video;
+    this.#mimeType = mimeType;
+    this.#handleError = handleError;
+    this.#source = new Source();
+    const options = { once: true, signal: this.#listeners.signal };
+    this.#source.addEventListener("sourceopen", () => this.#openSourceBuffer(), options);
+    // ManagedMediaSource opens only with remote playback disabled.
+    video.disableRemotePlayback = true;
+    video.src = URL.createObjectURL(this.#source);
+  }
+
+  /** A SourceBuffer accepts a new profile or resolution, but not a different set of tracks. */
+  isCompatible(mimeType: string): boolean {
+    const removeProfiles = (type: string) => type.replace(/\.[\w.]+/g, "");
+    return removeProfiles(mimeType) === removeProfiles(this.#mimeType);
+  }
+
+  appendFragment(fragment: Fragment): void {
+    if (fragment.init) {
+      if (fragment.hasNewInit || !this.#hasInit) this.#queue.push(fragment.init);
+      this.#hasInit = true;
+      this.#keyframeTimes.push(fragment.startSeconds);
+    }
+    this.#queue.push(fragment.data);
+    this.#processQueue();
+  }
+
+  /** Lets the decoder output its last frames. A later fragment reopens the stream. */
+  endStream(): void {
+    this.#queue.push("end");
+    this.#processQueue();
+  }
+
+  /** Blanks the picture at once. `SourceBuffer.remove` would still show the decoded frames. */
+  detach(): void {
+    this.#listeners.abort();
+    URL.revokeObjectURL(this.#video.src);
+    this.#video.removeAttribute("src");
+    this.#video.load();
+  }
+
+  #openSourceBuffer(): void {
+    this.#sourceBuffer = this.#source.addSourceBuffer(this.#mimeType);
+    const options = { signal: this.#listeners.signal };
+    this.#sourceBuffer.addEventListener("updateend", () => this.#processQueue(), options);
+    this.#video.addEventListener("error", this.#handleError, options);
+    this.#processQueue();
+  }
+
+  #processQueue(): void {
+    const buffer = this.#sourceBuffer;
+    if (!buffer || buffer.updating) return;
+    try {
+      if (this.#evictPlayedMedia(buffer)) return;
+      const item = this.#queue.shift();
+      if (item instanceof Uint8Array) buffer.appendBuffer(item);
+      else if (item && this.#source.readyState === "open") this.#source.endOfStream();
+    } catch (error) {
+      console.warn("gust-player: cannot append media", error);
+      this.#handleError();
+    }
+  }
+
+  /** Removal extends to the next keyframe, so it must end at one that has been played. */
+  #evictPlayedMedia(buffer: SourceBuffer): boolean {
+    const [time] = this.#keyframeTimes;
+    if (time === undefined || time > this.#video.currentTime - BACK_BUFFER_SECONDS) return false;
+    this.#keyframeTimes.shift();
+    if (time > 0) buffer.remove(0, time);
+    return buffer.updating;
+  }
+}

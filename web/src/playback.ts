@@ -1,0 +1,210 @@
+import { LatencyController } from "./latency-controller";
+import { MediaBuffer } from "./media-buffer";
+import type { Fragment } from "./session";
+
+/** Excess buffer above which a seek is better than faster playback, in seconds. */
+const SEEK_THRESHOLD_SECONDS = 1;
+/** Fragments this close together are one backlog. Seeking after its end decodes it only once. */
+const BURST_INTERVAL_MS = 30;
+/** Bounds that wait for a stream of very short fragments. */
+const MAX_BURST_DURATION_MS = 500;
+/** Browsers stop this close to the end of a buffered range, in seconds. */
+const RANGE_END_MARGIN_SECONDS = 0.5;
+
+/** Bounds read-ahead while paused or rewound. At 50 Mbit/s it still fits a browser's quota. */
+const MAX_BUFFER_SECONDS = 12;
+
+export interface PlaybackListener {
+  /** A frame with this capture time on the publisher's clock is on screen. */
+  handleDisplayed(captureTimeMs: number): void;
+  /** Playback jumped over buffered media to return to the live edge. */
+  handleSkip(seconds: number): void;
+}
+
+/** Plays verified fragments in a video element, near the live edge or from a rewind position. */
+export class Playback {
+  /** False during a rewind, when nothing may be skipped. */
+  isFollowingEdge = true;
+
+  readonly #video: HTMLVideoElement;
+  readonly #listener: PlaybackListener;
+  readonly #latency = new LatencyController();
+  readonly #listeners = new AbortController();
+  #frameCallback = 0;
+  #buffer: MediaBuffer | undefined;
+  #captureTimes: Pick<Fragment, "startSeconds" | "captureTimeMs">[] = [];
+  #isPaused = false;
+  #hasVideo = true;
+  #hasPlayed = false;
+  #burstStartMs = 0;
+  #lastFragmentMs = 0;
+  #lastUpdateMs = 0;
+  #seekStartMs = 0;
+  #seekDurationSeconds = 0;
+
+  constructor(video: HTMLVideoElement, listener: PlaybackListener) {
+    this.#video = video;
+    this.#listener = listener;
+    const addListener = (type: keyof HTMLMediaElementEventMap, handler: () => void) =>
+      video.addEventListener(type, handler, { signal: this.#listeners.signal });
+    // Media keys and the context menu act on the element directly. Browsers also pause it by
+    // themselves at the end and in a hidden tab, after which playback must resume.
+    addListener("pause", () => (this.#isPaused ||= !video.ended && !this.#isSuspended));
+    addListener("play", () => (this.#isPaused = false));
+    addListener("playing", () => (this.#hasPlayed = true));
+    addListener("waiting", () => {
+      if (this.#hasPlayed && !video.seeking) this.#latency.handleUnderrun();
+    });
+    addListener("seeked", () => {
+      this.#seekDurationSeconds = (performance.now() - this.#seekStartMs) / 1000;
+    });
+    this.#observeFrames();
+  }
+
+  /** The user paused, or the browser blocked autoplay. */
+  get isPaused(): boolean {
+    return this.#isPaused;
+  }
+
+  get hasMedia(): boolean {
+    return this.#buffer !== undefined;
+  }
+
+  get isAudioOnly(): boolean {
+    return this.hasMedia && !this.#hasVideo;
+  }
+
+  /** No more fragments should be pushed until the playhead advances. */
+  get isBufferFull(): boolean {
+    const endSeconds = this.#captureTimes.at(-1)?.startSeconds ?? 0;
+    return endSeconds - this.#video.currentTime > MAX_BUFFER_SECONDS;
+  }
+
+  get targetBufferSeconds(): number {
+    return this.#latency.targetSeconds;
+  }
+
+  get #isSuspended(): boolean {
+    return document.hidden && this.#video.muted;
+  }
+
+  /** Returns false if the browser cannot decode the fragment. */
+  pushFragment(fragment: Fragment): boolean {
+    if (!MediaBuffer.isSupported(fragment.mimeType)) return false;
+    if (this.#buffer?.isCompatible(fragment.mimeType) === false) this.discardMedia();
+    if (!this.#buffer && !fragment.init) return true;
+    // After a decode error, playback restarts at the next keyframe.
+    this.#buffer ??= new MediaBuffer(this.#video, fragment.mimeType, () => this.discardMedia());
+    this.#hasVideo = fragment.mimeType.startsWith("video/");
+    const { startSeconds, captureTimeMs } = fragment;
+    this.#captureTimes.push({ startSeconds, captureTimeMs });
+    const now = performance.now();
+    if (now - this.#lastFragmentMs > BURST_INTERVAL_MS) this.#burstStartMs = now;
+    this.#lastFragmentMs = now;
+    this.#buffer.appendFragment(fragment);
+    return true;
+  }
+
+  endStream(): void {
+    this.#buffer?.endStream();
+  }
+
+  /** Shows no further frame of anything pushed so far. */
+  discardMedia(): void {
+    this.#buffer?.detach();
+    this.#buffer = undefined;
+    this.#captureTimes = [];
+    this.#hasPlayed = false;
+  }
+
+  close(): void {
+    this.discardMedia();
+    this.#listeners.abort();
+    this.#video.cancelVideoFrameCallback(this.#frameCallback);
+  }
+
+  setPaused(isPaused: boolean): void {
+    this.#isPaused = isPaused;
+    if (isPaused) this.#video.pause();
+    else this.updatePosition();
+  }
+
+  /** Steers the playhead. Call it several times per fragment. */
+  updatePosition(): void {
+    const video = this.#video;
+    const now = performance.now();
+    const elapsedSeconds = (now - this.#lastUpdateMs) / 1000;
+    this.#lastUpdateMs = now;
+    if (video.buffered.length === 0) return;
+    const isPresentingFrames = this.#hasVideo && !document.hidden;
+    if (!isPresentingFrames && !video.seeking) this.#reportDisplayed(video.currentTime);
+    const isInBurst =
+      now - this.#lastFragmentMs < BURST_INTERVAL_MS &&
+      now - this.#burstStartMs < MAX_BURST_DURATION_MS;
+    if (isInBurst || (this.#isPaused && this.#hasPlayed)) return;
+
+    if (!this.isFollowingEdge) video.playbackRate = 1;
+    else if (!video.seeking && !this.#isPaused) this.#followEdge(elapsedSeconds);
+    this.#skipHole();
+    if (video.paused && !video.ended && !this.#isPaused) void this.#startPlaying();
+  }
+
+  /** Falls back to muted playback, then to a paused state, as the autoplay policy requires. */
+  async #startPlaying(): Promise<void> {
+    try {
+      await this.#video.play();
+    } catch (error) {
+      // Any other rejection means that the source was replaced or failed, which is handled there.
+      if (!(error instanceof DOMException && error.name === "NotAllowedError")) return;
+      this.#isPaused = this.#video.muted;
+      this.#video.muted = true;
+      if (!this.#isPaused) await this.#startPlaying();
+    }
+  }
+
+  #followEdge(elapsedSeconds: number): void {
+    const { buffered, currentTime } = this.#video;
+    const bufferedSeconds = buffered.end(buffered.length - 1) - currentTime;
+    const excessSeconds = bufferedSeconds - this.#latency.targetSeconds;
+    // A seek decodes from the last keyframe. Allowing for its duration prevents a seek loop.
+    const threshold = SEEK_THRESHOLD_SECONDS + this.#seekDurationSeconds;
+    const isFirstSeek = !this.#hasPlayed && this.#video.paused;
+    if (excessSeconds > (isFirstSeek ? 0 : threshold)) {
+      if (this.#hasPlayed) this.#listener.handleSkip(excessSeconds);
+      this.#seekTo(currentTime + excessSeconds);
+    } else {
+      this.#video.playbackRate = this.#latency.updateRate(bufferedSeconds, elapsedSeconds);
+    }
+  }
+
+  /** Browsers wait forever at a hole between buffered ranges. */
+  #skipHole(): void {
+    const { buffered, currentTime, readyState } = this.#video;
+    if (readyState >= HTMLMediaElement.HAVE_FUTURE_DATA) return;
+    for (let index = 0; index < buffered.length; index++) {
+      if (buffered.start(index) > currentTime) return this.#seekTo(buffered.start(index) + 0.001);
+      if (buffered.end(index) > currentTime + RANGE_END_MARGIN_SECONDS) return;
+    }
+  }
+
+  #seekTo(seconds: number): void {
+    this.#seekStartMs = performance.now();
+    this.#latency.handleSeek();
+    this.#video.currentTime = seconds;
+  }
+
+  /** `currentTime` follows the audio, and advances even while the picture is frozen. */
+  #observeFrames(): void {
+    this.#frameCallback = this.#video.requestVideoFrameCallback((_now, { mediaTime }) => {
+      this.#observeFrames();
+      this.#reportDisplayed(mediaTime);
+    });
+  }
+
+  #reportDisplayed(mediaSeconds: number): void {
+    const times = this.#captureTimes;
+    while (times[1] && times[1].startSeconds <= mediaSeconds) times.shift();
+    // Only the capture time of a fragment's oldest frame is signed, so the lag is an upper bound.
+    if (times[0]) this.#listener.handleDisplayed(times[0].captureTimeMs);
+  }
+}

@@ -1,0 +1,99 @@
+import initializeWasm, { BrowserViewer, type Output } from "../generated/gust_wasm";
+
+export type { Fragment } from "../generated/gust_wasm";
+export type SessionEvent = Exclude<Output, { kind: "connect" | "send" | "close" }>;
+
+interface Connection {
+  socket: WebSocket;
+  /** Frames to send once the socket is open; undefined from then on. */
+  pendingFrames?: Uint8Array<ArrayBuffer>[];
+}
+
+let wasmLoad: Promise<unknown> | undefined;
+
+/** Loads the verifier from the directory of this script. */
+export function loadVerifier(): Promise<unknown> {
+  wasmLoad ??= initializeWasm({ module_or_path: new URL("gust-player.wasm", import.meta.url) });
+  return wasmLoad;
+}
+
+/** Connects the sans-IO viewer to WebSockets. `loadVerifier` must have resolved. */
+export class Session {
+  readonly #viewer: BrowserViewer;
+  readonly #handleEvent: (event: SessionEvent) => void;
+  readonly #connections = new Map<number, Connection>();
+  #isClosed = false;
+
+  constructor(link: string, onlyRelay: string | null, handleEvent: (event: SessionEvent) => void) {
+    this.#viewer = new BrowserViewer(link, onlyRelay, crypto.getRandomValues(new Uint8Array(32)));
+    this.#handleEvent = handleEvent;
+  }
+
+  get status(): Pick<BrowserViewer, "state" | "lagMs" | "channel" | "link"> {
+    return this.#viewer;
+  }
+
+  /**
+   * Applies `input` to the viewer, runs its due timers and carries out its output. Messages thus
+   * keep the timers running in a hidden tab, where the browser throttles `setInterval`.
+   */
+  updateViewer(input?: (viewer: BrowserViewer) => void): void {
+    input?.(this.#viewer);
+    this.#viewer.handleTimeout();
+    for (let output; !this.#isClosed && (output = this.#viewer.pollOutput());) {
+      if (output.kind === "connect")
+        this.#openConnection(output.connection, output.url, output.protocol);
+      else if (output.kind === "send") this.#sendFrame(output.connection, output.frame);
+      else if (output.kind === "close") this.#closeConnection(output.connection);
+      else this.#handleEvent(output);
+    }
+  }
+
+  close(): void {
+    this.#isClosed = true;
+    for (const id of this.#connections.keys()) this.#closeConnection(id);
+    this.#viewer.free();
+  }
+
+  #openConnection(id: number, url: string, protocol: string): void {
+    let socket: WebSocket;
+    try {
+      socket = new WebSocket(url, protocol);
+    } catch {
+      // The URL is malformed, or is ws:// on an HTTPS page.
+      this.#viewer.handleClose(id, false);
+      return;
+    }
+    const connection: Connection = { socket, pendingFrames: [] };
+    this.#connections.set(id, connection);
+    socket.binaryType = "arraybuffer";
+    socket.onopen = () => {
+      connection.pendingFrames?.forEach((frame) => socket.send(frame));
+      connection.pendingFrames = undefined;
+      this.updateViewer((viewer) => viewer.handleOpen(id));
+    };
+    socket.onmessage = ({ data }) => {
+      // A text message becomes an empty frame, which the viewer rejects.
+      const frame = data instanceof ArrayBuffer ? new Uint8Array(data) : new Uint8Array();
+      this.updateViewer((viewer) => viewer.handleMessage(id, frame));
+    };
+    socket.onclose = () => {
+      this.#connections.delete(id);
+      this.updateViewer((viewer) => viewer.handleClose(id, !connection.pendingFrames));
+    };
+  }
+
+  #sendFrame(id: number, frame: Uint8Array<ArrayBuffer>): void {
+    const connection = this.#connections.get(id);
+    if (connection?.pendingFrames) connection.pendingFrames.push(frame);
+    else connection?.socket.send(frame);
+  }
+
+  #closeConnection(id: number): void {
+    const socket = this.#connections.get(id)?.socket;
+    if (!socket) return;
+    this.#connections.delete(id);
+    socket.onopen = socket.onmessage = socket.onclose = null;
+    socket.close();
+  }
+}
