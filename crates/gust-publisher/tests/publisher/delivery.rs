@@ -1,0 +1,186 @@
+//! Push failover, substitutes, probes and freshness.
+
+use std::time::Duration;
+
+use gust_log::*;
+use gust_publisher::*;
+use gust_wire::*;
+
+use crate::encoder::{CHUNK_LENGTH, Encoder};
+use crate::network::{TestNetwork, get_channel};
+use crate::relay::Behaviour;
+
+/// Returns a live publisher whose uplink carries six times the stream.
+fn start_on_narrow_uplink() -> Encoder {
+    let mut encoder = Encoder::start();
+    encoder.network.uplink_bytes_per_second = 6 * 5 * CHUNK_LENGTH as u64;
+    encoder.stream_for(3);
+    encoder
+}
+
+/// Streams for `seconds`. Returns the highest latency to the first honest relay in milliseconds,
+/// and the bytes sent per byte of input.
+pub fn measure_stream(encoder: &mut Encoder, seconds: u64) -> (u64, f64) {
+    let (first_index, initial_bytes) = (encoder.parts.len(), encoder.network.count_sent_bytes());
+    encoder.stream_for(seconds);
+    let sent_bytes = encoder.network.count_sent_bytes() - initial_bytes;
+    let measure_latency = |part: &Part| {
+        let honest = encoder
+            .network
+            .relays
+            .iter()
+            .filter(|relay| relay.behaviour == Behaviour::Honest);
+        let arrivals = honest.filter_map(|relay| relay.parts.get(&part.header.position));
+        arrivals
+            .map(|(_, arrival_ms)| arrival_ms - part.header.capture_time_ms)
+            .min()
+            .unwrap_or(u64::MAX)
+    };
+    let latency_ms = encoder.parts[first_index..]
+        .iter()
+        .map(measure_latency)
+        .max()
+        .unwrap();
+    (
+        latency_ms,
+        sent_bytes as f64 / (seconds as usize * 5 * CHUNK_LENGTH) as f64,
+    )
+}
+
+#[test]
+fn a_healthy_stream_is_uploaded_once() {
+    let mut encoder = start_on_narrow_uplink();
+    let (latency_ms, copy_count) = measure_stream(&mut encoder, 20);
+    assert!(
+        latency_ms < 100 && copy_count < 1.07,
+        "{latency_ms} ms, {copy_count} copies"
+    );
+    assert_eq!(encoder.list_push_homes().len(), 1);
+}
+
+#[test]
+fn a_faulty_push_home_costs_under_600_ms_and_no_byte() {
+    for behaviour in [Behaviour::Silent, Behaviour::Withhold, Behaviour::Delay] {
+        let mut encoder = start_on_narrow_uplink();
+        encoder
+            .network
+            .set_behaviour(encoder.list_push_homes(), behaviour);
+        let (latency_ms, copy_count) = measure_stream(&mut encoder, 10);
+        assert!(
+            latency_ms < 600 && copy_count < 1.5,
+            "{behaviour:?}: {latency_ms} ms, {copy_count} copies"
+        );
+        assert!(measure_stream(&mut encoder, 10).0 < 100);
+        encoder.assert_lossless_finish();
+    }
+}
+
+#[test]
+fn the_push_finds_the_one_honest_home() {
+    let mut encoder = start_on_narrow_uplink();
+    encoder.network.set_behaviour(0..4, Behaviour::Withhold);
+    assert!(measure_stream(&mut encoder, 10).0 < 1500);
+    assert_eq!(encoder.list_push_homes().last(), Some(&4));
+}
+
+#[test]
+fn five_withholding_homes_are_bypassed() {
+    let mut encoder = start_on_narrow_uplink();
+    encoder.network.set_behaviour(0..5, Behaviour::Collude);
+    encoder.stream_for(12);
+    let (latency_ms, copy_count) = measure_stream(&mut encoder, 10);
+    assert!(
+        latency_ms < 100 && copy_count < 1.2,
+        "{latency_ms} ms, {copy_count} copies"
+    );
+}
+
+#[test]
+fn a_home_that_requests_everything_gets_each_part_once() {
+    let mut encoder = start_on_narrow_uplink();
+    encoder.network.set_behaviour([3], Behaviour::RequestAll);
+    encoder.stream_for(5);
+    let (latency_ms, copy_count) = measure_stream(&mut encoder, 30);
+    assert!(
+        latency_ms < 200 && copy_count < 2.1,
+        "{latency_ms} ms, {copy_count} copies"
+    );
+    assert!(encoder.list_push_homes().len() < 8);
+}
+
+#[test]
+fn substitutes_take_over_from_failed_homes_and_hand_back() {
+    let mut encoder = start_on_narrow_uplink();
+    encoder.network.set_behaviour(0..5, Behaviour::Silent);
+    assert!(measure_stream(&mut encoder, 10).0 < 2000);
+    encoder.network.set_behaviour(0..5, Behaviour::Honest);
+    encoder.stream_for(12);
+    let position = encoder.publisher.status().head.unwrap();
+    let holders: Vec<_> = (0..20)
+        .filter(|&index| encoder.network.relays[index].parts.contains_key(&position))
+        .collect();
+    assert_eq!(holders, [0, 1, 2, 3, 4]);
+    encoder.assert_lossless_finish();
+}
+
+#[test]
+fn a_flood_of_challenges_has_bounded_cost_and_starves_no_other_home() {
+    let mut encoder = start_on_narrow_uplink();
+    let channel = get_channel();
+    for _ in 0..10_000 {
+        encoder.network.send_to_publisher(
+            1,
+            LiveMessage::Challenge {
+                channel,
+                nonce: Hash::default(),
+            },
+        );
+    }
+    let nonce = Hash::compute(b"honest");
+    encoder
+        .network
+        .send_to_publisher(2, LiveMessage::Challenge { channel, nonce });
+    let sent_at_ms = encoder.network.now.unix_ms;
+    encoder.stream_for(1);
+    let statements: Vec<_> = encoder
+        .network
+        .sent_messages
+        .iter()
+        .filter_map(|message| match message {
+            Message::Live(LiveMessage::Freshness { statement, .. }) => Some(statement),
+            _ => None,
+        })
+        .collect();
+    assert!(statements.len() <= 25);
+    let statement = statements.last().unwrap();
+    assert_eq!(
+        (
+            statement.verify_nonce(channel, nonce, &[]),
+            statement.time_ms
+        ),
+        (Ok(()), sent_at_ms + 20)
+    );
+}
+
+#[test]
+fn an_unreachable_or_refusing_network_is_an_error_at_the_start() {
+    for (behaviour, expected) in [
+        (Behaviour::Silent, PublishError::Unreachable),
+        (Behaviour::NotAdmitting, PublishError::NotAdmitted),
+    ] {
+        let mut encoder = Encoder::start_with(TestNetwork::new(20, 5), |config| {
+            config.connect_timeout = Some(Duration::from_secs(5))
+        });
+        encoder.network.set_behaviour(0..20, behaviour);
+        encoder.stream_for(6);
+        assert_eq!(encoder.get_result(), Some(Err(expected)));
+    }
+}
+
+#[test]
+fn homes_that_block_the_channel_do_not_stop_it() {
+    let mut encoder = Encoder::start();
+    encoder.network.set_behaviour(0..5, Behaviour::NotAdmitting);
+    encoder.stream_for(5);
+    encoder.assert_lossless_finish();
+}

@@ -1,0 +1,206 @@
+//! Rotation, revocation, expiry and conflicts.
+
+use std::time::Duration;
+
+use gust_log::fixtures::{create_session_key, create_stream, derive_key};
+use gust_log::*;
+use gust_publisher::*;
+use gust_wire::*;
+
+use crate::encoder::Encoder;
+use crate::network::{TestNetwork, create_revocation, get_channel, get_identity};
+
+fn list_delegations(encoder: &Encoder) -> Vec<Signed<Delegation>> {
+    let mut delegations: Vec<_> = encoder
+        .parts
+        .iter()
+        .map(|part| part.header.delegation.clone())
+        .collect();
+    delegations.dedup();
+    delegations
+}
+
+/// The key has serial 5, and its range is given relative to the present.
+fn start_with_session_key(first_offset: i64, last_offset: i64) -> Encoder {
+    let network = TestNetwork::new(20, 5);
+    let [first, last] = [first_offset, last_offset]
+        .map(|offset| (network.now.unix_ms / 1000).saturating_add_signed(offset));
+    let key = create_session_key(&get_identity(), 5, first..=last);
+    Encoder::start_with(network, |config| {
+        config.credentials = Credentials::Session(key)
+    })
+}
+
+#[test]
+fn keys_rotate_with_adjacent_ranges_and_rising_serials() {
+    let mut encoder = Encoder::start_with(TestNetwork::new(20, 5), |config| {
+        config.key_lifetime = Duration::from_secs(3)
+    });
+    encoder.stream_for(12);
+    encoder.assert_lossless_finish();
+    let delegations = list_delegations(&encoder);
+    assert_eq!(delegations.len(), 4);
+    for pair in delegations.windows(2) {
+        assert_eq!(pair[0].last_sequence + 1, pair[1].first_sequence);
+        assert!(pair[0].serial < pair[1].serial && pair[0].session_key != pair[1].session_key);
+    }
+}
+
+#[test]
+fn a_requested_rotation_takes_effect_at_the_next_segment() {
+    let mut encoder = Encoder::start();
+    encoder.stream_for(3);
+    let sequence = encoder.publisher.status().head.unwrap().sequence;
+    encoder.publisher.rotate_key(encoder.read_clocks());
+    encoder.stream_for(3);
+    assert_eq!(
+        encoder
+            .publisher
+            .session_key()
+            .unwrap()
+            .delegation
+            .first_sequence,
+        sequence + 1
+    );
+    encoder.assert_lossless_finish();
+}
+
+#[test]
+fn the_identity_key_continues_above_a_floor_that_is_ahead_of_the_clock() {
+    let mut encoder = Encoder::start();
+    encoder.stream_for(3);
+    let floor = encoder.network.now.unix_ms + 86_400_000;
+    encoder.network.flood_record(create_revocation(floor));
+    encoder.stream_for(1);
+    let delegation = &encoder.parts.last().unwrap().header.delegation;
+    assert!(delegation.serial >= floor && delegation.revocation_floor == floor);
+    assert_eq!(encoder.finish_stream(), Some(Ok(())));
+}
+
+#[test]
+fn a_revocation_that_every_home_hides_is_learned_from_other_relays() {
+    let mut encoder = start_with_session_key(0, 100);
+    encoder.stream_for(3);
+    encoder
+        .network
+        .control
+        .apply_record(&create_revocation(6))
+        .unwrap();
+    encoder.stream_for(6);
+    assert_eq!(encoder.get_result(), Some(Err(PublishError::KeyRevoked)));
+}
+
+#[test]
+fn an_unusable_session_key_signs_nothing() {
+    let cases = [
+        (0, 100, 6, PublishError::KeyRevoked),
+        (0, 100, u64::MAX, PublishError::ChannelRetired),
+        (-100, -1, 1, PublishError::KeyExpired),
+        (
+            101,
+            200,
+            1,
+            PublishError::KeyNotYetValid { wait_seconds: 100 },
+        ),
+    ];
+    for (first_offset, last_offset, floor, expected) in cases {
+        let mut encoder = start_with_session_key(first_offset, last_offset);
+        encoder.network.flood_record(create_revocation(floor));
+        encoder.stream_for(3);
+        assert_eq!(encoder.get_result(), Some(Err(expected)));
+        assert!(encoder.parts.is_empty());
+    }
+}
+
+#[test]
+fn an_expiring_session_key_warns_then_signs_the_end_marker() {
+    let mut encoder = start_with_session_key(0, 65);
+    encoder.run_for(Duration::from_secs(70));
+    assert_eq!(
+        encoder.list_warnings(),
+        [PublisherWarning::KeyExpiring {
+            remaining_seconds: 60
+        }]
+    );
+    assert_eq!(encoder.get_result(), Some(Err(PublishError::KeyExpired)));
+    let last = &encoder.parts.last().unwrap().header;
+    assert!(last.flags.is_end);
+    assert_eq!(
+        encoder.publisher.status().saved_through,
+        Some(last.position.sequence)
+    );
+}
+
+#[test]
+fn forged_revocations_and_headers_change_nothing() {
+    let mut encoder = Encoder::start();
+    encoder.stream_for(3);
+    let forger = derive_key("forger", 0);
+    let revocation = Signed::sign(
+        Revocation {
+            channel: get_channel(),
+            floor: u64::MAX,
+        },
+        &forger,
+    );
+    encoder.network.send_to_publisher(
+        1,
+        ControlMessage::Records(vec![ControlRecord::Revocation(revocation)]),
+    );
+    let mut header = encoder.parts.last().unwrap().header.clone();
+    header.record = Signed::sign(
+        PartHeader {
+            length: 1,
+            ..header.content().clone()
+        },
+        &forger,
+    );
+    encoder
+        .network
+        .send_to_publisher(2, LiveMessage::Witness(header));
+    encoder.stream_for(3);
+    encoder.assert_lossless_finish();
+    assert_eq!(
+        (list_delegations(&encoder).len(), encoder.list_warnings()),
+        (1, vec![])
+    );
+}
+
+#[test]
+fn the_streamer_is_told_once_of_a_foreign_header_and_of_a_conflict() {
+    let mut encoder = Encoder::start();
+    encoder.stream_for(3);
+    let own = encoder.parts[0].header.clone();
+    encoder
+        .network
+        .send_from_homes(LiveMessage::Witness(own.clone()));
+    encoder.stream_for(1);
+    assert_eq!(encoder.list_warnings(), []);
+    let (position, serial) = (own.position, own.serial());
+    let rival = create_stream(
+        encoder.publisher.session_key().unwrap(),
+        position.sequence..=position.sequence,
+        1,
+    )
+    .remove(0)
+    .header;
+    encoder
+        .network
+        .send_from_homes(LiveMessage::Witness(rival.clone()));
+    encoder
+        .network
+        .flood_record(ControlRecord::Conflict(ConflictProof {
+            first: own,
+            second: rival,
+        }));
+    encoder.stream_for(1);
+    assert_eq!(
+        encoder.list_warnings(),
+        [
+            PublisherWarning::ForeignHeader { serial, position },
+            PublisherWarning::Compromised {
+                sequence: position.sequence
+            }
+        ]
+    );
+}

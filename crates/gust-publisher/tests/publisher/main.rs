@@ -1,0 +1,11 @@
+//! Tests of the publisher and the submitter against scripted relays, in virtual time.
+
+mod delivery;
+mod encoder;
+mod keys;
+mod network;
+mod relay;
+mod restart;
+mod saving;
+mod segments;
+mod submit;

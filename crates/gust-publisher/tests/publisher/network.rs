@@ -1,0 +1,255 @@
+//! Virtual time and connections between one client and the scripted relays.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use gust_log::fixtures::{create_relay, derive_key};
+use gust_log::*;
+use gust_wire::*;
+
+use crate::relay::{Behaviour, ScriptedRelay};
+
+pub const ONE_WAY_DELAY: Duration = Duration::from_millis(20);
+
+pub fn get_identity() -> SecretKey {
+    derive_key("identity", 0)
+}
+
+pub fn get_channel() -> ChannelId {
+    get_identity().public_key().into()
+}
+
+pub fn create_revocation(floor: u64) -> ControlRecord {
+    ControlRecord::Revocation(Signed::sign(
+        Revocation {
+            channel: get_channel(),
+            floor,
+        },
+        &get_identity(),
+    ))
+}
+
+pub enum Event {
+    ToClient(Input),
+    ToRelay(ConnectionId, Message),
+    /// A relay receives a part from another relay.
+    Swap(usize, Part),
+    /// A relay's failover timer for an announced part expires.
+    Overdue(ConnectionId, Position),
+}
+
+pub struct TestNetwork {
+    /// True time.
+    pub now: Now,
+    /// In the channel's storage order.
+    pub relays: Vec<ScriptedRelay>,
+    pub control: ChannelControl,
+    pub connections: BTreeMap<ConnectionId, usize>,
+    pub uplink_bytes_per_second: u64,
+    /// Every message that the client has sent.
+    pub sent_messages: Vec<Message>,
+    uplink_free_at: Instant,
+    events: BTreeMap<(Instant, u64), Event>,
+    event_count: u64,
+}
+
+impl TestNetwork {
+    pub fn new(relay_count: u64, domain_count: u64) -> Self {
+        let create_advertisement = |index| {
+            create_relay(
+                &derive_key("authority", 0),
+                index,
+                &format!("d{}", index % domain_count),
+                100,
+            )
+            .1
+        };
+        let roster: Vec<_> = (0..relay_count).map(create_advertisement).collect();
+        let keys: Vec<_> = roster
+            .iter()
+            .map(|relay| RankKey::from(relay.certificate.content()))
+            .collect();
+        let order = compute_storage_order(get_channel(), &keys, roster.len());
+        Self {
+            now: Now {
+                instant: Instant::from_micros(86_400_000_000),
+                unix_ms: 1_800_000_000_300,
+            },
+            relays: order
+                .iter()
+                .map(|&index| ScriptedRelay::new(roster[index].clone()))
+                .collect(),
+            control: ChannelControl::new(get_channel()),
+            connections: BTreeMap::new(),
+            uplink_bytes_per_second: 100_000_000,
+            sent_messages: Vec::new(),
+            uplink_free_at: Instant::default(),
+            events: BTreeMap::new(),
+            event_count: 0,
+        }
+    }
+
+    /// The bootstrap relays are the last five of the storage order.
+    pub fn to_description(&self) -> Network {
+        Network {
+            authorities: [derive_key("authority", 0).public_key()].into(),
+            admission: Admission::Open,
+            bootstrap: self
+                .relays
+                .iter()
+                .rev()
+                .take(5)
+                .map(|relay| Contact::from_relay(&relay.advertisement))
+                .collect(),
+        }
+    }
+
+    pub fn set_behaviour(
+        &mut self,
+        indices: impl IntoIterator<Item = usize>,
+        behaviour: Behaviour,
+    ) {
+        indices
+            .into_iter()
+            .for_each(|index| self.relays[index].behaviour = behaviour);
+    }
+
+    pub fn count_sent_bytes(&self) -> usize {
+        self.sent_messages.iter().map(measure_frame).sum()
+    }
+
+    pub fn count_copies(&self, position: Position) -> usize {
+        self.relays
+            .iter()
+            .filter(|relay| relay.parts.contains_key(&position))
+            .count()
+    }
+
+    pub fn flood_record(&mut self, record: ControlRecord) {
+        self.control.apply_record(&record).unwrap();
+        self.send_from_homes(ControlMessage::Records(vec![record]));
+    }
+
+    pub fn send_from_homes(&mut self, message: impl Into<Message> + Clone) {
+        (0..self.relays.len()).for_each(|index| self.send_to_publisher(index, message.clone()));
+    }
+
+    pub fn send_to_publisher(&mut self, index: usize, message: impl Into<Message>) {
+        if let Some(connection) = self.relays[index].publisher {
+            self.send_reply(connection, message);
+        }
+    }
+
+    pub fn send_reply(&mut self, connection: ConnectionId, message: impl Into<Message>) {
+        self.schedule_event(
+            ONE_WAY_DELAY,
+            Event::ToClient(Input::Message {
+                connection,
+                message: message.into(),
+            }),
+        );
+    }
+
+    pub fn schedule_event(&mut self, delay: Duration, event: Event) {
+        self.event_count += 1;
+        self.events
+            .insert((self.now.instant + delay, self.event_count), event);
+    }
+
+    /// Drops the client's connections and the messages on them.
+    pub fn disconnect_client(&mut self) {
+        self.connections.clear();
+        self.events
+            .retain(|_, event| matches!(event, Event::Swap(..)));
+        self.relays
+            .iter_mut()
+            .for_each(|relay| relay.publisher = None);
+    }
+
+    /// Executes the commands of `node`, and advances to its next input or to `deadline`.
+    pub fn poll_input(&mut self, node: &mut impl Node, deadline: Instant) -> Option<Input> {
+        while let Some(command) = node.poll_command() {
+            self.execute_command(command);
+        }
+        while let Some(entry) = self
+            .events
+            .first_entry()
+            .filter(|entry| entry.key().0 <= deadline)
+        {
+            let ((instant, _), event) = entry.remove_entry();
+            self.advance_to(instant);
+            match event {
+                Event::ToClient(input) if self.connections.contains_key(&input.connection()) => {
+                    return Some(input);
+                }
+                Event::ToClient(_) => {}
+                Event::ToRelay(connection, message) => self.handle_message(connection, message),
+                Event::Swap(index, part) => self.receive_live_part(index, part, true),
+                Event::Overdue(connection, position) => {
+                    self.request_overdue_part(connection, position)
+                }
+            }
+        }
+        self.advance_to(deadline);
+        None
+    }
+
+    pub fn advance_to(&mut self, instant: Instant) {
+        let instant = instant.max(self.now.instant);
+        self.now.unix_ms += instant.as_micros() / 1000 - self.now.instant.as_micros() / 1000;
+        self.now.instant = instant;
+    }
+
+    fn execute_command(&mut self, command: Command) {
+        match command {
+            Command::Connect {
+                connection,
+                contact,
+            } => self.open_connection(connection, &contact),
+            Command::Send {
+                connection,
+                message,
+                ..
+            } => {
+                let transfer_micros =
+                    measure_frame(&message) as u64 * 1_000_000 / self.uplink_bytes_per_second;
+                self.uplink_free_at = self.uplink_free_at.max(self.now.instant)
+                    + Duration::from_micros(transfer_micros);
+                self.sent_messages.push(message.clone());
+                self.schedule_event(
+                    self.uplink_free_at - self.now.instant + ONE_WAY_DELAY,
+                    Event::ToRelay(connection, message),
+                );
+            }
+            Command::Close { connection } => drop(self.connections.remove(&connection)),
+            Command::Broadcast { .. } => panic!("clients do not broadcast"),
+        }
+    }
+
+    fn open_connection(&mut self, connection: ConnectionId, contact: &Contact) {
+        let index = self
+            .relays
+            .iter()
+            .position(|relay| relay.advertisement.address == contact.address)
+            .unwrap();
+        self.connections.insert(connection, index);
+        let relay = &self.relays[index];
+        if relay.behaviour != Behaviour::Silent {
+            let welcome = Welcome {
+                advertisement: relay.advertisement.clone(),
+                unix_ms: self
+                    .now
+                    .unix_ms
+                    .saturating_add_signed(relay.clock_offset_ms),
+            };
+            self.schedule_event(
+                ONE_WAY_DELAY,
+                Event::ToClient(Input::Connected {
+                    connection,
+                    peer: contact.id,
+                }),
+            );
+            self.send_reply(connection, SessionMessage::Welcome(welcome));
+        }
+    }
+}

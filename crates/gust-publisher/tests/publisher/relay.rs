@@ -1,0 +1,278 @@
+//! Scripted relays: the relay side of the protocol, with switchable faults.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use gust_log::fixtures::derive_key;
+use gust_log::*;
+use gust_wire::*;
+
+use crate::network::{Event, ONE_WAY_DELAY, TestNetwork, get_channel};
+
+const FAILOVER_TIMEOUT: Duration = Duration::from_millis(300);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Behaviour {
+    Honest,
+    /// Paused or cut off: connections stay open, and nothing is answered.
+    Silent,
+    /// Acknowledges parts and forwards none.
+    Withhold,
+    /// Forwards parts only to other colluders.
+    Collude,
+    /// Forwards parts a second late.
+    Delay,
+    /// Requests every part from the publisher, repeatedly.
+    RequestAll,
+    DiskFull,
+    OmitReceipts,
+    ForgeReceipts,
+    NotAdmitting,
+}
+
+pub struct ScriptedRelay {
+    pub advertisement: Advertisement,
+    pub behaviour: Behaviour,
+    pub clock_offset_ms: i64,
+    pub publisher: Option<ConnectionId>,
+    /// Each part with its arrival time in Unix milliseconds.
+    pub parts: BTreeMap<Position, (Part, u64)>,
+}
+
+impl ScriptedRelay {
+    pub fn new(advertisement: Advertisement) -> Self {
+        Self {
+            advertisement,
+            behaviour: Behaviour::Honest,
+            clock_offset_ms: 0,
+            publisher: None,
+            parts: BTreeMap::new(),
+        }
+    }
+
+    fn get_head(&self) -> Option<SignedHeader> {
+        self.parts
+            .values()
+            .next_back()
+            .map(|(part, _)| part.header.clone())
+    }
+
+    fn sign_receipt(&self, last: Link) -> Signed<StorageReceipt> {
+        let index = self
+            .advertisement
+            .address
+            .trim_start_matches("relay-")
+            .trim_end_matches(":1");
+        let label = if self.behaviour == Behaviour::ForgeReceipts {
+            "forger"
+        } else {
+            "relay"
+        };
+        let receipt = StorageReceipt {
+            relay: self.advertisement.id(),
+            channel: get_channel(),
+            last,
+        };
+        Signed::sign(receipt, &derive_key(label, index.parse().unwrap()))
+    }
+}
+
+impl TestNetwork {
+    pub fn handle_message(&mut self, connection: ConnectionId, message: Message) {
+        let Some(index) = self.find_running_relay(connection) else {
+            return;
+        };
+        let (channel, behaviour) = (self.control.channel(), self.relays[index].behaviour);
+        let reply: Message = match message {
+            Message::Session(SessionMessage::GetRelays { query, count }) => {
+                let mut relays: Vec<_> = self
+                    .relays
+                    .iter()
+                    .map(|relay| relay.advertisement.clone())
+                    .collect();
+                if query == RelayQuery::Random {
+                    fastrand::Rng::with_seed(connection.0).shuffle(&mut relays);
+                }
+                relays.truncate(count.into());
+                SessionMessage::Relays {
+                    query,
+                    relays,
+                    is_synchronized: true,
+                }
+                .into()
+            }
+            Message::Session(SessionMessage::Ping) => SessionMessage::Pong {
+                unix_ms: self.now.unix_ms,
+            }
+            .into(),
+            Message::Control(ControlMessage::GetChannel(_)) => ControlMessage::Channel {
+                channel,
+                records: self.control.to_records(),
+                is_synchronized: true,
+            }
+            .into(),
+            Message::Control(ControlMessage::Submit(record))
+                if behaviour == Behaviour::NotAdmitting =>
+            {
+                ControlMessage::Refused {
+                    key: record.key(),
+                    reason: SubmitRefusal::NotAdmitted,
+                }
+                .into()
+            }
+            Message::Control(ControlMessage::Submit(record)) => ControlMessage::Stored {
+                key: record.key(),
+                version: record.version(),
+            }
+            .into(),
+            Message::Ingest(IngestMessage::Publish(_)) if behaviour == Behaviour::NotAdmitting => {
+                IngestMessage::Refused {
+                    channel,
+                    reason: ReferralReason::NotAdmitted,
+                }
+                .into()
+            }
+            Message::Ingest(IngestMessage::Publish(_)) => {
+                self.relays[index].publisher = Some(connection);
+                IngestMessage::Accepted {
+                    channel,
+                    head: self.relays[index].get_head(),
+                }
+                .into()
+            }
+            Message::Live(LiveMessage::Subscribe(Subscription { mode, .. })) => {
+                let honest = self
+                    .relays
+                    .iter()
+                    .filter(|relay| relay.behaviour == Behaviour::Honest);
+                let head = honest
+                    .filter_map(ScriptedRelay::get_head)
+                    .max_by_key(|head| head.position);
+                LiveMessage::Subscribed {
+                    channel,
+                    mode,
+                    head,
+                }
+                .into()
+            }
+            Message::Live(LiveMessage::Part(part)) => {
+                return self.receive_live_part(index, part, false);
+            }
+            Message::Live(LiveMessage::Header(header)) if behaviour == Behaviour::RequestAll => {
+                LiveMessage::GetParts {
+                    channel,
+                    first: Position::default(),
+                    last: header.position,
+                }
+                .into()
+            }
+            Message::Live(LiveMessage::Header(header)) => {
+                return self.schedule_event(
+                    FAILOVER_TIMEOUT,
+                    Event::Overdue(connection, header.position),
+                );
+            }
+            Message::Archive(ArchiveMessage::Store { part, is_final }) => {
+                let sequence = part.header.position.sequence;
+                self.insert_part(index, part);
+                if is_final {
+                    self.acknowledge_segment(index, sequence, true);
+                }
+                return;
+            }
+            _ => return,
+        };
+        self.send_reply(connection, reply);
+    }
+
+    pub fn request_overdue_part(&mut self, connection: ConnectionId, position: Position) {
+        if self
+            .find_running_relay(connection)
+            .is_some_and(|index| !self.relays[index].parts.contains_key(&position))
+        {
+            self.send_reply(
+                connection,
+                LiveMessage::GetParts {
+                    channel: self.control.channel(),
+                    first: position,
+                    last: position,
+                },
+            );
+        }
+    }
+
+    pub fn receive_live_part(&mut self, index: usize, part: Part, is_swapped: bool) {
+        let (behaviour, position) = (self.relays[index].behaviour, part.header.position);
+        if behaviour == Behaviour::Silent
+            || is_swapped && behaviour == Behaviour::RequestAll
+            || self.control.is_revoked(part.header.serial())
+        {
+            return;
+        }
+        self.insert_part(index, part.clone());
+        self.send_to_publisher(
+            index,
+            IngestMessage::Received {
+                channel: part.header.channel,
+                position,
+            },
+        );
+        self.acknowledge_segment(index, position.sequence, false);
+        let delay = match behaviour {
+            _ if is_swapped => return,
+            Behaviour::Withhold => return,
+            Behaviour::Delay => Duration::from_secs(1),
+            _ => ONE_WAY_DELAY,
+        };
+        for other in (0..self.relays.len()).filter(|&other| other != index) {
+            let is_excluded =
+                behaviour == Behaviour::Collude && self.relays[other].behaviour != behaviour;
+            if !is_excluded
+                && self.relays[other]
+                    .publisher
+                    .is_some_and(|connection| self.connections.contains_key(&connection))
+            {
+                self.schedule_event(delay, Event::Swap(other, part.clone()));
+            }
+        }
+    }
+
+    pub fn insert_part(&mut self, index: usize, part: Part) {
+        ChannelVerifier::new(self.control.channel())
+            .verify_part(part.clone())
+            .unwrap();
+        self.relays[index]
+            .parts
+            .entry(part.header.position)
+            .or_insert((part, self.now.unix_ms));
+    }
+
+    fn acknowledge_segment(&mut self, index: usize, sequence: u64, is_final: bool) {
+        let relay = &self.relays[index];
+        let parts: Vec<_> = relay
+            .parts
+            .range(Position::new(sequence, 0)..Position::new(sequence + 1, 0))
+            .collect();
+        let (position, (last, _)) = parts[parts.len() - 1];
+        if usize::from(position.part) + 1 != parts.len() || !(is_final || last.header.flags.is_last)
+        {
+            return;
+        }
+        let message = match relay.behaviour {
+            Behaviour::OmitReceipts => return,
+            Behaviour::DiskFull => ArchiveMessage::StoreRefused {
+                channel: last.header.channel,
+                sequence,
+            },
+            _ => ArchiveMessage::Receipt(relay.sign_receipt(last.header.link())),
+        };
+        self.send_to_publisher(index, message);
+    }
+
+    fn find_running_relay(&self, connection: ConnectionId) -> Option<usize> {
+        self.connections
+            .get(&connection)
+            .copied()
+            .filter(|&index| self.relays[index].behaviour != Behaviour::Silent)
+    }
+}

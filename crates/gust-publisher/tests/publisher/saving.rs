@@ -1,0 +1,164 @@
+//! Receipts and the spool.
+
+use std::collections::BTreeSet;
+
+use gust_publisher::*;
+
+use crate::delivery::measure_stream;
+use crate::encoder::Encoder;
+use crate::network::TestNetwork;
+use crate::relay::Behaviour;
+
+fn list_saved(encoder: &Encoder) -> Vec<(u64, &[Receipt])> {
+    encoder
+        .events
+        .iter()
+        .filter_map(|event| match event {
+            PublisherEvent::Saved { last, receipts } => {
+                Some((last.position.sequence, &receipts[..]))
+            }
+            _ => None,
+        })
+        .collect()
+}
+
+#[test]
+fn homes_that_do_not_store_are_replaced_at_no_lasting_cost() {
+    for behaviour in [
+        Behaviour::DiskFull,
+        Behaviour::OmitReceipts,
+        Behaviour::ForgeReceipts,
+    ] {
+        for faulty_count in [1, 3, 5] {
+            let mut encoder = Encoder::start();
+            encoder.network.set_behaviour(0..faulty_count, behaviour);
+            encoder.stream_for(15);
+            let (_, copy_count) = measure_stream(&mut encoder, 10);
+            assert!(
+                copy_count < 1.5,
+                "{faulty_count} x {behaviour:?}: {copy_count} copies"
+            );
+            assert!(encoder.publisher.status().unsaved_segment_count <= 2);
+            encoder.assert_lossless_finish();
+            let saved = list_saved(&encoder);
+            assert_eq!(
+                saved.len(),
+                encoder
+                    .parts
+                    .iter()
+                    .filter(|part| part.header.flags.is_last)
+                    .count()
+            );
+            for (_, receipts) in saved {
+                assert_eq!(
+                    receipts
+                        .iter()
+                        .map(|receipt| &receipt.domain)
+                        .collect::<BTreeSet<_>>()
+                        .len(),
+                    3
+                );
+                assert!(receipts.iter().all(|receipt| {
+                    receipt
+                        .record
+                        .verify_signature(receipt.record.relay)
+                        .is_ok()
+                }));
+            }
+        }
+    }
+}
+
+#[test]
+fn with_two_domains_the_stream_outlasts_the_spool_and_is_reported_as_not_saved() {
+    let mut encoder = Encoder::start_with(TestNetwork::new(8, 2), |config| {
+        config.max_spool_bytes = 3_000_000
+    });
+    encoder.stream_for(30);
+    let status = encoder.publisher.status();
+    assert_eq!(
+        (status.published_bytes, status.saved_through),
+        (encoder.input.len() as u64, None)
+    );
+    assert!(matches!(
+        encoder.list_warnings()[..],
+        [PublisherWarning::NotSaved { .. }]
+    ));
+    assert!(matches!(
+        encoder.finish_stream(),
+        Some(Err(PublishError::NotSaved {
+            segment_count: 29..=31
+        }))
+    ));
+}
+
+#[test]
+fn the_spool_survives_an_outage_and_a_restart() {
+    for is_restarted in [false, true] {
+        let mut encoder = Encoder::start();
+        encoder.network.uplink_bytes_per_second = 1_500_000;
+        encoder.stream_for(4);
+        let saved_through = encoder.publisher.status().saved_through;
+        encoder.network.set_behaviour(0..20, Behaviour::Silent);
+        encoder.stream_for(30);
+        assert_eq!(encoder.publisher.status().saved_through, saved_through);
+        assert!(
+            encoder
+                .list_warnings()
+                .contains(&PublisherWarning::Unreachable)
+        );
+        if is_restarted {
+            encoder.restart_publisher();
+        }
+        encoder.network.set_behaviour(0..20, Behaviour::Honest);
+        encoder.stream_for(7);
+        let (first_index, deadline_ms) = (encoder.parts.len(), encoder.network.now.unix_ms + 1000);
+        encoder.stream_for(5);
+        let position = encoder.parts[first_index].header.position;
+        assert!(
+            encoder.network.relays[0].parts[&position].1 < deadline_ms,
+            "the backlog delays live parts"
+        );
+        encoder.assert_lossless_finish();
+    }
+}
+
+#[test]
+fn a_full_spool_pauses_input_and_drops_nothing() {
+    let mut encoder = Encoder::start_with(TestNetwork::new(20, 5), |config| {
+        config.max_spool_bytes = 2_000_000
+    });
+    encoder.stream_for(4);
+    encoder.network.set_behaviour(0..20, Behaviour::Silent);
+    encoder.stream_for(60);
+    assert!(!encoder.publisher.is_accepting_input());
+    assert!(encoder.publisher.status().spool_bytes < 2_100_000);
+    assert!(
+        encoder
+            .list_warnings()
+            .contains(&PublisherWarning::SpoolFull)
+    );
+    encoder.network.set_behaviour(0..20, Behaviour::Honest);
+    encoder.assert_lossless_finish();
+}
+
+#[test]
+fn a_lost_spool_file_is_reported_and_fails_the_run() {
+    let mut encoder = Encoder::start();
+    encoder.stream_for(4);
+    encoder.network.set_behaviour(0..20, Behaviour::Silent);
+    encoder.stream_for(10);
+    let sequence = encoder.publisher.status().head.unwrap().sequence - 8;
+    encoder
+        .disk
+        .execute_request(DiskRequest::RemoveSegment(sequence));
+    encoder.network.set_behaviour(0..20, Behaviour::Honest);
+    assert_eq!(
+        encoder.finish_stream(),
+        Some(Err(PublishError::NotSaved { segment_count: 1 }))
+    );
+    assert!(encoder.events.contains(&PublisherEvent::Abandoned {
+        sequence,
+        reason: AbandonReason::Unreadable
+    }));
+}

@@ -1,0 +1,116 @@
+//! Submission of records and raid notices.
+
+use std::time::Duration;
+
+use gust_log::RaidNotice;
+use gust_log::fixtures::{create_relay, create_session_key, derive_key};
+use gust_publisher::*;
+use gust_wire::*;
+
+use crate::network::{TestNetwork, create_revocation, get_channel, get_identity};
+use crate::relay::Behaviour;
+
+fn run_node(network: &mut TestNetwork, node: &mut impl Node, seconds: u64) {
+    let deadline = network.now.instant + Duration::from_secs(seconds);
+    while let Some(timeout) = node.poll_timeout().filter(|&timeout| timeout < deadline) {
+        match network.poll_input(node, timeout) {
+            Some(input) => node.handle_input(network.now, input),
+            None => node.handle_timeout(network.now),
+        }
+    }
+}
+
+fn run_submitter(network: &mut TestNetwork, seconds: u64) -> Submitter {
+    let mut submitter = Submitter::new(
+        network.now,
+        &network.to_description(),
+        create_revocation(5),
+        1,
+    );
+    run_node(network, &mut submitter, seconds);
+    submitter
+}
+
+#[test]
+fn one_reachable_bootstrap_relay_leads_to_three_domains() {
+    let mut network = TestNetwork::new(20, 5);
+    network.set_behaviour(15..19, Behaviour::Silent);
+    assert!(
+        run_submitter(&mut network, 2)
+            .result()
+            .unwrap()
+            .unwrap()
+            .domain_count
+            >= 3
+    );
+}
+
+#[test]
+fn submission_waits_for_the_third_domain() {
+    let mut network = TestNetwork::new(30, 3);
+    let indices: Vec<_> = (0..30)
+        .filter(|&index| &**network.relays[index].advertisement.domain() == "d2")
+        .collect();
+    network.set_behaviour(indices.clone(), Behaviour::Silent);
+    let mut submitter = run_submitter(&mut network, 20);
+    assert_eq!(
+        (submitter.result(), submitter.progress().domain_count),
+        (None, 2)
+    );
+    network.set_behaviour(indices, Behaviour::Honest);
+    run_node(&mut network, &mut submitter, 3);
+    assert_eq!(submitter.result().unwrap().unwrap().domain_count, 3);
+}
+
+#[test]
+fn self_certified_domains_do_not_count() {
+    let mut network = TestNetwork::new(5, 5);
+    for (index, relay) in network.relays.iter_mut().enumerate() {
+        relay.advertisement = create_relay(
+            &derive_key("forger", 0),
+            index as u64,
+            &format!("d{index}"),
+            100,
+        )
+        .1;
+    }
+    assert_eq!(
+        run_submitter(&mut network, 5).progress(),
+        SubmitProgress::default()
+    );
+}
+
+#[test]
+fn a_small_or_refusing_network_fails_at_once() {
+    let mut network = TestNetwork::new(6, 2);
+    let progress = SubmitProgress {
+        relay_count: 6,
+        domain_count: 2,
+    };
+    assert_eq!(
+        run_submitter(&mut network, 1).result(),
+        Some(Err(SubmitError::TooFewDomains(progress)))
+    );
+    let mut network = TestNetwork::new(20, 5);
+    network.set_behaviour(0..20, Behaviour::NotAdmitting);
+    assert_eq!(
+        run_submitter(&mut network, 1).result(),
+        Some(Err(SubmitError::Refused(SubmitRefusal::NotAdmitted)))
+    );
+}
+
+#[test]
+fn a_raid_notice_reaches_the_homes_that_answer() {
+    let mut network = TestNetwork::new(20, 5);
+    network.set_behaviour([0], Behaviour::Silent);
+    let key = create_session_key(&get_identity(), 1, 1..=1);
+    let notice = key.sign_record(RaidNotice {
+        channel: get_channel(),
+        delegation_hash: key.delegation.hash(),
+        sequence: 1,
+        target: derive_key("target", 0).public_key().into(),
+    });
+    let mut sender = RaidSender::new(network.now, &network.to_description(), notice, 1);
+    run_node(&mut network, &mut sender, 5);
+    assert_eq!((sender.is_finished(), sender.delivered_count()), (true, 9));
+}
