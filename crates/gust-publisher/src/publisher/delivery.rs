@@ -8,7 +8,7 @@ use gust_log::{HOME_COUNT, Link, Part, Position, RelayId, SignedHeader};
 use gust_wire::{ConnectionId, Instant, LiveMessage, Outbox, Priority};
 use smallvec::SmallVec;
 
-use super::homes::{ACKNOWLEDGEMENT_TIMEOUT, Home, Homes};
+use super::homes::{ACKNOWLEDGEMENT_TIMEOUT, Home, Homes, SUBSTITUTE_PENALTY};
 
 /// Older parts can no longer play live. They reach the relays from the spool instead.
 const PART_LIFETIME: Duration = Duration::from_secs(5);
@@ -224,8 +224,8 @@ impl Delivery {
         }
         let best = homes.iter_responsive(now).min_by_key(|home| {
             let handshake = home.accepted_at.unwrap_or(now) - home.opened_at;
-            // The homes do not subscribe to a substitute until they miss parts.
-            let penalty = home.fault_count + 2 * u32::from(home.rank >= HOME_COUNT);
+            let penalty =
+                home.fault_count + SUBSTITUTE_PENALTY * u32::from(home.rank >= HOME_COUNT);
             (
                 penalty,
                 handshake.as_millis() / HANDSHAKE_STEP_MS,

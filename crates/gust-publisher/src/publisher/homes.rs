@@ -29,6 +29,9 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// Homes added when the stream does not reach other relays, and how long they stay.
 const EXTRA_HOME_STEP: usize = 2;
 const EXTRA_HOME_DURATION: Duration = Duration::from_secs(600);
+/// Faults after which a substitute is preferred to a home as the push home. The homes do not
+/// subscribe to a substitute until they miss parts.
+pub(super) const SUBSTITUTE_PENALTY: u32 = 2;
 /// Challenges and header requests answered per second and home: three times what an honest home sends.
 const QUERY_RATE: u64 = 12;
 /// A home's requests count against the push home ten times, then once in this many seconds.
@@ -172,10 +175,13 @@ impl Homes {
             .count()
     }
 
-    /// Raises the number of homes, because the present ones do not pass the stream on.
+    /// Raises the number of homes, because the present ones do not pass the stream on. If the new
+    /// ones then have to request parts, the push moves straight to them.
     pub fn add_extra_homes(&mut self, now: Instant) {
         self.extra_count = (self.extra_count + EXTRA_HOME_STEP).min(HOME_COUNT);
         self.extra_until = now + EXTRA_HOME_DURATION;
+        self.iter_accepted_mut()
+            .for_each(|home| home.fault_count += SUBSTITUTE_PENALTY + 1);
     }
 
     /// Clears the failures of a relay that has stored a segment.

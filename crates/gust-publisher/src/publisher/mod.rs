@@ -36,7 +36,8 @@ use crate::{
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// The streamer is told after this long without a responsive home.
 const OUTAGE_WARNING_DELAY: Duration = Duration::from_secs(3);
-/// Time after the end marker in which segments may still gain their fourth and fifth copies.
+/// Time after the end marker or the latest receipt in which saved segments may still gain their
+/// fourth and fifth copies.
 const FINAL_COPY_TIMEOUT: Duration = Duration::from_secs(5);
 /// Refusals that show that the network, not only some operators, excludes the channel.
 const MAX_DENIAL_COUNT: usize = 2 * HOME_COUNT;
@@ -331,7 +332,7 @@ impl Publisher {
             return None;
         };
         let is_waiting = !self.spool.is_empty()
-            && (now - ended_at < FINAL_COPY_TIMEOUT
+            && (now - ended_at.max(self.spool.last_receipt_at()) < FINAL_COPY_TIMEOUT
                 || self
                     .spool
                     .can_make_progress(self.discovery.directory.domain_count()));

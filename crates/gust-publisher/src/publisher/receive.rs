@@ -92,8 +92,13 @@ impl Publisher {
             Message::Archive(ArchiveMessage::Receipt(receipt)) => {
                 let copy_count = HOME_COUNT.min(self.discovery.directory.order().len());
                 let relay = home.relay.id();
-                self.spool
-                    .handle_receipt(home, receipt, copy_count, &mut self.output)?;
+                self.spool.handle_receipt(
+                    now.instant,
+                    home,
+                    receipt,
+                    copy_count,
+                    &mut self.output,
+                )?;
                 self.homes.clear_backoff(relay);
                 self.start_offers(now.instant);
             }

@@ -104,6 +104,7 @@ pub(super) struct Spool {
     highest_saved: Option<u64>,
     /// Unrevoked segments that left the spool without being saved.
     lost_count: usize,
+    last_receipt_at: Instant,
     has_warned: bool,
 }
 
@@ -128,6 +129,7 @@ impl Spool {
             max_bytes,
             highest_saved: None,
             lost_count: 0,
+            last_receipt_at: now,
             has_warned: false,
         }
     }
@@ -142,6 +144,10 @@ impl Spool {
 
     pub fn is_empty(&self) -> bool {
         self.segments.is_empty()
+    }
+
+    pub fn last_receipt_at(&self) -> Instant {
+        self.last_receipt_at
     }
 
     pub fn lost_count(&self) -> usize {
@@ -198,6 +204,7 @@ impl Spool {
     /// Records a receipt. The segment leaves the spool once it is saved with `copy_count` copies.
     pub fn handle_receipt(
         &mut self,
+        now: Instant,
         home: &Home,
         record: Signed<StorageReceipt>,
         copy_count: usize,
@@ -214,6 +221,7 @@ impl Spool {
             return Ok(());
         };
         record.verify_signature(record.relay)?;
+        self.last_receipt_at = now;
         self.offers
             .retain(|offer| (offer.sequence, offer.connection) != (sequence, home.connection));
         let receipt = Receipt {
