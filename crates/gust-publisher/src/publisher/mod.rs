@@ -262,9 +262,9 @@ impl Publisher {
         }
         self.spool
             .handle_tick(now, &mut self.homes, &mut self.output);
+        self.start_offers(now);
         self.spool
             .evict_segments(now, &self.homes, &mut self.output);
-        self.start_offers(now);
     }
 
     /// Runs the tick in this step, because the set of usable relays has changed.

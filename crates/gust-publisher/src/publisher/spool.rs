@@ -330,7 +330,9 @@ impl Spool {
 
     /// Starts offers, first those that add a domain to an unsaved segment, oldest first.
     pub fn start_offers(&mut self, now: Instant, homes: &Homes, output: &mut Output) {
-        for needs_domain in [true, false] {
+        // Only a fifth receipt frees space, so a filling spool completes its oldest segments first.
+        let has_space = self.byte_count <= self.max_bytes / 2;
+        for needs_domain in [has_space, !has_space] {
             for (&sequence, segment) in &self.segments {
                 if !segment.is_overdue || now < segment.retry_at || needs_domain && segment.is_saved
                 {
@@ -359,8 +361,8 @@ impl Spool {
         }
     }
 
-    /// Makes room by removing saved segments, then segments that some relay holds and that no home
-    /// in reach can save. The only copy of a segment is never removed.
+    /// Makes room by removing saved segments that are gaining no further copy, then segments that
+    /// some relay holds and that no home in reach can save. The only copy is never removed.
     pub fn evict_segments(&mut self, now: Instant, homes: &Homes, output: &mut Output) {
         while self.is_full() {
             let is_stranded = |segment: &Segment| {
@@ -376,7 +378,11 @@ impl Spool {
             let is_settled = homes
                 .iter_responsive(now)
                 .any(|home| now - home.opened_at >= WARNING_DELAY);
-            let saved = self.segments.iter().find(|(_, segment)| segment.is_saved);
+            let saved = self.segments.iter().find(|(_, segment)| {
+                segment.is_saved
+                    && segment.is_overdue
+                    && (self.offers.is_empty() || segment.failure_count > 0)
+            });
             let victim = saved.or_else(|| {
                 self.segments
                     .iter()

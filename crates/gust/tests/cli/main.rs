@@ -2,3 +2,5 @@
 #![allow(dead_code, reason = "the harness precedes the tests that use it")]
 
 mod harness;
+mod key_files;
+mod publish;
