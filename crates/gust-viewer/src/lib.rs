@@ -2,6 +2,7 @@
 
 mod config;
 mod event;
+pub mod fetch;
 mod viewer;
 
 pub use config::{Playback, StartAt, ViewerConfig};

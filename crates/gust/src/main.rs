@@ -9,6 +9,7 @@ mod log_limit;
 mod options;
 mod process;
 mod shutdown;
+mod staged_output;
 mod submit;
 
 use std::io::IsTerminal;
@@ -40,6 +41,10 @@ enum Command {
     Watch(commands::watch::WatchArgs),
     /// Print a channel's verified state
     Status(commands::status::StatusArgs),
+    /// Save a range of segments as a self-contained recording
+    Fetch(commands::fetch::FetchArgs),
+    /// Verify a recording or a conflict proof
+    Verify(commands::verify::VerifyArgs),
     /// Set up, run and check a relay
     #[command(subcommand)]
     Relay(commands::relay::RelayCommand),
@@ -77,6 +82,8 @@ async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Raid(args) => commands::raid::run_raid(args).await,
         Command::Watch(args) => commands::watch::run_watch(args).await,
         Command::Status(args) => commands::status::run_status(args).await,
+        Command::Fetch(args) => commands::fetch::run_fetch(args).await,
+        Command::Verify(args) => commands::verify::run_verify(args).await,
         Command::Relay(command) => commands::relay::run_command(command).await,
         Command::Demo(options) => commands::demo::run_demo(options).await,
         Command::Network(command) => commands::network::run_network(command).await,

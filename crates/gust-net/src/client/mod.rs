@@ -1,10 +1,12 @@
 //! The asynchronous client library. `docs/client-library.md` introduces it.
 
+pub mod fetch;
 mod publish;
 mod state_directory;
 mod submit;
 mod watch;
 
+pub use fetch::Fetch;
 pub use publish::Publication;
 pub use state_directory::{OpenError, get_channel_directory};
 pub use submit::{DeliveryError, send_raid_notice, submit_record};

@@ -2,10 +2,12 @@
 
 pub mod cluster;
 pub mod demo;
+pub mod fetch;
 pub mod key;
 pub mod network;
 pub mod publish;
 pub mod raid;
 pub mod relay;
 pub mod status;
+pub mod verify;
 pub mod watch;

@@ -1,0 +1,71 @@
+//! Explains why sequences are absent.
+
+use gust_log::SignedHeader;
+
+use super::{MissingRange, MissingReason};
+
+/// What is known around a range that no relay supplied.
+pub(super) struct Evidence<'a> {
+    /// The last header before the range.
+    pub previous: Option<&'a SignedHeader>,
+    /// The first header after the range.
+    pub next: Option<&'a SignedHeader>,
+    pub retained_from_sequence: u64,
+    pub has_home_quorum: bool,
+}
+
+impl Evidence<'_> {
+    /// Returns the longest prefix of the inclusive range that is absent for one reason.
+    pub fn explain_range(&self, first_sequence: u64, last_sequence: u64) -> MissingRange {
+        let reason = self.explain_sequence(first_sequence);
+        let boundaries = [
+            Some(self.retained_from_sequence),
+            self.next.map(|next| next.broadcast.first_sequence),
+            self.next
+                .and_then(|next| next.previous)
+                .map(|link| link.position.sequence + 1),
+        ];
+        let changes = boundaries.into_iter().flatten().filter(|&sequence| {
+            sequence > first_sequence && self.explain_sequence(sequence) != reason
+        });
+        MissingRange {
+            first_sequence,
+            last_sequence: changes
+                .map(|sequence| sequence - 1)
+                .fold(last_sequence, u64::min),
+            reason,
+        }
+    }
+
+    /// Returns whether the publisher's signatures indicate that `sequence` is outside a broadcast.
+    pub fn is_outside_broadcast(&self, sequence: u64) -> bool {
+        match self.next {
+            Some(next) => next
+                .previous
+                .is_none_or(|link| link.position.sequence < sequence),
+            None => self.previous.is_some_and(|previous| previous.flags.is_end),
+        }
+    }
+
+    fn explain_sequence(&self, sequence: u64) -> MissingReason {
+        let backlink = self
+            .next
+            .and_then(|next| next.previous)
+            .map(|link| link.position.sequence);
+        let is_published = self.next.is_some_and(|next| {
+            sequence >= next.broadcast.first_sequence
+                || (next.is_broadcast_start() && backlink.is_some())
+        });
+        if backlink.is_some_and(|backlink| backlink < sequence) {
+            MissingReason::NeverPublished
+        } else if sequence < self.retained_from_sequence {
+            MissingReason::Expired
+        } else if !is_published
+            && (self.has_home_quorum || (self.next.is_some() && backlink.is_none()))
+        {
+            MissingReason::NeverPublished
+        } else {
+            MissingReason::Unreachable
+        }
+    }
+}

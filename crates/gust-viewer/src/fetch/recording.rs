@@ -1,0 +1,243 @@
+//! Recordings: self-contained files of signed parts. `docs/storage.md` specifies the format.
+
+use std::io::{self, ErrorKind, Read, Write};
+
+use gust_log::{
+    ChannelControl, ChannelId, ChannelVerifier, ControlRecord, Hash, Part, Position, Rejection,
+    SignedHeader, VerifiedPart,
+};
+use gust_wire::MAX_FRAME_LENGTH;
+use serde::{Deserialize, Serialize};
+
+use super::window::is_link_broken;
+
+/// The first bytes of a recording. The version follows.
+pub const RECORDING_MAGIC: &[u8; 8] = b"GUSTRECD";
+/// Version of the recording format.
+pub const RECORDING_VERSION: u8 = 1;
+
+#[derive(Serialize, Deserialize)]
+enum Entry {
+    Part(Part),
+    /// The channel's floor or proof, as known when the recording was made.
+    Control(ControlRecord),
+    /// The last entry. Its digest detects the loss of entries at either end of the chain.
+    End {
+        digest: Hash,
+    },
+}
+
+/// Why a recording is not valid. `offset` is that of the entry in the file.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the error messages document the variants")]
+pub enum RecordingError {
+    #[error(transparent)]
+    Io(io::Error),
+    #[error("the file is not a Gust recording")]
+    UnknownFormat,
+    #[error("recording format version {0} is unsupported; expected {RECORDING_VERSION}")]
+    UnsupportedVersion(u8),
+    #[error("the recording is truncated")]
+    Truncated,
+    #[error("the entry at byte {offset} is invalid: {reason}")]
+    InvalidEntry { offset: u64, reason: Rejection },
+    #[error("published parts are missing before part {0}")]
+    MissingParts(Position),
+}
+
+impl From<io::Error> for RecordingError {
+    fn from(error: io::Error) -> Self {
+        if error.kind() == ErrorKind::UnexpectedEof {
+            Self::Truncated
+        } else {
+            Self::Io(error)
+        }
+    }
+}
+
+/// Writes a recording.
+#[derive(Debug)]
+pub struct RecordingWriter<W> {
+    output: W,
+    digest: Hash,
+    buffer: Vec<u8>,
+}
+
+impl<W: Write> RecordingWriter<W> {
+    /// Writes the file header.
+    pub fn new(mut output: W) -> io::Result<Self> {
+        output.write_all(&[&RECORDING_MAGIC[..], &[RECORDING_VERSION]].concat())?;
+        Ok(Self {
+            output,
+            digest: Hash::default(),
+            buffer: Vec::new(),
+        })
+    }
+
+    /// Appends the next part.
+    pub fn write_part(&mut self, part: &Part) -> io::Result<()> {
+        self.write_entry(&Entry::Part(part.clone()))
+    }
+
+    /// Appends the channel's control `records` and the end entry, and returns the output.
+    pub fn finish(mut self, records: Vec<ControlRecord>) -> io::Result<W> {
+        for record in records {
+            self.write_entry(&Entry::Control(record))?;
+        }
+        self.write_entry(&Entry::End {
+            digest: self.digest,
+        })?;
+        self.output.flush()?;
+        Ok(self.output)
+    }
+
+    fn write_entry(&mut self, entry: &Entry) -> io::Result<()> {
+        encode_entry(entry, &mut self.buffer);
+        self.digest = extend_digest(self.digest, entry, &self.buffer);
+        self.output.write_all(&self.buffer)
+    }
+}
+
+/// Reads a recording, verifying every byte against the channel's identity key.
+#[derive(Debug)]
+pub struct RecordingReader<R> {
+    input: R,
+    offset: u64,
+    verifier: ChannelVerifier,
+    control: ChannelControl,
+    previous: Option<SignedHeader>,
+    digest: Hash,
+    buffer: Vec<u8>,
+    canonical_buffer: Vec<u8>,
+}
+
+impl<R: Read> RecordingReader<R> {
+    /// Reads the file header.
+    pub fn new(mut input: R, channel: ChannelId) -> Result<Self, RecordingError> {
+        let mut header = Vec::new();
+        input
+            .by_ref()
+            .take(RECORDING_MAGIC.len() as u64 + 1)
+            .read_to_end(&mut header)?;
+        match header.strip_prefix(RECORDING_MAGIC) {
+            Some([RECORDING_VERSION]) => {}
+            Some(&[version]) => return Err(RecordingError::UnsupportedVersion(version)),
+            _ => return Err(RecordingError::UnknownFormat),
+        }
+        Ok(Self {
+            input,
+            offset: header.len() as u64,
+            verifier: ChannelVerifier::new(channel),
+            control: ChannelControl::new(channel),
+            previous: None,
+            digest: Hash::default(),
+            buffer: Vec::new(),
+            canonical_buffer: Vec::new(),
+        })
+    }
+
+    /// Returns the next part, or `None` at the end entry. Whether its key is revoked is known
+    /// only at the end, from [`Self::into_control`].
+    pub fn read_part(&mut self) -> Result<Option<VerifiedPart>, RecordingError> {
+        loop {
+            let offset = self.offset;
+            let to_error = |reason| RecordingError::InvalidEntry { offset, reason };
+            let entry = self.read_entry()?.map_err(to_error)?;
+            let expected_digest = self.digest;
+            self.digest = extend_digest(self.digest, &entry, &self.buffer);
+            match entry {
+                Entry::Part(part) => {
+                    let part = self.verify_part(part).map_err(to_error)?;
+                    return match self.previous.replace(part.header.clone()) {
+                        previous if skips_parts(previous.as_ref(), &part.header) => {
+                            Err(RecordingError::MissingParts(part.header.position))
+                        }
+                        _ => Ok(Some(part)),
+                    };
+                }
+                Entry::Control(record) => {
+                    record
+                        .verify(&[])
+                        .and_then(|()| self.control.apply_record(&record))
+                        .map_err(to_error)?;
+                }
+                Entry::End { digest } if digest != expected_digest => {
+                    return Err(to_error(Rejection::Malformed(
+                        "the digest does not match the entries",
+                    )));
+                }
+                Entry::End { .. } if self.input.read(&mut [0])? > 0 => {
+                    return Err(to_error(Rejection::Malformed("data follows the end entry")));
+                }
+                Entry::End { .. } => return Ok(None),
+            }
+        }
+    }
+
+    /// Returns the revocation floor and conflict proof that the recording carries.
+    pub fn into_control(self) -> ChannelControl {
+        self.control
+    }
+
+    fn verify_part(&mut self, part: Part) -> Result<VerifiedPart, Rejection> {
+        let part = self.verifier.verify_part(part)?;
+        self.control
+            .apply_record(&ControlRecord::Delegation(part.header.delegation.clone()))?;
+        match &self.previous {
+            Some(previous) if part.header.position < previous.next_position() => {
+                Err(Rejection::Replayed)
+            }
+            Some(previous) if is_link_broken(previous, &part.header) => Err(Rejection::BrokenLink),
+            _ => Ok(part),
+        }
+    }
+
+    /// Only the canonical encoding is accepted, so that no byte of the file can change unnoticed.
+    fn read_entry(&mut self) -> io::Result<Result<Entry, Rejection>> {
+        let mut prefix = [0; 4];
+        self.input.read_exact(&mut prefix)?;
+        let length = u32::from_le_bytes(prefix) as usize;
+        if length > MAX_FRAME_LENGTH {
+            return Ok(Err(Rejection::Oversized));
+        }
+        self.buffer.resize(prefix.len() + length, 0);
+        self.buffer[..prefix.len()].copy_from_slice(&prefix);
+        self.input.read_exact(&mut self.buffer[prefix.len()..])?;
+        self.offset += self.buffer.len() as u64;
+        let entry = postcard::from_bytes_exact(&self.buffer[prefix.len()..])
+            .ok()
+            .filter(|entry| {
+                encode_entry(entry, &mut self.canonical_buffer);
+                self.canonical_buffer == self.buffer
+            });
+        Ok(entry.ok_or(Rejection::Malformed("the entry does not decode")))
+    }
+}
+
+/// Returns whether the backlink of `next` names a part that the recording omits.
+fn skips_parts(previous: Option<&SignedHeader>, next: &SignedHeader) -> bool {
+    match previous {
+        None => next.position.part > 0,
+        // A crashed publisher may have signed parts of its last segment that no relay received.
+        Some(previous) => next
+            .previous
+            .is_some_and(|link| link.position.sequence > previous.position.sequence),
+    }
+}
+
+/// Replaces the content of `buffer` with the length prefix and the encoding of `entry`.
+fn encode_entry(entry: &Entry, buffer: &mut Vec<u8>) {
+    buffer.resize(4, 0);
+    postcard::to_extend(entry, &mut *buffer)
+        .expect("entries contain only types that postcard encodes");
+    let length = buffer.len() as u32 - 4;
+    buffer[..4].copy_from_slice(&length.to_le_bytes());
+}
+
+fn extend_digest(digest: Hash, entry: &Entry, encoding: &[u8]) -> Hash {
+    let entry_hash = match entry {
+        Entry::Part(part) => part.header.hash(),
+        Entry::Control(_) | Entry::End { .. } => Hash::compute(encoding),
+    };
+    Hash::compute([digest.0, entry_hash.0].as_flattened())
+}

@@ -1,0 +1,251 @@
+//! Discovery of holders: bootstrap relays, then the homes, then further ranks and pointers.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use gust_log::{
+    Advertisement, HOME_COUNT, RankKey, Rejection, RelayId, SAVED_DOMAIN_COUNT,
+    compute_storage_order,
+};
+use gust_wire::{
+    Contact, ControlMessage, Instant, MAX_LISTING_LENGTH, Outbox, RelayQuery, SessionMessage,
+};
+
+use super::FetchConfig;
+use super::holder::{Holder, HolderState, Origin};
+
+/// Bootstrap relays asked at once. One honest answer reveals the true storage order.
+const BOOTSTRAP_COUNT: usize = 5;
+/// Ranks that a wide search asks. They include an old home unless the roster has grown tenfold.
+const WIDE_SEARCH_DEPTH: usize = 20;
+
+#[derive(Debug)]
+pub(super) struct Search {
+    pub config: FetchConfig,
+    pub holders: Vec<Holder>,
+    pub started_at: Instant,
+    /// The first sequence that was still needed when the search started.
+    pub first_sequence: u64,
+    pub is_wide: bool,
+    unused_bootstrap: Vec<Contact>,
+    relays: BTreeMap<RelayId, Advertisement>,
+    /// The storage order of `relays`.
+    order: Vec<Advertisement>,
+}
+
+impl Search {
+    pub fn new(now: Instant, mut config: FetchConfig, seed: u64) -> Self {
+        let mut unused_bootstrap = std::mem::take(&mut config.bootstrap);
+        unused_bootstrap.retain(|contact| contact.transport() == config.transport);
+        fastrand::Rng::with_seed(seed).shuffle(&mut unused_bootstrap);
+        Self {
+            first_sequence: *config.sequences.start(),
+            config,
+            holders: Vec::new(),
+            started_at: now,
+            is_wide: false,
+            unused_bootstrap,
+            relays: BTreeMap::new(),
+            order: Vec::new(),
+        }
+    }
+
+    /// Contacts the relays that the search now includes, and continues truncated listings.
+    pub fn send_requests(
+        &mut self,
+        now: Instant,
+        outbox: &mut Outbox,
+        remaining: &RangeInclusive<u64>,
+    ) {
+        while self
+            .holders
+            .iter()
+            .filter(|holder| holder.origin == Origin::Bootstrap && holder.is_usable())
+            .count()
+            < BOOTSTRAP_COUNT
+            && let Some(contact) = self.unused_bootstrap.pop()
+        {
+            self.add_holder(now, outbox, remaining, contact, Origin::Bootstrap);
+        }
+        let depth = if self.is_wide {
+            WIDE_SEARCH_DEPTH
+        } else {
+            HOME_COUNT
+        };
+        let ranked = self
+            .order
+            .iter()
+            .take(depth)
+            .map(|relay| (relay.clone(), Origin::StorageOrder))
+            .collect::<Vec<_>>();
+        for (relay, origin) in ranked.into_iter().chain(
+            self.take_pointers()
+                .into_iter()
+                .map(|relay| (relay, Origin::Pointer)),
+        ) {
+            if let Some(contact) = Contact::from_advertisement(&relay, self.config.transport)
+                .filter(|_| !self.config.is_pinned)
+            {
+                self.add_holder(now, outbox, remaining, contact, origin);
+            }
+        }
+        for holder in &mut self.holders {
+            while holder
+                .claims
+                .pop_front_if(|id| id.sequence < *remaining.start())
+                .is_some()
+            {}
+            if let HolderState::Truncated { next_sequence } = holder.state
+                && holder.claims.len() < MAX_LISTING_LENGTH / 2
+            {
+                holder.request_listing(
+                    now,
+                    outbox,
+                    self.config.channel,
+                    next_sequence,
+                    *remaining.end(),
+                );
+            }
+        }
+    }
+
+    /// Asks every relay again, the failed ones included, because listings age and relays return.
+    pub fn restart(&mut self, now: Instant, outbox: &mut Outbox, remaining: &RangeInclusive<u64>) {
+        (self.started_at, self.first_sequence) = (now, *remaining.start());
+        for holder in &mut self.holders {
+            if holder.state != HolderState::Banned && !holder.is_searching() {
+                query_holder(&self.config, now, outbox, remaining, holder);
+            }
+        }
+    }
+
+    pub fn add_relays(&mut self, relays: Vec<Advertisement>) -> Result<(), Rejection> {
+        for relay in relays.into_iter().take(WIDE_SEARCH_DEPTH) {
+            if self
+                .relays
+                .get(&relay.id())
+                .is_none_or(|known| known.serial < relay.serial)
+            {
+                relay.verify(&self.config.authorities)?;
+                self.relays.insert(relay.id(), relay);
+            }
+        }
+        let relays: Vec<_> = self.relays.values().collect();
+        let rank_keys: Vec<_> = relays
+            .iter()
+            .map(|relay| RankKey::from(relay.certificate.content()))
+            .collect();
+        let indices = compute_storage_order(self.config.channel, &rank_keys, WIDE_SEARCH_DEPTH);
+        self.order = indices
+            .into_iter()
+            .map(|index| relays[index].clone())
+            .collect();
+        Ok(())
+    }
+
+    /// Returns whether every contacted relay has answered or failed.
+    pub fn is_settled(&self) -> bool {
+        !self.holders.iter().any(Holder::is_searching)
+    }
+
+    pub fn count_synchronized(&self) -> usize {
+        self.holders
+            .iter()
+            .filter(|holder| holder.is_synchronized)
+            .count()
+    }
+
+    /// Returns whether enough homes answered that one of them must hold any saved segment.
+    pub fn has_home_quorum(&self) -> bool {
+        let has_answered = |home: &&Advertisement| {
+            self.holders
+                .iter()
+                .any(|holder| holder.relay == Some(home.id()) && holder.is_synchronized)
+        };
+        let homes = &self.order[..self.order.len().min(HOME_COUNT)];
+        let answered_count = homes.iter().filter(has_answered).count();
+        answered_count > 0 && homes.len() - answered_count < SAVED_DOMAIN_COUNT
+    }
+
+    /// Returns the median of the relays' retention boundaries, which a minority cannot move.
+    pub fn estimate_retained_from(&self) -> u64 {
+        let mut sequences: Vec<_> = self
+            .holders
+            .iter()
+            .filter_map(|holder| holder.retained_from_sequence)
+            .collect();
+        sequences.sort_unstable();
+        sequences
+            .get(sequences.len().saturating_sub(1) / 2)
+            .copied()
+            .unwrap_or(0)
+    }
+
+    /// Returns the lowest claimed sequence from `sequence` on.
+    pub fn find_next_claimed(&self, sequence: u64) -> Option<u64> {
+        self.holders
+            .iter()
+            .filter_map(|holder| holder.get_claims_from(sequence).next())
+            .map(|id| id.sequence)
+            .min()
+    }
+
+    /// Pointers are followed one hop, which bounds the relays that liars can make a client dial.
+    fn take_pointers(&mut self) -> Vec<Advertisement> {
+        let holders = self
+            .holders
+            .iter_mut()
+            .filter(|holder| self.is_wide && holder.origin != Origin::Pointer);
+        holders
+            .flat_map(|holder| holder.pointers.drain(..))
+            .filter(|relay| relay.verify(&self.config.authorities).is_ok())
+            .collect()
+    }
+
+    fn add_holder(
+        &mut self,
+        now: Instant,
+        outbox: &mut Outbox,
+        remaining: &RangeInclusive<u64>,
+        contact: Contact,
+        origin: Origin,
+    ) {
+        let is_same = |holder: &&mut Holder| {
+            holder.contact.address == contact.address
+                && holder.contact.id.is_none_or(|id| Some(id) == contact.id)
+        };
+        if let Some(holder) = self.holders.iter_mut().find(is_same) {
+            if holder.origin == Origin::Pointer {
+                holder.origin = origin;
+            }
+            return;
+        }
+        let mut holder = Holder::new(contact, origin);
+        query_holder(&self.config, now, outbox, remaining, &mut holder);
+        self.holders.push(holder);
+    }
+}
+
+fn query_holder(
+    config: &FetchConfig,
+    now: Instant,
+    outbox: &mut Outbox,
+    remaining: &RangeInclusive<u64>,
+    holder: &mut Holder,
+) {
+    let channel = config.channel;
+    holder.send_request(now, outbox, ControlMessage::GetChannel(channel));
+    if holder.origin == Origin::Bootstrap {
+        let query = RelayQuery::StorageOrder { channel, offset: 0 };
+        holder.send_request(
+            now,
+            outbox,
+            SessionMessage::GetRelays {
+                query,
+                count: WIDE_SEARCH_DEPTH as u16,
+            },
+        );
+        holder.is_awaiting_relays = true;
+    }
+    holder.request_listing(now, outbox, channel, *remaining.start(), *remaining.end());
+}

@@ -1,0 +1,109 @@
+//! The settings and results of a fetch.
+
+use std::fmt;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use gust_log::{ChannelId, Link, PublicKey, RelayId, VerifiedPart};
+use gust_wire::{Contact, SegmentId, Transport};
+
+use crate::ViewerConfig;
+
+/// 16 MB of typical segments, which fills 1 Gbit/s at a round trip of 130 ms.
+const DEFAULT_WINDOW_SEGMENTS: usize = 64;
+
+/// What to fetch, and from which network.
+#[derive(Clone, Debug)]
+pub struct FetchConfig {
+    /// The channel.
+    pub channel: ChannelId,
+    /// The sequences to fetch.
+    pub sequences: RangeInclusive<u64>,
+    /// Keys that certify relays.
+    pub authorities: Arc<[PublicKey]>,
+    /// Relays to contact first.
+    pub bootstrap: Vec<Contact>,
+    /// How relays are reached.
+    pub transport: Transport,
+    /// Contact no relay outside `bootstrap`.
+    pub is_pinned: bool,
+    /// Most segments that are requested or buffered ahead of the consumer.
+    pub window_segments: usize,
+    /// Links from receipts. Where a sequence has several segments, one named here is chosen.
+    pub preferred: Vec<Link>,
+}
+
+impl FetchConfig {
+    /// Returns the settings for fetching `sequences` of `channel` over the network of `viewer`.
+    pub fn new(viewer: &ViewerConfig, channel: ChannelId, sequences: RangeInclusive<u64>) -> Self {
+        Self {
+            channel,
+            sequences,
+            authorities: viewer.authorities.clone(),
+            bootstrap: viewer.bootstrap.clone(),
+            transport: viewer.transport,
+            is_pinned: viewer.is_pinned,
+            window_segments: DEFAULT_WINDOW_SEGMENTS,
+            preferred: Vec::new(),
+        }
+    }
+}
+
+/// One result. Together, the items of a fetch cover each sequence once, in ascending order.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum FetchItem {
+    /// A verified segment.
+    Segment(FetchedSegment),
+    /// Sequences that no reachable relay supplied.
+    Missing(MissingRange),
+}
+
+/// A segment whose every byte and internal link is verified. Its key may be revoked.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FetchedSegment {
+    /// The segment.
+    pub id: SegmentId,
+    /// Its parts from part 0. There is at least one.
+    pub parts: Vec<VerifiedPart>,
+    /// The relay that supplied it.
+    pub relay: RelayId,
+    /// It follows the preceding segment within one broadcast, but does not link to it.
+    pub is_link_broken: bool,
+}
+
+/// An inclusive range of sequences that is absent for one reason.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MissingRange {
+    /// The first sequence.
+    pub first_sequence: u64,
+    /// The last sequence.
+    pub last_sequence: u64,
+    /// Why they are absent.
+    pub reason: MissingReason,
+}
+
+/// Why sequences are absent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MissingReason {
+    /// They are older than the relays' retention.
+    Expired,
+    /// They lie between broadcasts or beyond the head.
+    NeverPublished,
+    /// They were published, or too few holders answered to tell.
+    Unreachable,
+}
+
+impl fmt::Display for MissingRange {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let explanation = match self.reason {
+            MissingReason::Expired => "have expired: they are older than the relays' retention",
+            MissingReason::NeverPublished => "were never published",
+            MissingReason::Unreachable => "are unreachable: no relay that holds them answered",
+        };
+        write!(
+            formatter,
+            "sequences {} to {} {explanation}",
+            self.first_sequence, self.last_sequence
+        )
+    }
+}

@@ -1,0 +1,267 @@
+//! The request window: which segments to request from whom, and which to release.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use gust_log::{Continuity, SAVED_DOMAIN_COUNT, SignedHeader};
+use gust_wire::{ArchiveMessage, Instant, Outbox, SegmentDownload, SegmentId};
+
+use super::missing::Evidence;
+use super::{FetchItem, FetchedSegment, RangeFetcher};
+
+/// The next segment is also requested from a further holder each time that it takes this long.
+const HEDGE_DELAY: Duration = Duration::from_secs(1);
+/// How long a silent relay can delay the wide search, or the first segment.
+const SEARCH_DELAY: Duration = Duration::from_secs(1);
+/// Parts in the window, which bounds it to 64 MiB however large the segments are.
+const MAX_WINDOW_PARTS: usize = 1024;
+/// A fault weighs as much as this many pending downloads when a holder is chosen.
+const FAULT_WEIGHT: usize = 16;
+
+/// One sequence in the window.
+#[derive(Debug, Default)]
+pub(super) struct Slot {
+    pub segments: Vec<FetchedSegment>,
+    requested_at: Instant,
+    part_count: usize,
+}
+
+impl RangeFetcher {
+    /// Sends every request that the current state calls for.
+    pub(super) fn advance(&mut self, now: Instant, outbox: &mut Outbox) {
+        if self.is_finished() {
+            return;
+        }
+        let remaining = self.get_remaining();
+        self.search.send_requests(now, outbox, &remaining);
+        self.fill_window(now, outbox);
+        if self.has_final_segment(self.cursor) || self.is_awaiting_download() {
+            return;
+        }
+        if !self.search.is_wide
+            && (self.search.is_settled() || now >= self.search.started_at + SEARCH_DELAY)
+        {
+            self.search.is_wide = true;
+            self.search.send_requests(now, outbox, &remaining);
+        }
+        if self.needs_new_search() {
+            self.search.restart(now, outbox, &remaining);
+        }
+    }
+
+    /// Removes the item at the cursor, if it is decided.
+    pub(super) fn take_item(&mut self, now: Instant) -> Option<FetchItem> {
+        let search = &self.search;
+        let is_decided = if self.has_final_segment(self.cursor) {
+            // The first answer may be a liar's, with a thief's segment and without the revocation.
+            search.count_synchronized() >= SAVED_DOMAIN_COUNT
+                || search.is_settled()
+                || self.previous.is_some()
+                || now >= search.started_at + SEARCH_DELAY
+        } else {
+            search.is_wide
+                && search.is_settled()
+                && !self.is_awaiting_download()
+                && !self.needs_new_search()
+        };
+        if self.is_finished() || !is_decided {
+            return None;
+        }
+        let segments = self.slots.remove(&self.cursor).unwrap_or_default().segments;
+        let best = segments.into_iter().max_by_key(|segment| {
+            (
+                self.is_preferred(segment.id),
+                !self.control.is_revoked(segment.id.serial),
+                !self.breaks_link(segment),
+                segment.id,
+            )
+        });
+        let Some(mut segment) = best else {
+            let evidence = self.collect_evidence();
+            let last_sequence = evidence
+                .next
+                .map_or(u64::MAX, |next| next.position.sequence - 1)
+                .min(self.last_sequence);
+            let range = evidence.explain_range(self.cursor, last_sequence);
+            self.cursor = range.last_sequence + 1;
+            self.slots = self.slots.split_off(&self.cursor);
+            return Some(FetchItem::Missing(range));
+        };
+        segment.is_link_broken = self.breaks_link(&segment);
+        self.previous = segment.parts.last().map(|part| part.header.clone());
+        self.cursor += 1;
+        self.released_at = now;
+        Some(FetchItem::Segment(segment))
+    }
+
+    pub(super) fn get_remaining(&self) -> RangeInclusive<u64> {
+        self.cursor..=self.last_sequence
+    }
+
+    /// A segment beyond the range is requested only to explain a gap at the end of it.
+    fn fill_window(&mut self, now: Instant, outbox: &mut Outbox) {
+        let (mut next_sequence, mut part_count) = (self.cursor, 0);
+        for index in 0..self.search.config.window_segments.max(1) {
+            let is_in_window = |&sequence: &u64| {
+                index == 0 || (sequence <= self.last_sequence && part_count < MAX_WINDOW_PARTS)
+            };
+            let Some(sequence) = self.find_next_sequence(next_sequence).filter(is_in_window) else {
+                return;
+            };
+            if !self.has_final_segment(sequence) {
+                let is_overdue = index == 0
+                    && self.slots.get(&sequence).is_some_and(|slot| {
+                        now >= slot.requested_at.max(self.released_at) + HEDGE_DELAY
+                    });
+                let mut downloaders = self
+                    .search
+                    .holders
+                    .iter()
+                    .filter(|holder| holder.is_downloading(sequence));
+                let is_covered = downloaders
+                    .next()
+                    .is_some_and(|holder| holder.fault_count == 0)
+                    || downloaders.next().is_some();
+                if is_overdue || !is_covered {
+                    self.request_segment(now, outbox, sequence);
+                }
+            }
+            part_count += self.slots.get(&sequence).map_or(0, |slot| slot.part_count);
+            next_sequence = sequence.saturating_add(1);
+        }
+    }
+
+    /// Requests the best segment of `sequence` that is not downloaded from its least busy holder.
+    fn request_segment(&mut self, now: Instant, outbox: &mut Outbox, sequence: u64) {
+        let is_downloaded = |id: &SegmentId| {
+            self.get_segments(sequence)
+                .iter()
+                .any(|segment| segment.id == *id)
+        };
+        let holders = self
+            .search
+            .holders
+            .iter()
+            .enumerate()
+            .filter(|(_, holder)| !holder.is_downloading(sequence));
+        let candidates = holders.flat_map(|(index, holder)| {
+            let load =
+                std::cmp::Reverse(holder.downloads.len() + holder.fault_count * FAULT_WEIGHT);
+            let claims = holder
+                .get_claims_from(sequence)
+                .take_while(move |id| id.sequence == sequence);
+            claims
+                .filter(|id| !is_downloaded(id))
+                .map(move |id| (id, load, index))
+        });
+        let Some((id, _, index)) =
+            candidates.max_by_key(|&candidate| (self.is_preferred(candidate.0), candidate))
+        else {
+            return;
+        };
+        let request = self.next_request;
+        self.next_request = request.wrapping_add(1);
+        let holder = &mut self.search.holders[index];
+        holder.send_request(
+            now,
+            outbox,
+            ArchiveMessage::Get {
+                request,
+                channel: self.control.channel(),
+                sequence,
+                last_hash: id.last_hash,
+            },
+        );
+        holder.downloads.insert(request, SegmentDownload::new(id));
+        let slot = self.slots.entry(sequence).or_default();
+        (slot.requested_at, slot.part_count) = (now, usize::from(id.last_part) + 1);
+    }
+
+    /// Returns the lowest sequence from `sequence` on that is claimed or downloaded.
+    fn find_next_sequence(&self, sequence: u64) -> Option<u64> {
+        let downloaded = self
+            .find_next_segment(sequence)
+            .map(|segment| segment.id.sequence);
+        downloaded
+            .into_iter()
+            .chain(self.search.find_next_claimed(sequence))
+            .min()
+    }
+
+    fn find_next_segment(&self, sequence: u64) -> Option<&FetchedSegment> {
+        self.slots
+            .range(sequence..)
+            .find_map(|(_, slot)| slot.segments.iter().max_by_key(|segment| segment.id))
+    }
+
+    fn is_awaiting_download(&self) -> bool {
+        self.find_next_sequence(self.cursor)
+            .is_some_and(|sequence| {
+                !self.has_final_segment(sequence)
+                    && self
+                        .search
+                        .holders
+                        .iter()
+                        .any(|holder| holder.is_downloading(sequence))
+            })
+    }
+
+    /// Returns whether the cursor has moved since the relays were last asked, so that their
+    /// answers may be stale. The space between two broadcasts needs no second search.
+    fn needs_new_search(&self) -> bool {
+        self.search.first_sequence != self.cursor
+            && self.get_segments(self.cursor).is_empty()
+            && !self.collect_evidence().is_outside_broadcast(self.cursor)
+    }
+
+    /// Returns whether `sequence` has a segment so good that no other is worth waiting for.
+    fn has_final_segment(&self, sequence: u64) -> bool {
+        let has_preference = self
+            .search
+            .config
+            .preferred
+            .iter()
+            .any(|link| link.position.sequence == sequence);
+        self.get_segments(sequence).iter().any(|segment| {
+            if has_preference {
+                return self.is_preferred(segment.id);
+            }
+            segment.id.is_complete
+                && !self.control.is_revoked(segment.id.serial)
+                && !self.breaks_link(segment)
+        })
+    }
+
+    fn get_segments(&self, sequence: u64) -> &[FetchedSegment] {
+        self.slots.get(&sequence).map_or(&[], |slot| &slot.segments)
+    }
+
+    fn is_preferred(&self, id: SegmentId) -> bool {
+        self.search.config.preferred.contains(&id.link())
+    }
+
+    fn breaks_link(&self, segment: &FetchedSegment) -> bool {
+        self.previous
+            .as_ref()
+            .is_some_and(|previous| is_link_broken(previous, &segment.parts[0].header))
+    }
+
+    fn collect_evidence(&self) -> Evidence<'_> {
+        Evidence {
+            previous: self.previous.as_ref(),
+            next: self
+                .find_next_segment(self.cursor)
+                .map(|segment| &segment.parts[0].header),
+            retained_from_sequence: self.search.estimate_retained_from(),
+            has_home_quorum: self.search.has_home_quorum(),
+        }
+    }
+}
+
+/// Returns whether `next` continues a broadcast from the sequence of `previous` without linking
+/// to it. A new broadcast may link elsewhere, as it does after a revocation.
+pub(super) fn is_link_broken(previous: &SignedHeader, next: &SignedHeader) -> bool {
+    next.position.sequence <= previous.position.sequence + 1
+        && !next.is_broadcast_start()
+        && previous.check_continuity(next) != Continuity::Linked
+}

@@ -1,0 +1,220 @@
+//! `gust verify`: checks a recording or a conflict proof against a channel's identity key.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{BufReader, Read, Write};
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+
+use anyhow::{Context, bail};
+use clap::Args;
+use gust_log::{ChannelControl, ChannelId, ConflictProof, ControlRecord, PROOF_FILE_MAGIC};
+use gust_media::OutputAssembler;
+use gust_net::client::query_status;
+use gust_viewer::fetch::{RecordingError, RecordingReader};
+use gust_viewer::{ChannelStatus, ViewerConfig};
+use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
+
+use crate::exit::{UsageError, VerificationError};
+use crate::options::{ChannelArgument, NetworkOption};
+use crate::staged_output::StagedOutput;
+
+/// A proof file takes about 1 KB.
+const MAX_PROOF_FILE_LENGTH: u64 = 64 * 1024;
+
+#[derive(Args, Debug)]
+pub struct VerifyArgs {
+    /// Recording or conflict proof
+    file: PathBuf,
+    /// Channel ID (did:key:...) or share link that the file must belong to
+    #[arg(long)]
+    channel: ChannelArgument,
+    /// Also apply this network's current revocations. Without it, no relay is contacted
+    #[arg(long, value_name = "FILE")]
+    network: Option<PathBuf>,
+    /// Extract a recording's payload to this file, or - for standard output, if all of it verifies
+    #[arg(long, value_name = "FILE")]
+    output: Option<PathBuf>,
+}
+
+/// What a recording holds.
+#[derive(Default)]
+struct Contents {
+    segment_count: u64,
+    payload_bytes: u64,
+    /// The sequences that each delegation serial signed.
+    sequences_by_serial: BTreeMap<u64, RangeInclusive<u64>>,
+}
+
+pub async fn run_verify(args: VerifyArgs) -> anyhow::Result<()> {
+    let channel = args.channel.id();
+    let describe_failure = || format!("cannot read {}", args.file.display());
+    let file = File::open(&args.file).with_context(describe_failure)?;
+    let mut magic = Vec::new();
+    (&file)
+        .take(PROOF_FILE_MAGIC.len() as u64)
+        .read_to_end(&mut magic)
+        .with_context(describe_failure)?;
+    let input = magic.as_slice().chain(&file);
+
+    let mut status = None;
+    if args.network.is_some() {
+        let network = NetworkOption {
+            network: args.network,
+        }
+        .read_network()?;
+        status = Some(query_status(ViewerConfig::new(&network), channel).await?);
+    }
+    if magic == PROOF_FILE_MAGIC {
+        if args.output.is_some() {
+            bail!(UsageError(
+                "--output needs a recording, but the file is a conflict proof".into()
+            ));
+        }
+        return verify_proof(input, channel, status);
+    }
+
+    let output = args
+        .output
+        .map(|path| {
+            StagedOutput::create(&path).with_context(|| format!("cannot write {}", path.display()))
+        })
+        .transpose()?;
+    let progress = ProgressBar::new(file.metadata()?.len()).with_style(
+        ProgressStyle::with_template("{bar:30} {decimal_bytes} verified, {eta} left")?,
+    );
+    let (contents, control) = read_recording(
+        BufReader::new(progress.wrap_read(input)),
+        channel,
+        output.as_ref(),
+    )?;
+    progress.finish_and_clear();
+    check_keys(&contents, control, status.as_ref())?;
+    output
+        .map(StagedOutput::commit)
+        .transpose()
+        .context("cannot write the payload")?;
+    let bounds = || {
+        contents
+            .sequences_by_serial
+            .values()
+            .flat_map(|sequences| [sequences.start(), sequences.end()])
+    };
+    if let (Some(first), Some(last)) = (bounds().min(), bounds().max()) {
+        eprintln!(
+            "valid recording of {channel}: {} segments ({}), sequences {first} to {last}",
+            contents.segment_count,
+            DecimalBytes(contents.payload_bytes)
+        );
+    }
+    if status.is_none() {
+        eprintln!(
+            "note: revocations issued after the recording was made were not checked; pass --network FILE"
+        );
+    }
+    Ok(())
+}
+
+fn verify_proof(
+    input: impl Read,
+    channel: ChannelId,
+    status: Option<ChannelStatus>,
+) -> anyhow::Result<()> {
+    let mut bytes = Vec::new();
+    input.take(MAX_PROOF_FILE_LENGTH).read_to_end(&mut bytes)?;
+    let proof = ConflictProof::from_file_bytes(&bytes)
+        .and_then(|proof| proof.verify(channel).map(|()| proof))
+        .map_err(|reason| VerificationError(format!("invalid conflict proof: {reason}")))?;
+    eprintln!(
+        "valid conflict proof: keys of {channel} (serials {} and {}) signed conflicting parts {} and {}",
+        proof.first.serial(),
+        proof.second.serial(),
+        proof.first.position,
+        proof.second.position
+    );
+    if status.is_some_and(|status| status.revocation_floor > proof.lower_serial()) {
+        eprintln!(
+            "note: a key in the proof has been revoked, so the proof no longer marks the channel"
+        );
+    }
+    Ok(())
+}
+
+fn read_recording(
+    input: impl Read,
+    channel: ChannelId,
+    output: Option<&StagedOutput>,
+) -> anyhow::Result<(Contents, ChannelControl)> {
+    let mut reader = RecordingReader::new(input, channel).map_err(classify_error)?;
+    let (mut contents, mut assembler) = (Contents::default(), OutputAssembler::default());
+    let mut next_position = None;
+    while let Some(part) = reader.read_part().map_err(classify_error)? {
+        let position = part.header.position;
+        contents.segment_count += u64::from(position.part == 0);
+        contents.payload_bytes += part.payload.len() as u64;
+        let sequences = contents
+            .sequences_by_serial
+            .entry(part.header.serial())
+            .or_insert(position.sequence..=position.sequence);
+        *sequences = *sequences.start()..=position.sequence;
+        if next_position
+            .replace(part.header.next_position())
+            .is_some_and(|expected| expected != position)
+        {
+            assembler.handle_gap();
+        }
+        if let Some(output) = output {
+            for bytes in assembler.push_part((&part).into()) {
+                output
+                    .as_file()
+                    .write_all(&bytes)
+                    .context("cannot write the payload")?;
+            }
+        }
+    }
+    Ok((contents, reader.into_control()))
+}
+
+/// Fails if a key that signed the recording is revoked or implicated in a conflict.
+fn check_keys(
+    contents: &Contents,
+    mut control: ChannelControl,
+    status: Option<&ChannelStatus>,
+) -> anyhow::Result<()> {
+    if contents.segment_count == 0 {
+        bail!(VerificationError("the recording holds no segments".into()));
+    }
+    if let Some(proof) = status.and_then(|status| status.proof.clone()) {
+        control.apply_record(&ControlRecord::Conflict(proof))?;
+    }
+    let floor = control
+        .floor()
+        .max(status.map_or(0, |status| status.revocation_floor));
+    let proof = control
+        .proof()
+        .filter(|proof| proof.lower_serial() >= floor);
+    for (&serial, sequences) in &contents.sequences_by_serial {
+        let defect = if serial < floor {
+            "is revoked"
+        } else if proof
+            .is_some_and(|proof| serial <= proof.first.serial().max(proof.second.serial()))
+        {
+            "is compromised: the channel has a conflict proof"
+        } else {
+            continue;
+        };
+        bail!(VerificationError(format!(
+            "the signatures are valid, but the key of sequences {} to {} (serial {serial}) {defect}",
+            sequences.start(),
+            sequences.end()
+        )));
+    }
+    Ok(())
+}
+
+fn classify_error(error: RecordingError) -> anyhow::Error {
+    match error {
+        RecordingError::Io(error) => anyhow::Error::new(error).context("cannot read the recording"),
+        error => VerificationError(error.to_string()).into(),
+    }
+}

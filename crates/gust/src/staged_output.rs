@@ -1,0 +1,73 @@
+//! An output that receives nothing unless the command succeeds.
+
+use std::fs::{self, File, Permissions};
+use std::io::{self, Seek};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use tempfile::NamedTempFile;
+
+/// Collects data in a temporary file. Dropping it leaves the destination unchanged.
+pub struct StagedOutput {
+    file: NamedTempFile,
+    destination: Destination,
+}
+
+enum Destination {
+    /// A regular file, which is replaced atomically.
+    File(PathBuf),
+    /// A pipe or device, which must not be replaced.
+    Device(PathBuf),
+    StandardOutput,
+}
+
+impl StagedOutput {
+    /// Stages output for `path`, where `-` is standard output.
+    pub fn create(path: &Path) -> io::Result<Self> {
+        let destination = match fs::metadata(path) {
+            _ if path == Path::new("-") => Destination::StandardOutput,
+            Ok(metadata) if metadata.is_dir() => return Err(io::ErrorKind::IsADirectory.into()),
+            Ok(metadata) if metadata.is_file() => Destination::File(path.canonicalize()?),
+            Ok(_) => Destination::Device(path.to_owned()),
+            Err(_) => Destination::File(std::path::absolute(path)?),
+        };
+        let file = match &destination {
+            Destination::File(path) => {
+                let permissions = fs::metadata(path)
+                    .map_or(Permissions::from_mode(0o666), |metadata| {
+                        metadata.permissions()
+                    });
+                tempfile::Builder::new()
+                    .prefix(".gust-")
+                    .permissions(permissions)
+                    .tempfile_in(path.parent().unwrap_or(path))?
+            }
+            _ => NamedTempFile::new()?,
+        };
+        Ok(Self { file, destination })
+    }
+
+    /// Returns the temporary file.
+    pub fn as_file(&self) -> &File {
+        self.file.as_file()
+    }
+
+    /// Moves the data to the destination.
+    pub fn commit(mut self) -> io::Result<()> {
+        self.file.rewind()?;
+        match self.destination {
+            Destination::File(path) => self
+                .file
+                .persist(path)
+                .map(drop)
+                .map_err(|failure| failure.error),
+            Destination::Device(path) => {
+                io::copy(&mut self.file, &mut File::create(path)?).map(drop)
+            }
+            Destination::StandardOutput => {
+                io::copy(&mut self.file, &mut io::stdout())?;
+                io::Write::flush(&mut io::stdout())
+            }
+        }
+    }
+}
