@@ -73,6 +73,9 @@ impl Carrier<'_> {
                 },
             );
             self.feed.source.record_delivery(self.now, sender);
+            if let Some(upstream) = self.feed.find_upstream(sender) {
+                upstream.record_delivery();
+            }
             self.store_part(&part);
         } else {
             self.context.stats.duplicate_bytes_total += length;

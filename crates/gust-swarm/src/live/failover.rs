@@ -18,8 +18,8 @@ const IDLE_SOURCE_TIMEOUT: Duration = Duration::from_millis(100);
 const BACKLOG_DURATION: Duration = Duration::from_millis(1500);
 /// Homes ask the publisher one after another, so that one copy usually serves them all.
 const PUBLISHER_STAGGER: Duration = Duration::from_millis(50);
-/// Failed requests to other relays after which a home asks the publisher.
-const MAX_ATTEMPTS_BEFORE_PUBLISHER: u8 = 1;
+/// Time after which a home asks the publisher, however many other homes announce the part.
+const HOME_EXCHANGE_TIMEOUT: Duration = Duration::from_millis(700);
 /// A source that is on average this much later than a standby is replaced. It bounds what a relay
 /// gains by delivering just inside the failover timeout.
 const MAX_EXTRA_LATENESS: Duration = Duration::from_millis(40);
@@ -83,6 +83,9 @@ impl Carrier<'_> {
                 continue;
             };
             let deadline = self.compute_deadline(index, *missing.start(), supplier);
+            let deadline = self
+                .get_exchange_deadline(index)
+                .map_or(deadline, |limit| limit.min(deadline));
             if deadline <= self.now {
                 self.request_parts(index, missing, supplier);
             } else {
@@ -143,7 +146,6 @@ impl Carrier<'_> {
 
     /// Prefers a relay that has not failed on this part, then the publisher.
     fn choose_supplier(&self, index: usize, position: Position) -> Option<ConnectionId> {
-        let request = self.feed.window.slot(index).request;
         let failed = self.get_responsible(index, position);
         let best = self
             .feed
@@ -158,8 +160,7 @@ impl Carrier<'_> {
                 )
             })
             .map(|upstream| upstream.connection);
-        let is_exhausted =
-            request.is_some_and(|request| request.attempt_count > MAX_ATTEMPTS_BEFORE_PUBLISHER);
+        let is_exhausted = self.now - self.feed.window.slot(index).seen_at >= HOME_EXCHANGE_TIMEOUT;
         if best.is_some() && best != failed && !is_exhausted {
             return best;
         }
@@ -172,6 +173,27 @@ impl Carrier<'_> {
             .map(|publisher| publisher.connection)
             .chain(best)
             .min_by_key(|&connection| Some(connection) == failed)
+    }
+
+    /// Returns when a home stops waiting for other homes, unless it has asked the publisher already.
+    fn get_exchange_deadline(&self, index: usize) -> Option<Instant> {
+        let slot = self.feed.window.slot(index);
+        let deadline = slot.seen_at + HOME_EXCHANGE_TIMEOUT;
+        let has_publisher = self
+            .feed
+            .publishers
+            .iter()
+            .any(|publisher| publisher.can_supply(slot.position));
+        (has_publisher
+            && slot.request.is_none_or(|request| {
+                request.sent_at < deadline
+                    && self
+                        .feed
+                        .publishers
+                        .iter()
+                        .all(|publisher| publisher.connection != request.supplier)
+            }))
+        .then_some(deadline)
     }
 
     /// Returns the connection on which the part at `position` is expected.
@@ -249,14 +271,15 @@ impl Carrier<'_> {
             self.demote_source();
         }
 
-        let is_promoted = source != Some(supplier)
-            && (source.is_none() || source == failed)
+        let [source_delay, supplier_delay] = [source, Some(supplier)]
+            .map(|connection| Some(self.feed.find_upstream(connection?)?.expected_delay()));
+        let is_promoted = supplier_delay.is_some()
+            && (source.is_none() || source == failed && supplier_delay < source_delay)
             && !self
                 .feed
                 .publishers
                 .iter()
-                .any(|publisher| publisher.is_pushing && publisher.can_supply(last))
-            && self.feed.find_upstream(supplier).is_some();
+                .any(|publisher| publisher.is_pushing && publisher.can_supply(last));
         if !is_promoted
             || self
                 .get_resume_position()
@@ -290,6 +313,7 @@ impl Carrier<'_> {
             index,
             Request {
                 supplier,
+                sent_at: self.now,
                 deadline,
                 attempt_count,
             },

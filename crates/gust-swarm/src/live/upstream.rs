@@ -9,6 +9,8 @@ use gust_wire::{ConnectionId, Instant};
 const LATENESS_SMOOTHING: u32 = 5;
 /// A penalty shrinks by the elapsed time divided by this, so one failure is forgotten in 30 s.
 const PENALTY_DECAY_DIVISOR: u32 = 100;
+/// Each delivered part shrinks a penalty, so that a slow upstream ranks above one that only announces.
+const DELIVERY_CREDIT: Duration = Duration::from_millis(100);
 const MAX_PENALTY: Duration = Duration::from_secs(2);
 /// Cost of each sequence by which an upstream trails the head, beyond the first.
 const SEQUENCE_DURATION: Duration = Duration::from_secs(1);
@@ -87,6 +89,10 @@ impl Upstream {
             self.lateness =
                 (self.lateness * (LATENESS_SMOOTHING - 1) + (now - seen_at)) / LATENESS_SMOOTHING;
         }
+    }
+
+    pub fn record_delivery(&mut self) {
+        self.penalty = self.penalty.saturating_sub(DELIVERY_CREDIT);
     }
 
     pub fn add_penalty(&mut self, penalty: Duration) {

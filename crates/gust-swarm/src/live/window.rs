@@ -34,6 +34,7 @@ pub(super) struct Slot {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Request {
     pub supplier: ConnectionId,
+    pub sent_at: Instant,
     pub deadline: Instant,
     pub attempt_count: u8,
 }

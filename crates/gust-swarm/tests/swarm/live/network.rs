@@ -268,19 +268,18 @@ impl TestNetwork {
 
     #[track_caller]
     pub fn assert_received(&self, client: Client, expected: &[Part]) {
-        let get_positions = |parts: &[Part]| {
-            parts
-                .iter()
-                .map(|part| part.header.position.to_string())
-                .collect::<Vec<_>>()
-        };
         let received = self.get_parts(client);
-        assert_eq!(
-            get_positions(&received),
-            get_positions(expected),
-            "{client:?}"
+        let missing: Vec<_> = expected
+            .iter()
+            .filter(|part| !received.contains(part))
+            .map(|part| part.header.position.to_string())
+            .collect();
+        assert!(
+            received == expected,
+            "{client:?} received {} parts of {}; missing: {missing:?}",
+            received.len(),
+            expected.len()
         );
-        assert!(received == expected, "{client:?} received other content");
     }
 
     /// Returns the reason and the ranks of the first referral that `client` has received.
