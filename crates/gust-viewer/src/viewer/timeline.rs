@@ -112,7 +112,7 @@ impl Timeline {
             && queueing_ms >= MIN_SKIP_GAIN_MS
             && lag_ms + queueing_ms > SKIP_LAG_MS;
         if is_buffer_stale || skipped_from.is_some() || header.is_broadcast_start() {
-            self.restart_display(now.instant, events);
+            self.restart_display(events);
         }
         if let Some(first) = skipped_from {
             let gap = Gap::from_range(first..header.position, self.gap_reason);
@@ -128,9 +128,9 @@ impl Timeline {
         }));
     }
 
-    fn restart_display(&mut self, now: Instant, events: &mut EventQueue) {
-        let is_buffered = |last: &VerifiedHeader| self.display.get_queueing_ms(now, last) > 0;
-        if self.last.as_ref().is_some_and(is_buffered) {
+    /// A paced player would otherwise keep its old delay across the discontinuity.
+    fn restart_display(&mut self, events: &mut EventQueue) {
+        if self.playback == Playback::Paced && self.last.is_some() {
             events.push(ViewerEvent::Flush);
         }
         self.display.clear_buffer();
