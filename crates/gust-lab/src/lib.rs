@@ -2,6 +2,7 @@
 
 pub mod actors;
 pub mod director;
+pub mod explore;
 mod inspect;
 pub mod malicious;
 pub mod report;

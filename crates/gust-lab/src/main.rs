@@ -5,6 +5,8 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 use gust_check::Report;
+use gust_lab::explore::{ExploreOptions, explore_seeds};
+use gust_lab::malicious::{EquivocateOptions, RelayOptions, run_equivocate, run_relay};
 use gust_lab::run::{RunOptions, run_scenario};
 use gust_lab::scenario::Scenario;
 use gust_lab::workload::Plan;
@@ -26,6 +28,12 @@ struct Arguments {
 enum Command {
     /// Run a scenario and check its properties. Exits 0 only if it passes.
     Run(RunOptions),
+    /// Simulate randomly generated fault scenarios. Exits 0 only if none has a violation.
+    Explore(ExploreOptions),
+    /// Run a malicious relay, to test a cluster of your own.
+    Relay(RelayOptions),
+    /// Act as a duplicated encoder: sign a rival to the current segment and hand it to one relay.
+    Equivocate(EquivocateOptions),
     /// Validate a scenario file and print the size of its workload.
     Validate {
         /// The scenario file.
@@ -47,6 +55,13 @@ fn main() -> ExitCode {
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Run(options) => return Ok(print_report(&run_scenario(&options)?)),
+        Command::Explore(options) => {
+            let summary = explore_seeds(&options)?;
+            anyhow::ensure!(summary.failed_seeds.is_empty(), "{summary}");
+            println!("{summary}");
+        }
+        Command::Relay(options) => run_relay(options)?,
+        Command::Equivocate(options) => run_equivocate(options)?,
         Command::Validate { scenario } => println!("{}", Plan::new(Scenario::load(&scenario)?)),
     }
     Ok(ExitCode::SUCCESS)

@@ -187,6 +187,11 @@ impl TomlFile for RelayKeyFile {
     const IS_SECRET: bool = true;
 }
 
+impl TomlFile for gust_log::SessionKey {
+    const FORMAT: &'static str = "gust-session-key";
+    const IS_SECRET: bool = true;
+}
+
 impl TomlFile for Network {
     const FORMAT: &'static str = "gust-network";
     const VERSION: u32 = NETWORK_FILE_VERSION;

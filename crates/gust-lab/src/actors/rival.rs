@@ -1,22 +1,18 @@
 //! A thief or duplicated encoder: it signs its own chain with a delegated key and hands it to
 //! chosen relays. The product's publisher refuses to do this, so it uses the log writer directly.
 
-use std::collections::BTreeMap;
-
 use gust_check::{Author, ChannelRank, MILLISECOND, RelayIndex, SECOND, Time};
 use gust_log::{
     BroadcastId, Hash, Link, LogWriter, Part, PartDraft, PartFlags, PartHeader, Payload, Position,
     SessionKey,
 };
-use gust_wire::{
-    Command, ConnectionId, Contact, IngestMessage, Input, Instant, LiveMessage, Node, Now, Outbox,
-    Priority,
-};
+use gust_wire::{Node, Now};
 use rand::prelude::*;
 
 use super::client::Role;
 use super::{Environment, Recorder, convert_to_time};
 use crate::director::{ClientAction, EventIndex, KeyExport};
+use crate::malicious::IngestLinks;
 use crate::scenario::{EquivocateMode, EventKind, LeakMode, convert_seconds};
 use crate::workload::{Party, SeededRng};
 
@@ -49,14 +45,6 @@ enum Chain {
     Copies(Hash),
 }
 
-/// Connections to the chosen relays. It ignores their answers, and redials before each part.
-#[derive(Default)]
-struct IngestLinks {
-    outbox: Outbox,
-    open: BTreeMap<ConnectionId, Contact>,
-    closed: Vec<Contact>,
-}
-
 impl Rival {
     pub fn new(
         environment: &Environment,
@@ -85,15 +73,12 @@ impl Rival {
                 None,
             ),
         };
-        let closed = relays
+        let contacts = relays
             .iter()
             .map(|&relay| environment.get_contact(relay))
             .collect();
         let mut rival = Self {
-            links: IngestLinks {
-                closed,
-                ..IngestLinks::default()
-            },
+            links: IngestLinks::new(contacts),
             channel: event.kind.get_channel().unwrap_or_default(),
             author: Author::Thief,
             chain: Chain::OwnMedia(writer),
@@ -181,21 +166,7 @@ impl Rival {
             time,
             recorder.describe_signature(self.channel, self.author, &part, time),
         );
-        let IngestLinks {
-            outbox,
-            open,
-            closed,
-        } = &mut self.links;
-        for contact in closed.drain(..) {
-            let connection = outbox.connect(contact.clone());
-            outbox.send_control(connection, IngestMessage::Publish(part.header.channel));
-            open.insert(connection, contact);
-        }
-        outbox.broadcast(
-            open.keys().copied().collect(),
-            LiveMessage::Part(part),
-            Priority::Relay,
-        );
+        self.links.publish_part(part);
     }
 }
 
@@ -230,23 +201,5 @@ impl Role for Rival {
 
     fn is_finished(&self) -> bool {
         self.is_finished
-    }
-}
-
-impl Node for IngestLinks {
-    fn handle_input(&mut self, _now: Now, input: Input) {
-        if let Input::Closed { connection, .. } = input {
-            self.closed.extend(self.open.remove(&connection));
-        }
-    }
-
-    fn handle_timeout(&mut self, _now: Now) {}
-
-    fn poll_timeout(&self) -> Option<Instant> {
-        None
-    }
-
-    fn poll_command(&mut self) -> Option<Command> {
-        self.outbox.poll_command()
     }
 }

@@ -1,7 +1,9 @@
 //! A test double: the real relay, with its traffic tampered with on the way in and out.
 
 mod attack;
+mod commands;
 mod forgery;
+mod ingest;
 mod standing;
 mod tamper;
 
@@ -12,6 +14,8 @@ use gust_wire::{Command, Input, Instant, Node, Now};
 
 use self::attack::Attack;
 pub use self::attack::AttackSettings;
+pub use self::commands::{EquivocateOptions, RelayOptions, run_equivocate, run_relay};
+pub(crate) use self::ingest::IngestLinks;
 
 /// A relay that is honest until [`MaliciousRelay::start_attack`].
 pub struct MaliciousRelay {

@@ -1,0 +1,139 @@
+//! `gust-lab relay` and `gust-lab equivocate`: test doubles for a cluster of your own.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use gust_log::{Part, PartHeader, Payload, SessionKey, SignedHeader};
+use gust_net::client::query_status;
+use gust_net::files::TomlFile;
+use gust_net::relay::{RelayConfig, RelayEnvironment, RelayIdentity, RunningRelay};
+use gust_net::{Driver, DriverOptions};
+use gust_viewer::ViewerConfig;
+use gust_wire::{Contact, Network};
+
+use super::{AttackSettings, IngestLinks, MaliciousRelay};
+use crate::scenario::Behaviour;
+
+/// How long one relay gets to accept the rival part.
+const DELIVERY_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The options of `gust-lab relay`.
+#[derive(Debug, clap::Args)]
+pub struct RelayOptions {
+    /// An ordinary relay configuration.
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// What the relay does, separated by commas.
+    #[arg(long, required = true, value_delimiter = ',')]
+    behaviours: Vec<Behaviour>,
+    /// The share of answers and pushes that are tampered with, from 0 to 1.
+    #[arg(long, default_value = "1", value_parser = parse_share)]
+    share: f64,
+    /// How late `delay` delivers.
+    #[arg(long, default_value = "6s", value_parser = humantime::parse_duration)]
+    delay: Duration,
+    /// Messages per second of `flood`.
+    #[arg(long, default_value_t = 1000)]
+    rate: u32,
+}
+
+/// The options of `gust-lab equivocate`.
+#[derive(Debug, clap::Args)]
+pub struct EquivocateOptions {
+    /// The network file.
+    #[arg(long, value_name = "FILE")]
+    network: PathBuf,
+    /// A session key of the channel, from `gust key delegate`.
+    #[arg(long, value_name = "FILE")]
+    session_key: PathBuf,
+}
+
+/// Prints the relay's addresses as `gust relay run` does, and serves until it is killed.
+#[tokio::main(flavor = "current_thread")]
+pub async fn run_relay(options: RelayOptions) -> anyhow::Result<()> {
+    let config = RelayConfig::load(&options.config)?;
+    let key = RelayIdentity::load(&config)?.key;
+    let mut relay = RunningRelay::start_with(&config, RelayEnvironment::open(&config)?, |relay| {
+        let colluders = vec![relay.advertisement().clone()];
+        let mut relay = MaliciousRelay::new(relay);
+        relay.start_attack(AttackSettings {
+            behaviours: options.behaviours,
+            share: options.share,
+            delay: options.delay,
+            flood_rate_per_s: options.rate.into(),
+            colluders,
+            seed: key.public_key().0,
+            key,
+        });
+        relay
+    })?;
+    println!("{}", serde_json::to_string(relay.addresses())?);
+    Ok(relay.wait_for_exit().await?)
+}
+
+/// Signs a rival to the channel's newest part, and hands it to the first relay that accepts it.
+#[tokio::main(flavor = "current_thread")]
+pub async fn run_equivocate(options: EquivocateOptions) -> anyhow::Result<()> {
+    let network = Network::read_file(&options.network)?;
+    let key = SessionKey::read_file(&options.session_key)?;
+    let status = query_status(ViewerConfig::new(&network), key.delegation.channel).await?;
+    let head = status
+        .head
+        .context("the channel has no current segment; start `gust publish` first")?;
+    let rival = sign_rival(&key, &head)?;
+    for contact in network.bootstrap {
+        if tokio::time::timeout(
+            DELIVERY_TIMEOUT,
+            deliver_part(contact.clone(), rival.clone()),
+        )
+        .await
+            == Ok(true)
+        {
+            eprintln!(
+                "Signed a rival to part {} and handed it to {}.",
+                head.position, contact.address
+            );
+            return Ok(());
+        }
+    }
+    bail!("no bootstrap relay accepted the rival part")
+}
+
+fn sign_rival(key: &SessionKey, head: &SignedHeader) -> anyhow::Result<Part> {
+    let payload = Payload::new(format!("rival of {}", head.hash()));
+    let header = key.sign_record(PartHeader {
+        delegation_hash: key.delegation.hash(),
+        length: payload.len() as u32,
+        payload_hash: payload.hash(),
+        init_hash: None,
+        ..head.content().clone()
+    });
+    header
+        .verify(head.channel)
+        .with_context(|| format!("the session key cannot sign part {}", head.position))?;
+    Ok(Part {
+        header,
+        init: None,
+        payload,
+    })
+}
+
+async fn deliver_part(contact: Contact, part: Part) -> bool {
+    let mut links = IngestLinks::new(vec![contact]);
+    links.publish_part(part);
+    let mut driver = Driver::new(links, DriverOptions::default());
+    while !driver.node().is_accepted() && driver.node().has_connections() {
+        driver.step().await;
+    }
+    driver.close().await.is_accepted()
+}
+
+fn parse_share(text: &str) -> anyhow::Result<f64> {
+    let share = text.parse()?;
+    ensure!(
+        (0.0..=1.0).contains(&share),
+        "expected a number from 0 to 1"
+    );
+    Ok(share)
+}
