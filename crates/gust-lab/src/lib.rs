@@ -7,6 +7,7 @@ mod inspect;
 pub mod malicious;
 pub mod report;
 pub mod run;
+pub mod compare;
 pub mod scenario;
 pub mod simulator;
 pub mod workload;

@@ -8,6 +8,7 @@ use gust_check::Report;
 use gust_lab::explore::{ExploreOptions, explore_seeds};
 use gust_lab::malicious::{EquivocateOptions, RelayOptions, run_equivocate, run_relay};
 use gust_lab::run::{RunOptions, run_scenario};
+use gust_lab::compare;
 use gust_lab::scenario::Scenario;
 use gust_lab::workload::Plan;
 use tracing_subscriber::EnvFilter;
@@ -34,6 +35,15 @@ enum Command {
     Relay(RelayOptions),
     /// Act as a duplicated encoder: sign a rival to the current segment and hand it to one relay.
     Equivocate(EquivocateOptions),
+    /// Measure one relay's cost beside nginx, moq-relay and a bare write loop.
+    Compare(compare::CompareOptions),
+    /// The write-loop server that `compare` starts.
+    #[command(hide = true)]
+    WriteLoop {
+        address: std::net::SocketAddr,
+        part_ms: u32,
+        directory: PathBuf,
+    },
     /// Validate a scenario file and print the size of its workload.
     Validate {
         /// The scenario file.
@@ -62,6 +72,12 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         }
         Command::Relay(options) => run_relay(options)?,
         Command::Equivocate(options) => run_equivocate(options)?,
+        Command::Compare(options) => compare::run_comparison(&options)?,
+        Command::WriteLoop {
+            address,
+            part_ms,
+            directory,
+        } => compare::serve_write_loop(address, part_ms, &directory)?,
         Command::Validate { scenario } => println!("{}", Plan::new(Scenario::load(&scenario)?)),
     }
     Ok(ExitCode::SUCCESS)

@@ -1,0 +1,219 @@
+//! `gust relay run` with its default settings, fed by the product's publisher.
+
+use std::path::Path;
+use std::process::Command;
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use gust_log::{ChannelId, fixtures};
+use gust_net::DriverOptions;
+use gust_net::client::{Publication, Watcher};
+use gust_net::files::{RelayKeyFile, TomlFile, generate_secret_key};
+use gust_net::relay::RelayConfig;
+use gust_publisher::{Chunk, Credentials, PublisherConfig, PublisherEvent};
+use gust_viewer::{StartAt, ViewerConfig, ViewerEvent};
+use gust_wire::{Admission, Contact, Network, SubscriptionMode};
+
+use super::Load;
+use super::harness::{Harness, Progress, Sample, find_free_address};
+use super::subscriber::Subscriber;
+
+/// So high that admission control never refuses a viewer.
+const WEIGHT_MBIT: u32 = 10_000_000;
+const KEYFRAME_INTERVAL_MS: u32 = 2000;
+/// Connections of one viewer across the network.
+const CONNECTIONS_PER_VIEWER: usize = 5;
+/// Clients that join repeatedly: enough to keep one core busy.
+const JOINER_COUNT: usize = 64;
+/// Offers each core 3 GB/s, in parts as large as those of a 2 Mbit/s stream. The tenfold rate keeps
+/// the connection count within common open-file limits.
+const SATURATING_LOAD: Load = Load {
+    viewer_count: 1200,
+    part_ms: 20,
+    bytes_per_second: 2_500_000,
+};
+
+pub(super) struct Relays<'a> {
+    harness: &'a Harness,
+    network: Network,
+}
+
+impl<'a> Relays<'a> {
+    pub fn start(harness: &'a Harness, program: &Path, relay_count: u64) -> anyhow::Result<Self> {
+        let authority = generate_secret_key()?;
+        let mut network = Network {
+            authorities: [authority.public_key()].into(),
+            admission: Admission::Open,
+            bootstrap: Vec::new(),
+        };
+        for index in 0..relay_count {
+            let (secret_key, advertisement) =
+                fixtures::create_relay(&authority, index, &format!("d{index}"), WEIGHT_MBIT);
+            let path = harness.resolve_path(&format!("relay-{index}/relay.toml"));
+            RelayConfig {
+                listen: find_free_address()?,
+                admin_listen: "127.0.0.1:0".parse()?,
+                ..RelayConfig::default()
+            }
+            .write_file(&path)?;
+            let config = RelayConfig::load(&path)?;
+            network.bootstrap.push(Contact {
+                id: Some(advertisement.id()),
+                address: config.listen.to_string().into(),
+            });
+            network.write_file(&config.network)?;
+            RelayKeyFile { secret_key }.write_file(&config.key)?;
+            advertisement.certificate.write_file(&config.certificate)?;
+            harness.spawn_server(
+                Command::new(program)
+                    .args(["relay", "run", "--config"])
+                    .arg(path)
+                    .env("GUST_LOG", "warn"),
+            )?;
+        }
+        Ok(Self { harness, network })
+    }
+
+    /// Measures verifying viewers, spread over `channel_count` channels by Zipf's law.
+    pub async fn measure_viewers(&self, load: Load, channel_count: u32) -> anyhow::Result<Sample> {
+        let channels = self.start_publishers(load, channel_count).await?;
+        let popularity = rand_distr::Zipf::new(f64::from(channel_count), 1.0)?;
+        let start_viewer = |_, progress| {
+            let rank = rand_distr::Distribution::sample(&popularity, &mut rand::rng()) as usize;
+            run_viewer(
+                ViewerConfig::new(&self.network),
+                channels[rank - 1],
+                progress,
+            )
+        };
+        self.harness.measure_viewers(load, start_viewer).await
+    }
+
+    pub async fn measure_idle_connections(&self, load: Load) -> anyhow::Result<Sample> {
+        let load = Load {
+            viewer_count: load.viewer_count * CONNECTIONS_PER_VIEWER,
+            bytes_per_second: 1000,
+            ..load
+        };
+        self.measure_subscribers(load, SubscriptionMode::Control, false)
+            .await
+    }
+
+    pub async fn measure_joins(&self, load: Load) -> anyhow::Result<Sample> {
+        self.measure_subscribers(
+            Load {
+                viewer_count: JOINER_COUNT,
+                ..load
+            },
+            SubscriptionMode::Push,
+            true,
+        )
+        .await
+    }
+
+    pub async fn measure_saturation(&self, core_count: usize) -> anyhow::Result<Sample> {
+        let load = Load {
+            viewer_count: SATURATING_LOAD.viewer_count * core_count,
+            ..SATURATING_LOAD
+        };
+        self.measure_subscribers(load, SubscriptionMode::Push, false)
+            .await
+    }
+
+    async fn measure_subscribers(
+        &self,
+        load: Load,
+        mode: SubscriptionMode,
+        is_rejoining: bool,
+    ) -> anyhow::Result<Sample> {
+        let channel = self.start_publishers(load, 1).await?[0];
+        let start_subscriber = |_, progress: Arc<Progress>| {
+            let contact = self.network.bootstrap[0].clone();
+            async move {
+                loop {
+                    let mut driver =
+                        Subscriber::join_channel(contact.clone(), channel, mode, progress.clone())
+                            .await?;
+                    if !is_rejoining {
+                        return Subscriber::step_until(&mut driver, |_| false).await;
+                    }
+                }
+            }
+        };
+        self.harness.measure_viewers(load, start_subscriber).await
+    }
+
+    /// Starts publishers at evenly spread phases, and waits until each has published a part.
+    async fn start_publishers(
+        &self,
+        load: Load,
+        channel_count: u32,
+    ) -> anyhow::Result<Vec<ChannelId>> {
+        let mut channels = Vec::new();
+        for _ in 0..channel_count {
+            let config = PublisherConfig::new(
+                self.network.clone(),
+                Credentials::Identity(generate_secret_key()?),
+            );
+            let live_channel = Arc::new(OnceLock::new());
+            self.harness
+                .spawn_task(run_publisher(config, load, Arc::clone(&live_channel)));
+            channels.push(live_channel);
+            tokio::time::sleep(load.part_interval() / channel_count).await;
+        }
+        self.harness
+            .wait_until("publishers", || {
+                channels.iter().all(|channel| channel.get().is_some())
+            })
+            .await?;
+        Ok(channels
+            .iter()
+            .filter_map(|channel| channel.get().copied())
+            .collect())
+    }
+}
+
+async fn run_publisher(
+    config: PublisherConfig,
+    load: Load,
+    live_channel: Arc<OnceLock<ChannelId>>,
+) -> anyhow::Result<()> {
+    let mut publication = Publication::open(config, None, DriverOptions::default())?;
+    let (data, mut interval) = (
+        Bytes::from(load.generate_part()),
+        tokio::time::interval(load.part_interval()),
+    );
+    let mut chunk_index = 0;
+    loop {
+        tokio::select! {
+            // One chunk starts the broadcast. More would queue, and arrive as a burst.
+            _ = interval.tick() => if chunk_index == 0 || live_channel.get().is_some() {
+                let mut chunk = Chunk::from_bytes(data.clone(), publication.now().instant);
+                chunk.is_keyframe = chunk_index % (KEYFRAME_INTERVAL_MS / load.part_ms) == 0;
+                publication.push_chunk(chunk)?;
+                chunk_index += 1;
+            },
+            event = publication.next_event() => match event {
+                PublisherEvent::Published(part) => _ = live_channel.set(part.header.channel),
+                PublisherEvent::Stopped(result) => return Ok(result?),
+                _ => {}
+            },
+        }
+    }
+}
+
+async fn run_viewer(
+    config: ViewerConfig,
+    channel: ChannelId,
+    progress: Arc<Progress>,
+) -> anyhow::Result<()> {
+    let mut watcher = Watcher::new(config)?;
+    watcher.watch(channel, StartAt::Live);
+    while !matches!(watcher.next_event().await, ViewerEvent::Play(_)) {}
+    progress.record_join();
+    loop {
+        if let ViewerEvent::Play(play) = watcher.next_event().await {
+            progress.record_payload(play.part.payload.len());
+        }
+    }
+}

@@ -1,0 +1,255 @@
+//! One run: pinned server processes, client tasks on the other cores, and the measured window.
+
+use std::cell::RefCell;
+use std::net::{SocketAddr, TcpListener};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use tempfile::TempDir;
+use tokio::runtime::{self, Runtime};
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+
+use super::{CompareOptions, Load};
+
+/// Limit on a server's start, and on the joining of all viewers.
+const SETUP_TIMEOUT: Duration = Duration::from_secs(60);
+/// Time between the last join and the window, for backlogs and slow start to finish.
+const WARM_UP: Duration = Duration::from_secs(2);
+/// Viewers that may be joining at once.
+const JOIN_CONCURRENCY: u64 = 250;
+
+/// The measurements of one run.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Sample {
+    pub load: Load,
+    pub seconds: f64,
+    /// User and system time of the server processes.
+    pub cpu_seconds: f64,
+    pub delivered_bytes: u64,
+    pub join_count: u64,
+    /// Resident memory of the servers before the first viewer, and at the end.
+    pub initial_resident_bytes: u64,
+    pub resident_bytes: u64,
+}
+
+/// What the client tasks have received.
+#[derive(Default)]
+pub(super) struct Progress {
+    delivered_bytes: AtomicU64,
+    join_count: AtomicU64,
+}
+
+impl Progress {
+    pub fn record_payload(&self, length: usize) {
+        self.delivered_bytes.fetch_add(length as u64, Relaxed);
+    }
+
+    pub fn record_join(&self) {
+        self.join_count.fetch_add(1, Relaxed);
+    }
+}
+
+/// Dropping it kills the servers and deletes their data.
+pub(super) struct Harness {
+    servers: RefCell<Vec<Child>>,
+    tasks: RefCell<JoinSet<anyhow::Result<()>>>,
+    directory: TempDir,
+    server_cores: CpuSet,
+    client_cores: CpuSet,
+    window: Duration,
+}
+
+impl Harness {
+    /// Reserves the last `core_count` cores for servers.
+    pub fn new(options: &CompareOptions, core_count: usize) -> anyhow::Result<Self> {
+        let maximum = getrlimit(Resource::Nofile).maximum;
+        setrlimit(
+            Resource::Nofile,
+            Rlimit {
+                current: maximum,
+                maximum,
+            },
+        )?;
+        let allowed = sched_getaffinity(None)?;
+        let (mut server_cores, mut client_cores) = (CpuSet::new(), allowed);
+        for core in (0..CpuSet::MAX_CPU)
+            .rev()
+            .filter(|&core| allowed.is_set(core))
+            .take(core_count)
+        {
+            server_cores.set(core);
+            client_cores.unset(core);
+        }
+        Ok(Self {
+            servers: RefCell::default(),
+            tasks: RefCell::default(),
+            directory: TempDir::new_in(&options.output)?,
+            server_cores,
+            client_cores,
+            window: Duration::from_secs(options.seconds),
+        })
+    }
+
+    pub fn create_runtime(&self) -> std::io::Result<Runtime> {
+        let cores = self.client_cores;
+        runtime::Builder::new_multi_thread()
+            .worker_threads(cores.count() as usize)
+            .on_thread_start(move || {
+                sched_setaffinity(None, &cores).expect("the cores are allowed")
+            })
+            .enable_all()
+            .build()
+    }
+
+    /// Returns the path of `name` in the servers' working directory.
+    pub fn resolve_path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name)
+    }
+
+    /// Starts `command` on the server cores.
+    pub fn spawn_server(&self, command: &mut Command) -> anyhow::Result<()> {
+        // A child inherits the affinity of the thread that spawns it.
+        let allowed = sched_getaffinity(None)?;
+        sched_setaffinity(None, &self.server_cores)?;
+        let child = command.stdin(Stdio::null()).stdout(Stdio::null()).spawn();
+        sched_setaffinity(None, &allowed)?;
+        self.servers
+            .borrow_mut()
+            .push(child.with_context(|| format!("cannot start {command:?}"))?);
+        Ok(())
+    }
+
+    /// Runs `task` on the client cores. Its failure fails the run.
+    pub fn spawn_task(&self, task: impl Future<Output = anyhow::Result<()>> + Send + 'static) {
+        self.tasks.borrow_mut().spawn(task);
+    }
+
+    pub async fn wait_until(
+        &self,
+        description: &str,
+        condition: impl Fn() -> bool,
+    ) -> anyhow::Result<()> {
+        let start = Instant::now();
+        while !condition() {
+            self.check_failures()?;
+            ensure!(
+                start.elapsed() < SETUP_TIMEOUT,
+                "timeout while waiting for {description}"
+            );
+            sleep(Duration::from_millis(10)).await;
+        }
+        Ok(())
+    }
+
+    /// Starts the viewers of `load`, waits until each has recorded a join, and measures the window.
+    pub async fn measure_viewers<F>(
+        &self,
+        load: Load,
+        run_viewer: impl Fn(usize, Arc<Progress>) -> F,
+    ) -> anyhow::Result<Sample>
+    where
+        F: Future<Output = anyhow::Result<()>> + Send + 'static,
+    {
+        let initial_resident_bytes = self.read_server_usage()?.resident_bytes;
+        let progress = Arc::new(Progress::default());
+        let has_joined = |count: u64| progress.join_count.load(Relaxed) >= count;
+        for index in 0..load.viewer_count {
+            self.wait_until("viewers", || {
+                has_joined((index as u64).saturating_sub(JOIN_CONCURRENCY))
+            })
+            .await?;
+            self.spawn_task(run_viewer(index, Arc::clone(&progress)));
+        }
+        self.wait_until("viewers", || has_joined(load.viewer_count as u64))
+            .await?;
+        sleep(WARM_UP).await;
+
+        let (start, before) = (Instant::now(), self.read_server_usage()?);
+        progress.delivered_bytes.store(0, Relaxed);
+        progress.join_count.store(0, Relaxed);
+        sleep(self.window).await;
+        let after = self.read_server_usage()?;
+        self.check_failures()?;
+        Ok(Sample {
+            load,
+            seconds: start.elapsed().as_secs_f64(),
+            cpu_seconds: after.cpu_time.saturating_sub(before.cpu_time).as_secs_f64(),
+            delivered_bytes: progress.delivered_bytes.load(Relaxed),
+            join_count: progress.join_count.load(Relaxed),
+            initial_resident_bytes,
+            resident_bytes: after.resident_bytes,
+        })
+    }
+
+    fn check_failures(&self) -> anyhow::Result<()> {
+        for server in self.servers.borrow_mut().iter_mut() {
+            if let Some(status) = server.try_wait()? {
+                anyhow::bail!("a server ended with {status}");
+            }
+        }
+        self.tasks
+            .borrow_mut()
+            .try_join_next()
+            .transpose()?
+            .unwrap_or(Ok(()))
+    }
+
+    fn read_server_usage(&self) -> anyhow::Result<Usage> {
+        let mut usage = Usage::default();
+        for server in self.servers.borrow().iter() {
+            let process = PathBuf::from(format!("/proc/{}", server.id()));
+            usage.resident_bytes +=
+                read_field(&process.join("statm"), 1)? * rustix::param::page_size() as u64;
+            // `schedstat` counts nanoseconds, where `stat` counts 10 ms ticks.
+            for thread in process.join("task").read_dir()? {
+                usage.cpu_time +=
+                    Duration::from_nanos(read_field(&thread?.path().join("schedstat"), 0)?);
+            }
+        }
+        Ok(usage)
+    }
+}
+
+impl Drop for Harness {
+    fn drop(&mut self) {
+        for server in self.servers.get_mut() {
+            let _ = server.kill().and_then(|()| server.wait());
+        }
+    }
+}
+
+#[derive(Default)]
+struct Usage {
+    cpu_time: Duration,
+    resident_bytes: u64,
+}
+
+fn read_field(path: &Path, index: usize) -> anyhow::Result<u64> {
+    let text =
+        std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(text
+        .split_whitespace()
+        .nth(index)
+        .unwrap_or_default()
+        .parse()?)
+}
+
+pub(super) fn find_free_address() -> std::io::Result<SocketAddr> {
+    TcpListener::bind("127.0.0.1:0")?.local_addr()
+}
+
+/// Runs `program` with one argument and returns its standard error.
+pub(super) fn capture_output(program: &Path, argument: &str) -> anyhow::Result<String> {
+    let output = Command::new(program)
+        .arg(argument)
+        .output()
+        .with_context(|| format!("cannot run {}", program.display()))?;
+    Ok(String::from_utf8_lossy(&output.stderr).into())
+}
