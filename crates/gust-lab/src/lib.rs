@@ -1,13 +1,13 @@
 //! Scenarios, simulator and benchmarks for Gust.
 
 pub mod actors;
+pub mod compare;
 pub mod director;
 pub mod explore;
 mod inspect;
 pub mod malicious;
 pub mod report;
 pub mod run;
-pub mod compare;
 pub mod scenario;
 pub mod simulator;
 pub mod workload;

@@ -5,10 +5,10 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 use gust_check::Report;
+use gust_lab::compare;
 use gust_lab::explore::{ExploreOptions, explore_seeds};
 use gust_lab::malicious::{EquivocateOptions, RelayOptions, run_equivocate, run_relay};
 use gust_lab::run::{RunOptions, run_scenario};
-use gust_lab::compare;
 use gust_lab::scenario::Scenario;
 use gust_lab::workload::Plan;
 use tracing_subscriber::EnvFilter;

@@ -95,6 +95,8 @@ pub struct RelayEnvironment {
     pub control_store: ControlStore,
     /// The quota and file system of the segment store.
     pub store_options: StoreOptions,
+    /// How long segments are kept. Receipts promise the default, so `relay.toml` cannot change it.
+    pub retention: Duration,
     /// Called on the relay's thread.
     pub record_observer: RecordObserver,
 }
@@ -111,6 +113,7 @@ impl RelayEnvironment {
             server_options: config.limits.to_server_options(),
             control_store: ControlStore::open(directory)?,
             store_options: StoreOptions::new(u64::from(config.limits.disk_mb.get()) * BYTES_PER_MB),
+            retention: gust_swarm::archive::DEFAULT_RETENTION,
             record_observer: Box::new(|_| {}),
         })
     }
@@ -181,13 +184,15 @@ impl<N: RelayNode> RunningRelay<N> {
             server_options,
             control_store,
             store_options,
+            retention,
             record_observer,
         } = environment;
         let (segments, recovered) =
             host::PendingSegmentStore::open(&config.data_directory, store_options)?;
         let records = control_store.load_records()?.into_iter().collect();
         let now = server_options.clock.now();
-        let settings = build_settings(config, &identity, &sockets.addresses, now.unix_ms)?;
+        let mut settings = build_settings(config, &identity, &sockets.addresses, now.unix_ms)?;
+        settings.retention = retention;
         let node = wrap_relay(Relay::new(settings, records, recovered, now));
         let create_host =
             |handle: &_| RelayHost::new(node, control_store, segments, record_observer, handle);

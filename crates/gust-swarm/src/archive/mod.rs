@@ -29,7 +29,7 @@ use crate::control::ControlPlane;
 pub use disk::{DiskError, DiskRequest, DiskResponse, Location, Recovered, StoredSegment};
 #[cfg(any(test, feature = "fixtures"))]
 pub use memory_store::MemoryStore;
-pub(crate) use settings::DEFAULT_RETENTION;
+pub use settings::DEFAULT_RETENTION;
 pub use settings::{ArchiveSettings, ArchiveStats};
 
 const MIB: u64 = 1 << 20;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use gust_log::SecretKey;
 
 /// The promised two hours.
-pub(crate) const DEFAULT_RETENTION: Duration = Duration::from_secs(7200);
+pub const DEFAULT_RETENTION: Duration = Duration::from_secs(7200);
 /// 100 Mbit/s: a fifth of a typical relay's link, and twice the rate at which it stores live data.
 const DEFAULT_REPAIR_BYTES_PER_SECOND: u64 = 12_500_000;
 /// Covers the delay between a relay's write and the third receipt.

@@ -13,7 +13,7 @@ pub(super) struct Metric {
 /// Lists every metric.
 #[rustfmt::skip]
 pub(super) fn list_metrics(snapshot: &Snapshot) -> Vec<Metric> {
-    let Snapshot { advertisement, is_ready, stats, transport, .. } = snapshot;
+    let Snapshot { advertisement, is_ready, stats, archive, transport, .. } = snapshot;
     let plain = [
         ("ready", "Whether the relay is synchronized and not draining", u64::from(*is_ready)),
         ("viewers", "Viewers that receive payloads", stats.viewer_count as u64),
@@ -24,6 +24,9 @@ pub(super) fn list_metrics(snapshot: &Snapshot) -> Vec<Metric> {
         ("neighbours", "Established control overlay links", stats.neighbour_count as u64),
         ("control_records", "Control records held", stats.record_count as u64),
         ("cache_bytes", "Live payload in memory", stats.cache_bytes),
+        ("stored_channels", "Channels with a stored segment", archive.channel_count),
+        ("stored_segments", "Segments stored", archive.segment_count),
+        ("stored_bytes", "Size of the stored segments", archive.stored_bytes),
         ("committed_bytes_per_second", "Egress that current subscriptions need", stats.committed_bytes_per_second),
         ("certificate_expiry_timestamp_seconds", "Expiry of the relay certificate", advertisement.certificate.expires_at_seconds),
         ("sent_bytes_total", "Data written to sockets", transport.sent_bytes.get()),
@@ -39,6 +42,12 @@ pub(super) fn list_metrics(snapshot: &Snapshot) -> Vec<Metric> {
         ("refusals_total", "Subscriptions referred for lack of capacity", stats.refusals_total),
         ("failovers_total", "Changes of a push upstream", stats.failovers_total),
         ("conflicts_total", "Conflict proofs constructed", stats.conflicts_total),
+        ("receipts_total", "Storage receipts signed", archive.receipt_count),
+        ("storage_refusals_total", "Segments refused, or lost to a failed write", archive.refusal_count),
+        ("repaired_segments_total", "Segments stored by repair", archive.repaired_count),
+        ("served_segments_total", "Stored segments sent", archive.served_count),
+        ("corrupt_segments_total", "Stored segments found corrupt", archive.corrupt_count),
+        ("failed_audits_total", "Storage audits that another relay failed", archive.failed_audit_count),
         ("rate_limited_messages_total", "Messages dropped by a rate limit", stats.rate_limited_total),
     ];
     let by_reason = [

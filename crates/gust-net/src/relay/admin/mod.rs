@@ -11,6 +11,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{Html, IntoResponse, Response};
 use axum::routing::get;
 use gust_log::Advertisement;
+use gust_swarm::archive::ArchiveStats;
 use gust_swarm::{ChannelStats, Relay, RelayStats};
 use gust_wire::Now;
 use tokio::net::TcpListener;
@@ -26,6 +27,7 @@ struct Snapshot {
     advertisement: Advertisement,
     is_ready: bool,
     stats: RelayStats,
+    archive: ArchiveStats,
     channels: Vec<ChannelStats>,
     transport: TransportMetrics,
 }
@@ -36,6 +38,7 @@ impl Snapshot {
             advertisement: relay.advertisement().clone(),
             is_ready: relay.is_ready(now),
             stats: relay.stats(),
+            archive: relay.archive_stats(),
             channels: relay.channel_stats(),
             transport,
         }
