@@ -34,12 +34,6 @@ fn assert_received(viewer: &mut Process, expected: &[u8]) {
     );
 }
 
-fn read_memory_kb(pid: u32, field: &str) -> usize {
-    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
-    let line = status.lines().find(|line| line.starts_with(field)).unwrap();
-    line.split_whitespace().nth(1).unwrap().parse().unwrap()
-}
-
 #[test]
 fn a_viewer_pinned_to_any_of_100_relays_receives_the_channel() {
     let cluster = Cluster::start(100, 10);

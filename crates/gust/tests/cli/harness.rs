@@ -70,6 +70,12 @@ pub fn generate_bytes(seed: u64, length: usize) -> Vec<u8> {
     bytes
 }
 
+pub fn read_memory_kb(pid: u32, field: &str) -> usize {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    let line = status.lines().find(|line| line.starts_with(field)).unwrap();
+    line.split_whitespace().nth(1).unwrap().parse().unwrap()
+}
+
 pub fn send_signal(pid: u32, signal: Signal) {
     let _ = kill_process(Pid::from_raw(pid as i32).unwrap(), signal);
 }
@@ -308,6 +314,13 @@ impl Cluster {
         );
         self.relays[index].pid = process.child.id();
         self.restarted_relays.push(process);
+    }
+
+    pub fn wait_until_ready(&self, index: usize) {
+        wait_until("relay readiness", TIMEOUT, || {
+            self.request_admin(index, "/readyz")
+                .is_ok_and(|response| response.contains(" 200 "))
+        });
     }
 
     /// Returns the HTTP response, headers included, from a relay's admin address.

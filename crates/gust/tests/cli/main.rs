@@ -1,7 +1,9 @@
 //! Tests that drive the `gust` binary and real relay processes.
 #![allow(dead_code, reason = "the harness precedes the tests that use it")]
 
+mod catch_up;
 mod delivery;
 mod harness;
 mod key_files;
+mod network;
 mod publish;
