@@ -1,6 +1,7 @@
 //! Durable control records, in a redb database.
 
-use std::path::Path;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
 
 use gust_log::ControlRecord;
 pub use redb::StorageBackend as ControlStorageBackend;
@@ -20,7 +21,10 @@ const METADATA: TableDefinition<&str, u32> = TableDefinition::new("metadata");
 /// The newest version of every control record.
 #[derive(Debug)]
 pub struct ControlStore {
-    database: Database,
+    /// `None` after a failed write: redb refuses further writes until it is reopened.
+    database: Option<Database>,
+    /// `None` on an injected backend.
+    path: Option<PathBuf>,
 }
 
 /// A failed operation on the control store.
@@ -47,32 +51,47 @@ impl<E: Into<redb::Error>> From<E> for ControlStoreError {
 }
 
 impl ControlStore {
-    /// Opens or creates the store in `directory`.
+    /// Opens or creates the store in `directory`. A corrupt database is renamed to
+    /// `control.corrupt` and replaced by an empty one, which the relay fills from its peers.
     pub fn open(directory: &Path) -> Result<Self, ControlStoreError> {
         std::fs::create_dir_all(directory)?;
-        let store = Self::initialize(
-            Database::builder()
-                .set_cache_size(CACHE_SIZE)
-                .create(directory.join(CONTROL_FILE_NAME))?,
-        )?;
+        let path = directory.join(CONTROL_FILE_NAME);
+        // redb reports some corruption by panicking.
+        let database = match std::panic::catch_unwind(|| open_file(&path)) {
+            Ok(result) if !result.as_ref().is_err_and(is_corruption) => result?,
+            _ => {
+                tracing::warn!(
+                    "{} is corrupt; its records will be fetched from other relays",
+                    path.display()
+                );
+                std::fs::rename(&path, path.with_extension("corrupt"))?;
+                open_file(&path)?
+            }
+        };
         std::fs::File::open(directory)?.sync_all()?;
-        Ok(store)
+        Ok(Self {
+            database: Some(database),
+            path: Some(path),
+        })
     }
 
     /// Opens or creates the store on `backend`, for fault injection.
     pub fn open_with_backend(
         backend: impl ControlStorageBackend,
     ) -> Result<Self, ControlStoreError> {
-        Self::initialize(
-            Database::builder()
-                .set_cache_size(CACHE_SIZE)
-                .create_with_backend(backend)?,
-        )
+        let database = Database::builder()
+            .set_cache_size(CACHE_SIZE)
+            .create_with_backend(backend)?;
+        Ok(Self {
+            database: Some(initialize_database(database)?),
+            path: None,
+        })
     }
 
     /// Returns every record. A corrupt one is skipped, and reconciliation restores it.
     pub fn load_records(&self) -> Result<Vec<ControlRecord>, ControlStoreError> {
-        let table = self.database.begin_read()?.open_table(RECORDS)?;
+        let database = self.database.as_ref().ok_or(redb::Error::PreviousIo)?;
+        let table = database.begin_read()?.open_table(RECORDS)?;
         let mut records = Vec::new();
         for entry in table.iter()? {
             records.extend(decode_record(entry?.1.value()));
@@ -82,7 +101,11 @@ impl ControlStore {
 
     /// Replaces the records with the same keys as `records`. They are durable on return.
     pub fn write_records(&mut self, records: &[ControlRecord]) -> Result<(), ControlStoreError> {
-        let transaction = self.database.begin_write()?;
+        let database = match self.database.take() {
+            Some(database) => database,
+            None => open_file(self.path.as_ref().ok_or(redb::Error::PreviousIo)?)?,
+        };
+        let transaction = database.begin_write()?;
         let mut table = transaction.open_table(RECORDS)?;
         for record in records {
             let key = record.key();
@@ -92,21 +115,43 @@ impl ControlStore {
             )?;
         }
         drop(table);
-        Ok(transaction.commit()?)
-    }
-
-    fn initialize(database: Database) -> Result<Self, ControlStoreError> {
-        let transaction = database.begin_write()?;
-        transaction.open_table(RECORDS)?;
-        let previous_version = transaction
-            .open_table(METADATA)?
-            .insert("version", FORMAT_VERSION)?
-            .map(|version| version.value());
-        if let Some(version) = previous_version.filter(|&version| version != FORMAT_VERSION) {
-            return Err(ControlStoreError::UnsupportedVersion(version));
-        }
         transaction.commit()?;
-        Ok(Self { database })
+        self.database = Some(database);
+        Ok(())
+    }
+}
+
+fn open_file(path: &Path) -> Result<Database, ControlStoreError> {
+    initialize_database(
+        Database::builder()
+            .set_cache_size(CACHE_SIZE)
+            .create(path)?,
+    )
+}
+
+fn initialize_database(mut database: Database) -> Result<Database, ControlStoreError> {
+    database.check_integrity()?;
+    let transaction = database.begin_write()?;
+    transaction.open_table(RECORDS)?;
+    let previous_version = transaction
+        .open_table(METADATA)?
+        .insert("version", FORMAT_VERSION)?
+        .map(|version| version.value());
+    if let Some(version) = previous_version.filter(|&version| version != FORMAT_VERSION) {
+        return Err(ControlStoreError::UnsupportedVersion(version));
+    }
+    transaction.commit()?;
+    Ok(database)
+}
+
+fn is_corruption(error: &ControlStoreError) -> bool {
+    match error {
+        ControlStoreError::Database(redb::Error::Corrupted(_)) => true,
+        ControlStoreError::Database(redb::Error::Io(error)) => matches!(
+            error.kind(),
+            ErrorKind::InvalidData | ErrorKind::UnexpectedEof
+        ),
+        _ => false,
     }
 }
 

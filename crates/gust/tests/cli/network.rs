@@ -42,7 +42,11 @@ fn start_relay(directory: &Path, name: &str, port: &TcpSocket) -> Process {
             "network certify {id} {AUTHORITY} --domain {name} --output {name}/certificate.toml"
         ),
     ));
-    spawn_line(directory, name, &format!("relay run {config}"))
+    let relay = spawn_line(directory, name, &format!("relay run {config}"));
+    wait_until("the relay listens", TIMEOUT, || {
+        std::net::TcpStream::connect(address).is_ok()
+    });
+    relay
 }
 
 #[test]
@@ -65,10 +69,6 @@ fn a_closed_network_carries_granted_channels_and_admits_a_new_relay() {
     let _relays =
         [0, 1, 2].map(|index| start_relay(directory, &format!("operator-{index}"), &ports[index]));
     let channel = assert_success(run_line(directory, "key generate --output identity.key"));
-    let status = format!("status {channel} --network network.toml");
-    wait_until("a relay answers", TIMEOUT, || {
-        run_line(directory, &status).status.success()
-    });
     assert_failure(run_line(directory, PUBLISH), 1, "grant");
 
     assert_success(run_line(
@@ -81,11 +81,6 @@ fn a_closed_network_carries_granted_channels_and_admits_a_new_relay() {
     ));
     let _new_relay = start_relay(directory, "operator-3", &ports[3]);
     let only_relay = format!("--only-relay {}", ports[3].local_addr().unwrap());
-    wait_until("the new relay answers", TIMEOUT, || {
-        run_line(directory, &format!("{status} {only_relay}"))
-            .status
-            .success()
-    });
     let mut viewer = spawn_line(
         directory,
         "viewer",

@@ -1,0 +1,66 @@
+# The control overlay
+
+## Problem
+
+Every relay must hold every channel's floor and proof within 10 s, although a fifth of the relays
+drop them. A relay that returns with an old or empty disk must learn what it missed before it
+serves, at a cost that follows the difference.
+
+## One map of registers
+
+Revocations, proofs, grants, denials and roster entries all reduce to "keep the highest version of
+this key". One flood, one digest and one store serve all five. Digests cover keys and versions, not
+record bytes: a stolen key can sign unlimited distinct proofs of one serial, and none of them is an
+improvement, so none is verified or forwarded.
+
+Denied channels' records are still stored. Refusing them would make the set depend on whether the
+denial came first, and two honest relays would reconcile forever.
+
+## Reconciliation
+
+| Option | Cost for one differing record among 90,000 | Verdict |
+|---|---|---|
+| Send every key and version | 3.5 MB per link (calculated) | Too much |
+| Per-neighbour log with a cursor | One record | Needs state per neighbour, and is lost with the disk or the neighbour |
+| Invertible Bloom table | Under 1 KB (calculated) | Needs an estimate of the difference, and a second protocol for an empty relay |
+| **64-ary hash tree, two levels** | Three round trips, about 3 KB (calculated) | Chosen |
+
+Measured in memory with two links between two relays: one differing record costs 4,572 bytes in a
+set of 100 and 4,708 in a set of 10,000.
+
+Leaves are hashed, not XORed: a channel's owner chooses its floors and could cancel XOR terms.
+The tree is copy-on-write, which lets 6,000 simulated relays share one.
+
+An empty relay pulls from all neighbours at once, each in its own random order, and compares a
+bucket's digest again just before asking. They share the work with no scheduler, and a neighbour
+that stalls holds up nothing.
+
+## When is a relay caught up?
+
+"Three domains answered" is not enough: a relay that withholds records has nothing to send and
+finishes first. The rule is all dialled neighbours, or a grace period that restarts with each new
+record. After a pause only answers to new queries count, since buffered digests may predate the
+revocation.
+
+## Measurements
+
+`cargo bench -p gust --bench catch_up`: real processes, on a machine with a load average of 24 of
+32 cores. An emptied relay on one core pulls the worst case of 30,000 channels (a grant, a
+revocation and a proof each: 150,000 signatures).
+
+| Run | `gust status` of one channel | Whole set | Resident memory |
+|---|---|---|---|
+| 1 | 2.40 s | 7.55 s | 81 MB |
+| 2 | 2.56 s | 8.15 s | 81 MB |
+| 3 | 2.39 s | 7.61 s | 81 MB |
+
+That is 50 microseconds per signature, all work included. Batch verification was not tried: it
+accepts some signatures that the strict rule rejects, and relays and viewers must agree on every
+proof.
+
+## Failures
+
+- redb refuses every write after one I/O error until it is reopened, so one full disk would have
+  stopped acknowledgements until a restart. The store now reopens after a failed write.
+- A corrupt database stopped the relay from starting, although its peers hold every record. It is
+  now set aside (`a_relay_with_a_corrupt_control_database_catches_up`).
