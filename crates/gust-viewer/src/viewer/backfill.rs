@@ -1,29 +1,243 @@
-//! Supplies parts that have left the relays' memory.
+//! Takes parts from the archive: for a rewind, and for holes that have left the relays' memory.
 
-use gust_log::Position;
-use gust_wire::{Input, Now};
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use gust_log::{Position, Rejection, RelayId, VerifiedPart};
+use gust_wire::{Input, Instant, Now};
 
 use super::events::EventQueue;
 use super::pool::Pool;
 use super::session::Session;
-use crate::StartAt;
+use crate::fetch::{FetchConfig, FetchItem, MissingReason, RangeFetcher};
+use crate::{GapReason, Playback, StartAt};
 
+/// Relays keep at least 10 s in memory. Within this many sequences of the edge, the source is
+/// asked for missing parts; beyond it, only the archive is.
+const MEMORY_SEQUENCES: u64 = 6;
+/// A segment this many sequences behind the edge is complete, and normally saved.
+const SAVED_SEQUENCES: u64 = 2;
+/// Time for failover to supply a missing part before the archive is asked too.
+const HOLE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Fetches that must find a segment missing before it becomes a gap. A publisher that was cut off
+/// may still be uploading it, and a holder may be restarting.
+const MAX_MISS_COUNT: u8 = 6;
+/// Shortest interval between two fetches of one range.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// Time for a head to arrive before a rewind is placed by the wall clock.
+const HEAD_TIMEOUT: Duration = Duration::from_secs(2);
+/// Segments fetched ahead of a player, and of a file or pipe.
+const PLAYER_WINDOW_SEGMENTS: usize = 3;
+const LOSSLESS_WINDOW_SEGMENTS: usize = 16;
+
+/// A running fetch.
 #[derive(Debug)]
-pub(super) struct Backfill;
+pub(super) struct Backfill {
+    fetcher: RangeFetcher,
+    started_at: Instant,
+    last_sequence: u64,
+    /// The unreleased parts of the current segment, with their relay.
+    parts: VecDeque<(VerifiedPart, RelayId)>,
+    /// The archive lacked a segment that may yet arrive, so the fetch must be repeated.
+    needs_retry: bool,
+    /// Some relay answered, so a miss is not the viewer's own outage.
+    has_answer: bool,
+}
 
 impl Session {
-    pub fn maintain_backfill(&mut self, _: Now, _: &mut Pool, _: &mut EventQueue) {
-        if let StartAt::Sequence(sequence) = std::mem::take(&mut self.start) {
-            self.timeline.start_at(sequence);
+    /// Starts, extends or stops the fetch.
+    pub fn maintain_backfill(&mut self, now: Now, pool: &mut Pool, events: &mut EventQueue) {
+        self.place_rewind(now);
+        let Some(missing) = self
+            .timeline
+            .get_first_missing()
+            .filter(|_| self.timeline.is_lossless())
+        else {
+            return;
+        };
+        let last_sequence = self.get_saved_sequence(now);
+        let Some(backfill) = &mut self.backfill else {
+            if missing.sequence <= last_sequence && !events.is_paused && self.needs_archive(now) {
+                self.start_backfill(now, missing.sequence, last_sequence, pool);
+            }
+            return;
+        };
+        let is_retry_due =
+            backfill.needs_retry && now.instant - backfill.started_at >= RETRY_INTERVAL;
+        if is_retry_due || missing.sequence > last_sequence.max(backfill.last_sequence) {
+            return self.stop_backfill(pool);
+        }
+        if last_sequence > backfill.last_sequence {
+            backfill.last_sequence = last_sequence;
+            backfill
+                .fetcher
+                .extend_to(now, &mut pool.outbox, last_sequence);
+        }
+        backfill.fetcher.handle_timeout(now, &mut pool.outbox);
+    }
+
+    fn place_rewind(&mut self, now: Now) {
+        let is_edge_known = self.timeline.window.head().is_some() && self.has_records
+            || now.instant - self.timeline.started_at() >= HEAD_TIMEOUT;
+        if let StartAt::Behind(duration) = self.start
+            && is_edge_known
+        {
+            let sequence = self
+                .get_edge_sequence(now)
+                .saturating_sub(duration.as_secs());
+            self.timeline
+                .skip_to(Position::new(sequence, 0), GapReason::Unavailable);
+            self.start = StartAt::Sequence(sequence);
         }
     }
-    pub fn stop_backfill(&mut self, _: &mut Pool) {}
-    pub fn handle_backfill_input(&mut self, _: Now, _: Input, _: &mut Pool) {}
-    pub fn handle_unavailable(&mut self, _: Now, _: Position, _: &mut Pool) {}
-    pub fn release_saved_parts(&mut self, _: Now, _: &mut Pool, _: &mut EventQueue) -> bool {
-        false
+
+    /// Returns the sequence of the live edge. A rewind must not stop at a stale head, which one
+    /// relay can choose, so it then goes by the wall clock.
+    fn get_edge_sequence(&self, now: Now) -> u64 {
+        let edge = self.timeline.find_edge(now.instant);
+        let edge = edge.filter(|edge| {
+            !self.timeline.is_rewinding() || self.timeline.is_fresh(now, &edge.header)
+        });
+        edge.map_or(now.unix_ms / 1000, |edge| edge.position.sequence)
     }
-    pub fn is_far_behind(&self, _: Now) -> bool {
-        false
+
+    /// Returns the highest sequence that the archive should hold.
+    fn get_saved_sequence(&self, now: Now) -> u64 {
+        let edge = self.timeline.find_edge(now.instant);
+        let final_edge =
+            edge.filter(|edge| (now.instant - edge.seen_at).as_secs() >= SAVED_SEQUENCES);
+        let final_sequence = final_edge.map_or(0, |edge| edge.position.sequence);
+        self.get_edge_sequence(now)
+            .saturating_sub(SAVED_SEQUENCES)
+            .max(final_sequence)
+    }
+
+    fn needs_archive(&self, now: Now) -> bool {
+        let awaited = self.timeline.find_awaited(now);
+        self.is_far_behind(now)
+            || awaited.is_some_and(|slot| now.instant - slot.seen_at >= HOLE_TIMEOUT)
+    }
+
+    /// Returns whether the next missing part is too old for a source to supply.
+    pub fn is_far_behind(&self, now: Now) -> bool {
+        match self.timeline.get_first_missing() {
+            Some(missing) => {
+                self.timeline.is_lossless()
+                    && missing.sequence + MEMORY_SEQUENCES < self.get_edge_sequence(now)
+            }
+            None => self.timeline.is_rewinding(),
+        }
+    }
+
+    fn start_backfill(
+        &mut self,
+        now: Now,
+        first_sequence: u64,
+        last_sequence: u64,
+        pool: &mut Pool,
+    ) {
+        let mut config = FetchConfig::new(
+            &pool.build_current_config(),
+            self.channel(),
+            first_sequence..=last_sequence,
+        );
+        config.window_segments = match pool.config.playback {
+            Playback::Lossless => LOSSLESS_WINDOW_SEGMENTS,
+            Playback::Paced | Playback::Reported => PLAYER_WINDOW_SEGMENTS,
+        };
+        self.backfill = Some(Box::new(Backfill {
+            fetcher: RangeFetcher::new(now, config, pool.rng.u64(..), &mut pool.outbox),
+            started_at: now.instant,
+            last_sequence,
+            parts: VecDeque::new(),
+            needs_retry: false,
+            has_answer: false,
+        }));
+    }
+
+    pub fn stop_backfill(&mut self, pool: &mut Pool) {
+        if let Some(mut backfill) = self.backfill.take() {
+            backfill.fetcher.close(&mut pool.outbox);
+        }
+    }
+
+    pub fn handle_backfill_input(
+        &mut self,
+        now: Now,
+        input: Input,
+        pool: &mut Pool,
+        events: &mut EventQueue,
+    ) {
+        let Some(backfill) = &mut self.backfill else {
+            return;
+        };
+        backfill.has_answer |= matches!(input, Input::Message { .. });
+        backfill.fetcher.handle_input(now, &mut pool.outbox, input);
+        while let Some((relay, reason)) = backfill.fetcher.poll_rejection() {
+            events.push_rejection(relay, reason);
+        }
+        for record in backfill.fetcher.control().to_records() {
+            self.spread_record(now, record, pool, events);
+        }
+    }
+
+    /// Releases the fetched parts that are due, and returns whether there was one.
+    pub fn release_saved_parts(
+        &mut self,
+        now: Now,
+        pool: &mut Pool,
+        events: &mut EventQueue,
+    ) -> bool {
+        let mut has_released = false;
+        while let Some((part, relay)) = self.take_saved_part(now, pool) {
+            let header = part.to_verified_header();
+            self.compare_header(now, &header, pool, events);
+            if self.control.is_compromised() || self.timeline.next_position().is_none() {
+                self.stop_backfill(pool);
+            } else if self.control.is_revoked(header.serial()) {
+                self.has_revoked_key = true;
+                self.timeline
+                    .skip_to(header.next_position(), GapReason::Revoked);
+            } else if self.timeline.is_link_broken(&header) {
+                events.push_rejection(Some(relay), Rejection::BrokenLink);
+                self.request_rival(&header, pool);
+                self.timeline
+                    .skip_to(header.next_position(), GapReason::BrokenLink);
+            } else if Some(header.position) >= self.timeline.next_position() {
+                self.timeline.release_part(now, part, relay, events);
+                has_released = true;
+            }
+        }
+        has_released
+    }
+
+    fn take_saved_part(&mut self, now: Now, pool: &mut Pool) -> Option<(VerifiedPart, RelayId)> {
+        let backfill = self.backfill.as_mut()?;
+        while backfill.parts.is_empty() && !backfill.needs_retry {
+            match backfill.fetcher.poll_item(now, &mut pool.outbox)? {
+                FetchItem::Segment(segment) => {
+                    backfill
+                        .parts
+                        .extend(segment.parts.into_iter().map(|part| (part, segment.relay)));
+                }
+                FetchItem::Missing(range) => {
+                    self.archive_miss_count = self
+                        .archive_miss_count
+                        .saturating_add(backfill.has_answer.into());
+                    let is_final = self.timeline.is_rewinding()
+                        && range.reason != MissingReason::Unreachable
+                        || self.archive_miss_count >= MAX_MISS_COUNT;
+                    backfill.needs_retry = !is_final;
+                    if let Some(head) = self.timeline.window.head().filter(|_| is_final) {
+                        let sequence = (range.last_sequence + 1).min(head.position.sequence);
+                        self.timeline
+                            .skip_to(Position::new(sequence, 0), GapReason::Unavailable);
+                    }
+                }
+            }
+        }
+        backfill
+            .parts
+            .pop_front_if(|(part, _)| self.timeline.is_due(now.instant, &part.header))
     }
 }

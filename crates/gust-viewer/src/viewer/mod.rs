@@ -238,7 +238,7 @@ impl Node for Viewer {
         };
         session.timeline.clock.observe_time(now);
         let Some(index) = self.pool.find_index(input.connection()) else {
-            session.handle_backfill_input(now, input, &mut self.pool);
+            session.handle_backfill_input(now, input, &mut self.pool, &mut self.events);
             return self.advance_session(now, Urgency::Release);
         };
         let urgency = self

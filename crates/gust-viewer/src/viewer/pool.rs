@@ -69,6 +69,24 @@ impl Pool {
         }
     }
 
+    /// Returns the settings with the connected control relays as bootstrap relays, if there are
+    /// enough: in a long session the original ones may all have gone.
+    pub fn build_current_config(&self) -> ViewerConfig {
+        let relays = self
+            .filter_links(Link::is_control)
+            .filter_map(|(_, link)| link.advertisement.as_ref());
+        let bootstrap: Vec<_> = relays
+            .filter_map(|relay| Contact::from_advertisement(relay, self.config.transport))
+            .collect();
+        if self.config.is_pinned || bootstrap.len() < self.control_link_target() {
+            return self.config.clone();
+        }
+        ViewerConfig {
+            bootstrap,
+            ..self.config.clone()
+        }
+    }
+
     pub fn find_index(&self, connection: ConnectionId) -> Option<usize> {
         self.links
             .iter()

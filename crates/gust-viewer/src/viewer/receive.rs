@@ -69,9 +69,7 @@ impl Session {
                 self.handle_referral(now, index, reason, relays, pool);
                 return Ok(Urgency::Maintain);
             }
-            LiveMessage::Unavailable { position, .. } => {
-                self.handle_unavailable(now, position, pool)
-            }
+
             LiveMessage::Freshness {
                 nonce,
                 path,
@@ -237,7 +235,7 @@ impl Session {
     }
 
     /// Applies a record built from verified headers and, if it is new, sends it to every relay.
-    fn spread_record(
+    pub fn spread_record(
         &mut self,
         now: Now,
         record: ControlRecord,
@@ -266,7 +264,7 @@ impl Session {
     }
 
     /// Turns the broken backlink of `header` into a proof, here or at a relay.
-    fn request_rival(&self, header: &VerifiedHeader, pool: &mut Pool) {
+    pub fn request_rival(&self, header: &VerifiedHeader, pool: &mut Pool) {
         if let Some(last) = self.timeline.last_header() {
             let position = header.previous.map_or(last.position, |link| link.position);
             pool.send_to_all(LiveMessage::GetHeader {

@@ -59,6 +59,8 @@ pub(super) struct Session {
     pub supply: Supply,
     pub search: Search,
     pub backfill: Option<Box<Backfill>>,
+    /// Fetches that found the next segment missing.
+    pub archive_miss_count: u8,
     pub start: StartAt,
     pub state: ViewerState,
     pub wake_at: Instant,
@@ -91,6 +93,7 @@ impl Session {
             timeline,
             search: Search::default(),
             backfill: None,
+            archive_miss_count: 0,
             start,
             state: ViewerState::Starting,
             wake_at: now.instant,
@@ -179,6 +182,7 @@ impl Session {
                 | self.timeline.release_parts(now, events)
         {
             self.released_at = now.instant;
+            self.archive_miss_count = 0;
         }
     }
 

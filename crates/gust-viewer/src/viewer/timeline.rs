@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use gust_log::{Continuity, PartHeader, Position, RelayId, VerifiedHeader, VerifiedPart};
+use gust_log::{
+    Continuity, MAX_SEQUENCE, PartHeader, Position, RelayId, VerifiedHeader, VerifiedPart,
+};
 use gust_wire::{Instant, Now};
 
 use super::clock::PublisherClock;
@@ -58,26 +60,24 @@ pub(super) struct Timeline {
 
 impl Timeline {
     pub fn new(now: Now, clock: PublisherClock, playback: Playback, start: StartAt) -> Self {
+        let first = match start {
+            StartAt::Sequence(sequence) => Some(Position::new(sequence.min(MAX_SEQUENCE), 0)),
+            StartAt::Live | StartAt::Behind(_) => None,
+        };
         Self {
             window: Window::default(),
             clock,
             display: Display::new(playback),
             playback,
             started_at: now.instant,
-            next: None,
-            uncovered: None,
+            next: first,
+            uncovered: first,
             gap_reason: GapReason::Unavailable,
             last: None,
             key_change: None,
             is_rewinding: start != StartAt::Live,
             part_ms: DEFAULT_PART_MS,
         }
-    }
-
-    /// Fixes the first position of a rewind.
-    pub fn start_at(&mut self, sequence: u64) {
-        self.next = Some(Position::new(sequence, 0));
-        self.uncovered = self.next;
     }
 
     /// Releases every part of the window that is due, and returns whether there was one.
@@ -115,7 +115,15 @@ impl Timeline {
             self.restart_display(events);
         }
         if let Some(first) = skipped_from {
-            let gap = Gap::from_range(first..header.position, self.gap_reason);
+            let is_restart = header.is_broadcast_start()
+                && self.last.is_some()
+                && header.previous.is_none_or(|link| link.position < first);
+            let reason = if is_restart {
+                GapReason::Restart
+            } else {
+                self.gap_reason
+            };
+            let gap = Gap::from_range(first..header.position, reason);
             events.push(ViewerEvent::Gap(gap));
         }
         self.display.handle_release(now.instant, &header);

@@ -7,3 +7,4 @@ mod harness;
 mod key_files;
 mod network;
 mod publish;
+mod watch;

@@ -1,0 +1,143 @@
+//! `gust watch` and `gust status`.
+
+use std::io::Read;
+use std::process::Stdio;
+
+use serde_json::Value;
+
+use crate::harness::{
+    Cluster, Signal, assert_failure, assert_success, create_command_in, generate_bytes,
+};
+
+fn query_status(cluster: &Cluster) -> Value {
+    let output = cluster.run(&[
+        "status",
+        &cluster.channel,
+        "--network",
+        "network.toml",
+        "--json",
+    ]);
+    serde_json::from_str(&assert_success(output)).unwrap()
+}
+
+#[test]
+fn paused_viewer_process_fills_the_hole_from_the_archive() {
+    let cluster = Cluster::start(6, 3);
+    let mut viewer = cluster.spawn_viewer("viewer", &[]);
+    let mut publisher = cluster.spawn_publisher("publisher", &["--input", "-"]);
+    let expected = generate_bytes(1, 25_000_000);
+    publisher.feed_stdin(&expected, 1_000_000);
+    viewer.wait_for_events("play", 5);
+    crate::harness::send_signal(viewer.child.id(), Signal::STOP);
+    publisher.wait_for_events("saved", 20);
+    crate::harness::send_signal(viewer.child.id(), Signal::CONT);
+    assert_eq!(viewer.wait_for_exit(), Some(0));
+    assert_eq!(viewer.read_events("gap"), [] as [Value; 0]);
+    assert!(viewer.read_stdout() == expected);
+}
+
+#[test]
+fn reader_that_stops_until_the_end_gets_every_byte() {
+    let cluster = Cluster::start(6, 3);
+    let mut viewer = create_command_in(
+        &cluster.path(""),
+        &["watch", &cluster.channel, "--network", "network.toml"],
+    )
+    .stdout(Stdio::piped())
+    .stderr(Stdio::null())
+    .spawn()
+    .unwrap();
+    let mut publisher = cluster.spawn_publisher("publisher", &["--input", "-"]);
+    let expected = generate_bytes(2, 20_000_000);
+    publisher.feed_stdin(&expected, 1_000_000);
+    let exit_code = publisher.wait_for_exit();
+    let (mut stdout, (sender, receiver)) =
+        (viewer.stdout.take().unwrap(), std::sync::mpsc::channel());
+    std::thread::spawn(move || {
+        let mut output = Vec::new();
+        sender.send(stdout.read_to_end(&mut output).map(|_| output))
+    });
+    let output = receiver.recv_timeout(crate::harness::TIMEOUT);
+    viewer.kill().unwrap();
+    viewer.wait().unwrap();
+    assert_eq!(exit_code, Some(0));
+    assert!(output.unwrap().unwrap() == expected);
+}
+
+#[test]
+fn rewind_plays_from_the_start_and_catches_up() {
+    let cluster = Cluster::start(6, 3);
+    let mut publisher = cluster.spawn_publisher("publisher", &["--input", "-"]);
+    let expected = generate_bytes(3, 2_200_000);
+    publisher.feed_stdin(&expected, 100_000);
+    publisher.wait_for_events("saved", 14);
+    let first_sequence = publisher.read_events("published")[0]["sequence"].to_string();
+    let pinned = [
+        "--from",
+        &first_sequence,
+        "--only-relay",
+        &cluster.relays[0].address,
+    ];
+    for mut viewer in [
+        cluster.spawn_viewer("absolute", &pinned[..2]),
+        cluster.spawn_viewer("relative", &["--from", "-10m"]),
+        cluster.spawn_viewer("pinned", &pinned),
+    ] {
+        assert_eq!(viewer.wait_for_exit(), Some(0));
+        assert!(viewer.read_stdout() == expected);
+        let states = viewer.read_events("state");
+        let states: Vec<_> = states.iter().map(|event| &event["state"]).collect();
+        assert_eq!(states, ["starting", "rewind", "live", "ended"]);
+    }
+    let mut viewer = cluster.spawn_viewer("offline", &["--from", "-10m"]);
+    assert_eq!(viewer.wait_for_exit(), Some(0));
+    assert!(viewer.read_stdout() == expected);
+}
+
+#[test]
+fn status_follows_the_channel() {
+    let cluster = Cluster::start(6, 3);
+    let status = query_status(&cluster);
+    assert_eq!(
+        (&status["state"], &status["revocation_floor"]),
+        (&"offline".into(), &0.into())
+    );
+    let publisher = cluster.spawn_publisher("publisher", &["--synthetic"]);
+    let saved = publisher.wait_for_events("saved", 1);
+    let status = query_status(&cluster);
+    assert_eq!(status["state"], "live");
+    assert!(status["head_sequence"].as_u64() >= saved["sequence"].as_u64());
+    drop(publisher);
+    assert_eq!(query_status(&cluster)["state"], "offline");
+    assert_success(cluster.run(&[
+        "key",
+        "revoke",
+        "--identity",
+        "identity.key",
+        "--network",
+        "network.toml",
+    ]));
+    assert!(query_status(&cluster)["revocation_floor"].as_u64() > Some(0));
+}
+
+#[test]
+fn unreachable_relay_is_one_clear_error() {
+    let cluster = Cluster::start(3, 3);
+    cluster.kill_relay(0);
+    let address = &cluster.relays[0].address;
+    for command in ["watch", "status"] {
+        let output = cluster.run(&[
+            command,
+            &cluster.channel,
+            "--network",
+            "network.toml",
+            "--only-relay",
+            address,
+        ]);
+        assert_failure(
+            output,
+            1,
+            &format!("no relay of the network is reachable; the last failure was {address}"),
+        );
+    }
+}
