@@ -65,6 +65,7 @@ impl ClientActor {
             ClientTask::Fetch {
                 channel,
                 sequence,
+                branch,
                 site,
                 start_time,
             } => {
@@ -77,7 +78,7 @@ impl ClientActor {
                     bootstrap_relays,
                     result: Ok(Vec::new()),
                 };
-                Box::new(Auditor::new(&environment, party, fetch, now))
+                Box::new(Auditor::new(&environment, party, fetch, branch, now))
             }
         };
         Self::start(role, environment, now)

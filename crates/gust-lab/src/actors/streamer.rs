@@ -163,7 +163,7 @@ impl Streamer {
                     .filter_map(|receipt| recorder.environment.find_relay(receipt.record.relay));
                 recorder.observe(Observation::Saved {
                     channel,
-                    sequence,
+                    last,
                     ackers: ackers.collect(),
                 });
                 recorder.record(time, Record::Saved { channel, sequence });
