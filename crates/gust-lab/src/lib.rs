@@ -2,10 +2,13 @@
 
 pub mod actors;
 pub mod compare;
+pub mod bench;
 pub mod director;
 pub mod explore;
 mod inspect;
 pub mod malicious;
+pub mod process;
+pub mod recheck;
 pub mod report;
 pub mod run;
 pub mod scenario;

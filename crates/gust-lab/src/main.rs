@@ -11,6 +11,7 @@ use gust_lab::malicious::{EquivocateOptions, RelayOptions, run_equivocate, run_r
 use gust_lab::run::{RunOptions, run_scenario};
 use gust_lab::scenario::Scenario;
 use gust_lab::workload::Plan;
+use gust_lab::{bench, process, recheck};
 use tracing_subscriber::EnvFilter;
 
 /// The simulator frees most allocations on another thread than the one that made them.
@@ -44,6 +45,14 @@ enum Command {
         part_ms: u32,
         directory: PathBuf,
     },
+    /// Measure latency, join time, save time and relay CPU on real processes.
+    Bench(bench::BenchOptions),
+    /// Take part in a run on several hosts, as a relay or as load.
+    Host(process::HostOptions),
+    /// Check a finished run on processes again, with faults that came from outside.
+    Check(recheck::CheckOptions),
+    #[command(hide = true)]
+    RelayProcess { index: u32, directory: PathBuf },
     /// Validate a scenario file and print the size of its workload.
     Validate {
         /// The scenario file.
@@ -64,6 +73,17 @@ fn main() -> ExitCode {
 
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
+        Command::Bench(options) => {
+            let report = bench::run_bench(&options)?;
+            let exit_code = print_report(&report);
+            println!("\n{}", bench::format_figures(&report));
+            return Ok(exit_code);
+        }
+        Command::Host(options) => process::run_host(options)?,
+        Command::Check(options) => return Ok(print_report(&recheck::check_saved_run(&options)?)),
+        Command::RelayProcess { index, directory } => {
+            process::run_relay_process(index, &directory)?
+        }
         Command::Run(options) => return Ok(print_report(&run_scenario(&options)?)),
         Command::Explore(options) => {
             let summary = explore_seeds(&options)?;

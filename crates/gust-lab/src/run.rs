@@ -3,8 +3,11 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use anyhow::{Context, bail};
 use gust_check::Report;
 
+use crate::process::{self, HostList};
+use crate::recheck::save_recording;
 use crate::report::{check_run, write_report};
 use crate::scenario::Scenario;
 use crate::simulator::{self, SimulatorOptions};
@@ -24,12 +27,17 @@ pub struct RunOptions {
     /// Use this seed instead of the scenario's.
     #[arg(long)]
     seed: Option<u32>,
+    /// Run on the hosts that this file lists, each started with `gust-lab host`.
+    #[arg(long, value_name = "FILE")]
+    hosts: Option<PathBuf>,
     #[command(flatten)]
     simulator: SimulatorOptions,
 }
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
 enum Backend {
+    /// Real processes, sockets and disks.
+    Process,
     /// The product's state machines in virtual time.
     Simulator,
 }
@@ -39,7 +47,23 @@ pub fn run_scenario(options: &RunOptions) -> anyhow::Result<Report> {
     let mut scenario = Scenario::load(&options.scenario)?;
     scenario.seed = options.seed.map_or(scenario.seed, u64::from);
     let plan = Arc::new(Plan::new(scenario));
+    std::fs::create_dir_all(&options.output)
+        .with_context(|| format!("cannot create {:?}", options.output))?;
     let report = match options.backend {
+        Backend::Process => {
+            let recording = match &options.hosts {
+                Some(path) => process::run_on_hosts(&plan, &HostList::load(path)?)?,
+                None => process::run_locally(&plan, true, &options.output)?,
+            };
+            save_recording(&plan.scenario, &recording, &options.output)?;
+            check_run(
+                &plan,
+                "process",
+                recording.clock_uncertainty,
+                recording.history,
+            )
+        }
+        Backend::Simulator if options.hosts.is_some() => bail!("--hosts needs --backend process"),
         Backend::Simulator => check_run(
             &plan,
             "simulator",

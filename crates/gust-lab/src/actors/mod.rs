@@ -30,7 +30,7 @@ pub use self::streamer::STREAMER_LEAD_TIME;
 use crate::director::Observation;
 
 /// What an actor hands to the backend.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
 pub enum Output {
     /// For the history.
     Record(Time, Record),

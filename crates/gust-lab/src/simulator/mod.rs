@@ -7,7 +7,7 @@ mod disk;
 mod event;
 mod host;
 mod shard;
-mod topology;
+pub(crate) mod topology;
 mod trace;
 mod transport;
 

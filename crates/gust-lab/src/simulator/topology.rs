@@ -12,7 +12,7 @@ use crate::scenario::convert_milliseconds;
 use crate::workload::{Party, Plan};
 
 /// A host's index: relays first, so that a relay's is its [`gust_check::RelayIndex`].
-pub(super) type HostId = u32;
+pub(crate) type HostId = u32;
 
 /// Shortest one-way delay. A scenario's lower delays are raised to it, to bound the window count.
 const MIN_DELAY: Time = MILLISECOND / 2;
@@ -23,7 +23,7 @@ const UNLIMITED_MBIT_S: f64 = 10_000.0;
 
 /// A host's attachment to the network.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Link {
+pub(crate) struct Link {
     pub bytes_per_micro: f32,
     /// One-way delay of the last mile.
     delay: u32,
@@ -36,7 +36,7 @@ pub(super) struct Link {
 
 /// Whether packets travel from one host to another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Reachability {
+pub(crate) enum Reachability {
     Open,
     /// Packets arrive, but the receiver is paused or its acknowledgements are lost.
     Unacknowledged,
@@ -45,7 +45,7 @@ pub(super) enum Reachability {
 
 /// The properties of one direction between two hosts.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Path {
+pub(crate) struct Path {
     pub delay: Time,
     /// The lower of the two link capacities.
     pub bytes_per_micro: f32,
@@ -60,7 +60,7 @@ struct Eclipse {
     honest_relays: Vec<HostId>,
 }
 
-pub(super) struct Topology {
+pub(crate) struct Topology {
     plan: Arc<Plan>,
     links: Vec<Link>,
     /// The links that faults have changed, as they were before.
@@ -89,7 +89,7 @@ impl Link {
 }
 
 /// Returns the address under which the relay on `host` listens.
-pub(super) fn format_address(host: HostId) -> String {
+pub(crate) fn format_address(host: HostId) -> String {
     format!("relay-{host}:4100")
 }
 

@@ -125,6 +125,11 @@ impl Plan {
         convert_seconds(self.scenario.duration_s + self.scenario.drain_s)
     }
 
+    /// Returns when the relays stop: the end of the drain period, or of the late audit.
+    pub fn get_shutdown_time(&self) -> Time {
+        self.get_end_time() + self.scenario.late_audit_age_s.map_or(0, convert_seconds)
+    }
+
     /// Returns the distinct random relays whose addresses `party` is given.
     pub fn draw_bootstrap_relays(&self, party: Party) -> Vec<RelayIndex> {
         let mut rng = derive_rng(self.scenario.seed, "bootstrap", party.to_index());

@@ -1,0 +1,411 @@
+//! Emulates wide-area links in user space, below TLS, at the end that dials.
+//!
+//! Each direction of a connection is a [`Pipe`] that reads from one real stream and writes to the
+//! other when the emulated network would have delivered the bytes.
+
+use std::collections::VecDeque;
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, RwLock, RwLockReadGuard};
+use std::task::{Poll, ready};
+
+use gust_check::{MILLISECOND, RelayIndex, SECOND, Time};
+use gust_net::{ByteStream, Dialer, connect_stream};
+use rand::prelude::*;
+use rustc_hash::FxHashMap;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio_util::io::{InspectReader, InspectWriter};
+
+use super::clock::HarnessClock;
+use super::hosts::Layout;
+use super::protocol::get_fault;
+use crate::director::Action;
+use crate::simulator::topology::{HostId, Path, Reachability, Topology};
+use crate::workload::{Party, Plan, SeededRng, derive_rng};
+
+/// TCP payload bytes in a packet of 1,500 bytes.
+const PACKET_BYTES: usize = 1448;
+/// The initial congestion window of RFC 6928.
+const INITIAL_WINDOW: usize = 10 * PACKET_BYTES;
+/// The most that a pipe reads at once.
+const MAX_CHUNK_BYTES: usize = 64 * 1024;
+/// Connections that share a link take turns of this length.
+const TURN_DURATION: Time = 5 * MILLISECOND;
+/// Linux's initial timeouts for data and for a SYN. Each retransmission doubles them.
+const RETRANSMISSION_TIMEOUT: Time = 200 * MILLISECOND;
+const SYN_TIMEOUT: Time = SECOND;
+/// Loopback would otherwise grow the receive buffer to megabytes and hide back-pressure.
+const RECEIVE_BUFFER_BYTES: usize = 128 * 1024;
+
+/// One process's view of the emulated network.
+pub struct Network {
+    pub clock: HarnessClock,
+    seed: u64,
+    emulates_links: bool,
+    topology: RwLock<Topology>,
+    relays: FxHashMap<String, RelayIndex>,
+}
+
+/// A party's link, which all its connections share.
+struct Endpoint {
+    network: Arc<Network>,
+    host: HostId,
+    /// Until when the link is busy sending, and receiving.
+    busy_times: [AtomicI64; 2],
+    pipe_count: AtomicU64,
+}
+
+impl Network {
+    pub fn new(plan: &Arc<Plan>, layout: &Layout, clock: HarnessClock) -> Arc<Self> {
+        Arc::new(Self {
+            clock,
+            seed: plan.scenario.seed,
+            emulates_links: layout.emulates_links,
+            topology: RwLock::new(Topology::new(plan.clone())),
+            relays: layout.relay_addresses.iter().cloned().zip(0..).collect(),
+        })
+    }
+
+    pub fn apply_action(&self, action: &Action) {
+        let mut topology = self.topology.write().expect("no writer panics");
+        if let Some((event, fault, is_starting)) = get_fault(action) {
+            topology.set_fault(event, is_starting.then(|| fault.clone()));
+        } else if let Action::Spawn { party, site, .. } = *action {
+            let host = topology.get_host(party);
+            topology.add_host(host, site);
+        }
+    }
+
+    /// Returns the dialer of a client, which adds the bytes that it transfers to `byte_count`.
+    pub fn create_client_dialer(
+        self: &Arc<Self>,
+        party: Party,
+        byte_count: Arc<AtomicU64>,
+    ) -> Dialer<Box<dyn ByteStream>> {
+        let endpoint = self.create_endpoint(party);
+        let count_bytes = move |bytes: &[u8]| _ = byte_count.fetch_add(bytes.len() as u64, Relaxed);
+        Arc::new(move |address| {
+            let (endpoint, count_bytes) = (endpoint.clone(), count_bytes.clone());
+            Box::pin(async move {
+                let (relay, remote) = endpoint.connect_relay(address).await?;
+                let stream: Box<dyn ByteStream> = if endpoint.network.emulates_links {
+                    let (near_end, far_end) = tokio::io::duplex(MAX_CHUNK_BYTES);
+                    tokio::spawn(endpoint.transfer_bytes(Some(relay), far_end, remote));
+                    Box::new(near_end)
+                } else {
+                    Box::new(remote)
+                };
+                Ok(Box::new(InspectReader::new(
+                    InspectWriter::new(stream, count_bytes.clone()),
+                    count_bytes,
+                )) as _)
+            })
+        })
+    }
+
+    /// Returns the dialer of a relay, whose server needs a real socket.
+    pub fn create_relay_dialer(self: &Arc<Self>, party: Party) -> Dialer<TcpStream> {
+        let endpoint = self.create_endpoint(party);
+        Arc::new(move |address| {
+            let endpoint = endpoint.clone();
+            Box::pin(async move {
+                let (relay, remote) = endpoint.connect_relay(address).await?;
+                if !endpoint.network.emulates_links {
+                    return Ok(remote);
+                }
+                let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
+                let (near_end, (far_end, _)) = tokio::try_join!(
+                    connect_stream(listener.local_addr()?.to_string()),
+                    listener.accept()
+                )?;
+                tokio::spawn(endpoint.transfer_bytes(
+                    Some(relay),
+                    configure_socket(far_end)?,
+                    remote,
+                ));
+                Ok(near_end)
+            })
+        })
+    }
+
+    /// Listens on `public_address` and passes every connection through the link of `party`.
+    /// Returns the address on which the relay must listen instead.
+    pub async fn start_proxy(
+        self: &Arc<Self>,
+        party: Party,
+        public_address: SocketAddr,
+    ) -> io::Result<SocketAddr> {
+        let (endpoint, listener) = (
+            self.create_endpoint(party),
+            TcpListener::bind(public_address).await?,
+        );
+        let reserved_port = super::reserve_port()?;
+        let private_address = reserved_port.local_addr()?;
+        tokio::spawn(async move {
+            let _reserved_port = reserved_port;
+            while let Ok((remote, _)) = listener
+                .accept()
+                .await
+                .inspect_err(|error| tracing::error!(%error, "the link proxy failed"))
+            {
+                let endpoint = endpoint.clone();
+                tokio::spawn(async move {
+                    let local = connect_stream(private_address.to_string()).await?;
+                    endpoint
+                        .transfer_bytes(None, configure_socket(local)?, configure_socket(remote)?)
+                        .await;
+                    io::Result::Ok(())
+                });
+            }
+        });
+        Ok(private_address)
+    }
+
+    fn create_endpoint(self: &Arc<Self>, party: Party) -> Arc<Endpoint> {
+        Arc::new(Endpoint {
+            network: self.clone(),
+            host: self.read_topology().get_host(party),
+            busy_times: [Time::MIN; 2].map(AtomicI64::new),
+            pipe_count: AtomicU64::new(0),
+        })
+    }
+
+    fn read_topology(&self) -> RwLockReadGuard<'_, Topology> {
+        self.topology.read().expect("no writer panics")
+    }
+
+    /// Retries with exponential backoff from `timeout` until `is_blocked` returns false.
+    async fn wait_until_open(&self, mut timeout: Time, is_blocked: impl Fn() -> bool) {
+        while is_blocked() {
+            self.clock
+                .sleep_until(self.clock.read_time() + timeout)
+                .await;
+            timeout *= 2;
+        }
+    }
+}
+
+fn configure_socket(stream: TcpStream) -> io::Result<TcpStream> {
+    stream.set_nodelay(true)?;
+    rustix::net::sockopt::set_socket_recv_buffer_size(&stream, RECEIVE_BUFFER_BYTES)?;
+    Ok(stream)
+}
+
+impl Endpoint {
+    /// Connects to one of the run's own relays, after the emulated TCP handshake.
+    async fn connect_relay(&self, address: String) -> io::Result<(HostId, TcpStream)> {
+        let network = &self.network;
+        let relay = *network
+            .relays
+            .get(&address)
+            .ok_or(io::ErrorKind::HostUnreachable)?;
+        if !network.emulates_links {
+            return Ok((relay, connect_stream(address).await?));
+        }
+        let get_paths = || {
+            [(self.host, relay), (relay, self.host)]
+                .map(|(from, to)| network.read_topology().get_path(from, to))
+        };
+        network
+            .wait_until_open(SYN_TIMEOUT, || {
+                get_paths()
+                    .iter()
+                    .any(|path| path.reachability == Reachability::Blocked)
+            })
+            .await;
+        network
+            .clock
+            .sleep_until(
+                network.clock.read_time() + get_paths().iter().map(|path| path.delay).sum::<Time>(),
+            )
+            .await;
+        Ok((relay, configure_socket(connect_stream(address).await?)?))
+    }
+
+    /// Emulates a connection until both directions have ended. Without a `peer`, only this
+    /// endpoint's capacity applies.
+    async fn transfer_bytes(
+        self: Arc<Self>,
+        peer: Option<HostId>,
+        local: impl ByteStream,
+        mut remote: TcpStream,
+    ) {
+        let ((local_reader, local_writer), (remote_reader, remote_writer)) =
+            (tokio::io::split(local), remote.split());
+        // An error means that one end is closed, which the other pipe then reads and passes on.
+        let _ = tokio::join!(
+            Pipe::new(&self, peer, false).run_to_end(local_reader, remote_writer),
+            Pipe::new(&self, peer, true).run_to_end(remote_reader, local_writer),
+        );
+    }
+}
+
+/// One direction of one connection.
+struct Pipe<'a> {
+    endpoint: &'a Endpoint,
+    peer: Option<HostId>,
+    is_inbound: bool,
+    rng: SeededRng,
+    /// Chunks with their arrival times. An empty one is the end of the stream.
+    in_flight: VecDeque<(Time, Vec<u8>)>,
+    /// When the acknowledgement of each chunk returns, and its length.
+    acknowledgements: VecDeque<(Time, usize)>,
+    unacknowledged_bytes: usize,
+    peak_unacknowledged_bytes: usize,
+    window: usize,
+    /// When this pipe's next turn on the link may be queued.
+    next_turn_time: Time,
+}
+
+impl<'a> Pipe<'a> {
+    fn new(endpoint: &'a Endpoint, peer: Option<HostId>, is_inbound: bool) -> Self {
+        let index = u64::from(endpoint.host) << 32 | endpoint.pipe_count.fetch_add(1, Relaxed);
+        Self {
+            endpoint,
+            peer,
+            is_inbound,
+            rng: derive_rng(endpoint.network.seed, "pipe", index),
+            in_flight: VecDeque::new(),
+            acknowledgements: VecDeque::new(),
+            unacknowledged_bytes: 0,
+            peak_unacknowledged_bytes: 0,
+            window: if peer.is_some() {
+                INITIAL_WINDOW
+            } else {
+                usize::MAX / 2
+            },
+            next_turn_time: Time::MIN,
+        }
+    }
+
+    async fn run_to_end(
+        mut self,
+        mut reader: impl AsyncRead + Unpin,
+        mut writer: impl AsyncWrite + Unpin,
+    ) -> io::Result<()> {
+        let network = &self.endpoint.network;
+        let mut is_reading = true;
+        loop {
+            let (read_time, read_limit) = self.plan_read();
+            let arrival_time = self.in_flight.front().map(|&(time, _)| time);
+            let read = async {
+                network.clock.sleep_until(read_time).await;
+                if read_limit == 0 {
+                    None
+                } else {
+                    Some(
+                        read_chunk(&mut reader, read_limit)
+                            .await
+                            .unwrap_or_default(),
+                    )
+                }
+            };
+            tokio::select! {
+                chunk = read, if is_reading => if let Some(chunk) = chunk {
+                    is_reading = !chunk.is_empty();
+                    self.send_chunk(chunk);
+                },
+                () = network.clock.sleep_until(arrival_time.unwrap_or_default()), if arrival_time.is_some() => {
+                    let timeout = RETRANSMISSION_TIMEOUT + 2 * self.get_path().delay;
+                    network.wait_until_open(timeout, || self.get_path().reachability == Reachability::Blocked).await;
+                    match self.in_flight.pop_front() {
+                        Some((_, chunk)) if !chunk.is_empty() => writer.write_all(&chunk).await?,
+                        _ => return writer.shutdown().await,
+                    }
+                }
+            }
+        }
+    }
+
+    fn get_path(&self) -> Path {
+        let (topology, host) = (self.endpoint.network.read_topology(), self.endpoint.host);
+        match self.peer {
+            Some(peer) if self.is_inbound => topology.get_path(peer, host),
+            Some(peer) => topology.get_path(host, peer),
+            None => Path {
+                delay: 0,
+                ..topology.get_path(host, host)
+            },
+        }
+    }
+
+    /// Returns when to read next and how much. With a full window that is nothing, at the next ack.
+    fn plan_read(&mut self) -> (Time, usize) {
+        self.receive_acknowledgements();
+        let turn_bytes = (self.get_path().bytes_per_micro * TURN_DURATION as f32) as usize;
+        match (
+            self.window - self.unacknowledged_bytes,
+            self.acknowledgements.front(),
+        ) {
+            (0, Some(&(time, _))) => (time, 0),
+            (available, _) => (
+                self.next_turn_time,
+                available.min(turn_bytes.clamp(PACKET_BYTES, MAX_CHUNK_BYTES)),
+            ),
+        }
+    }
+
+    /// Slow start: the window grows by the bytes acknowledged, up to twice what has been used.
+    fn receive_acknowledgements(&mut self) {
+        let now = self.endpoint.network.clock.read_time();
+        while let Some((_, length)) = self.acknowledgements.pop_front_if(|(time, _)| *time <= now) {
+            self.unacknowledged_bytes -= length;
+            self.window = self
+                .window
+                .max((self.window + length).min(2 * self.peak_unacknowledged_bytes));
+        }
+    }
+
+    fn send_chunk(&mut self, chunk: Vec<u8>) {
+        self.receive_acknowledgements();
+        let (network, path) = (&self.endpoint.network, self.get_path());
+        let now = network.clock.read_time();
+        let (link_rate, jitter) = {
+            let topology = network.read_topology();
+            (
+                topology.get_link(self.endpoint.host).bytes_per_micro,
+                if self.peer.is_some() {
+                    topology.jitter
+                } else {
+                    0
+                },
+            )
+        };
+        let [link_duration, path_duration] =
+            [link_rate, path.bytes_per_micro].map(|rate| (chunk.len() as f32 / rate) as Time);
+        let busy_time = &self.endpoint.busy_times[usize::from(self.is_inbound)];
+        busy_time.fetch_max(now, Relaxed);
+        let link_end_time = busy_time.fetch_add(link_duration, Relaxed) + link_duration;
+        let end_time =
+            link_end_time.max(now.max(self.next_turn_time + TURN_DURATION) + path_duration);
+        // Queueing one turn ahead keeps the link busy although timers are late.
+        self.next_turn_time = end_time - TURN_DURATION;
+
+        let is_lost = self.rng.random::<f32>()
+            >= (1.0 - path.loss).powi(chunk.len().div_ceil(PACKET_BYTES) as i32);
+        let arrival_time = end_time
+            + path.delay
+            + self.rng.random_range(0..=jitter)
+            + if is_lost { 2 * path.delay } else { 0 };
+        self.unacknowledged_bytes += chunk.len();
+        self.peak_unacknowledged_bytes = self
+            .peak_unacknowledged_bytes
+            .max(self.unacknowledged_bytes);
+        self.acknowledgements
+            .push_back((arrival_time + path.delay, chunk.len()));
+        self.in_flight.push_back((arrival_time, chunk));
+    }
+}
+
+/// Reads at most `limit` bytes without holding a buffer while the stream is idle. Cancel-safe.
+async fn read_chunk(reader: &mut (impl AsyncRead + Unpin), limit: usize) -> io::Result<Vec<u8>> {
+    std::future::poll_fn(|context| {
+        let mut storage = [const { std::mem::MaybeUninit::uninit() }; MAX_CHUNK_BYTES];
+        let mut buffer = ReadBuf::uninit(&mut storage[..limit]);
+        ready!(std::pin::Pin::new(&mut *reader).poll_read(context, &mut buffer))?;
+        Poll::Ready(Ok(buffer.filled().to_vec()))
+    })
+    .await
+}
