@@ -9,6 +9,9 @@ use crate::interval::{END_OF_TIME, IntervalSet};
 use crate::report::WorstCase;
 use crate::{Property, SessionLog, Time, to_seconds};
 
+/// A fault records the scheduled end of a pause. The harness resumes the viewer up to this much later.
+const RESUME_DELAY: Time = 20 * crate::MILLISECOND;
+
 pub fn check_liveness(
     context: &Context,
     session: &SessionLog,
@@ -154,7 +157,8 @@ impl SessionCheck<'_> {
             .topology
             .get_viewer_faults(self.session.info.session)
             .stopped;
-        let stale = self.playback.live.subtract(fresh).subtract(stopped);
+        let unobserved = stopped.trim(0, -RESUME_DELAY);
+        let stale = self.playback.live.subtract(fresh).subtract(&unobserved);
         for Range { start, end } in stale
             .iter()
             .filter(|interval| interval.end - interval.start > ROUNDING_TOLERANCE)

@@ -24,7 +24,7 @@ pub struct Playback {
     pub live: IntervalSet,
     /// When the state first left `starting`.
     pub started_time: Option<Time>,
-    /// For each gap or flush, the period before it that is as long as the skipped media.
+    /// When skipped media would have been on display: before a gap, and after a flush.
     pub skipped: IntervalSet,
 }
 
@@ -282,8 +282,8 @@ impl<'a> Replay<'a> {
         let displayed = &mut self.playback.displayed;
         let kept_count = displayed.partition_point(|part| part.display_time <= time);
         if let Some(last) = displayed.drain(kept_count..).next_back() {
-            let dropped_duration = last.display_time + self.context.setup.offer_duration - time;
-            self.playback.skipped.insert(time - dropped_duration..time);
+            let end_time = last.display_time + self.context.setup.offer_duration;
+            self.playback.skipped.insert(time..end_time);
         }
         self.display_delay = None;
         self.has_flush = true;
