@@ -1,8 +1,8 @@
 //! Scenarios, simulator and benchmarks for Gust.
 
 pub mod actors;
-pub mod compare;
 pub mod bench;
+pub mod compare;
 pub mod director;
 pub mod explore;
 mod inspect;

@@ -32,14 +32,21 @@ pub fn check_liveness(
         summary.get_bucket(time).viewer_count += 1;
     }
 
+    let path = compute_honest_path(context, session, &access);
+    let excused = context.compute_excused(session.info.site, &access);
+    let max_lag = context.convert_bound(context.setup.criteria.live_lag_max_s);
     let check = SessionCheck {
         context,
         session,
         playback,
         period,
-        path: compute_honest_path(context, session, &access),
+        path: path.subtract(&excused),
+        judged: path
+            .trim(max_lag, 0)
+            .subtract(&excused)
+            .clip(context.setup.warmup_end_time..END_OF_TIME),
         cohorts: list_cohorts(context, session),
-        max_lag: context.convert_bound(context.setup.criteria.live_lag_max_s),
+        max_lag,
     };
     let fresh = check.compute_fresh();
     check.check_reported_state(&fresh, summary);
@@ -52,7 +59,7 @@ pub fn check_liveness(
     }
 }
 
-/// Returns when the viewer has an honest path and is not excused.
+/// Returns when the viewer has an honest path and an unstepped clock.
 fn compute_honest_path(
     context: &Context,
     session: &SessionLog,
@@ -79,7 +86,6 @@ fn compute_honest_path(
             setup.get_channel(channel.rank).mbit_s,
         ))
         .subtract(&faults.clock_stepped)
-        .subtract(&context.compute_excused(info.site, access))
 }
 
 fn list_cohorts(context: &Context, session: &SessionLog) -> Vec<Cohort> {
@@ -122,7 +128,10 @@ struct SessionCheck<'a> {
     session: &'a SessionLog,
     playback: &'a Playback,
     period: Range<Time>,
+    /// When the viewer has an honest path, and no leak or fork excuses the channel.
     path: IntervalSet,
+    /// When P5b applies.
+    judged: IntervalSet,
     cohorts: Vec<Cohort>,
     max_lag: Time,
 }
@@ -192,11 +201,7 @@ impl SessionCheck<'_> {
 
     /// P5b.
     fn check_outages(&self, fresh: &IntervalSet, summary: &mut Summary) {
-        let setup = self.context.setup;
-        let judged = self
-            .path
-            .trim(self.max_lag, 0)
-            .clip(setup.warmup_end_time..END_OF_TIME);
+        let (setup, judged) = (self.context.setup, &self.judged);
         let outages = judged.subtract(
             &self
                 .playback
@@ -214,7 +219,7 @@ impl SessionCheck<'_> {
             judged.subtract(&advancing.collect()).sum_durations() as u64,
         );
         summary.add_count(Counter::Checks(Property::P5b), (!judged.is_empty()).into());
-        summary.update_buckets(&judged, |bucket, duration| {
+        summary.update_buckets(judged, |bucket, duration| {
             bucket.experience.judged_time += duration
         });
         summary.update_buckets(&outages, |bucket, duration| {

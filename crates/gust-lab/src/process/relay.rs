@@ -6,6 +6,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZeroU32;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::bail;
 use gust_check::{CrashMode, FaultKind, Record, RelayIndex, SECOND, Time};
@@ -160,6 +161,8 @@ impl Machine {
         }
 
         let mut relay_environment = RelayEnvironment::open(&config)?;
+        relay_environment.retention =
+            Duration::from_secs_f64(self.environment.plan.scenario.retention_s);
         relay_environment.server_options.clock = self.clock.clone();
         relay_environment.server_options.dialer = self.network.create_relay_dialer(party);
         if let Some(disk) = &self.disk {

@@ -1,0 +1,293 @@
+//! P3 and P6.
+
+use gust_check::Property::{P3, P5b, P6};
+use gust_check::*;
+
+use crate::fixture::*;
+
+const FLOOR: KeySerial = KEY + 1;
+
+fn get_rival_headers() -> [Digest; 2] {
+    [build_sign(100).part.header, build_rival(100).part.header]
+}
+
+/// A rival is signed at 20 s. At 21 s relay 0 gets one branch and `rival_holder` the other.
+fn build_fork(rival_holder: RelayIndex) -> Run {
+    let mut run = Run::new();
+    run.add_fault(
+        20,
+        None,
+        FaultKind::Equivocate {
+            channel: CHANNEL,
+            relays: vec![rival_holder],
+        },
+    );
+    run.add_record(20 * SECOND, Record::Sign(build_rival(100)));
+    for (relay, header) in [0, rival_holder].into_iter().zip(get_rival_headers()) {
+        run.add_record(
+            21 * SECOND,
+            Record::Got {
+                relay,
+                channel: CHANNEL,
+                header,
+            },
+        );
+    }
+    run
+}
+
+/// Every node but relay 5 has the proof at 22 s.
+fn build_proven_fork() -> Run {
+    let mut run = build_fork(0);
+    (0..5).for_each(|relay| deliver_proof(&mut run, relay, 22));
+    run.stop_viewer(22 * SECOND, ViewerState::Compromised);
+    run.add_viewer_record(
+        22 * SECOND,
+        ViewerRecord::Proof {
+            headers: get_rival_headers(),
+        },
+    );
+    run
+}
+
+fn deliver_proof(run: &mut Run, relay: RelayIndex, time_s: Time) {
+    run.add_record(
+        time_s * SECOND,
+        Record::Proof {
+            relay,
+            channel: CHANNEL,
+            headers: get_rival_headers(),
+        },
+    );
+    run.add_record(
+        time_s * SECOND,
+        Record::Mark {
+            relay,
+            channel: CHANNEL,
+        },
+    );
+}
+
+/// The key is revoked at 20 s. Every node but relay 5 learns that at 21 s.
+fn build_revocation() -> Run {
+    let mut run = Run::new();
+    run.add_fault(
+        20,
+        None,
+        FaultKind::StreamStop {
+            channel: CHANNEL,
+            is_clean: false,
+        },
+    );
+    run.add_record(
+        20 * SECOND,
+        Record::Revoke {
+            channel: CHANNEL,
+            floor: FLOOR,
+            site: 0,
+        },
+    );
+    (0..5).for_each(|relay| deliver_revocation(&mut run, relay, 21));
+    run.stop_viewer(21 * SECOND, ViewerState::Revoked);
+    run.add_viewer_record(21 * SECOND, ViewerRecord::Learn { floor: FLOOR });
+    run
+}
+
+fn deliver_revocation(run: &mut Run, relay: RelayIndex, time_s: Time) {
+    run.add_record(
+        time_s * SECOND,
+        Record::Learn {
+            relay,
+            channel: CHANNEL,
+            floor: FLOOR,
+        },
+    );
+}
+
+#[test]
+fn proof_must_reach_the_last_relay_in_ten_seconds() {
+    let mut run = build_proven_fork();
+    assert_eq!(
+        run.assert_violates(P3, "received the proof never")
+            .figures
+            .proof_max_ms,
+        Some(f64::INFINITY)
+    );
+    deliver_proof(&mut run, 5, 32);
+    assert_eq!(
+        run.assert_violates(P3, "after 11.000 s").violations[0].relay,
+        Some(5)
+    );
+    deliver_proof(&mut run, 5, 31);
+    run.assert_passes();
+}
+
+#[test]
+fn malicious_relay_needs_no_proof() {
+    let mut run = build_proven_fork();
+    run.add_fault(50, None, FaultKind::Malicious { relays: vec![5] });
+    run.assert_passes();
+}
+
+#[test]
+fn proof_without_a_mark_violates_p3() {
+    let mut run = build_proven_fork();
+    run.add_record(
+        22 * SECOND,
+        Record::Proof {
+            relay: 5,
+            channel: CHANNEL,
+            headers: get_rival_headers(),
+        },
+    );
+    run.assert_violates(P3, "marked the channel never");
+}
+
+#[test]
+fn uninformed_viewer_violates_p3() {
+    let mut run = build_fork(0);
+    (0..RELAY_COUNT).for_each(|relay| deliver_proof(&mut run, relay, 22));
+    assert_eq!(
+        run.assert_violates(P3, "received the proof never")
+            .violations[0]
+            .viewer,
+        Some(0)
+    );
+    run.add_viewer_record(
+        22 * SECOND,
+        ViewerRecord::Proof {
+            headers: get_rival_headers(),
+        },
+    );
+    run.assert_violates(P3, "after receiving a conflict proof");
+}
+
+#[test]
+fn mark_lost_in_a_restart_violates_p3() {
+    let mut run = build_proven_fork();
+    deliver_proof(&mut run, 5, 22);
+    run.add_fault(
+        40,
+        Some(42),
+        FaultKind::Crash {
+            targets: target_relays(&[5]),
+            mode: CrashMode::Kill,
+        },
+    );
+    run.assert_violates(P3, "from 42.000 s");
+    deliver_proof(&mut run, 5, 43);
+    run.assert_passes();
+}
+
+#[test]
+fn branches_that_never_meet_violate_p3_unless_partitioned() {
+    let mut run = build_fork(5);
+    run.assert_violates(P3, "held rival branches");
+    run.add_fault(
+        15,
+        None,
+        FaultKind::Partition {
+            side: vec![1],
+            one_way: false,
+        },
+    );
+    run.assert_passes();
+}
+
+#[test]
+fn mark_or_proof_without_a_conflict_violates_p3() {
+    let mut run = Run::new();
+    run.add_record(
+        30 * SECOND,
+        Record::Mark {
+            relay: 1,
+            channel: CHANNEL,
+        },
+    );
+    run.assert_violates(P3, "although no conflicting parts");
+    run.add_viewer_record(
+        30 * SECOND,
+        ViewerRecord::Proof {
+            headers: [100, 101].map(|index| build_sign(index).part.header),
+        },
+    );
+    run.assert_violates(P3, "not two conflicting signed parts");
+}
+
+#[test]
+fn streamer_that_signs_past_a_last_part_violates_p3() {
+    let (mut run, mut sign) = (
+        Run::new(),
+        Sign {
+            author: Author::Streamer,
+            ..build_rival(104)
+        },
+    );
+    sign.part.position.part += 1;
+    run.add_record(21 * SECOND, Record::Sign(sign));
+    run.assert_violates(P3, "the streamer itself");
+}
+
+#[test]
+fn revocation_must_reach_the_last_relay_in_ten_seconds() {
+    let mut run = build_revocation();
+    run.assert_violates(P6, "learned it never");
+    deliver_revocation(&mut run, 5, 31);
+    run.assert_violates(P6, "learned it after 11.000 s");
+    deliver_revocation(&mut run, 5, 30);
+    run.assert_passes();
+}
+
+#[test]
+fn revocation_deadline_runs_from_a_relays_return() {
+    for fault in [
+        FaultKind::Partition {
+            side: vec![1],
+            one_way: false,
+        },
+        FaultKind::Pause {
+            targets: target_relays(&[5]),
+        },
+    ] {
+        let mut run = build_revocation();
+        run.add_fault(15, Some(40), fault);
+        deliver_revocation(&mut run, 5, 51);
+        run.assert_violates(P6, "from 40.000 s");
+        deliver_revocation(&mut run, 5, 50);
+        run.assert_passes();
+    }
+}
+
+#[test]
+fn late_joiner_that_plays_the_revoked_key_violates_p6() {
+    let mut run = build_revocation();
+    run.viewer_info.join_time = 35 * SECOND;
+    run.viewer_records = vec![
+        (36 * SECOND, ViewerRecord::Play(build_sign(95).part)),
+        (37 * SECOND, ViewerRecord::Learn { floor: FLOOR }),
+    ];
+    run.assert_violates(P6, "joined after revocation");
+}
+
+#[test]
+fn leak_excuses_a_stall_until_ten_seconds_after_the_revocation() {
+    let mut run = build_revocation();
+    run.records
+        .retain(|(_, record)| !matches!(record, Record::Fault(_)));
+    for start_s in [15, 40] {
+        run.add_fault(
+            start_s,
+            None,
+            FaultKind::LeakKey {
+                channel: CHANNEL,
+                relays: vec![0],
+            },
+        );
+    }
+    assert_eq!(
+        run.assert_violates(P5b, "was not live for 30.000 s")
+            .worst_outages[0]
+            .start_s,
+        30.0
+    );
+}

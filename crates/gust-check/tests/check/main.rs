@@ -1,0 +1,8 @@
+//! Each test edits a correct history so that it breaks one rule, and expects that verdict.
+
+mod control;
+mod fixture;
+mod liveness;
+mod playback;
+mod report;
+mod storage;

@@ -1,0 +1,172 @@
+//! P1 and P2.
+
+use gust_check::Property::{P1, P2};
+use gust_check::*;
+
+use crate::fixture::*;
+
+fn build_gap(first: i64, last: i64) -> ViewerRecord {
+    ViewerRecord::Gap {
+        first: build_sign(first).part.position,
+        last: build_sign(last).part.position,
+    }
+}
+
+#[test]
+fn any_changed_field_of_a_played_part_violates_p1() {
+    let changes: [fn(&mut Part); 5] = [
+        |part| part.payload.0 ^= 1,
+        |part| part.key += 1,
+        |part| part.position.part += 1,
+        |part| part.header.0 += 5000,
+        |part| part.previous.0 += 5000,
+    ];
+    for change in changes {
+        for index in [4, 100, PART_COUNT - 1] {
+            let (mut run, mut part) = (Run::new(), build_sign(index).part);
+            change(&mut part);
+            run.replace_play(index, part);
+            run.assert_violates(P1, "nobody signed");
+        }
+    }
+}
+
+#[test]
+fn part_of_another_channel_violates_p1() {
+    let (mut run, sign) = (
+        Run::new(),
+        Sign {
+            channel: 2,
+            ..build_rival(100)
+        },
+    );
+    run.add_record(0, Record::Sign(sign));
+    run.replace_play(100, sign.part);
+    run.assert_violates(P1, "nobody signed for this channel");
+}
+
+#[test]
+fn part_outside_its_delegation_violates_p1() {
+    let mut run = Run::new();
+    run.records[0].1 = Record::Delegate {
+        channel: CHANNEL,
+        key: KEY,
+        first_sequence: 0,
+        last_sequence: 30,
+        expiry_time: 31 * SECOND,
+    };
+    run.assert_violates(P1, "played 31.0 of key 10 that no delegation covers");
+}
+
+#[test]
+fn live_play_of_a_thiefs_expired_key_violates_p1() {
+    let (mut run, sign) = (
+        Run::new(),
+        Sign {
+            author: Author::Thief,
+            ..build_rival(100)
+        },
+    );
+    run.records[0].1 = Record::Delegate {
+        channel: CHANNEL,
+        key: KEY,
+        first_sequence: 0,
+        last_sequence: 99,
+        expiry_time: 10 * SECOND,
+    };
+    run.add_record(get_offer_time(100), Record::Sign(sign));
+    run.replace_play(100, sign.part);
+    run.assert_violates(P1, "after the key expired");
+}
+
+#[test]
+fn play_after_a_revocation_violates_p1() {
+    let mut run = Run::new();
+    run.add_viewer_record(20 * SECOND, ViewerRecord::Learn { floor: KEY });
+    run.assert_passes();
+    run.add_viewer_record(30 * SECOND, ViewerRecord::Learn { floor: KEY + 1 });
+    run.assert_violates(P1, "after learning");
+}
+
+#[test]
+fn revocation_forgotten_between_sessions_violates_p1() {
+    let mut run = Run::new();
+    let mut earlier = SessionLog::new(SessionInfo {
+        session: 1,
+        join_time: 0,
+        ..run.viewer_info.clone()
+    });
+    earlier.record(MILLISECOND, ViewerRecord::Learn { floor: KEY + 1 });
+    earlier.record(2 * MILLISECOND, ViewerRecord::Leave);
+    run.other_sessions.push(earlier);
+    run.assert_violates(P1, "after learning");
+}
+
+#[test]
+fn unflushed_buffer_of_a_revoked_key_violates_p1() {
+    let mut run = Run::new();
+    // Starting four parts earlier leaves 800 ms in the buffer throughout.
+    (0..4).for_each(|index| {
+        run.add_viewer_record(
+            get_play_time(4) - 1,
+            ViewerRecord::Play(build_sign(index).part),
+        )
+    });
+    run.stop_viewer(30 * SECOND, ViewerState::Revoked);
+    run.add_viewer_record(30 * SECOND, ViewerRecord::Learn { floor: KEY + 1 });
+    run.assert_violates(P1, "displayed a buffered part");
+    run.add_viewer_record(30 * SECOND, ViewerRecord::Flush);
+    run.assert_holds(P1);
+}
+
+#[test]
+fn skip_violates_p2_unless_a_gap_covers_it_exactly() {
+    for (gap, is_exact) in [
+        (None, false),
+        (Some((100, 103)), false),
+        (Some((101, 104)), false),
+        (Some((100, 104)), true),
+    ] {
+        let mut run = Run::new();
+        run.remove_plays(100..105);
+        if let Some((first, last)) = gap {
+            run.add_viewer_record(get_play_time(105) - 1, build_gap(first, last));
+        }
+        if is_exact {
+            run.assert_holds(P2);
+        } else {
+            run.assert_violates(P2, "expected");
+        }
+    }
+}
+
+#[test]
+fn replay_violates_p2_even_after_a_flush() {
+    let mut run = Run::new();
+    run.add_viewer_record(30 * SECOND, ViewerRecord::Flush);
+    run.add_viewer_record(30 * SECOND, ViewerRecord::Play(build_sign(147).part));
+    run.assert_violates(P2, "played 29.2, expected 29.4");
+}
+
+#[test]
+fn splice_of_two_forks_violates_p2() {
+    let mut run = Run::new();
+    run.add_record(get_offer_time(100), Record::Sign(build_rival(100)));
+    run.replace_play(100, build_rival(100).part);
+    run.assert_violates(P2, "played 20.1, which does not link");
+}
+
+#[test]
+fn gap_above_the_head_violates_p2() {
+    let mut run = Run::new();
+    run.remove_plays(100..110);
+    run.add_viewer_record(get_play_time(100), build_gap(100, 109));
+    run.assert_violates(P2, "above the highest signed");
+}
+
+#[test]
+fn unsigned_end_violates_p2() {
+    let mut run = Run::new();
+    run.stop_viewer(30 * SECOND, ViewerState::Ended);
+    run.assert_violates(P2, "without a signed end marker");
+}

@@ -1,0 +1,154 @@
+//! P4.
+
+use gust_check::Property::P4;
+use gust_check::*;
+
+use crate::fixture::*;
+
+const SEQUENCE: u64 = 2;
+
+fn list_payloads() -> Vec<Digest> {
+    (10..15)
+        .map(|index| build_sign(index).part.payload)
+        .collect()
+}
+
+/// The fetch starts at 55 s.
+fn build_fetch(end_s: Time, result: Result<Vec<Digest>, String>) -> Run {
+    let mut run = Run::new();
+    let fetch = Fetch {
+        channel: CHANNEL,
+        sequence: SEQUENCE,
+        start_time: 55 * SECOND,
+        site: 0,
+        bootstrap_relays: vec![4],
+        result,
+    };
+    run.add_record(end_s * SECOND, Record::Fetch(Box::new(fetch)));
+    run
+}
+
+fn destroy_relays(run: &mut Run, start_s: Time, relays: &[RelayIndex]) {
+    run.add_fault(
+        start_s,
+        Some(start_s + 1),
+        FaultKind::Crash {
+            targets: target_relays(relays),
+            mode: CrashMode::Destroy,
+        },
+    );
+}
+
+#[test]
+fn save_without_three_matching_domains_violates_p4() {
+    let changes: [fn(&mut Time, &mut RelayIndex, &mut Digest); 3] = [
+        |time, _, _| *time += 1,
+        |_, relay, _| *relay = 3,
+        |_, _, header| header.0 -= 1,
+    ];
+    for change in changes {
+        let mut run = Run::new();
+        for (time, record) in &mut run.records {
+            if let Record::Ack {
+                relay: relay @ 2,
+                sequence: SEQUENCE,
+                header,
+                ..
+            } = record
+            {
+                change(time, relay, header);
+            }
+        }
+        run.assert_violates(P4, "segment 2 was called saved without");
+    }
+}
+
+#[test]
+fn unsaved_segment_violates_p4_unless_a_domain_is_missing() {
+    let mut run = Run::new();
+    run.records.retain(|(_, record)| {
+        *record
+            != Record::Saved {
+                channel: CHANNEL,
+                sequence: SEQUENCE,
+            }
+    });
+    run.assert_violates(P4, "segment 2 was saved never");
+    run.add_fault(1, Some(20), FaultKind::DiskFull { relays: vec![2] });
+    run.assert_violates(P4, "segment 2 was saved never");
+    run.add_fault(
+        1,
+        Some(20),
+        FaultKind::Partition {
+            side: vec![1],
+            one_way: false,
+        },
+    );
+    run.assert_passes();
+}
+
+#[test]
+fn offer_that_is_never_signed_is_unsaved_and_missing() {
+    let mut run = Run::new();
+    run.add_record(
+        30 * SECOND,
+        Record::Offer {
+            channel: CHANNEL,
+            capture_time: 30 * SECOND + 1,
+            length: 1000,
+        },
+    );
+    assert!(
+        run.assert_violates(P4, "never signed")
+            .figures
+            .missing_part_share
+            > Some(0.0)
+    );
+}
+
+#[test]
+fn fetch_must_return_the_exact_bytes_in_time() {
+    assert_eq!(
+        build_fetch(65, Ok(list_payloads()))
+            .assert_passes()
+            .figures
+            .saved_lost_share,
+        Some(0.0)
+    );
+    build_fetch(66, Ok(list_payloads())).assert_violates(P4, "took 11.000 s");
+    let changes: [fn(&mut Vec<Digest>); 4] = [
+        |payloads| payloads[2].0 += 100,
+        |payloads| payloads.swap(0, 1),
+        |payloads| payloads.truncate(4),
+        Vec::clear,
+    ];
+    for change in changes {
+        let mut payloads = list_payloads();
+        change(&mut payloads);
+        build_fetch(56, Ok(payloads)).assert_violates(P4, "returned other bytes");
+    }
+}
+
+#[test]
+fn loss_with_a_surviving_honest_acker_violates_p4() {
+    let mut run = build_fetch(65, Err("not found".into()));
+    run.add_fault(1, None, FaultKind::Malicious { relays: vec![0] });
+    destroy_relays(&mut run, 10, &[1]);
+    run.assert_violates(P4, "failed (not found)");
+}
+
+#[test]
+fn loss_after_time_to_repair_violates_p4() {
+    let mut run = build_fetch(65, Err("not found".into()));
+    destroy_relays(&mut run, 10, &[0, 1]);
+    destroy_relays(&mut run, 40, &[2]);
+    run.assert_violates(P4, "failed (not found)");
+}
+
+#[test]
+fn loss_to_a_liar_and_two_crashes_is_counted_but_allowed() {
+    let mut run = build_fetch(65, Err("not found".into()));
+    run.add_fault(1, None, FaultKind::Malicious { relays: vec![2] });
+    destroy_relays(&mut run, 10, &[0, 1]);
+    assert_eq!(run.assert_passes().figures.saved_lost_share, Some(1.0));
+}
