@@ -214,7 +214,7 @@ impl Director {
         Party::Viewer(self.plan.sessions[session as usize].client)
     }
 
-    /// Revokes the stolen or duplicated keys, or the key in use if there are none.
+    /// Revokes every key used so far, as `gust key revoke` does by default.
     fn spawn_revoker(
         &mut self,
         now: Time,
@@ -223,7 +223,12 @@ impl Director {
         site: Option<&str>,
     ) {
         let newest_serial = self.newest_serials.get(&channel).copied();
-        let Some(serial) = self.exported_serials.remove(&channel).or(newest_serial) else {
+        let Some(serial) = self
+            .exported_serials
+            .get(&channel)
+            .copied()
+            .max(newest_serial)
+        else {
             return self.void_run(now, event, "the channel has no key to revoke");
         };
         let floor = serial + 1;

@@ -35,7 +35,7 @@ pub struct Director {
     saved_sequences: Vec<Vec<u64>>,
     saved_branches: BTreeMap<SegmentId, gust_log::Link>,
     newest_serials: BTreeMap<ChannelRank, KeySerial>,
-    /// Each channel's highest stolen or duplicated serial that no event has revoked.
+    /// Each channel's highest stolen or duplicated serial.
     exported_serials: BTreeMap<ChannelRank, KeySerial>,
     auditor_count: u32,
     actions: VecDeque<Action>,
