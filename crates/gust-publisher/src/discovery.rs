@@ -89,6 +89,12 @@ impl Discovery {
         self.search_interval = MIN_SEARCH_INTERVAL;
     }
 
+    /// Brings the next lookup forward.
+    pub fn request_refresh(&mut self, now: Instant) {
+        self.last_round_at
+            .take_if(|instant| now - *instant >= MAX_SEARCH_INTERVAL);
+    }
+
     /// Expires lookups and starts those that are due. `needs_relays` means that the known part of
     /// the storage order holds too few usable relays.
     pub fn maintain_lookups(&mut self, now: Instant, needs_relays: bool, outbox: &mut Outbox) {

@@ -8,7 +8,8 @@ use gust_log::{HOME_COUNT, Link, Part, Position, RelayId, SignedHeader};
 use gust_wire::{ConnectionId, Instant, LiveMessage, Outbox, Priority};
 use smallvec::SmallVec;
 
-use super::homes::{ACKNOWLEDGEMENT_TIMEOUT, Home, Homes, SUBSTITUTE_PENALTY};
+use super::homes::{ACKNOWLEDGEMENT_TIMEOUT, Home, Homes};
+use super::push_home::{PushHome, is_answering};
 
 /// Older parts can no longer play live. They reach the relays from the spool instead.
 const PART_LIFETIME: Duration = Duration::from_secs(5);
@@ -19,14 +20,8 @@ const MIN_WINDOW_BYTES: usize = 512 * 1024;
 const WINDOW_DURATION: Duration = Duration::from_millis(400);
 /// Longest that a header waits for its payload to reach the front of the push home's queue.
 const MAX_ANNOUNCEMENT_DELAY: Duration = Duration::from_millis(400);
-/// Interval between requested copies of one part, in which the homes can swap the previous copy.
+/// Time in which the homes swap one copy of a part. A further copy is sent only after it.
 const COPY_INTERVAL: Duration = Duration::from_millis(200);
-/// Two requests for pushed parts within this time replace the push home. One may be packet loss.
-const COMPLAINT_WINDOW: Duration = Duration::from_secs(3);
-/// A push home that keeps the window full for this long is replaced, in case it is the bottleneck.
-const MAX_CONGESTION_DURATION: Duration = Duration::from_millis(1500);
-/// Handshake times within one step count as equal, and the rank decides.
-const HANDSHAKE_STEP_MS: u128 = 100;
 
 type Connections = SmallVec<[ConnectionId; HOME_COUNT]>;
 
@@ -43,7 +38,10 @@ struct Entry {
     holders: Connections,
     /// Links that requested it and have not been served.
     requesters: Connections,
-    next_copy_at: Instant,
+    /// When the first home acknowledged it.
+    held_since: Option<Instant>,
+    /// When the latest requested copy was sent.
+    copied_at: Instant,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -58,9 +56,11 @@ impl Entry {
         self.recipients.contains(&connection) || self.holders.contains(&connection)
     }
 
-    /// One holder may have failed or may withhold the part, so it takes a majority of the homes.
-    fn needs_push(&self, connection: ConnectionId) -> bool {
-        self.holders.len() <= HOME_COUNT / 2 && !self.has_reached(connection)
+    /// A single holder may have failed, and two may collude. For old parts that risk is left to the
+    /// homes' requests, since sending them again would delay the new ones.
+    fn needs_push(&self, now: Instant, connection: ConnectionId) -> bool {
+        let is_recent = now - self.signed_at < PART_LIFETIME / 2;
+        self.holders.len() < 2 + usize::from(is_recent) && !self.has_reached(connection)
     }
 
     fn send_payload(&mut self, connection: ConnectionId, outbox: &mut Outbox) {
@@ -74,21 +74,14 @@ impl Entry {
     }
 }
 
-/// The link that gets payloads unrequested.
-#[derive(Debug)]
-struct PushHome {
-    connection: ConnectionId,
-    complained_at: Option<Instant>,
-    congested_since: Option<Instant>,
-    is_faulty: bool,
-}
-
 /// The recent parts, and who holds them.
 #[derive(Debug, Default)]
 pub(super) struct Delivery {
     entries: VecDeque<Entry>,
     push_home: Option<PushHome>,
-    push_relay: Option<RelayId>,
+    /// When the window was last found full.
+    window_full_at: Option<Instant>,
+    is_window_full: bool,
 }
 
 impl Delivery {
@@ -101,7 +94,8 @@ impl Delivery {
             recipients: Connections::new(),
             holders: Connections::new(),
             requesters: Connections::new(),
-            next_copy_at: now,
+            held_since: None,
+            copied_at: now,
         });
     }
 
@@ -112,9 +106,12 @@ impl Delivery {
 
     /// Returns whether new payloads should wait. In an outage they do not: they go to the spool.
     pub fn is_congested(&self) -> bool {
-        self.push_home
-            .as_ref()
-            .is_some_and(|push_home| push_home.congested_since.is_some())
+        self.is_window_full
+    }
+
+    /// Returns whether parts wait for the uplink.
+    pub fn is_behind(&self) -> bool {
+        self.push_home.as_ref().is_some_and(PushHome::is_behind)
     }
 
     pub fn find_header(&self, position: Position) -> Option<&SignedHeader> {
@@ -144,17 +141,27 @@ impl Delivery {
         entry
             .requesters
             .retain(|requester| *requester != connection);
-        let Some(push) = &mut entry.push else { return };
-        if push.connection == connection {
+        let held_since = *entry.held_since.get_or_insert(now);
+        if now - held_since < ACKNOWLEDGEMENT_TIMEOUT || entry.recipients.contains(&connection) {
+            home.awaiting_since = None;
+        }
+        if let Some(push) = entry
+            .push
+            .as_mut()
+            .filter(|push| push.connection == connection)
+        {
             push.acknowledged_at = Some(now);
         }
-        if now - push.sent_at < ACKNOWLEDGEMENT_TIMEOUT + MAX_ANNOUNCEMENT_DELAY {
-            home.awaiting_since = None;
+        if let Some(push_home) = self
+            .push_home
+            .as_mut()
+            .filter(|push_home| push_home.connection == connection)
+        {
+            push_home.record_acknowledgement(now);
         }
     }
 
-    /// Queues the parts in `range` for `home`, at most once each. A home asks only for what no
-    /// other home supplied, so its request is evidence against the push home.
+    /// Queues the parts in `range` for `home`, at most once each.
     pub fn handle_request(
         &mut self,
         now: Instant,
@@ -165,6 +172,9 @@ impl Delivery {
             .push_home
             .as_ref()
             .map(|push_home| push_home.connection);
+        let owes_acknowledgement = self.entries.iter().any(|entry| {
+            entry.recipients.contains(&home.connection) && !entry.holders.contains(&home.connection)
+        });
         let mut is_complaint = false;
         for entry in &mut self.entries {
             if range.contains(&entry.part.header.position)
@@ -172,19 +182,21 @@ impl Delivery {
                 && !entry.requesters.contains(&home.connection)
             {
                 entry.requesters.push(home.connection);
+                // A home cannot acknowledge a part that is still being uploaded.
+                home.awaiting_since
+                    .take_if(|_| entry.held_since.is_none() && !owes_acknowledgement);
                 // A home that has just joined is not yet subscribed to the others.
                 is_complaint |= entry.push.is_some_and(|push| {
                     Some(push.connection) == push_connection
-                        && home.accepted_at <= Some(push.sent_at)
+                        && push
+                            .acknowledged_at
+                            .is_some_and(|instant| now - instant >= COPY_INTERVAL)
+                        && home.accepted_at <= Some(entry.signed_at)
                 });
             }
         }
-        if let Some(push_home) = &mut self.push_home
-            && is_complaint
-            && home.admit_complaint(now)
-        {
-            let previous = push_home.complained_at.replace(now);
-            push_home.is_faulty |= previous.is_some_and(|instant| now - instant < COMPLAINT_WINDOW);
+        if let Some(push_home) = self.push_home.as_mut().filter(|_| is_complaint) {
+            push_home.record_complaint(now, home);
         }
     }
 
@@ -195,65 +207,73 @@ impl Delivery {
         homes: &mut Homes,
         outbox: &mut Outbox,
     ) -> Option<RelayId> {
-        while self
+        let expired_count = self
             .entries
-            .pop_front_if(|entry| now - entry.signed_at >= PART_LIFETIME)
-            .is_some()
-        {}
-        self.entries.front()?;
-        let previous_relay = self.push_relay;
-        self.select_push_home(now, homes);
-        self.push_payloads(now, homes, outbox);
+            .partition_point(|entry| now - entry.signed_at >= PART_LIFETIME);
+        self.entries.drain(..expired_count);
+        self.is_window_full = false;
+        if self.entries.is_empty() {
+            self.push_home = None;
+            return None;
+        }
+        let previous_relay = self.push_home.as_ref().map(|push_home| push_home.relay);
+        if !self.check_push_home(now, homes) {
+            self.push_home = PushHome::select(now, homes, self.push_home.as_ref());
+        }
+        let &PushHome {
+            relay, connection, ..
+        } = self.push_home.as_ref()?;
+        self.push_payloads(now, homes.get_mut(connection)?, outbox);
         self.announce_headers(now, homes, outbox);
         self.serve_requests(now, outbox);
-        self.push_relay
-            .filter(|&relay| Some(relay) != previous_relay)
+        (Some(relay) != previous_relay).then_some(relay)
     }
 
-    fn select_push_home(&mut self, now: Instant, homes: &mut Homes) {
-        if let Some(push_home) = &self.push_home
-            && let Some(home) = homes.get_mut(push_home.connection)
-        {
-            let is_slow = push_home
-                .congested_since
-                .is_some_and(|instant| now - instant >= MAX_CONGESTION_DURATION);
-            if home.is_responsive(now) && !push_home.is_faulty && !is_slow {
-                return;
-            }
-            home.fault_count += 1;
-        }
-        let best = homes.iter_responsive(now).min_by_key(|home| {
-            let handshake = home.accepted_at.unwrap_or(now) - home.opened_at;
-            let penalty =
-                home.fault_count + SUBSTITUTE_PENALTY * u32::from(home.rank >= HOME_COUNT);
-            (
-                penalty,
-                handshake.as_millis() / HANDSHAKE_STEP_MS,
-                home.rank,
-            )
-        });
-        self.push_relay = best.map(|home| home.relay.id());
-        self.push_home = best.map(|home| PushHome {
-            connection: home.connection,
-            complained_at: None,
-            congested_since: None,
-            is_faulty: false,
-        });
-    }
-
-    fn push_payloads(&mut self, now: Instant, homes: &mut Homes, outbox: &mut Outbox) {
+    /// Returns whether the push home stays, and counts a fault if it does not.
+    fn check_push_home(&mut self, now: Instant, homes: &mut Homes) -> bool {
         let Some(push_home) = &mut self.push_home else {
-            return;
+            return false;
         };
+        let iter_peers = || {
+            homes
+                .iter_responsive(now)
+                .filter(|home| home.connection != push_home.connection)
+        };
+        let has_answering_peer = iter_peers().any(|home| is_answering(now, home));
+        let has_peers_since = iter_peers()
+            .filter_map(|home| home.accepted_at)
+            .min()
+            .unwrap_or(now);
         let Some(home) = homes.get_mut(push_home.connection) else {
-            return;
+            return false;
         };
+        let mut oldest_sent_at = None;
+        for (entry, push) in iter_pushed(&self.entries, home.connection) {
+            match push.acknowledged_at {
+                None => oldest_sent_at = oldest_sent_at.or(Some(push.sent_at)),
+                Some(instant) if instant > has_peers_since && entry.holders.len() == 1 => {
+                    push_home.check_forwarding(now, instant)
+                }
+                Some(_) => {}
+            }
+        }
+        // Each acknowledgement opens the window for an instant.
+        let is_window_full = self
+            .window_full_at
+            .is_some_and(|instant| now - instant < COPY_INTERVAL);
+        push_home.check_progress(now, oldest_sent_at, is_window_full, has_answering_peer);
+        let is_kept = home.is_responsive(now) && !push_home.is_faulty();
+        home.fault_count += u32::from(!is_kept);
+        is_kept
+    }
+
+    fn push_payloads(&mut self, now: Instant, home: &mut Home, outbox: &mut Outbox) {
         let connection = home.connection;
         let mut available_bytes = compute_free_window(&self.entries, now, connection);
         for entry in self
             .entries
             .iter_mut()
-            .filter(|entry| entry.needs_push(connection))
+            .filter(|entry| entry.needs_push(now, connection))
         {
             if available_bytes == 0 {
                 break;
@@ -267,8 +287,10 @@ impl Delivery {
             entry.send_payload(connection, outbox);
             home.awaiting_since.get_or_insert(now);
         }
-        push_home.congested_since =
-            (available_bytes == 0).then(|| push_home.congested_since.unwrap_or(now));
+        self.is_window_full = available_bytes == 0;
+        if self.is_window_full {
+            self.window_full_at = Some(now);
+        }
     }
 
     /// A header starts each home's failover timer. It is therefore held back while its payload
@@ -303,9 +325,10 @@ impl Delivery {
     fn serve_requests(&mut self, now: Instant, outbox: &mut Outbox) {
         for entry in &mut self.entries {
             if let Some(&connection) = entry.requesters.first()
-                && entry.next_copy_at <= now
+                && let Some(held_since) = entry.held_since
+                && now - held_since.max(entry.copied_at) >= COPY_INTERVAL
             {
-                entry.next_copy_at = now + COPY_INTERVAL;
+                entry.copied_at = now;
                 entry.send_payload(connection, outbox);
             }
         }
@@ -318,19 +341,25 @@ impl Delivery {
     }
 }
 
+fn iter_pushed(
+    entries: &VecDeque<Entry>,
+    connection: ConnectionId,
+) -> impl Iterator<Item = (&Entry, Push)> {
+    let pushes = entries
+        .iter()
+        .filter_map(|entry| Some((entry, entry.push?)));
+    pushes.filter(move |(_, push)| push.connection == connection)
+}
+
 fn compute_free_window(entries: &VecDeque<Entry>, now: Instant, connection: ConnectionId) -> usize {
     let (mut unacknowledged_bytes, mut acknowledged_bytes) = (0, 0);
-    for entry in entries {
-        match entry
-            .push
-            .filter(|push| push.connection == connection)
-            .map(|push| push.acknowledged_at)
-        {
-            Some(None) => unacknowledged_bytes += entry.part.payload.len(),
-            Some(Some(instant)) if now - instant < WINDOW_DURATION => {
+    for (entry, push) in iter_pushed(entries, connection) {
+        match push.acknowledged_at {
+            None => unacknowledged_bytes += entry.part.payload.len(),
+            Some(instant) if now - instant < WINDOW_DURATION => {
                 acknowledged_bytes += entry.part.payload.len()
             }
-            _ => {}
+            Some(_) => {}
         }
     }
     MIN_WINDOW_BYTES

@@ -46,7 +46,7 @@ pub(super) struct Home {
     pub accepted_at: Option<Instant>,
     /// Index in the storage order.
     pub rank: usize,
-    /// Failed links and failed turns as the push home.
+    /// Failed turns as the push home, plus one if the previous link to the relay failed.
     pub fault_count: u32,
     /// When the first part since its last timely acknowledgement was sent or announced.
     pub awaiting_since: Option<Instant>,
@@ -82,7 +82,12 @@ impl Home {
         self.complaint_limit.try_acquire(now, COMPLAINT_COST)
     }
 
-    fn measure_silence(&self, now: Instant) -> Duration {
+    /// Accepting takes three round trips: TCP, TLS and `Publish`.
+    pub fn estimate_round_trip(&self) -> Duration {
+        (self.accepted_at.unwrap_or(self.opened_at) - self.opened_at) / 3
+    }
+
+    pub fn measure_silence(&self, now: Instant) -> Duration {
         self.awaiting_since
             .map_or(Duration::ZERO, |instant| now - instant)
     }
@@ -295,7 +300,7 @@ impl Homes {
             opened_at: now,
             accepted_at: None,
             rank: 0,
-            fault_count: backoff.failure_count,
+            fault_count: backoff.failure_count.min(1),
             awaiting_since: None,
             storage_failed_at: None,
             next_offer_at: Instant::default(),

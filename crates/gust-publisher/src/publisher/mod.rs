@@ -5,6 +5,7 @@ mod delivery;
 mod homes;
 mod output;
 mod probe;
+mod push_home;
 mod receive;
 mod segmenter;
 mod spool;
@@ -314,12 +315,14 @@ impl Publisher {
         {
             self.output
                 .emit_event(PublisherEvent::PushHomeChanged(relay));
+            // Homes that drop parts may be hiding a revocation.
+            self.discovery.request_refresh(now);
         }
     }
 
     /// Live delivery has priority over offers, unless the spool is about to block it.
     fn start_offers(&mut self, now: Instant) {
-        if !self.delivery.is_congested() || self.spool.is_full() {
+        if !self.delivery.is_behind() || self.spool.is_full() {
             self.spool.start_offers(now, &self.homes, &mut self.output);
         }
     }

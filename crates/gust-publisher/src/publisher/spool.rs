@@ -20,8 +20,8 @@ use crate::{
 const RECEIPT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The streamer is told of a segment that is not saved after this long.
 const WARNING_DELAY: Duration = Duration::from_secs(5);
-/// Offers at once. Live delivery then keeps a quarter of the uplink.
-const MAX_OFFER_COUNT: usize = 3;
+/// Offers at once. Live delivery then keeps a third of the uplink.
+const MAX_OFFER_COUNT: usize = 2;
 /// Time for a receipt after an offer, in addition to its transfer at the next constant's rate.
 const OFFER_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_OFFER_BYTES_PER_MS: u64 = 250;

@@ -1,0 +1,132 @@
+//! The choice of the home that gets payloads unrequested, and the evidence that replaces it.
+//!
+//! Replacing it costs uplink, since the recent parts are sent again. Evidence that a full uplink
+//! could also produce is therefore discounted, or one failover would cause the next.
+
+use std::time::Duration;
+
+use gust_log::{HOME_COUNT, RelayId};
+use gust_wire::{ConnectionId, Instant};
+
+use super::homes::{Home, Homes, SUBSTITUTE_PENALTY};
+
+/// Time beyond a round trip in which a push home must acknowledge some part. It doubles with each
+/// failover in a series, in case the uplink is the cause.
+const STALL_TIMEOUT: Duration = Duration::from_millis(300);
+const MAX_STALL_DOUBLINGS: u32 = 2;
+/// Time after the push home's acknowledgement in which another home must hold the part.
+const FORWARDING_TIMEOUT: Duration = Duration::from_millis(300);
+/// Time for the other homes to move their subscriptions to a new push home.
+const HANDOVER_DURATION: Duration = Duration::from_millis(800);
+/// Two requests for pushed parts within this time replace the push home. One may be packet loss.
+const COMPLAINT_WINDOW: Duration = Duration::from_secs(3);
+/// A push home that stays behind for this long is replaced, in case it is the bottleneck. The
+/// duration doubles each time that this does not help.
+const BACKLOG_TIMEOUT: Duration = Duration::from_millis(1500);
+const MAX_BACKLOG_DOUBLINGS: u32 = 4;
+/// Round-trip times within one step count as equal, and the rank decides.
+const ROUND_TRIP_STEP_MS: u128 = 30;
+
+/// Returns whether `home` has reacted to its recent headers.
+pub(super) fn is_answering(now: Instant, home: &Home) -> bool {
+    home.measure_silence(now) < STALL_TIMEOUT
+}
+
+#[derive(Debug)]
+pub(super) struct PushHome {
+    pub relay: RelayId,
+    pub connection: ConnectionId,
+    selected_at: Instant,
+    /// Failovers since a push home last kept up.
+    series_index: u32,
+    round_trip: Duration,
+    acknowledged_at: Instant,
+    complained_at: Option<Instant>,
+    behind_since: Option<Instant>,
+    is_faulty: bool,
+}
+
+impl PushHome {
+    /// Selects the nearest home among those with the fewest faults.
+    pub fn select(now: Instant, homes: &Homes, previous: Option<&Self>) -> Option<Self> {
+        let home = homes.iter_responsive(now).min_by_key(|home| {
+            let penalty =
+                home.fault_count + SUBSTITUTE_PENALTY * u32::from(home.rank >= HOME_COUNT);
+            let is_silent = !is_answering(now, home);
+            (
+                penalty,
+                is_silent,
+                home.estimate_round_trip().as_millis() / ROUND_TRIP_STEP_MS,
+                home.rank,
+            )
+        })?;
+        Some(Self {
+            relay: home.relay.id(),
+            connection: home.connection,
+            selected_at: now,
+            series_index: previous.map_or(0, |previous| previous.series_index + 1),
+            round_trip: home.estimate_round_trip(),
+            acknowledged_at: now,
+            complained_at: None,
+            behind_since: None,
+            is_faulty: false,
+        })
+    }
+
+    pub fn is_faulty(&self) -> bool {
+        self.is_faulty
+    }
+
+    pub fn is_behind(&self) -> bool {
+        self.behind_since.is_some()
+    }
+
+    pub fn record_acknowledgement(&mut self, now: Instant) {
+        self.acknowledged_at = now;
+    }
+
+    /// Judges the upload. `oldest_sent_at` is the send time of the oldest unacknowledged part.
+    /// Silence counts only while another home answers: otherwise the next choice may be down too.
+    pub fn check_progress(
+        &mut self,
+        now: Instant,
+        oldest_sent_at: Option<Instant>,
+        is_window_full: bool,
+        has_answering_peer: bool,
+    ) {
+        let sent_at = oldest_sent_at.unwrap_or(now);
+        let timeout =
+            self.round_trip + STALL_TIMEOUT * (1 << self.series_index.min(MAX_STALL_DOUBLINGS));
+        let is_behind = is_window_full || now - sent_at >= self.round_trip + STALL_TIMEOUT;
+        if !is_behind && self.is_established(now) {
+            self.series_index = 0;
+        }
+        self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(now));
+        self.is_faulty |= has_answering_peer && now - sent_at.max(self.acknowledged_at) >= timeout
+            || self.is_backlog_overdue(now);
+    }
+
+    /// Judges a part that no other home holds, although this one has since `held_since`.
+    pub fn check_forwarding(&mut self, now: Instant, held_since: Instant) {
+        self.is_faulty |= self.is_established(now) && now - held_since >= FORWARDING_TIMEOUT;
+    }
+
+    /// Records that `home` had to request a part that the push home holds. This exposes a push home
+    /// that forwards only to its colluders.
+    pub fn record_complaint(&mut self, now: Instant, home: &mut Home) {
+        if self.is_established(now) && home.admit_complaint(now) {
+            let previous = self.complained_at.replace(now);
+            self.is_faulty |= previous.is_some_and(|instant| now - instant < COMPLAINT_WINDOW);
+        }
+    }
+
+    fn is_backlog_overdue(&self, now: Instant) -> bool {
+        self.behind_since.is_some_and(|instant| {
+            now - instant >= BACKLOG_TIMEOUT * (1 << self.series_index.min(MAX_BACKLOG_DOUBLINGS))
+        })
+    }
+
+    fn is_established(&self, now: Instant) -> bool {
+        now - self.selected_at >= HANDOVER_DURATION + self.round_trip
+    }
+}
