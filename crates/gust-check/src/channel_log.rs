@@ -45,11 +45,11 @@ pub struct Delegation {
     pub expiry_time: Time,
 }
 
-#[derive(Clone, Copy)]
 pub struct Revocation {
     pub time: Time,
     pub floor: KeySerial,
     pub site: SiteIndex,
+    pub bootstrap_relays: Vec<RelayIndex>,
 }
 
 /// What one relay or viewer received about the channel.

@@ -164,27 +164,48 @@ impl<'a> Context<'a> {
             .iter()
             .find(|(_, is_leak)| *is_leak)
             .map(|&(time, _)| time);
-        let find_end = |key_time: Time| {
-            let revocation = revocations
+        let find_revocation = |time: Time| {
+            revocations
                 .iter()
-                .find(|revocation| revocation.time >= key_time)?;
+                .find(|revocation| revocation.time >= time)
+        };
+        let find_end = |revocation: &Revocation| {
             let to_streamer = self.topology.get_link(revocation.site, self.streamer_site);
             let reachable = self
                 .topology
                 .get_link(revocation.site, site)
                 .intersect(to_streamer)
                 .intersect(access);
-            let arrival = reachable.iter_within(revocation.time..END_OF_TIME).next()?;
+            let submission = self.compute_revoker_access(revocation).iter().next()?;
+            let arrival = reachable
+                .iter_within(submission.start..END_OF_TIME)
+                .next()?;
             Some(arrival.start + self.convert_bound(self.setup.criteria.revocation_max_s))
         };
-        // A repeated leak uses the key of the first, so it excuses nothing once that is revoked.
-        attacks
-            .iter()
-            .map(|&(time, is_leak)| {
-                time..find_end(first_leak_time.filter(|_| is_leak).unwrap_or(time))
-                    .unwrap_or(END_OF_TIME)
-            })
-            .collect()
+        let find_period = |&(time, is_leak): &(Time, bool)| {
+            let revocation = find_revocation(time);
+            // A repeated leak uses the key of the first. If that is revoked, only a further revocation is excused.
+            let is_harmless = is_leak
+                && first_leak_time
+                    .and_then(find_revocation)
+                    .is_some_and(|first| first.time < time);
+            let start = if is_harmless { revocation?.time } else { time };
+            Some(start..revocation.and_then(find_end).unwrap_or(END_OF_TIME))
+        };
+        attacks.iter().filter_map(find_period).collect()
+    }
+
+    /// Returns when, after its request, the revoker can reach an honest relay that it was given.
+    fn compute_revoker_access(&self, revocation: &Revocation) -> IntervalSet {
+        let mut access = IntervalSet::default();
+        for &relay in &revocation.bootstrap_relays {
+            access.extend(
+                self.topology
+                    .compute_reachability(revocation.site, relay)
+                    .iter_within(revocation.time..END_OF_TIME),
+            );
+        }
+        access
     }
 
     fn build_violation(&self, property: Property, time: Time, message: String) -> Violation {
@@ -325,10 +346,13 @@ impl Grouper {
                 channel,
                 floor,
                 site,
-            } => self
-                .get_channel(channel)
-                .revocations
-                .push(Revocation { time, floor, site }),
+                bootstrap_relays,
+            } => self.get_channel(channel).revocations.push(Revocation {
+                time,
+                floor,
+                site,
+                bootstrap_relays,
+            }),
             Record::Got {
                 relay,
                 channel,

@@ -44,7 +44,7 @@ pub fn replay_session(context: &Context, session: &SessionLog, summary: &mut Sum
         playback: Playback::default(),
         floor: find_inherited_floor(context, session),
         learned_floors: Vec::new(),
-        compromised_keys: Vec::new(),
+        conflicting_keys: Vec::new(),
         expected: None,
         last_played: None,
         has_gap: false,
@@ -79,7 +79,8 @@ struct Replay<'a> {
     playback: Playback,
     floor: KeySerial,
     learned_floors: Vec<(Time, KeySerial)>,
-    compromised_keys: Vec<KeySerial>,
+    /// The two keys of each received proof.
+    conflicting_keys: Vec<[KeySerial; 2]>,
     /// The position that the next play or gap must start at.
     expected: Option<Position>,
     last_played: Option<&'a Sign>,
@@ -143,7 +144,7 @@ impl<'a> Replay<'a> {
             {
                 (Property::P1, "as live after the key expired")
             }
-            Some(_) if self.compromised_keys.contains(&key) => {
+            Some(_) if self.is_compromised(key) => {
                 (Property::P3, "after receiving a conflict proof for the key")
             }
             Some(_) => return,
@@ -153,6 +154,13 @@ impl<'a> Replay<'a> {
             time,
             &format!("played {position} of key {key} {problem}"),
         );
+    }
+
+    /// A conflict with a revoked key does not taint the other key.
+    fn is_compromised(&self, key: KeySerial) -> bool {
+        self.conflicting_keys
+            .iter()
+            .any(|keys| keys.contains(&key) && keys.iter().all(|&key| key >= self.floor))
     }
 
     fn check_order(&mut self, time: Time, sign: &'a Sign) {
@@ -222,16 +230,9 @@ impl<'a> Replay<'a> {
                 self.learned_floors.push((time, floor));
             }
             ViewerRecord::Proof { headers } => {
-                let keys = headers.map(|header| {
-                    self.context
-                        .channel
-                        .find_sign(header)
-                        .map(|(_, sign)| sign.part.key)
-                });
-                // A conflict with a revoked key does not taint the other key.
-                if keys.iter().all(|&key| key >= Some(self.floor)) {
-                    self.compromised_keys.extend(keys.into_iter().flatten());
-                }
+                let signs = self.context.channel.resolve_proof(headers, Time::MAX);
+                self.conflicting_keys
+                    .extend(signs.map(|signs| signs.map(|sign| sign.part.key)));
             }
             _ => {}
         }

@@ -4,11 +4,11 @@ use super::spread::{Holders, Node, Role, describe_delay};
 use super::summary::{Counter, Summary};
 use super::{Context, format_time};
 use crate::channel_log::Revocation;
-use crate::interval::END_OF_TIME;
+
 use crate::{Entry, KeySerial, Property, SessionLog, Time};
 
 pub fn check_revocations(context: &Context, nodes: &[Node], summary: &mut Summary) {
-    for &revocation in &context.channel.revocations {
+    for revocation in &context.channel.revocations {
         check_revocation(context, nodes, revocation, summary);
     }
 }
@@ -16,10 +16,10 @@ pub fn check_revocations(context: &Context, nodes: &[Node], summary: &mut Summar
 fn check_revocation(
     context: &Context,
     nodes: &[Node],
-    revocation: Revocation,
+    revocation: &Revocation,
     summary: &mut Summary,
 ) {
-    let Revocation { time, floor, site } = revocation;
+    let floor = revocation.floor;
     let bound = context.convert_bound(context.setup.criteria.revocation_max_s);
     let list_arrivals = |node: &Node| -> Vec<Time> {
         node.floors
@@ -29,7 +29,7 @@ fn check_revocation(
             .collect()
     };
     let mut holders = Holders::new(context.topology);
-    holders.0[site as usize].insert(time..END_OF_TIME);
+    holders.0[revocation.site as usize] = context.compute_revoker_access(revocation);
     for node in nodes
         .iter()
         .filter(|node| matches!(node.role, Role::Relay(..)))

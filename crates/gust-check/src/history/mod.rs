@@ -165,11 +165,12 @@ pub enum Record {
         last_sequence: u64,
         expiry_time: Time,
     },
-    /// The owner, at `site`, asked to revoke every key whose serial is below `floor`.
+    /// The owner, at `site` and given `bootstrap_relays`, asked to revoke every key below `floor`.
     Revoke {
         channel: ChannelRank,
         floor: KeySerial,
         site: SiteIndex,
+        bootstrap_relays: Vec<RelayIndex>,
     },
     /// A relay received a header. Only needed for channels with a leak or an equivocation.
     Got {

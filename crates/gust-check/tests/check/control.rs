@@ -85,6 +85,7 @@ fn build_revocation() -> Run {
             channel: CHANNEL,
             floor: FLOOR,
             site: 0,
+            bootstrap_relays: vec![0],
         },
     );
     (0..5).for_each(|relay| deliver_revocation(&mut run, relay, 21));
@@ -256,6 +257,18 @@ fn revocation_deadline_runs_from_a_relays_return() {
         deliver_revocation(&mut run, 5, 50);
         run.assert_passes();
     }
+}
+
+#[test]
+fn revocation_has_no_deadline_if_the_revoker_knows_only_malicious_relays() {
+    let mut run = build_revocation();
+    run.records
+        .retain(|(_, record)| !matches!(record, Record::Learn { .. }));
+    run.assert_violates(P6, "learned it never");
+    run.add_fault(1, None, FaultKind::Malicious { relays: vec![0] });
+    run.assert_passes();
+    deliver_revocation(&mut run, 1, 21);
+    run.assert_violates(P6, "learned it never");
 }
 
 #[test]

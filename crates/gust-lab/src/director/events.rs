@@ -241,6 +241,7 @@ impl Director {
                 channel,
                 floor,
                 site,
+                bootstrap_relays: self.plan.draw_bootstrap_relays(Party::EventClient(event)),
             },
         );
         let task = Box::new(ClientTask::Revoke { channel, floor });
