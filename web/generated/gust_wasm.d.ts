@@ -17,6 +17,7 @@ export interface Fragment {
     hasNewInit: boolean;
     mimeType: string;
     startSeconds: number;
+    endSeconds: number;
     /**
      * Unix time on the publisher's clock.
      */

@@ -16,6 +16,7 @@ export class MediaBuffer {
   readonly #mimeType: string;
   #sourceBuffer: SourceBuffer | undefined;
   #hasInit = false;
+  #isStarted = false;
 
   static isSupported(mimeType: string): boolean {
     return Source?.isTypeSupported(mimeType) ?? false;
@@ -38,6 +39,17 @@ export class MediaBuffer {
   isCompatible(mimeType: string): boolean {
     const removeProfiles = (type: string) => type.replace(/\.[\w.]+/g, "");
     return removeProfiles(mimeType) === removeProfiles(this.#mimeType);
+  }
+
+  get isStarted(): boolean {
+    return this.#isStarted;
+  }
+
+  /** Starts appending the queue. Seeking first keeps frames before `seconds` off the screen. */
+  startAt(seconds: number): void {
+    this.#isStarted = true;
+    this.#video.currentTime = seconds;
+    this.#processQueue();
   }
 
   appendFragment(fragment: Fragment): void {
@@ -74,7 +86,7 @@ export class MediaBuffer {
 
   #processQueue(): void {
     const buffer = this.#sourceBuffer;
-    if (!buffer || buffer.updating) return;
+    if (!this.#isStarted || !buffer || buffer.updating) return;
     try {
       if (this.#evictPlayedMedia(buffer)) return;
       const item = this.#queue.shift();

@@ -32,7 +32,7 @@ export class Playback {
   readonly #listeners = new AbortController();
   #frameCallback = 0;
   #buffer: MediaBuffer | undefined;
-  #captureTimes: Pick<Fragment, "startSeconds" | "captureTimeMs">[] = [];
+  #captureTimes: Pick<Fragment, "startSeconds" | "endSeconds" | "captureTimeMs">[] = [];
   #isPaused = false;
   #hasVideo = true;
   #hasPlayed = false;
@@ -76,7 +76,7 @@ export class Playback {
 
   /** No more fragments should be pushed until the playhead advances. */
   get isBufferFull(): boolean {
-    const endSeconds = this.#captureTimes.at(-1)?.startSeconds ?? 0;
+    const endSeconds = this.#captureTimes.at(-1)?.endSeconds ?? 0;
     return endSeconds - this.#video.currentTime > MAX_BUFFER_SECONDS;
   }
 
@@ -96,8 +96,8 @@ export class Playback {
     // After a decode error, playback restarts at the next keyframe.
     this.#buffer ??= new MediaBuffer(this.#video, fragment.mimeType, () => this.discardMedia());
     this.#hasVideo = fragment.mimeType.startsWith("video/");
-    const { startSeconds, captureTimeMs } = fragment;
-    this.#captureTimes.push({ startSeconds, captureTimeMs });
+    const { startSeconds, endSeconds, captureTimeMs } = fragment;
+    this.#captureTimes.push({ startSeconds, endSeconds, captureTimeMs });
     const now = performance.now();
     if (now - this.#lastFragmentMs > BURST_INTERVAL_MS) this.#burstStartMs = now;
     this.#lastFragmentMs = now;
@@ -135,18 +135,28 @@ export class Playback {
     const now = performance.now();
     const elapsedSeconds = (now - this.#lastUpdateMs) / 1000;
     this.#lastUpdateMs = now;
-    if (video.buffered.length === 0) return;
     const isPresentingFrames = this.#hasVideo && !document.hidden;
-    if (!isPresentingFrames && !video.seeking) this.#reportDisplayed(video.currentTime);
+    if (this.#hasPlayed && !isPresentingFrames && !video.seeking)
+      this.#reportDisplayed(video.currentTime);
     const isInBurst =
       now - this.#lastFragmentMs < BURST_INTERVAL_MS &&
       now - this.#burstStartMs < MAX_BURST_DURATION_MS;
-    if (isInBurst || (this.#isPaused && this.#hasPlayed)) return;
+    if (isInBurst) return;
+    if (this.#buffer?.isStarted === false) this.#startBuffer(this.#buffer);
+    if (video.buffered.length === 0 || this.#isPaused) return;
 
     if (!this.isFollowingEdge) video.playbackRate = 1;
-    else if (!video.seeking && !this.#isPaused) this.#followEdge(elapsedSeconds);
+    else if (!video.seeking) this.#followEdge(elapsedSeconds);
     this.#skipHole();
-    if (video.paused && !video.ended && !this.#isPaused) void this.#startPlaying();
+    if (video.paused && !video.ended) void this.#startPlaying();
+  }
+
+  #startBuffer(buffer: MediaBuffer): void {
+    const firstSeconds = this.#captureTimes[0]?.startSeconds ?? 0;
+    const edgeSeconds = (this.#captureTimes.at(-1)?.endSeconds ?? 0) - this.#latency.targetSeconds;
+    this.#seekStartMs = performance.now();
+    this.#latency.handleSeek();
+    buffer.startAt(this.isFollowingEdge ? Math.max(firstSeconds, edgeSeconds) : firstSeconds);
   }
 
   /** Falls back to muted playback, then to a paused state, as the autoplay policy requires. */
@@ -168,8 +178,8 @@ export class Playback {
     const excessSeconds = bufferedSeconds - this.#latency.targetSeconds;
     // A seek decodes from the last keyframe. Allowing for its duration prevents a seek loop.
     const threshold = SEEK_THRESHOLD_SECONDS + this.#seekDurationSeconds;
-    const isFirstSeek = !this.#hasPlayed && this.#video.paused;
-    if (excessSeconds > (isFirstSeek ? 0 : threshold)) {
+
+    if (excessSeconds > threshold) {
       if (this.#hasPlayed) this.#listener.handleSkip(excessSeconds);
       this.#seekTo(currentTime + excessSeconds);
     } else {

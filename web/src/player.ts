@@ -26,6 +26,8 @@ export interface PlayerStatus {
   warning?: string;
   hasMedia?: boolean;
   isAudioOnly?: boolean;
+  /** The user has left the live edge. */
+  isRewound?: boolean;
   /** Gaps in the stream and jumps to the live edge. */
   gapCount?: number;
   /** Messages from relays that failed verification. */
@@ -94,6 +96,7 @@ export class Player {
       delayMs: lagMs,
       hasMedia: playback.hasMedia,
       isAudioOnly: playback.isAudioOnly,
+      isRewound: !playback.isFollowingEdge,
       targetBufferSeconds: playback.targetBufferSeconds,
     };
   }
@@ -104,6 +107,8 @@ export class Player {
 
   /** Plays from the first keyframe at or after `sequence`, or from the live edge. */
   seekTo(sequence?: number): void {
+    const { timeline } = this.#channelStatus;
+    if (timeline) timeline.current = sequence ?? timeline.last;
     this.#watchChannel(this.#session.status.channel, sequence);
     this.#playback.setPaused(false);
   }

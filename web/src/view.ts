@@ -125,10 +125,10 @@ export class View {
     this.#getElement("proof").hidden = state !== "compromised" || !proof;
   }
 
-  #renderControls({ state, timeline }: PlayerStatus): void {
+  #renderControls({ state, timeline, isRewound }: PlayerStatus): void {
     this.#getElement("pause").ariaPressed = String(state === "paused");
     this.#getElement("mute").ariaPressed = String(this.video.muted);
-    this.#getElement("live").hidden = state !== "rewind" && timeline?.current === timeline?.last;
+    this.#getElement("live").hidden = !isRewound;
     this.#getElement<HTMLButtonElement>("rewind").disabled = this.#timeline.disabled = !timeline;
     if (timeline && !this.#isScrubbing) {
       Object.assign(this.#timeline, {

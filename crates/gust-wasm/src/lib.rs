@@ -276,6 +276,7 @@ impl BrowserViewer {
                 has_new_init: fragment.has_new_init,
                 mime_type: fragment.init.mime_type.clone(),
                 start_seconds: fragment.time.start.as_secs_f64(),
+                end_seconds: fragment.time.end.as_secs_f64(),
                 capture_time_ms: part.header.capture_time_ms as f64,
                 first_sequence: part.header.broadcast.first_sequence,
             };

@@ -53,6 +53,7 @@ pub struct Fragment {
     pub has_new_init: bool,
     pub mime_type: String,
     pub start_seconds: f64,
+    pub end_seconds: f64,
     /// Unix time on the publisher's clock.
     pub capture_time_ms: f64,
     /// The first sequence of the fragment's broadcast.

@@ -1,9 +1,9 @@
-//! The local listeners of `--rtmp`, `--hls` and `--web`.
+//! Local TCP listeners and port reservations.
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use anyhow::Context;
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpSocket};
 
 /// Loopback, on a port that the system chooses.
 pub const EPHEMERAL_ADDRESS: &str = "127.0.0.1:0";
@@ -35,4 +35,13 @@ pub async fn spawn_http_server(
     let url = format!("http://{}", get_local_address(&listener)?);
     tokio::spawn(axum::serve(listener, router).into_future());
     Ok(url)
+}
+
+/// Binds a free port without listening. A child can still listen on it, and the kernel gives it
+/// to nobody else, also while that child is down.
+pub fn reserve_port() -> std::io::Result<TcpSocket> {
+    let socket = TcpSocket::new_v4()?;
+    socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
+    socket.set_reuseaddr(true)?;
+    Ok(socket)
 }

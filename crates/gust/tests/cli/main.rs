@@ -7,4 +7,5 @@ mod harness;
 mod key_files;
 mod network;
 mod publish;
+mod video;
 mod watch;

@@ -1,7 +1,7 @@
 //! Provisions and supervises relay processes on loopback.
 
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::{Duration, Instant};
@@ -17,6 +17,7 @@ use tokio::net::{TcpSocket, TcpStream};
 use tokio::process::Child;
 
 use crate::commands::network::Authority;
+use crate::listener::reserve_port;
 use crate::process::create_child_command;
 
 /// Covers 1,000 relays starting on two cores.
@@ -226,15 +227,6 @@ impl LocalRelay {
         stream.read_to_string(&mut response).await?;
         Ok(response.split(' ').nth(1) == Some("200"))
     }
-}
-
-/// Binds a free port without listening. The relay can still listen on it, and the kernel gives it
-/// to nobody else, also while that relay is down.
-fn reserve_port() -> io::Result<TcpSocket> {
-    let socket = TcpSocket::new_v4()?;
-    socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
-    socket.set_reuseaddr(true)?;
-    Ok(socket)
 }
 
 fn lock_directory(directory: &Path) -> anyhow::Result<std::fs::File> {

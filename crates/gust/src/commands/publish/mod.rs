@@ -1,7 +1,7 @@
 //! `gust publish`: signs a stream and delivers it to the channel's relays.
 
 mod report;
-mod rtmp;
+pub mod rtmp;
 mod source;
 
 use std::path::{Path, PathBuf};

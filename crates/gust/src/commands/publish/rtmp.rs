@@ -43,13 +43,21 @@ pub fn load_stream_key(state_directory: &Path, channel: ChannelId) -> anyhow::Re
     let path = state_directory.join(format!("stream-keys/{name}.toml"));
     match StreamKeyFile::read_file(&path) {
         Err(error) if error.is_not_found() => {
-            let stream_key = format!("{:016x}{:016x}", getrandom::u64()?, getrandom::u64()?);
+            let stream_key = generate_stream_key()?;
             let file = StreamKeyFile { stream_key };
             file.create_file(&path)?;
             Ok(file.stream_key)
         }
         file => parse_stream_key(&file?.stream_key).with_context(|| path.display().to_string()),
     }
+}
+
+pub fn generate_stream_key() -> anyhow::Result<String> {
+    Ok(format!(
+        "{:016x}{:016x}",
+        getrandom::u64()?,
+        getrandom::u64()?
+    ))
 }
 
 /// Accepts only characters that every encoder passes through an RTMP URL unchanged.

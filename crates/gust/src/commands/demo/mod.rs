@@ -1,5 +1,7 @@
 //! `gust demo`: relay processes, a publisher and a viewer on this machine.
 
+mod video;
+
 use std::io::IsTerminal;
 use std::path::Path;
 use std::process::Stdio;
@@ -10,11 +12,15 @@ use clap::Args;
 use gust_log::ChannelId;
 use gust_net::client::Watcher;
 use gust_viewer::{StartAt, ViewerConfig, ViewerEvent, ViewerState};
+use gust_wire::ShareLink;
 use indicatif::{DecimalBytes, ProgressBar};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};
 
+use self::video::TestPicture;
 use super::cluster::LocalCluster;
+use super::watch::web::spawn_player_server;
+use crate::listener::EPHEMERAL_ADDRESS;
 use crate::options::create_share_link;
 use crate::process::create_child_command;
 use crate::shutdown::ShutdownSignal;
@@ -64,12 +70,15 @@ async fn run_broadcast(
     let channel = generate_identity(directory).await?;
     let mut viewer = DemoViewer::new(Watcher::new(ViewerConfig::new(cluster.network()))?, channel);
     let log_path = directory.join("publisher.log");
-    let mut publisher = spawn_publisher(directory, &log_path)?;
-    eprintln!(
-        "Watch from another terminal with:\n  gust watch '{}'\n",
-        create_share_link(channel, cluster.network())
-    );
+    let picture = TestPicture::detect_encoder().await?;
+    let mut publisher = spawn_publisher(directory, &log_path, picture.as_ref())?;
+    print_instructions(
+        &create_share_link(channel, cluster.network()),
+        picture.is_some(),
+    )
+    .await?;
     tokio::select! {
+        Some(result) = async { Some(picture.as_ref()?.run_encoder().await) } => result?,
         () = viewer.watch_until_end() => {}
         () = tokio::time::sleep(duration) => {}
         () = shutdown.recv() => {}
@@ -95,6 +104,18 @@ async fn run_broadcast(
     Ok(())
 }
 
+async fn print_instructions(link: &ShareLink, is_video: bool) -> anyhow::Result<()> {
+    if is_video {
+        let url = spawn_player_server(EPHEMERAL_ADDRESS, link, None).await?;
+        eprintln!("Watch from another terminal with:\n  gust watch '{link}' | mpv -\n");
+        eprintln!("Or open the player in a browser: {url}\n");
+    } else {
+        eprintln!("Streaming synthetic bytes. Install ffmpeg with libx264 to get a test picture.");
+        eprintln!("Watch from another terminal with:\n  gust watch '{link}'\n");
+    }
+    Ok(())
+}
+
 fn create_gust_command(directory: &Path, arguments: &[&str]) -> anyhow::Result<Command> {
     let mut command = create_child_command(std::env::current_exe()?);
     // The user's GUST_* defaults must not apply to the demo's network and keys.
@@ -114,7 +135,11 @@ async fn generate_identity(directory: &Path) -> anyhow::Result<ChannelId> {
     Ok(String::from_utf8(output.stdout)?.parse()?)
 }
 
-fn spawn_publisher(directory: &Path, log_path: &Path) -> anyhow::Result<Child> {
+fn spawn_publisher(
+    directory: &Path,
+    log_path: &Path,
+    picture: Option<&TestPicture>,
+) -> anyhow::Result<Child> {
     let arguments = [
         "publish",
         "--network",
@@ -124,8 +149,13 @@ fn spawn_publisher(directory: &Path, log_path: &Path) -> anyhow::Result<Child> {
         "--state-directory",
         "state",
     ];
-    create_gust_command(directory, &arguments)?
-        .arg("--synthetic")
+    let mut command = create_gust_command(directory, &arguments)?;
+    if let Some(picture) = picture {
+        picture.configure_publisher(&mut command)?;
+    } else {
+        command.arg("--synthetic");
+    }
+    command
         .stdout(Stdio::null())
         .stderr(std::fs::File::create(log_path)?)
         .spawn()

@@ -1,0 +1,158 @@
+// Real relay, publisher and encoder processes in a temporary directory.
+
+import { type ChildProcess, execFile, spawn } from "node:child_process";
+import { once } from "node:events";
+import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import path from "node:path";
+import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
+import { waitUntil } from "./wait";
+
+const targetDirectory =
+  process.env.CARGO_TARGET_DIR ?? fileURLToPath(new URL("../../../target", import.meta.url));
+const binaryDirectory = path.resolve(
+  process.env.GUST_BINARY_DIRECTORY ?? `${targetDirectory}/debug`,
+);
+const environment = { ...process.env, PATH: `${binaryDirectory}:${process.env.PATH}` };
+
+export const FRAME_RATE = 30;
+/** The top of each frame is a barcode: the frame index in the low bits, then the clip ID. */
+export const BARCODE = { bitCount: 16, indexBitCount: 12 };
+
+export interface RelayEntry {
+  pid: number;
+  config: string;
+  browser_url: string;
+  admin_address: string;
+}
+
+export interface ClipOptions {
+  clipId?: number;
+  size?: [number, number];
+  seconds?: number;
+  /** Further ffmpeg output options. */
+  options?: string;
+}
+
+export interface Broadcast {
+  link: string;
+  rtmpUrl: string;
+  publisher: BackgroundProcess;
+}
+
+export class BackgroundProcess {
+  readonly child: ChildProcess;
+  readonly exited: Promise<unknown>;
+  log = "";
+
+  constructor(command: string, cwd: string) {
+    const [program, ...argumentList] = command.split(/\s+/);
+    this.child = spawn(program!, argumentList, {
+      cwd,
+      env: environment,
+      stdio: ["ignore", "ignore", "pipe"],
+    });
+    this.child.stderr!.on("data", (data: Buffer) => (this.log += data.toString()));
+    this.exited = once(this.child, "exit");
+  }
+
+  async waitForLog(pattern: RegExp): Promise<string> {
+    return (await waitUntil(`log line ${pattern}`, () => pattern.exec(this.log)))[0];
+  }
+
+  async stop(signal: NodeJS.Signals): Promise<void> {
+    this.child.kill(signal);
+    await this.exited;
+  }
+}
+
+export class Cluster {
+  readonly directory = mkdtempSync(path.join(tmpdir(), "gust-web-"));
+  relays: RelayEntry[] = [];
+  readonly #processes: BackgroundProcess[] = [];
+
+  async start(): Promise<void> {
+    this.spawnProcess("gust cluster up --relays 5 --domains 5 --directory .");
+    const manifest = path.join(this.directory, "cluster.json");
+    await waitUntil("cluster.json", () => existsSync(manifest));
+    this.relays = (JSON.parse(readFileSync(manifest, "utf8")) as { relays: RelayEntry[] }).relays;
+  }
+
+  async stop(): Promise<void> {
+    const [supervisor, ...clients] = this.#processes;
+    await Promise.all([
+      supervisor?.stop("SIGTERM"),
+      ...clients.map((client) => client.stop("SIGKILL")),
+    ]);
+    rmSync(this.directory, { recursive: true, force: true });
+  }
+
+  /** Starts `command`, which is split at white space. */
+  spawnProcess(command: string): BackgroundProcess {
+    const background = new BackgroundProcess(command.trim(), this.directory);
+    this.#processes.push(background);
+    return background;
+  }
+
+  /** Runs `command` to completion. Rejects unless it exits with 0. */
+  async runCommand(command: string): Promise<string> {
+    const [program, ...argumentList] = command.trim().split(/\s+/);
+    const options = { cwd: this.directory, env: environment };
+    return (await promisify(execFile)(program!, argumentList, options)).stdout.trim();
+  }
+
+  async generateIdentity(file = "identity.key"): Promise<string> {
+    return this.runCommand(`gust key generate --output ${file}`);
+  }
+
+  async startPublisher(options = "--identity identity.key"): Promise<Broadcast> {
+    const publisher = this.spawnProcess(`gust publish --network network.toml --state-directory state
+      --rtmp 127.0.0.1:0 --stream-key test ${options}`);
+    const rtmpUrl = `${await publisher.waitForLog(/rtmp:\S+\/live/)}/test`;
+    return { publisher, rtmpUrl, link: await publisher.waitForLog(/gust:\/\/\S+(?=\s)/) };
+  }
+
+  /** Encodes H.264 with B-frames and 2 s keyframes, and AAC. Returns the name of the FLV file. */
+  async encodeClip({
+    clipId = 1,
+    size = [160, 90],
+    seconds = 90,
+    options = "",
+  }: ClipOptions = {}): Promise<string> {
+    const [width, height] = size;
+    const file = `clip-${clipId}.flv`;
+    const bit = `mod(floor((N+${clipId << BARCODE.indexBitCount})/pow(2,X)),2)`;
+    await this.runCommand(`ffmpeg -v error -f lavfi -i ${[
+      `nullsrc=s=${BARCODE.bitCount}x2:r=${FRAME_RATE},format=gray,geq='255*${bit}',`,
+      `scale=${width}:16:flags=neighbor[barcode];`,
+      `testsrc2=s=${width}x${height}:r=${FRAME_RATE}[picture];[picture][barcode]overlay`,
+    ].join("")} -f lavfi -i sine=r=48000 -t ${seconds} -pix_fmt yuv420p -c:v libx264
+      -preset veryfast -bf 2 -g 60 -sc_threshold 0 -c:a aac -aac_coder fast ${options} ${file}`);
+    return file;
+  }
+
+  startEncoder(clipFile: string, rtmpUrl: string): BackgroundProcess {
+    return this.spawnProcess(
+      `ffmpeg -v error -re -i ${clipFile} -c copy -tcp_nodelay 1 -f flv ${rtmpUrl}`,
+    );
+  }
+
+  /** Creates `identity.key` and streams a clip on its channel. */
+  async startBroadcast(clip?: ClipOptions): Promise<Broadcast & { encoder: BackgroundProcess }> {
+    await this.generateIdentity();
+    const [broadcast, clipFile] = await Promise.all([this.startPublisher(), this.encodeClip(clip)]);
+    return { ...broadcast, encoder: this.startEncoder(clipFile, broadcast.rtmpUrl) };
+  }
+
+  /** Returns the URL of `gust watch --web`. */
+  async servePlayer(link: string, options = ""): Promise<string> {
+    return this.spawnProcess(`gust watch ${link} --web ${options}`).waitForLog(/http:\S+(?=\s)/);
+  }
+
+  formatLogs(): string {
+    return this.#processes
+      .map(({ child, log }) => `$ ${child.spawnargs.join(" ")}\n${log}`)
+      .join("");
+  }
+}

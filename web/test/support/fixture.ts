@@ -1,0 +1,38 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Cluster } from "./cluster";
+import { launchBrowser, PlayerPage } from "./player-page";
+
+export interface Fixture {
+  cluster: Cluster;
+  player: PlayerPage;
+  /** Opens `gust watch LINK --web OPTIONS` in the browser. */
+  openLink: (link: string, options?: string) => Promise<void>;
+}
+
+/** Defines a test with its own cluster and browser. A failure prints their logs. */
+export function testPlayer(name: string, runTest: (fixture: Fixture) => Promise<void>): void {
+  test(name, { timeout: 180_000 }, async (context) => {
+    const cluster = new Cluster();
+    const browser = await launchBrowser();
+    context.after(() => Promise.all([browser.close(), cluster.stop()]));
+    const player = await PlayerPage.create(browser);
+    const openLink = async (link: string, options?: string) => {
+      await player.page.goto(await cluster.servePlayer(link, options));
+    };
+    try {
+      await cluster.start();
+      await runTest({ cluster, player, openLink });
+      assert.deepEqual(player.errors, []);
+    } catch (error) {
+      const states = player.readRecording().then((recording) => recording.states);
+      const details = await Promise.allSettled([
+        player.readStatus(),
+        player.readLastFrame(),
+        states,
+      ]);
+      console.error(cluster.formatLogs(), JSON.stringify(details), player.errors);
+      throw error;
+    }
+  });
+}

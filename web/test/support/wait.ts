@@ -1,0 +1,20 @@
+import assert from "node:assert/strict";
+import { setTimeout as sleep } from "node:timers/promises";
+
+/** Bounds waits that no promise bounds, generously enough for a busy two-core machine. */
+const DEFAULT_TIMEOUT_MS = 40_000;
+
+/** Polls until `getValue` returns a truthy value. */
+export async function waitUntil<Value>(
+  description: string,
+  getValue: () => Value | Promise<Value>,
+  timeoutMs = DEFAULT_TIMEOUT_MS,
+): Promise<NonNullable<Value>> {
+  const deadline = performance.now() + timeoutMs;
+  for (;;) {
+    const value = await getValue();
+    if (value) return value;
+    assert.ok(performance.now() < deadline, `timeout after ${timeoutMs} ms: ${description}`);
+    await sleep(20);
+  }
+}
