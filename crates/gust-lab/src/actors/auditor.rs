@@ -16,19 +16,12 @@ pub(super) struct Auditor {
 }
 
 impl Auditor {
-    pub fn new(
-        environment: &Environment,
-        party: Party,
-        fetch: Fetch,
-        branch: Option<gust_log::Link>,
-        now: Now,
-    ) -> Self {
-        let mut config = FetchConfig::new(
+    pub fn new(environment: &Environment, party: Party, fetch: Fetch, now: Now) -> Self {
+        let config = FetchConfig::new(
             &ViewerConfig::new(&environment.build_network(party)),
             environment.get_channel_id(fetch.channel),
             fetch.sequence..=fetch.sequence,
         );
-        config.preferred.extend(branch);
         let seed = environment.plan.scenario.seed ^ party.to_index();
         Self {
             fetcher: Fetcher::new(now, config, seed),

@@ -65,7 +65,6 @@ impl ClientActor {
             ClientTask::Fetch {
                 channel,
                 sequence,
-                branch,
                 site,
                 start_time,
             } => {
@@ -78,7 +77,7 @@ impl ClientActor {
                     bootstrap_relays,
                     result: Ok(Vec::new()),
                 };
-                Box::new(Auditor::new(&environment, party, fetch, branch, now))
+                Box::new(Auditor::new(&environment, party, fetch, now))
             }
         };
         Self::start(role, environment, now)

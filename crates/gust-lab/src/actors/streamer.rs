@@ -163,7 +163,7 @@ impl Streamer {
                     .filter_map(|receipt| recorder.environment.find_relay(receipt.record.relay));
                 recorder.observe(Observation::Saved {
                     channel,
-                    last,
+                    sequence,
                     ackers: ackers.collect(),
                 });
                 recorder.record(time, Record::Saved { channel, sequence });
@@ -185,6 +185,10 @@ impl Streamer {
 
     fn record_part(&mut self, time: Time, part: Part, recorder: &mut Recorder) {
         let capture_time = self.consume_offers(part.payload.len()).unwrap_or(time);
+        let (position, length) = (part.header.position, part.payload.len());
+        recorder.trace(format_args!(
+            "Signed {position}, {length} bytes captured at {capture_time} us"
+        ));
         recorder.record(
             time,
             recorder.describe_signature(self.channel, Author::Streamer, &part, capture_time),
@@ -211,8 +215,9 @@ impl Streamer {
     }
 
     /// Removes `length` bytes from the unsigned offers, and returns the capture time of the first.
+    /// An empty part that is signed ahead of queued media is as old as that media.
     fn consume_offers(&mut self, mut length: usize) -> Option<Time> {
-        let capture_time = self.unsigned_offers.front().filter(|_| length > 0)?.0;
+        let capture_time = self.unsigned_offers.front()?.0;
         while let Some((_, offer_length)) =
             self.unsigned_offers.pop_front_if(|offer| offer.1 <= length)
         {

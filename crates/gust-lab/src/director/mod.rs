@@ -33,7 +33,6 @@ pub struct Director {
     targets: TargetResolver,
     /// The saved sequences of each channel, in rank order.
     saved_sequences: Vec<Vec<u64>>,
-    saved_branches: BTreeMap<SegmentId, gust_log::Link>,
     newest_serials: BTreeMap<ChannelRank, KeySerial>,
     /// Each channel's highest stolen or duplicated serial.
     exported_serials: BTreeMap<ChannelRank, KeySerial>,
@@ -59,7 +58,6 @@ impl Director {
             armed_events: Vec::new(),
             targets: TargetResolver::new(plan.clone()),
             saved_sequences: vec![Vec::new(); plan.channels.len()],
-            saved_branches: BTreeMap::new(),
             newest_serials: BTreeMap::new(),
             exported_serials: BTreeMap::new(),
             auditor_count: 0,
@@ -84,13 +82,9 @@ impl Director {
             Observation::Signed { channel } => self.fire_trigger(now, TriggerKind::Signed, channel),
             Observation::Saved {
                 channel,
-                last,
+                sequence,
                 ackers,
             } => {
-                let sequence = last.position.sequence;
-                if self.plan.get_channel(channel).is_contested {
-                    self.saved_branches.insert((channel, sequence), last);
-                }
                 self.saved_sequences[channel as usize - 1].push(sequence);
                 self.targets.record_saved((channel, sequence), ackers);
                 if let Some(age_s) = self.plan.scenario.late_audit_age_s {
@@ -201,7 +195,6 @@ impl Director {
         let task = Box::new(ClientTask::Fetch {
             channel,
             sequence,
-            branch: self.saved_branches.get(&(channel, sequence)).copied(),
             site,
             start_time,
         });

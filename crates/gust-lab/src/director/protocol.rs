@@ -2,7 +2,7 @@
 //! run them in different processes.
 
 use gust_check::{ChannelRank, FaultKind, KeySerial, RelayIndex, SessionIndex, SiteIndex, Time};
-use gust_log::{Link, Part, SessionKey, SignedHeader};
+use gust_log::{Part, SessionKey, SignedHeader};
 use serde::{Deserialize, Serialize};
 
 use crate::workload::Party;
@@ -19,7 +19,7 @@ pub enum Observation {
     /// A streamer reported a segment as saved. `ackers` is in order of arrival.
     Saved {
         channel: ChannelRank,
-        last: Link,
+        sequence: u64,
         ackers: Vec<RelayIndex>,
     },
     /// A streamer started to use a session key. Only for channels that an event names.
@@ -144,12 +144,10 @@ pub enum ClientTask {
         channel: ChannelRank,
         floor: KeySerial,
     },
-    /// An auditor at `site` fetches one saved segment. On a contested channel a sequence may name
-    /// several validly signed segments, so `branch` gives the last header in the receipts.
+    /// An auditor at `site` fetches one saved segment.
     Fetch {
         channel: ChannelRank,
         sequence: u64,
-        branch: Option<Link>,
         site: SiteIndex,
         start_time: Time,
     },

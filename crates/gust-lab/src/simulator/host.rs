@@ -140,7 +140,11 @@ impl Host {
         Self {
             party,
             actor: None,
-            transport: Transport::new(world.topology.get_link(host), rng),
+            transport: Transport::new(
+                world.topology.get_link(host),
+                matches!(party, Party::Relay(_)),
+                rng,
+            ),
             next_sequence: 0,
             timer_time: Time::MAX,
             clock_offset: plan.draw_clock_offset(party),

@@ -20,6 +20,15 @@ const fn add_tls_overhead(length: usize) -> u32 {
     (length + length.div_ceil(RECORD_LENGTH) * RECORD_OVERHEAD) as u32
 }
 
+/// Returns the priorities that wait in backlog number `class`.
+fn get_priorities(is_relay: bool, class: usize) -> std::ops::Range<usize> {
+    match (is_relay, class) {
+        (true, _) | (false, 0) => class..class + 1,
+        (false, 1) => 1..PRIORITY_COUNT,
+        (false, _) => 0..0,
+    }
+}
+
 impl Frame {
     pub(super) fn new(message: Message) -> Self {
         Self {
@@ -55,21 +64,25 @@ impl Transport {
                 return self.transmit_frame(scheduler, id, &path, frame);
             }
         }
-        match connection
-            .queue
-            .get_or_insert_default()
-            .push(now, frame, priority)
+        let queue = connection.queue.get_or_insert_default();
+        if !queue.push(now, frame, priority) {
+            let event = match priority {
+                Priority::Control => TransportEvent::Failed(id, CloseReason::QueueFull),
+                _ => TransportEvent::Overflowed(id),
+            };
+            return scheduler.schedule_transport(now, event);
+        }
+        let class = if self.is_relay {
+            priority as usize
+        } else {
+            (priority as usize).min(1)
+        };
+        if queue.count_frames(get_priorities(self.is_relay, class)) == 1
+            && connection.is_established
+            && !connection.is_waiting
         {
-            Some(1) if connection.is_established && !connection.is_waiting => {
-                self.backlog[priority as usize].push_back(id);
-                self.drain_backlog(scheduler);
-            }
-            Some(_) => {}
-            None if priority == Priority::Control => {
-                scheduler
-                    .schedule_transport(now, TransportEvent::Failed(id, CloseReason::QueueFull));
-            }
-            None => scheduler.schedule_transport(now, TransportEvent::Overflowed(id)),
+            self.backlog[class].push_back(id);
+            self.drain_backlog(scheduler);
         }
     }
 
@@ -80,7 +93,9 @@ impl Transport {
         };
         connection.is_waiting = false;
         if let Some(queue) = &connection.queue {
-            for index in (0..PRIORITY_COUNT).filter(|&index| queue.has_frames(index)) {
+            for index in (0..PRIORITY_COUNT)
+                .filter(|&index| queue.count_frames(get_priorities(self.is_relay, index)) > 0)
+            {
                 self.backlog[index].push_back(id);
             }
             self.drain_backlog(scheduler);
@@ -114,7 +129,9 @@ impl Transport {
             && path.reachability != Reachability::Blocked
             && let Some(mut queue) = connection.queue.take()
         {
-            while let Some(frame) = queue.pop(Priority::Control as usize) {
+            while let Some(frame) =
+                queue.pop(get_priorities(self.is_relay, Priority::Control as usize))
+            {
                 self.transmit_frame(scheduler, id, &path, frame);
             }
         }
@@ -131,7 +148,7 @@ impl Transport {
         &mut self,
         scheduler: &mut Scheduler,
         id: ConnectionId,
-        priority_index: usize,
+        class: usize,
     ) -> Option<()> {
         let now = scheduler.now;
         let connection = self
@@ -144,10 +161,11 @@ impl Transport {
         match connection.check_readiness(now, now + COMMIT_HORIZON, &path) {
             Readiness::Ready => {
                 let queue = connection.queue.as_mut()?;
-                let frame = queue.pop(priority_index);
-                if queue.has_frames(priority_index) {
-                    self.backlog[priority_index].push_back(id);
-                } else if queue.is_empty() {
+                let priorities = get_priorities(self.is_relay, class);
+                let frame = queue.pop(priorities.clone());
+                if queue.count_frames(priorities) > 0 {
+                    self.backlog[class].push_back(id);
+                } else if queue.count_frames(0..PRIORITY_COUNT) == 0 {
                     connection.queue = None;
                 }
                 self.transmit_frame(scheduler, id, &path, frame?);

@@ -83,6 +83,8 @@ pub(super) struct Transport {
     dials: Vec<Dial>,
     /// For each priority, the connections that wait for the uplink.
     backlog: [VecDeque<ConnectionId>; PRIORITY_COUNT],
+    /// A relay orders media across its connections. A client does so only within each one.
+    is_relay: bool,
     is_egress_scheduled: bool,
     egress_idle_time: Time,
     ingress_idle_time: Time,
@@ -98,12 +100,13 @@ impl Scheduler<'_> {
 }
 
 impl Transport {
-    pub fn new(link: &Link, rng: SeededRng) -> Self {
+    pub fn new(link: &Link, is_relay: bool, rng: SeededRng) -> Self {
         Self {
             connections: FxHashMap::default(),
             next_accepted: 1,
             dials: Vec::new(),
             backlog: Default::default(),
+            is_relay,
             is_egress_scheduled: false,
             egress_idle_time: Time::MIN,
             ingress_idle_time: Time::MIN,

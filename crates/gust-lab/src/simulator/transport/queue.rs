@@ -1,6 +1,7 @@
 //! A connection's unsent messages, with the limits of the real server.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use gust_check::{SECOND, Time};
 use gust_wire::{Message, Priority};
@@ -43,8 +44,8 @@ struct FrameQueue {
 }
 
 impl SendQueue {
-    /// Returns the queue's length, or `None` if it overflowed and was emptied.
-    pub(super) fn push(&mut self, now: Time, frame: Frame, priority: Priority) -> Option<usize> {
+    /// Returns `false` if the queue overflowed and was emptied.
+    pub(super) fn push(&mut self, now: Time, frame: Frame, priority: Priority) -> bool {
         let queue = &mut self.queues[priority as usize];
         queue.byte_count += frame.length + FRAME_OVERHEAD;
         queue.frames.push_back(frame);
@@ -55,23 +56,25 @@ impl SendQueue {
             || now - *queue.burst_start.get_or_insert(now) > BURST_DURATION
         {
             *queue = FrameQueue::default();
-            return None;
+            return false;
         }
-        Some(queue.frames.len())
+        true
     }
 
-    pub(super) fn pop(&mut self, priority_index: usize) -> Option<Frame> {
-        let queue = &mut self.queues[priority_index];
+    /// Removes the oldest frame of the highest of `priorities`.
+    pub(super) fn pop(&mut self, priorities: Range<usize>) -> Option<Frame> {
+        let queue = self.queues[priorities]
+            .iter_mut()
+            .find(|queue| !queue.frames.is_empty())?;
         let frame = queue.frames.pop_front()?;
         queue.byte_count -= frame.length + FRAME_OVERHEAD;
         Some(frame)
     }
 
-    pub(super) fn has_frames(&self, priority_index: usize) -> bool {
-        !self.queues[priority_index].frames.is_empty()
-    }
-
-    pub(super) fn is_empty(&self) -> bool {
-        self.queues.iter().all(|queue| queue.frames.is_empty())
+    pub(super) fn count_frames(&self, priorities: Range<usize>) -> usize {
+        self.queues[priorities]
+            .iter()
+            .map(|queue| queue.frames.len())
+            .sum()
     }
 }
