@@ -70,6 +70,14 @@ impl Links {
         self.links.contains_key(&connection)
     }
 
+    pub fn connections(&self) -> impl Iterator<Item = ConnectionId> {
+        self.links.keys().copied()
+    }
+
+    pub fn get_relay(&self, connection: ConnectionId) -> Option<RelayId> {
+        Some(self.links.get(&connection)?.relay)
+    }
+
     /// Returns the round-trip time of an established link.
     pub(super) fn round_trip(&self, connection: ConnectionId) -> Option<Duration> {
         self.links.get(&connection)?.round_trip

@@ -5,8 +5,11 @@ use super::subscribers::{Group, Subscribers};
 
 /// Rate assumed until a channel's own is measured: 2 Mbit/s.
 const DEFAULT_BYTES_PER_SECOND: u64 = 250_000;
-/// A subscription to headers counts as this fraction of a push, since it may become one.
-const STANDBYS_PER_PUSH: u64 = 16;
+/// Five headers a second, with their framing.
+const HEADER_BYTES_PER_SECOND: u64 = 3000;
+
+/// How far a segment with a keyframe exceeds a channel's mean.
+const RATE_DEVIATION_PERCENT: u64 = 40;
 
 /// What one channel takes of a relay's resources.
 #[derive(Clone, Copy, Debug, Default)]
@@ -24,6 +27,8 @@ pub(crate) struct Load {
     cache_byte_limit: u64,
     /// The sum over all channels.
     pub total: Usage,
+    /// The sum of the squares of the channels' rates.
+    squared_rate_sum: u128,
 }
 
 impl Usage {
@@ -34,7 +39,7 @@ impl Usage {
         let rate = get_rate(feed);
         Self {
             bytes_per_second: rate * (viewer_count + child_count) as u64
-                + rate * standby_count as u64 / STANDBYS_PER_PUSH,
+                + HEADER_BYTES_PER_SECOND * (viewer_count + child_count + standby_count) as u64,
             cache_bytes: feed.map_or(0, |feed| feed.window.payload_bytes()),
             feed_count: feed.is_some_and(Feed::is_attached).into(),
             viewer_count,
@@ -49,11 +54,14 @@ impl Load {
             capacity_bytes_per_second: u64::from(bandwidth_mbit) * 1_000_000 / 8,
             cache_byte_limit,
             total: Usage::default(),
+            squared_rate_sum: 0,
         }
     }
 
     /// Replaces one channel's share of the total.
     pub(super) fn replace_usage(&mut self, old: Usage, new: Usage) {
+        self.squared_rate_sum += u128::from(new.bytes_per_second).pow(2);
+        self.squared_rate_sum -= u128::from(old.bytes_per_second).pow(2);
         let total = self.total;
         self.total = Usage {
             bytes_per_second: total.bytes_per_second + new.bytes_per_second - old.bytes_per_second,
@@ -62,6 +70,13 @@ impl Load {
             viewer_count: total.viewer_count + new.viewer_count - old.viewer_count,
             child_count: total.child_count + new.child_count - old.child_count,
         };
+    }
+
+    /// Returns whether another `rate` keeps the peaks within `percent` of the capacity. Channels
+    /// peak independently, so a relay with many needs less headroom than one with few.
+    pub(super) fn has_room(&self, rate: u64, percent: u64) -> bool {
+        let deviation = self.squared_rate_sum.isqrt() as u64 * RATE_DEVIATION_PERCENT / 100;
+        self.total.bytes_per_second + deviation + rate <= self.get_capacity_share(percent)
     }
 
     /// Returns `percent` of the capacity, in bytes a second.

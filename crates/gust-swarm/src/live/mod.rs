@@ -14,6 +14,7 @@ mod links;
 mod load;
 mod placement;
 mod raid;
+mod referral;
 mod reports;
 mod subscribers;
 mod topology;
@@ -39,6 +40,7 @@ use deferred::Deferred;
 use feed::Carrier;
 pub(crate) use links::{LinkFailure, Links};
 pub(crate) use load::Load;
+pub(crate) use referral::Saturation;
 pub(crate) use reports::Reports;
 pub(crate) use subscribers::Peer;
 

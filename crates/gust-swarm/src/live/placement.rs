@@ -9,6 +9,9 @@ use crate::control::{ControlPlane, Roster};
 /// Each tier is this many times the preceding one. Larger factors overload small homes.
 const TIER_FACTOR: usize = 4;
 
+/// Limits the viewers that an inflated weight attracts.
+pub(super) const MAX_REACH: usize = 4;
+
 /// A prefix of the rank order. It is valid until the roster changes.
 #[derive(Debug, Default)]
 pub(super) struct Placement {
@@ -16,13 +19,15 @@ pub(super) struct Placement {
     /// Indices into the roster, by rank.
     order: Box<[u32]>,
     own_rank: Option<u32>,
+    /// The median weight in the first two tiers.
+    typical_weight_mbit: u32,
 }
 
 impl Placement {
     /// Makes the first `depth` ranks current.
     pub fn update(&mut self, control: &ControlPlane, channel: ChannelId, depth: usize) {
         let roster = control.records().roster();
-        let depth = get_tier_ranks(get_tier(depth.saturating_sub(1)))
+        let depth = get_tier_ranks(get_tier(depth.saturating_sub(1)).max(1))
             .end
             .min(roster.len());
         if self.roster_generation == roster.generation() && self.order.len() >= depth {
@@ -36,11 +41,36 @@ impl Placement {
             .map(|rank| rank as u32);
         self.order = order.into_iter().map(|index| index as u32).collect();
         self.roster_generation = roster.generation();
+        let mut weights: Vec<_> = self
+            .get_relays(roster, 0..get_tier_ranks(1).end)
+            .map(|relay| relay.certificate.weight_mbit)
+            .collect();
+        weights.sort_unstable();
+        self.typical_weight_mbit = weights.get(weights.len() / 2).copied().unwrap_or(0);
     }
 
     /// Returns this relay's rank, or `usize::MAX` if it is beyond the cached prefix.
     pub fn own_rank(&self) -> usize {
         self.own_rank.map_or(usize::MAX, |rank| rank as usize)
+    }
+
+    /// Returns by what factor the swarm is wider for `relay` than for a typical one. Ranking caps
+    /// weights, so a large relay would otherwise stay mostly idle.
+    pub fn compute_reach(&self, relay: &Advertisement) -> usize {
+        ((relay.certificate.weight_mbit / self.typical_weight_mbit.max(1)) as usize)
+            .clamp(1, MAX_REACH)
+    }
+
+    /// Returns the share of viewers that `relay` takes within its reach, in Mbit/s of capacity.
+    pub fn compute_viewer_weight(&self, relay: &Advertisement) -> u32 {
+        let weight = relay.certificate.weight_mbit / self.compute_reach(relay) as u32;
+        weight
+            .min(self.typical_weight_mbit.saturating_mul(MAX_REACH as u32))
+            .max(1)
+    }
+
+    pub fn get_relay<'a>(&self, roster: &'a Roster, rank: usize) -> Option<&'a Advertisement> {
+        roster.relays().get(*self.order.get(rank)? as usize)
     }
 
     pub fn is_home(&self) -> bool {

@@ -37,6 +37,8 @@ pub(super) enum Role {
 pub(super) struct Subscriber {
     pub role: Role,
     pub mode: SubscriptionMode,
+    /// The viewer chose this relay at random. One that was referred says nothing about the audience.
+    pub is_sampled: bool,
 }
 
 /// The recipients of one broadcast.
@@ -109,7 +111,7 @@ impl Subscribers {
         self.group_sizes[group as usize] as usize
     }
 
-    /// Returns the viewers that are subscribed in any mode, plus those that a surge will add.
+    /// Returns the sampled viewers in any mode, plus those that a surge will add.
     pub fn project_viewer_count(&mut self, now: Instant) -> usize {
         self.advance_period(now);
         let viewer_count = self.viewer_count as usize;
@@ -124,7 +126,7 @@ impl Subscribers {
         match self.entries.insert(connection, subscriber) {
             Some(previous) if previous == subscriber => return,
             Some(previous) => self.update_counts(previous, -1),
-            None if subscriber.role == Role::Viewer => {
+            None if subscriber.is_sampled => {
                 self.advance_period(now);
                 self.arrival_counts[1] += 1;
             }
@@ -165,7 +167,7 @@ impl Subscribers {
 
     fn update_counts(&mut self, subscriber: Subscriber, change: i32) {
         let apply = |count: &mut u32| *count = count.saturating_add_signed(change);
-        if subscriber.role == Role::Viewer {
+        if subscriber.is_sampled {
             apply(&mut self.viewer_count);
         }
         let Some(group) = subscriber.group() else {

@@ -197,7 +197,11 @@ impl Relay {
         }
     }
 
-    fn handle_session_message(&mut self, Peer { connection, .. }: Peer, message: SessionMessage) {
+    fn handle_session_message(
+        &mut self,
+        Peer { connection, relay }: Peer,
+        message: SessionMessage,
+    ) {
         let context = &mut self.context;
         match message {
             SessionMessage::Hello(relay) => {
@@ -211,6 +215,11 @@ impl Relay {
                 },
             ),
             SessionMessage::Pong { .. } => context.links.handle_pong(connection),
+            SessionMessage::Saturated => {
+                if let Some(relay) = relay.or_else(|| context.links.get_relay(connection)) {
+                    context.saturation.record_notice(context.now.instant, relay);
+                }
+            }
             SessionMessage::Draining => {
                 self.live
                     .close_link(context, connection, LinkFailure::Unreachable)
@@ -280,6 +289,18 @@ impl Relay {
     fn handle_tick(&mut self) {
         let now = self.context.now.instant;
         self.live.handle_tick(&mut self.context);
+        if self.context.saturation.poll_notice(now, &self.context.load) {
+            let connections = self
+                .sessions
+                .relay_connections()
+                .chain(self.context.links.connections())
+                .collect();
+            self.context.outbox.broadcast(
+                connections,
+                SessionMessage::Saturated,
+                Priority::Control,
+            );
+        }
         while let Some(connection) = self.sessions.pop_overflowed(now) {
             self.live.handle_overflow(&mut self.context, connection);
         }

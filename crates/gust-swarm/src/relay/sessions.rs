@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use gust_log::RelayId;
 use gust_wire::{ConnectionId, Instant, LiveMessage, Message, SubscriptionMode, TokenBucket};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::live::Peer;
 
@@ -26,6 +26,7 @@ const OVERFLOW_NOTICE_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Debug, Default)]
 pub(super) struct Sessions {
     sessions: FxHashMap<ConnectionId, Session>,
+    relay_connections: FxHashSet<ConnectionId>,
     /// One entry for each session. The timeout is constant, so the deadlines are in order.
     idle_checks: VecDeque<(Instant, ConnectionId)>,
     overflow_notices: VecDeque<(Instant, ConnectionId)>,
@@ -54,6 +55,10 @@ impl Sessions {
         self.sessions.keys().copied()
     }
 
+    pub fn relay_connections(&self) -> impl Iterator<Item = ConnectionId> {
+        self.relay_connections.iter().copied()
+    }
+
     pub fn insert(&mut self, now: Instant, connection: ConnectionId, key: Option<RelayId>) {
         let session = Session {
             key: key.map(Box::new),
@@ -68,6 +73,7 @@ impl Sessions {
 
     pub fn remove(&mut self, connection: ConnectionId) {
         self.sessions.remove(&connection);
+        self.relay_connections.remove(&connection);
     }
 
     pub fn get_key(&self, connection: ConnectionId) -> Option<RelayId> {
@@ -82,6 +88,7 @@ impl Sessions {
             .filter(|session| !session.is_relay)
         {
             session.is_relay = true;
+            self.relay_connections.insert(connection);
             session.budget = create_budget(RELAY_TOKEN_RATE);
         }
     }

@@ -28,6 +28,8 @@ pub enum SessionMessage {
     Pong { unix_ms: u64 },
     /// The relay is shutting down. It keeps serving for a few seconds while clients move.
     Draining,
+    /// Between relays: refer no viewer to the sender for the next 4 s.
+    Saturated,
 }
 
 /// A relay's introduction.
