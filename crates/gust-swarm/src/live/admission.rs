@@ -79,7 +79,7 @@ impl Channel {
         let head = self
             .feed
             .as_ref()
-            .and_then(|feed| feed.window.latest())
+            .and_then(|feed| feed.offered_head())
             .map(|latest| latest.to_signed());
         // A relay would take the head of an offline channel for an offer of its parts.
         let head = head.or_else(|| {
@@ -98,7 +98,14 @@ impl Channel {
         if mode == SubscriptionMode::Control || role == Role::Passive && self.feed.is_none() {
             return;
         }
+        let is_joining = role == Role::Viewer
+            && self.feed.is_none()
+            && (previous.is_none() && !subscription.is_insisting);
         let mut carrier = self.start_carrying(context);
+        // A relay that joins the swarm by its own estimate is about to become a source.
+        if is_joining {
+            carrier.fetch_payloads(None);
+        }
         if carrier.feed.upstreams.is_empty() {
             carrier.attach_upstreams();
         }

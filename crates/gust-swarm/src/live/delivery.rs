@@ -25,8 +25,11 @@ impl Carrier<'_> {
                 self.acknowledge_duplicate(sender, header.position);
             }
             self.record_ingest(sender, &header, Arrival::Announced);
+            if self.feed.fetching_since.is_none() {
+                self.announce_header(&header);
+            }
             self.evict_slots();
-            self.repair_window();
+            self.schedule_repair();
         }
         Ok(())
     }
@@ -82,7 +85,7 @@ impl Carrier<'_> {
             self.acknowledge_duplicate(sender, header.position);
         }
         self.evict_slots();
-        self.repair_window();
+        self.schedule_repair();
         Ok(())
     }
 
@@ -91,14 +94,13 @@ impl Carrier<'_> {
         let first = match (start, self.feed.window.head()) {
             (Start::Position(position), _) => position,
             (Start::Keyframe, Some(head)) => head.keyframe.unwrap_or(head.position),
-            (Start::Keyframe, None) => return,
+            (Start::Keyframe, None) => return self.fetch_payloads(None),
         };
         if self.feed.window.is_evicted(first) {
             self.send_unavailable(peer, first);
         }
         self.send_parts(peer, first, Position::new(u64::MAX, 0));
-        self.feed.window.request_start(first);
-        self.repair_window();
+        self.fetch_payloads(Some(first));
     }
 
     pub fn handle_get_parts(&mut self, peer: Peer, first: Position, last: Position) {
@@ -111,6 +113,13 @@ impl Carrier<'_> {
             self.send_unavailable(peer, first);
         }
         self.send_parts(peer, first, last);
+        if self
+            .subscribers
+            .get(peer.connection)
+            .is_some_and(|subscriber| subscriber.receives_media())
+        {
+            self.fetch_payloads(Some(first));
+        }
     }
 
     /// Raises the floor to the one that `header` carries, and rejects a revoked key.
@@ -173,18 +182,32 @@ impl Carrier<'_> {
 
     /// Child relays come first, since each stands for many viewers.
     fn forward_part(&mut self, part: &VerifiedPart) {
-        for group in [Group::PushRelays, Group::Headers, Group::PushViewers] {
-            let Some(connections) = self.subscribers.get_group(group) else {
-                continue;
-            };
-            let (message, priority) = match group {
-                Group::PushRelays => (LiveMessage::Part(part.to_part()), Priority::Relay),
-                Group::Headers => (LiveMessage::Header(part.header.clone()), Priority::Relay),
-                Group::PushViewers => (LiveMessage::Part(part.to_part()), Priority::Viewer),
-            };
-            self.context
-                .outbox
-                .broadcast(connections, message, priority);
+        for (group, priority) in [
+            (Group::PushRelays, Priority::Relay),
+            (Group::PushViewers, Priority::Viewer),
+        ] {
+            if let Some(connections) = self.subscribers.get_group(group) {
+                self.context.outbox.broadcast(
+                    connections,
+                    LiveMessage::Part(part.to_part()),
+                    priority,
+                );
+            }
+        }
+        self.announce_header(&part.header);
+    }
+
+    fn announce_header(&mut self, header: &SignedHeader) {
+        if self.feed.announced >= Some(header.position) {
+            return;
+        }
+        self.feed.announced = Some(header.position);
+        if let Some(connections) = self.subscribers.get_group(Group::Headers) {
+            self.context.outbox.broadcast(
+                connections,
+                LiveMessage::Header(header.clone()),
+                Priority::Relay,
+            );
         }
     }
 

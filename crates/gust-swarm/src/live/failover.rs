@@ -53,10 +53,7 @@ impl Carrier<'_> {
     /// Subscribes on an established link. On a cold start the first link pushes, which saves a
     /// round trip on each tier.
     pub fn subscribe_upstream(&mut self, connection: ConnectionId) {
-        let is_cold = self.feed.source.connection.is_none()
-            && self.feed.window.head().is_none()
-            && self.feed.publishers.is_empty()
-            && !self.is_root();
+        let is_cold = self.lacks_source() && self.feed.window.head().is_none();
         if is_cold {
             self.promote_upstream(connection);
         } else {
@@ -65,19 +62,63 @@ impl Carrier<'_> {
         self.resend_challenges(connection);
     }
 
+    /// Promotes the most promising upstream if none pushes.
+    pub fn appoint_source(&mut self) {
+        if !self.lacks_source() {
+            return;
+        }
+        let head = self.feed.head_position().unwrap_or_default();
+        let established = self.feed.upstreams.iter().filter_map(|upstream| {
+            Some((
+                upstream.compute_cost(head) + self.context.links.round_trip(upstream.connection)?,
+                upstream.connection,
+            ))
+        });
+        if let Some((_, connection)) = established.min() {
+            self.promote_upstream(connection);
+        }
+    }
+
+    /// A root waits for an announcement, since its peers may be about to take parts from it.
+    fn lacks_source(&self) -> bool {
+        self.feed.source.connection.is_none()
+            && self.feed.fetching_since.is_some()
+            && self.feed.publishers.is_empty()
+            && !self.is_root()
+    }
+
+    /// Makes the timer repair the window if a part is missing. Most arrive first, so the data path
+    /// only scans the window if no source will deliver them.
+    pub fn schedule_repair(&mut self) {
+        if self.feed.fetching_since.is_none() || self.feed.window.find_unsettled().is_empty() {
+            self.feed.health.awaited_since = None;
+            return;
+        }
+        let delay = if self.feed.source.connection.is_some() {
+            IDLE_SOURCE_TIMEOUT
+        } else {
+            Duration::ZERO
+        };
+        self.feed.wake_by(self.now + delay);
+    }
+
     /// Requests every overdue part, and schedules the timer for the others.
     pub fn repair_window(&mut self) {
         self.feed.health.awaited_since = None;
+        let Some(fetching_since) = self.feed.fetching_since else {
+            return;
+        };
         for index in self.feed.window.find_unsettled() {
             let Some(missing) = self.feed.window.find_missing(index) else {
                 continue;
             };
             let slot = self.feed.window.slot(index);
             if slot.part.is_none() && !self.feed.has_publisher() {
-                self.feed
-                    .health
-                    .awaited_since
-                    .get_or_insert(slot.seen_at.max(self.feed.source.busy_until()));
+                self.feed.health.awaited_since.get_or_insert(
+                    slot.seen_at
+                        .max(fetching_since)
+                        .max(self.feed.source.busy_until()),
+                );
             }
             let Some(supplier) = self.choose_supplier(index, *missing.end()) else {
                 continue;
@@ -221,6 +262,14 @@ impl Carrier<'_> {
         let slot = self.feed.window.slot(index);
         let (seen_at, busy_until) = (slot.seen_at, self.feed.source.busy_until());
         if let Some(request) = slot.request {
+            // A publisher holds requests while it moves its push, so a relay's offer voids them.
+            if self.feed.find_publisher(request.supplier).is_some()
+                && self.feed.find_upstream(supplier).is_some_and(|upstream| {
+                    upstream.announced_at > request.sent_at && upstream.penalty <= FAILOVER_TIMEOUT
+                })
+            {
+                return seen_at;
+            }
             return request.deadline.max(busy_until + FAILOVER_TIMEOUT);
         }
         let source = self
@@ -282,7 +331,9 @@ impl Carrier<'_> {
                 .any(|publisher| publisher.is_pushing && publisher.can_supply(last));
         if !is_promoted
             || self
-                .get_resume_position()
+                .feed
+                .window
+                .resume_position()
                 .is_some_and(|position| first < position)
         {
             self.context.outbox.send_control(
@@ -295,7 +346,10 @@ impl Carrier<'_> {
             );
         }
         if is_promoted {
-            self.promote_upstream_from(supplier, self.get_resume_position().max(Some(first)));
+            self.promote_upstream_from(
+                supplier,
+                self.feed.window.resume_position().max(Some(first)),
+            );
         }
         let round_trip = self
             .context
@@ -321,15 +375,8 @@ impl Carrier<'_> {
         self.feed.wake_by(deadline);
     }
 
-    fn get_resume_position(&self) -> Option<Position> {
-        self.feed
-            .window
-            .latest()
-            .map(|latest| latest.next_position())
-    }
-
     fn promote_upstream(&mut self, connection: ConnectionId) {
-        self.promote_upstream_from(connection, self.get_resume_position());
+        self.promote_upstream_from(connection, self.feed.window.resume_position());
     }
 
     fn promote_upstream_from(&mut self, connection: ConnectionId, start: Option<Position>) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gust_log::{ChannelId, ChannelVerifier, Position};
+use gust_log::{ChannelId, ChannelVerifier, Position, VerifiedHeader};
 use gust_wire::{ConnectionId, Instant};
 
 use super::failover::Source;
@@ -10,7 +10,7 @@ use super::freshness::Challenges;
 use super::health::Health;
 use super::ingest::Publisher;
 use super::placement::Placement;
-use super::subscribers::Subscribers;
+use super::subscribers::{Group, Subscribers};
 use super::topology::Search;
 use super::upstream::Upstream;
 use super::window::Window;
@@ -41,6 +41,10 @@ pub(super) struct Feed {
     pub raid_sequence: Option<u64>,
     /// Viewers that a raid notice announced, and when they should have arrived.
     pub expected_viewers: Option<(usize, Instant)>,
+    /// Since when payloads are fetched. Without it, the feed only passes headers on.
+    pub fetching_since: Option<Instant>,
+    /// The highest position announced to the subscribers of headers.
+    pub announced: Option<Position>,
     /// The measured media rate.
     pub bytes_per_second: Option<u64>,
     /// When the timers next run.
@@ -48,6 +52,7 @@ pub(super) struct Feed {
     reviewed_at: Instant,
     measured_at: Instant,
     needed_at: Instant,
+    payloads_needed_at: Instant,
 }
 
 /// A carried channel with everything that its logic reads and writes.
@@ -80,6 +85,9 @@ impl Feed {
             reviewed_at: now,
             measured_at: now,
             needed_at: now,
+            payloads_needed_at: now,
+            fetching_since: None,
+            announced: None,
         }
     }
 
@@ -109,6 +117,14 @@ impl Feed {
         self.window.head().map(|head| head.position)
     }
 
+    /// Returns the highest header whose part the relay holds or can fetch.
+    pub fn offered_head(&self) -> Option<&VerifiedHeader> {
+        let announced = self
+            .announced
+            .and_then(|position| self.window.get(position));
+        announced.map(|slot| &slot.header).or(self.window.latest())
+    }
+
     /// Makes the timers run at `deadline` or earlier.
     pub fn wake_by(&mut self, deadline: Instant) {
         self.wake_at = self.wake_at.min(deadline);
@@ -122,6 +138,32 @@ impl Carrier<'_> {
             || self.feed.has_publisher()
             || self.feed.expected_viewers.is_some()
             || self.placement.is_home() && !self.feed.publishers.is_empty()
+    }
+
+    /// Starts or prolongs the fetching of payloads. Those before `start` are left out.
+    pub fn fetch_payloads(&mut self, start: Option<Position>) {
+        self.feed.payloads_needed_at = self.now;
+        if self.feed.fetching_since.is_none() {
+            self.feed.fetching_since = Some(self.now);
+            self.feed.window.skip_held_headers();
+        }
+        if let Some(start) = start {
+            self.feed.window.request_start(start);
+        }
+        self.appoint_source();
+        self.repair_window();
+    }
+
+    /// Most standbys never become a source, so headers alone are fetched for them.
+    fn review_fetching(&mut self) {
+        let push_count = self.subscribers.group_size(Group::PushViewers)
+            + self.subscribers.group_size(Group::PushRelays);
+        if push_count > 0 || self.is_root() || self.feed.expected_viewers.is_some() {
+            self.fetch_payloads(None);
+        } else if self.now - self.feed.payloads_needed_at >= LINGER_DURATION {
+            self.feed.fetching_since = None;
+            self.demote_source();
+        }
     }
 
     /// Runs the timers, and returns whether the feed is still in use.
@@ -141,6 +183,7 @@ impl Carrier<'_> {
         }
         self.repair_window();
         if is_review_due {
+            self.review_fetching();
             self.attach_upstreams();
             self.replace_slow_source();
         }
@@ -184,6 +227,7 @@ impl Carrier<'_> {
         feed.witnessed.remove_revoked(floor);
         feed.health.reset(self.now);
         feed.raid_sequence = None;
+        feed.announced = feed.window.latest().map(|latest| latest.position);
         let head = feed.head_position();
         for upstream in &mut feed.upstreams {
             (upstream.head, upstream.oldest) = (upstream.head.min(head), Position::default());

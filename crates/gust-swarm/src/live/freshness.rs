@@ -9,18 +9,23 @@ use gust_log::{
 use gust_wire::{ConnectionId, Instant, LiveMessage};
 
 use super::feed::Carrier;
+use super::load::get_rate;
 use super::subscribers::Role;
 
 /// Shortest interval between a channel's roots.
 const BATCH_INTERVAL: Duration = Duration::from_millis(50);
 /// The same toward the publisher, which then signs at most 20 roots a second for five homes.
-const PUBLISHER_BATCH_INTERVAL: Duration = Duration::from_millis(250);
+const MIN_PUBLISHER_INTERVAL_MS: u64 = 250;
+/// The interval grows to this on a low-rate channel.
+const MAX_PUBLISHER_INTERVAL_MS: u64 = 800;
+/// Media bytes between roots, so that five answers cost the publisher a quarter as much.
+const MEDIA_BYTES_PER_ROOT: u64 = 12_000;
 /// Most nonces in one batch: 80,000 a second. Viewers repeat a challenge that is dropped.
 const MAX_BATCH_SIZE: usize = 4096;
 /// An answer after this long proves nothing, since a viewer may lag only 5 s.
 const BATCH_LIFETIME: Duration = Duration::from_secs(5);
 /// A feed whose challenges go unanswered for this long looks for more upstreams.
-const ANSWER_TIMEOUT: Duration = Duration::from_millis(1200);
+const ANSWER_TIMEOUT: Duration = Duration::from_millis(1500);
 
 #[derive(Debug, Default)]
 pub(super) struct Challenges {
@@ -69,7 +74,10 @@ impl Carrier<'_> {
     /// Sends the root of the pending nonces on every upstream link, if a batch is due.
     pub fn flush_challenges(&mut self) {
         let interval = if self.feed.has_publisher() {
-            PUBLISHER_BATCH_INTERVAL
+            let interval_ms = MEDIA_BYTES_PER_ROOT * 1000 / get_rate(Some(self.feed)).max(1);
+            Duration::from_millis(
+                interval_ms.clamp(MIN_PUBLISHER_INTERVAL_MS, MAX_PUBLISHER_INTERVAL_MS),
+            )
         } else {
             BATCH_INTERVAL
         };

@@ -91,6 +91,7 @@ impl Carrier<'_> {
                 head,
             },
         );
+        self.fetch_payloads(None);
         self.attach_upstreams();
     }
 
@@ -139,6 +140,7 @@ impl Carrier<'_> {
             self.demote_source();
         }
         if !had_standing {
+            self.fetch_payloads(Some(header.position));
             self.attach_upstreams();
             self.resend_challenges(sender);
         }
@@ -159,7 +161,7 @@ impl Carrier<'_> {
 
     /// Saves a new part on a root, and acknowledges it to every publisher, whoever supplied it.
     pub fn store_part(&mut self, part: &VerifiedPart) {
-        if self.is_root() {
+        if self.is_root() && !self.feed.publishers.is_empty() {
             let (archive, mut context) = self.context.borrow_archive();
             archive.handle_live_part(&mut context, part);
         }

@@ -61,6 +61,7 @@ impl Carrier<'_> {
     /// Starts fetching the channel for `viewer_count` viewers that are on their way.
     pub fn expect_viewers(&mut self, viewer_count: usize) {
         self.feed.expected_viewers = Some((viewer_count, self.now + WARM_DURATION));
+        self.fetch_payloads(self.feed.window.head().and_then(|head| head.keyframe));
         self.attach_upstreams();
     }
 }

@@ -40,6 +40,7 @@ pub(super) struct Upstream {
     pub answered_at: Option<Instant>,
     /// The highest announced position.
     pub head: Option<Position>,
+    pub announced_at: Instant,
     /// The upstream holds nothing below this position.
     pub oldest: Position,
     /// Smoothed delay behind the first announcement of each part.
@@ -64,6 +65,7 @@ impl Upstream {
             requested_at: now,
             answered_at: None,
             head: None,
+            announced_at: now,
             oldest: Position::default(),
             lateness: Duration::ZERO,
             penalty: Duration::ZERO,
@@ -80,7 +82,7 @@ impl Upstream {
         if Some(position) <= self.head {
             return;
         }
-        self.head = Some(position);
+        (self.head, self.announced_at) = (Some(position), now);
         // A backlog says nothing about the delay of live parts.
         if self
             .answered_at

@@ -48,6 +48,8 @@ pub(super) struct Window {
     latest: Option<VerifiedHeader>,
     /// The lowest position that a subscriber has asked for.
     requested_start: Option<Position>,
+    /// Repair leaves out the parts before this position.
+    repair_start: Position,
     /// Leading slots that are known to need no repair.
     settled_count: usize,
     payload_bytes: u64,
@@ -173,10 +175,28 @@ impl Window {
 
     /// Extends repair back to `position`, for a subscriber that resumes there.
     pub fn request_start(&mut self, position: Position) {
-        if !self.is_evicted(position) && self.requested_start.is_none_or(|start| position < start) {
+        if position < self.repair_start || self.requested_start.is_none_or(|start| position < start)
+        {
             self.requested_start = Some(position);
+            self.repair_start = self.repair_start.min(position);
             self.settled_count = 0;
         }
+    }
+
+    /// Excludes the parts of the held headers from repair.
+    pub fn skip_held_headers(&mut self) {
+        self.repair_start = self
+            .head()
+            .map(|head| head.next_position())
+            .unwrap_or_default();
+    }
+
+    /// Returns where a new source should start, unless that is the newest keyframe.
+    pub fn resume_position(&self) -> Option<Position> {
+        let repair_start = Some(self.repair_start).filter(|&start| start != Position::default());
+        self.latest()
+            .map(|latest| latest.next_position())
+            .max(repair_start)
     }
 
     /// Returns the indices of the slots that may need repair.
@@ -203,7 +223,7 @@ impl Window {
         } else {
             slot.position
         };
-        let head = self.head()?;
+        let head = self.head().filter(|_| last >= self.repair_start)?;
         let keyframe = head.keyframe.unwrap_or(head.position);
         let live_start = Position::new(head.position.sequence.saturating_sub(REPAIR_SEQUENCES), 0);
         let first = match self.header_before(index) {
@@ -215,7 +235,10 @@ impl Window {
                 .min(slot.position),
         };
         let broadcast_start = Position::new(slot.header.broadcast.first_sequence, 0);
-        let first = first.max(broadcast_start).max(live_start.min(keyframe));
+        let first = first
+            .max(broadcast_start)
+            .max(live_start.min(keyframe))
+            .max(self.repair_start);
         (first <= last).then_some(first..=last)
     }
 
@@ -272,7 +295,7 @@ impl Window {
                 .rfind(|slot| slot.part.is_some())
                 .map(|slot| slot.header.clone());
         }
-        self.requested_start = None;
+        (self.requested_start, self.repair_start) = (None, Position::default());
         self.settled_count = 0;
         self.payload_bytes = self.slots.iter().map(Slot::payload_length).sum();
     }

@@ -144,11 +144,11 @@ impl Carrier<'_> {
     }
 
     pub fn forward_due_witnesses(&mut self) {
-        let window = &self.feed.window;
-        self.feed
-            .witnessed
-            .entries
-            .retain(|entry| window.get(entry.header.position).is_none());
+        let (now, window) = (self.now, &self.feed.window);
+        self.feed.witnessed.entries.retain(|entry| {
+            entry.forward_at.is_none_or(|time| now < time)
+                || window.get(entry.header.position).is_none()
+        });
         for index in 0..self.feed.witnessed.entries.len() {
             let Witnessed {
                 entries,
