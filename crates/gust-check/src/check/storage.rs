@@ -102,6 +102,7 @@ fn check_save_times(context: &Context, quorum: &IntervalSet, summary: &mut Summa
             continue;
         }
         summary.save.record(delay);
+        summary.get_bucket(offer_time).save.record(delay);
         if delay.is_none_or(|delay| delay > bound) {
             let message = match segment {
                 Ok(sequence) => format!(

@@ -41,6 +41,7 @@ pub struct Experience {
 #[derive(Clone, Default)]
 pub struct Bucket {
     pub experience: Experience,
+    pub save: Distribution,
     /// Sessions in progress at the bucket's start.
     pub viewer_count: u64,
     pub sent_bytes: u64,
@@ -166,6 +167,7 @@ impl Summary {
         }
         for (bucket, other) in self.buckets.iter_mut().zip(&other.buckets) {
             bucket.experience.merge(&other.experience);
+            bucket.save.merge(&other.save);
             bucket.viewer_count += other.viewer_count;
             bucket.sent_bytes += other.sent_bytes;
             bucket.played_bytes += other.played_bytes;

@@ -290,6 +290,8 @@ fn build_timeline(summary: &Summary) -> Vec<TimelinePoint> {
             viewer_count: bucket.viewer_count,
             sent_mbit_s: convert_to_mbit_s(bucket.sent_bytes),
             played_mbit_s: convert_to_mbit_s(bucket.played_bytes),
+            save_p50_ms: bucket.save.get_quantile_ms(0.5),
+            save_p99_ms: bucket.save.get_quantile_ms(0.99),
             figures: (&bucket.experience).into(),
         });
     points.collect()

@@ -45,7 +45,7 @@ impl Report {
         page.into_string()
     }
 
-    fn render_plots(&self) -> [Markup; 5] {
+    fn render_plots(&self) -> [Markup; 6] {
         [
             render_plot(
                 self,
@@ -74,6 +74,14 @@ impl Report {
                 &[
                     ("sent by relays", |point| Some(point.sent_mbit_s)),
                     ("played", |point| Some(point.played_mbit_s)),
+                ],
+            ),
+            render_plot(
+                self,
+                "Last part to saved (ms)",
+                &[
+                    ("p99", |point| point.save_p99_ms),
+                    ("p50", |point| point.save_p50_ms),
                 ],
             ),
             render_plot(

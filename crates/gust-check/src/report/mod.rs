@@ -191,6 +191,10 @@ pub struct TimelinePoint {
     pub sent_mbit_s: f64,
     /// Payload bytes played by all viewers.
     pub played_mbit_s: f64,
+    /// The median time to save a segment that was completed in this step.
+    pub save_p50_ms: Option<f64>,
+    /// The same at p99.
+    pub save_p99_ms: Option<f64>,
     /// Figures for the parts offered and the sessions started in this step.
     #[serde(flatten)]
     pub figures: ViewerFigures,

@@ -189,7 +189,7 @@ async fn coordinate_local_hosts(
 }
 
 /// Binds a free loopback port without listening. That keeps the port for a relay, also while it is down.
-fn reserve_port() -> std::io::Result<TcpSocket> {
+pub fn reserve_port() -> std::io::Result<TcpSocket> {
     let socket = TcpSocket::new_v4()?;
     socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
     socket.set_reuseaddr(true)?;

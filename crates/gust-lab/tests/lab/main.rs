@@ -1,0 +1,5 @@
+//! Tests of the lab, with a module per topic.
+
+mod process;
+mod scenario_file;
+mod workload;
