@@ -58,8 +58,14 @@ fn render_config(endpoint: &Endpoint, load: Load) -> String {
     let temporary_paths = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"]
         .map(|name| format!("{name}_temp_path {name};"))
         .concat();
+    // As root, nginx looks up its default group, which may not exist.
+    let user = if rustix::process::geteuid().is_root() {
+        "user root;"
+    } else {
+        ""
+    };
     format!(
-        "daemon off; master_process off; pid nginx.pid; error_log stderr;
+        "{user} daemon off; master_process off; pid nginx.pid; error_log stderr;
          events {{ worker_connections {connection_limit}; multi_accept on; }}
          http {{
              {temporary_paths}
