@@ -18,6 +18,8 @@ const IDLE_SOURCE_TIMEOUT: Duration = Duration::from_millis(100);
 const BACKLOG_DURATION: Duration = Duration::from_millis(1500);
 /// Homes ask the publisher one after another, so that one copy usually serves them all.
 const PUBLISHER_STAGGER: Duration = Duration::from_millis(50);
+/// A publisher that does not answer is congested, and repeating the request sooner adds to that.
+const PUBLISHER_TIMEOUT: Duration = Duration::from_secs(1);
 /// Time after which a home asks the publisher, however many other homes announce the part.
 const HOME_EXCHANGE_TIMEOUT: Duration = Duration::from_millis(700);
 /// A source that is on average this much later than a standby is replaced. It bounds what a relay
@@ -351,12 +353,11 @@ impl Carrier<'_> {
                 self.feed.window.resume_position().max(Some(first)),
             );
         }
-        let round_trip = self
-            .context
-            .links
-            .round_trip(supplier)
-            .unwrap_or(FAILOVER_TIMEOUT / 2);
-        let deadline = self.now + round_trip * 2 + FAILOVER_TIMEOUT;
+        let round_trip = self.context.links.round_trip(supplier);
+        let deadline = self.now
+            + round_trip.map_or(PUBLISHER_TIMEOUT, |round_trip| {
+                round_trip * 2 + FAILOVER_TIMEOUT
+            });
         let attempt_count = self
             .feed
             .window

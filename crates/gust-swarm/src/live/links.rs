@@ -41,7 +41,8 @@ struct Link {
 struct Suspicion {
     redial_at: Instant,
     expires_at: Instant,
-    is_misbehaviour: bool,
+    /// A successful handshake does not clear it.
+    outlasts_dial: bool,
 }
 
 /// Why a link ends.
@@ -89,6 +90,15 @@ impl Links {
 
     pub(super) fn is_suspected(&self, relay: RelayId) -> bool {
         self.suspicions.contains_key(&relay)
+    }
+
+    /// Records that `relay` left a feed without the parts that other upstreams delivered.
+    pub(super) fn suspect_relay(&mut self, now: Instant, relay: RelayId) {
+        self.suspicions.entry(relay).or_insert(Suspicion {
+            redial_at: now,
+            expires_at: now + FAILURE_MEMORY,
+            outlasts_dial: true,
+        });
     }
 
     pub(super) fn can_dial(&self, now: Instant, relay: RelayId) -> bool {
@@ -179,7 +189,7 @@ impl Links {
         if self
             .suspicions
             .get(&link.relay)
-            .is_some_and(|suspicion| !suspicion.is_misbehaviour)
+            .is_some_and(|suspicion| !suspicion.outlasts_dial)
         {
             self.suspicions.remove(&link.relay);
         }
@@ -221,7 +231,7 @@ impl Links {
             // A dial that timed out has already waited.
             redial_at: link.heard_at + interval,
             expires_at: now + memory,
-            is_misbehaviour: failure == LinkFailure::Misbehaviour,
+            outlasts_dial: failure == LinkFailure::Misbehaviour,
         };
         self.suspicions.insert(link.relay, suspicion);
         link.channels

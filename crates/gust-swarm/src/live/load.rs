@@ -72,11 +72,22 @@ impl Load {
         };
     }
 
-    /// Returns whether another `rate` keeps the peaks within `percent` of the capacity. Channels
-    /// peak independently, so a relay with many needs less headroom than one with few.
+    /// Returns whether another `rate` keeps the peaks within `percent` of the capacity.
     pub(super) fn has_room(&self, rate: u64, percent: u64) -> bool {
-        let deviation = self.squared_rate_sum.isqrt() as u64 * RATE_DEVIATION_PERCENT / 100;
-        self.total.bytes_per_second + deviation + rate <= self.get_capacity_share(percent)
+        self.estimate_peak() + rate <= self.get_capacity_share(percent)
+    }
+
+    /// Returns the peak load as a share of the capacity.
+    pub(super) fn compute_percent(&self) -> u8 {
+        (self.estimate_peak() * 100 / self.capacity_bytes_per_second.max(1))
+            .try_into()
+            .unwrap_or(u8::MAX)
+    }
+
+    /// Channels peak independently, so a relay with many needs less headroom than one with few.
+    fn estimate_peak(&self) -> u64 {
+        self.total.bytes_per_second
+            + self.squared_rate_sum.isqrt() as u64 * RATE_DEVIATION_PERCENT / 100
     }
 
     /// Returns `percent` of the capacity, in bytes a second.

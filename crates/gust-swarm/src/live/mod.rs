@@ -12,6 +12,7 @@ mod health;
 mod ingest;
 mod links;
 mod load;
+mod peer_loads;
 mod placement;
 mod raid;
 mod referral;
@@ -40,7 +41,7 @@ use deferred::Deferred;
 use feed::Carrier;
 pub(crate) use links::{LinkFailure, Links};
 pub(crate) use load::Load;
-pub(crate) use referral::Saturation;
+pub(crate) use peer_loads::PeerLoads;
 pub(crate) use reports::Reports;
 pub(crate) use subscribers::Peer;
 

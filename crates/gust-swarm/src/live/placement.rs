@@ -11,6 +11,8 @@ const TIER_FACTOR: usize = 4;
 
 /// Limits the viewers that an inflated weight attracts.
 pub(super) const MAX_REACH: usize = 4;
+/// Limits a weight to this multiple of the typical one, for the same reason.
+const MAX_WEIGHT_FACTOR: u64 = 16;
 
 /// A prefix of the rank order. It is valid until the roster changes.
 #[derive(Debug, Default)]
@@ -61,12 +63,12 @@ impl Placement {
             .clamp(1, MAX_REACH)
     }
 
-    /// Returns the share of viewers that `relay` takes within its reach, in Mbit/s of capacity.
-    pub fn compute_viewer_weight(&self, relay: &Advertisement) -> u32 {
-        let weight = relay.certificate.weight_mbit / self.compute_reach(relay) as u32;
-        weight
-            .min(self.typical_weight_mbit.saturating_mul(MAX_REACH as u32))
-            .max(1)
+    /// Returns the capacity that `relay` has for viewers. Serving as a home and a parent takes about
+    /// a third of the capped weight.
+    pub fn compute_viewer_capacity(&self, relay: &Advertisement) -> u64 {
+        let typical = u64::from(self.typical_weight_mbit.max(1));
+        let weight = u64::from(relay.certificate.weight_mbit).clamp(1, typical * MAX_WEIGHT_FACTOR);
+        weight - weight.min(typical) / 3
     }
 
     pub fn get_relay<'a>(&self, roster: &'a Roster, rank: usize) -> Option<&'a Advertisement> {

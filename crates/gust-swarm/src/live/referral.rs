@@ -1,14 +1,10 @@
 //! Chooses the relays to which a viewer is sent.
 
-use std::time::Duration;
+use gust_log::{Advertisement, HOME_COUNT};
+use gust_wire::{LiveMessage, ReferralReason, SubscriptionMode};
 
-use gust_log::{Advertisement, HOME_COUNT, RelayId};
-use gust_wire::{Instant, LiveMessage, ReferralReason, SubscriptionMode};
-use rustc_hash::FxHashMap;
-
-use super::admission::{NEW_VIEWER_PERCENT, compute_swarm_width};
+use super::admission::compute_swarm_width;
 use super::channel::Channel;
-use super::load::Load;
 use super::placement::MAX_REACH;
 use super::subscribers::{Peer, Role, Subscriber};
 use crate::relay::Context;
@@ -16,42 +12,7 @@ use crate::relay::Context;
 /// Relays named in a referral. Each costs about 250 bytes.
 const REFERRAL_SIZE: usize = 3;
 /// Most ranks that are examined in one draw.
-const MAX_SAMPLE_SIZE: usize = 48;
-/// How long a `Saturated` notice holds.
-const SATURATION_LIFETIME: Duration = Duration::from_secs(4);
-/// Period of the notice while the relay stays saturated.
-const SATURATION_INTERVAL: Duration = Duration::from_secs(3);
-/// A relay reports saturation a little early, since referrals to it are already under way.
-const SATURATION_PERCENT: u64 = NEW_VIEWER_PERCENT - 3;
-
-/// Which relays have no room for viewers. A relay speaks only for itself, and a false notice
-/// merely sends viewers elsewhere.
-#[derive(Debug, Default)]
-pub(crate) struct Saturation {
-    expiries: FxHashMap<RelayId, Instant>,
-    next_notice_at: Instant,
-}
-
-impl Saturation {
-    pub fn record_notice(&mut self, now: Instant, relay: RelayId) {
-        self.expiries.insert(relay, now + SATURATION_LIFETIME);
-    }
-
-    /// Returns whether this relay should send its notice now.
-    pub fn poll_notice(&mut self, now: Instant, load: &Load) -> bool {
-        let is_due = now >= self.next_notice_at && !load.has_room(0, SATURATION_PERCENT);
-        if is_due {
-            self.next_notice_at = now + SATURATION_INTERVAL;
-        }
-        is_due
-    }
-
-    pub(super) fn is_saturated(&self, now: Instant, relay: RelayId) -> bool {
-        self.expiries
-            .get(&relay)
-            .is_some_and(|&expiry| now < expiry)
-    }
-}
+const MAX_SAMPLE_SIZE: usize = 128;
 
 impl Channel {
     /// Sends a referral, and leaves the subscription in `Control` mode.
@@ -139,7 +100,7 @@ impl Channel {
             now,
             control,
             links,
-            saturation,
+            peer_loads,
             rng,
             ..
         } = context;
@@ -150,19 +111,22 @@ impl Channel {
         let mut candidates: Vec<_> = (rng.usize(..step)..depth)
             .step_by(step)
             .filter_map(|rank| {
-                self.placement
-                    .get_relay(roster, rank)
-                    .filter(|relay| rank < width * self.placement.compute_reach(relay))
-            })
-            .filter(|relay| relay.id() != own_id && (!is_browser || relay.browser_url.is_some()))
-            .filter(|relay| {
-                !links.is_suspected(relay.id()) && !saturation.is_saturated(now.instant, relay.id())
-            })
-            .map(|relay| {
-                (
-                    u64::from(self.placement.compute_viewer_weight(relay)),
-                    relay,
-                )
+                let relay = self.placement.get_relay(roster, rank)?;
+                let reach = (width * self.placement.compute_reach(relay)).min(roster.len());
+                let is_eligible = rank < reach
+                    && relay.id() != own_id
+                    && (!is_browser || relay.browser_url.is_some())
+                    && !links.is_suspected(relay.id());
+                // A relay that is in more swarms takes less of each.
+                is_eligible.then(|| {
+                    (
+                        self.placement.compute_viewer_capacity(relay)
+                            * peer_loads.estimate_spare_percent(now.instant, relay.id())
+                            * width as u64
+                            / reach as u64,
+                        relay,
+                    )
+                })
             })
             .collect();
         std::iter::from_fn(|| remove_weighted(rng, &mut candidates))

@@ -30,6 +30,8 @@ const MAX_INTERVAL_DOUBLINGS: u32 = 5;
 const TRIAL_DURATION: Duration = Duration::from_secs(2);
 /// A standby with a higher cost is replaced.
 const MAX_STANDBY_COST: Duration = Duration::from_millis(1200);
+/// An upstream that is silent for this long on a healthy feed gets no referrals for a while.
+const MAX_SILENCE: Duration = Duration::from_millis(2500);
 /// How long other candidates are preferred to one that was dropped or that refused.
 const EXCLUSION_DURATION: Duration = Duration::from_secs(20);
 /// The same while the feed is starved.
@@ -217,6 +219,13 @@ impl Carrier<'_> {
     }
 
     fn trim_upstreams(&mut self) {
+        for upstream in &self.feed.upstreams {
+            if upstream.head.is_some() && self.now - upstream.announced_at > MAX_SILENCE {
+                self.context
+                    .links
+                    .suspect_relay(self.now, upstream.relay.id());
+            }
+        }
         let target = if self.is_root() {
             HOME_COUNT
         } else {

@@ -6,7 +6,7 @@ use gust_wire::{ConnectionId, ControlMessage, Input, Now, Outbox};
 use super::{ChannelPolicy, RelaySettings, RelayStats};
 use crate::archive::{Archive, ArchiveContext, ArchiveSettings, Recovered};
 use crate::control::{ControlConfig, ControlPlane, RecordSet};
-use crate::live::{Links, Load, Reports, Saturation};
+use crate::live::{Links, Load, PeerLoads, Reports};
 
 #[derive(Debug)]
 pub(crate) struct Context {
@@ -18,7 +18,7 @@ pub(crate) struct Context {
     pub links: Links,
     pub reports: Reports,
     pub load: Load,
-    pub saturation: Saturation,
+    pub peer_loads: PeerLoads,
     pub stats: RelayStats,
     pub rng: fastrand::Rng,
     pub is_draining: bool,
@@ -71,7 +71,7 @@ impl Context {
             links: Links::default(),
             reports: Reports::default(),
             load: Load::new(bandwidth_mbit, cache_bytes),
-            saturation: Saturation::default(),
+            peer_loads: PeerLoads::default(),
             stats: RelayStats::default(),
             rng,
             is_draining: false,

@@ -215,9 +215,11 @@ impl Relay {
                 },
             ),
             SessionMessage::Pong { .. } => context.links.handle_pong(connection),
-            SessionMessage::Saturated => {
+            SessionMessage::Load { percent } => {
                 if let Some(relay) = relay.or_else(|| context.links.get_relay(connection)) {
-                    context.saturation.record_notice(context.now.instant, relay);
+                    context
+                        .peer_loads
+                        .record_report(context.now.instant, relay, percent);
                 }
             }
             SessionMessage::Draining => {
@@ -289,7 +291,7 @@ impl Relay {
     fn handle_tick(&mut self) {
         let now = self.context.now.instant;
         self.live.handle_tick(&mut self.context);
-        if self.context.saturation.poll_notice(now, &self.context.load) {
+        if let Some(percent) = self.context.peer_loads.poll_report(now, &self.context.load) {
             let connections = self
                 .sessions
                 .relay_connections()
@@ -297,7 +299,7 @@ impl Relay {
                 .collect();
             self.context.outbox.broadcast(
                 connections,
-                SessionMessage::Saturated,
+                SessionMessage::Load { percent },
                 Priority::Control,
             );
         }

@@ -28,8 +28,8 @@ pub enum SessionMessage {
     Pong { unix_ms: u64 },
     /// The relay is shutting down. It keeps serving for a few seconds while clients move.
     Draining,
-    /// Between relays: refer no viewer to the sender for the next 4 s.
-    Saturated,
+    /// Between relays: the sender's load as a share of its capacity. Only busy relays send it.
+    Load { percent: u8 },
 }
 
 /// A relay's introduction.
