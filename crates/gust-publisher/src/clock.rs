@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use gust_log::RelayId;
+use gust_log::{CLOCK_TOLERANCE_SECONDS, RelayId};
 use gust_wire::{Instant, Now, Welcome};
 
 use crate::directory::count_domains;
@@ -73,8 +73,8 @@ struct Sample {
 }
 
 impl Sample {
-    fn agrees_with(&self, clock: BroadcastClock) -> bool {
-        (self.earliest.add_millis(-TOLERANCE_MS)..=self.latest.add_millis(TOLERANCE_MS))
+    fn agrees_with(&self, clock: BroadcastClock, tolerance_ms: i64) -> bool {
+        (self.earliest.add_millis(-tolerance_ms)..=self.latest.add_millis(tolerance_ms))
             .contains(&clock)
     }
 }
@@ -136,17 +136,27 @@ impl ClockCheck {
             && count_domains(domains) >= domain_count.min(MIN_AGREEING_DOMAIN_COUNT)
     }
 
+    /// Relays whose own clocks are scattered cannot judge another more finely. Four times the median
+    /// deviation spans a uniform scatter, and a minority cannot inflate it.
+    fn compute_tolerance(&self) -> i64 {
+        let clocks = self.samples.iter().map(|sample| sample.earliest);
+        let deviation_ms = find_median(clocks.clone())
+            .and_then(|median| find_median(clocks.map(|clock| clock.offset_from(median).abs())));
+        (4 * deviation_ms.unwrap_or(0)).clamp(TOLERANCE_MS, CLOCK_TOLERANCE_SECONDS as i64 * 1000)
+    }
+
     fn select_agreeing(&self, clock: BroadcastClock) -> impl Iterator<Item = &Sample> {
+        let tolerance_ms = self.compute_tolerance();
         self.samples
             .iter()
-            .filter(move |sample| sample.agrees_with(clock))
+            .filter(move |sample| sample.agrees_with(clock, tolerance_ms))
     }
 }
 
-fn find_median(clocks: impl Iterator<Item = BroadcastClock>) -> Option<BroadcastClock> {
-    let mut clocks: Vec<_> = clocks.collect();
-    clocks.sort_unstable();
-    clocks.get(clocks.len().checked_sub(1)? / 2).copied()
+fn find_median<T: Copy + Ord>(values: impl Iterator<Item = T>) -> Option<T> {
+    let mut values: Vec<_> = values.collect();
+    values.sort_unstable();
+    values.get(values.len().checked_sub(1)? / 2).copied()
 }
 
 fn to_millis(instant: Instant) -> i64 {

@@ -17,8 +17,11 @@ use crate::directory::{Directory, MAX_ORDER_LENGTH};
 const SEARCH_WIDTH: usize = 5;
 /// Complete answers that end the first search.
 const MIN_ANSWER_COUNT: usize = 3;
-/// Entries requested of the storage order: the homes and two groups of substitutes.
-const ORDER_QUERY_LENGTH: usize = 3 * HOME_COUNT;
+/// Entries of the storage order that the first of each [`SEARCH_WIDTH`] lookups requests, so that
+/// substitutes are known before a partition: as deep as relays search for them.
+const LONG_QUERY_LENGTH: usize = 6 * HOME_COUNT;
+/// Entries that the other lookups request.
+const SHORT_QUERY_LENGTH: usize = 2 * HOME_COUNT;
 /// Random entries taken from one relay, so that no relay dominates the sample.
 const SAMPLE_QUERY_LENGTH: usize = 4;
 /// Time for a handshake and one request on a slow path.
@@ -45,6 +48,7 @@ pub(crate) struct Discovery {
     channel: ChannelId,
     bootstrap: Vec<Contact>,
     lookups: Vec<Lookup>,
+    lookup_count: usize,
     /// Up to [`MIN_ANSWER_COUNT`] synchronized relays that have answered.
     answered: Vec<Lookup>,
     last_round_at: Option<Instant>,
@@ -60,6 +64,7 @@ impl Discovery {
             channel,
             bootstrap: select_tls_contacts(network),
             lookups: Vec::new(),
+            lookup_count: 0,
             answered: Vec::new(),
             last_round_at: None,
             search_interval: MIN_SEARCH_INTERVAL,
@@ -115,13 +120,14 @@ impl Discovery {
         }
         self.last_round_at = Some(now);
         self.search_interval = (self.search_interval * 2).min(MAX_SEARCH_INTERVAL);
-        let order_length = if needs_relays && self.is_complete() {
-            MAX_ORDER_LENGTH
-        } else {
-            ORDER_QUERY_LENGTH
-        };
         for _ in self.lookups.len()..width {
+            let order_length = match self.lookup_count % SEARCH_WIDTH {
+                _ if needs_relays && self.is_complete() => MAX_ORDER_LENGTH,
+                0 => LONG_QUERY_LENGTH,
+                _ => SHORT_QUERY_LENGTH,
+            };
             if let Some(contact) = self.choose_contact() {
+                self.lookup_count += 1;
                 self.start_lookup(now, contact, order_length, outbox);
             }
         }

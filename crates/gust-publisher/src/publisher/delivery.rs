@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 
 use super::homes::{ACKNOWLEDGEMENT_TIMEOUT, Home, Homes};
 use super::push_home::{PushHome, is_answering};
+use crate::disk::measure_part;
 
 /// Older parts can no longer play live. They reach the relays from the spool instead.
 const PART_LIFETIME: Duration = Duration::from_secs(5);
@@ -22,6 +23,11 @@ const WINDOW_DURATION: Duration = Duration::from_millis(400);
 const MAX_ANNOUNCEMENT_DELAY: Duration = Duration::from_millis(400);
 /// Time in which the homes swap one copy of a part. A further copy is sent only after it.
 const COPY_INTERVAL: Duration = Duration::from_millis(200);
+/// A requested copy that is unacknowledged after this long no longer holds back the others.
+const COPY_TIMEOUT: Duration = Duration::from_millis(600);
+/// A shorter part is announced only to the homes that have not acknowledged it after
+/// [`COPY_INTERVAL`]. That halves the upload of a 30 kbit/s stream.
+const SMALL_PART_LENGTH: usize = 2000;
 
 type Connections = SmallVec<[ConnectionId; HOME_COUNT]>;
 
@@ -30,7 +36,7 @@ struct Entry {
     part: Part,
     signed_at: Instant,
     /// The newest push.
-    push: Option<Push>,
+    push: Option<Transfer>,
     is_announced: bool,
     /// Links that were sent the payload, pushed or requested.
     recipients: Connections,
@@ -40,12 +46,12 @@ struct Entry {
     requesters: Connections,
     /// When the first home acknowledged it.
     held_since: Option<Instant>,
-    /// When the latest requested copy was sent.
-    copied_at: Instant,
+    /// The latest requested copy.
+    copy: Option<Transfer>,
 }
 
 #[derive(Clone, Copy, Debug)]
-struct Push {
+struct Transfer {
     connection: ConnectionId,
     sent_at: Instant,
     acknowledged_at: Option<Instant>,
@@ -56,11 +62,42 @@ impl Entry {
         self.recipients.contains(&connection) || self.holders.contains(&connection)
     }
 
-    /// A single holder may have failed, and two may collude. For old parts that risk is left to the
+    fn is_recent(&self, now: Instant) -> bool {
+        now - self.signed_at < PART_LIFETIME / 2
+    }
+
+    /// One holder may have failed, and two may collude. For old parts that risk is left to the
     /// homes' requests, since sending them again would delay the new ones.
     fn needs_push(&self, now: Instant, connection: ConnectionId) -> bool {
-        let is_recent = now - self.signed_at < PART_LIFETIME / 2;
-        self.holders.len() < 2 + usize::from(is_recent) && !self.has_reached(connection)
+        let max_holder_count = if self.is_recent(now) {
+            HOME_COUNT / 2
+        } else {
+            0
+        };
+        self.holders.len() <= max_holder_count && !self.has_reached(connection)
+    }
+
+    /// Four headers would cost as much as such a part's payload.
+    fn is_small(&self) -> bool {
+        self.part.payload.len() < SMALL_PART_LENGTH && !self.part.header.flags.is_last
+    }
+
+    fn send_headers(&mut self, now: Instant, homes: &mut Homes, outbox: &mut Outbox) {
+        self.is_announced = true;
+        for home in homes.iter_accepted_mut() {
+            let is_holder = self.holders.contains(&home.connection);
+            if self.recipients.contains(&home.connection) || is_holder && self.is_small() {
+                continue;
+            }
+            outbox.send(
+                home.connection,
+                LiveMessage::Header(self.part.header.clone()),
+                Priority::Relay,
+            );
+            if !is_holder {
+                home.awaiting_since.get_or_insert(now);
+            }
+        }
     }
 
     fn send_payload(&mut self, connection: ConnectionId, outbox: &mut Outbox) {
@@ -95,7 +132,7 @@ impl Delivery {
             holders: Connections::new(),
             requesters: Connections::new(),
             held_since: None,
-            copied_at: now,
+            copy: None,
         });
     }
 
@@ -145,12 +182,10 @@ impl Delivery {
         if now - held_since < ACKNOWLEDGEMENT_TIMEOUT || entry.recipients.contains(&connection) {
             home.awaiting_since = None;
         }
-        if let Some(push) = entry
-            .push
-            .as_mut()
-            .filter(|push| push.connection == connection)
-        {
-            push.acknowledged_at = Some(now);
+        for transfer in entry.push.iter_mut().chain(&mut entry.copy) {
+            if transfer.connection == connection {
+                transfer.acknowledged_at = Some(now);
+            }
         }
         if let Some(push_home) = self
             .push_home
@@ -225,7 +260,7 @@ impl Delivery {
         } = self.push_home.as_ref()?;
         self.push_payloads(now, homes.get_mut(connection)?, outbox);
         self.announce_headers(now, homes, outbox);
-        self.serve_requests(now, outbox);
+        self.serve_requests(now, homes, outbox);
         (Some(relay) != previous_relay).then_some(relay)
     }
 
@@ -279,7 +314,7 @@ impl Delivery {
                 break;
             }
             available_bytes = available_bytes.saturating_sub(entry.part.payload.len());
-            entry.push = Some(Push {
+            entry.push = Some(Transfer {
                 connection,
                 sent_at: now,
                 acknowledged_at: None,
@@ -303,32 +338,59 @@ impl Delivery {
                 if is_queued && now - push.sent_at < MAX_ANNOUNCEMENT_DELAY {
                     return;
                 }
-                entry.is_announced = true;
-                for home in homes
-                    .iter_accepted_mut()
-                    .filter(|home| !entry.recipients.contains(&home.connection))
-                {
-                    outbox.send(
-                        home.connection,
-                        LiveMessage::Header(entry.part.header.clone()),
-                        Priority::Relay,
-                    );
-                    if !entry.holders.contains(&home.connection) {
-                        home.awaiting_since.get_or_insert(now);
-                    }
+                if entry.is_small() && now - push.sent_at < COPY_INTERVAL {
+                    continue;
                 }
+                entry.send_headers(now, homes, outbox);
             }
             is_queued = entry.holders.is_empty();
         }
     }
 
-    fn serve_requests(&mut self, now: Instant, outbox: &mut Outbox) {
-        for entry in &mut self.entries {
-            if let Some(&connection) = entry.requesters.first()
-                && let Some(held_since) = entry.held_since
-                && now - held_since.max(entry.copied_at) >= COPY_INTERVAL
+    /// Copies are clocked by their acknowledgements, with at most 200 ms of the stream in flight,
+    /// so that they take only what the uplink has to spare. Recent parts go first.
+    fn serve_requests(&mut self, now: Instant, homes: &Homes, outbox: &mut Outbox) {
+        if self.entries.iter().all(|entry| entry.requesters.is_empty()) {
+            return;
+        }
+        let count_bytes = |predicate: &dyn Fn(&Entry) -> bool| -> usize {
+            self.entries
+                .iter()
+                .filter(|entry| predicate(entry))
+                .map(|entry| measure_part(&entry.part) as usize)
+                .sum()
+        };
+        let window_bytes =
+            count_bytes(&|entry| !self.is_behind() && now - entry.signed_at < COPY_INTERVAL);
+        let mut in_flight_bytes = count_bytes(&|entry| {
+            entry.copy.is_some_and(|copy| {
+                now - copy.sent_at < COPY_TIMEOUT && !entry.holders.contains(&copy.connection)
+            })
+        });
+        let old_count = self.entries.partition_point(|entry| !entry.is_recent(now));
+        for index in (old_count..self.entries.len()).chain(0..old_count) {
+            let entry = &mut self.entries[index];
+            let Some(held_since) = entry.held_since else {
+                continue;
+            };
+            let spreading_since = entry.copy.map_or(held_since, |copy| {
+                copy.acknowledged_at.unwrap_or(copy.sent_at + COPY_INTERVAL)
+            });
+            let requesters = entry
+                .requesters
+                .iter()
+                .filter_map(|&connection| homes.get(connection));
+            if in_flight_bytes <= window_bytes
+                && now - spreading_since >= COPY_INTERVAL
+                && let Some(&Home { connection, .. }) = requesters
+                    .min_by_key(|home| (!home.is_responsive(now), home.fault_count, home.rank))
             {
-                entry.copied_at = now;
+                in_flight_bytes += measure_part(&entry.part) as usize;
+                entry.copy = Some(Transfer {
+                    connection,
+                    sent_at: now,
+                    acknowledged_at: None,
+                });
                 entry.send_payload(connection, outbox);
             }
         }
@@ -344,7 +406,7 @@ impl Delivery {
 fn iter_pushed(
     entries: &VecDeque<Entry>,
     connection: ConnectionId,
-) -> impl Iterator<Item = (&Entry, Push)> {
+) -> impl Iterator<Item = (&Entry, Transfer)> {
     let pushes = entries
         .iter()
         .filter_map(|entry| Some((entry, entry.push?)));

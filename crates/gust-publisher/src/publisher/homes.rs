@@ -12,9 +12,14 @@ use crate::directory::count_domains;
 use crate::discovery::REQUEST_TIMEOUT;
 
 /// Most accepted links. Each costs one header per part.
-const MAX_ACCEPTED_COUNT: usize = 3 * HOME_COUNT;
+const MAX_ACCEPTED_COUNT: usize = 2 * HOME_COUNT + EXTRA_HOME_STEP;
+/// Substitutes that are no longer needed stay only while there are at most this many links.
+const MAX_LINGERING_LINK_COUNT: usize = HOME_COUNT + 2;
 /// A relay that has not accepted after this long gets a substitute.
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
+/// Substitutes dialled for each missing home when most homes are out of reach, as most other
+/// relays then are.
+const PARTITION_DIAL_FACTOR: usize = 3;
 /// A home that acknowledges nothing for this long gets a substitute. It exceeds a home's failover
 /// timeout plus two round trips.
 pub(super) const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_millis(1200);
@@ -239,7 +244,14 @@ impl Homes {
             self.extra_count = 0;
         }
         let is_sufficient = self.walk_order(now, order, outbox);
-        let is_surplus = |home: &mut Home| now - home.needed_at >= SURPLUS_DURATION;
+        self.links
+            .sort_by_key(|home| (now - home.needed_at, home.rank));
+        let mut link_count = 0;
+        let is_surplus = |home: &mut Home| {
+            link_count += usize::from(home.is_accepted());
+            let may_linger = home.is_accepted() && link_count <= MAX_LINGERING_LINK_COUNT;
+            home.needed_at < now && !may_linger || now - home.needed_at >= SURPLUS_DURATION
+        };
         self.links
             .extract_if(.., is_surplus)
             .for_each(|home| outbox.close(home.connection));
@@ -253,7 +265,8 @@ impl Homes {
     fn walk_order(&mut self, now: Instant, order: &[Advertisement], outbox: &mut Outbox) -> bool {
         let target_count = HOME_COUNT + self.extra_count;
         let mut quorum = Quorum::default();
-        let mut accepted_count = 0;
+        let (mut accepted_count, mut pending_count) = (0, 0);
+        let is_cut_off = self.iter_responsive(now).count() < SAVED_DOMAIN_COUNT;
         for (rank, relay) in order.iter().enumerate() {
             if quorum.is_complete(target_count) || accepted_count == MAX_ACCEPTED_COUNT {
                 return true;
@@ -268,7 +281,10 @@ impl Homes {
             accepted_count += usize::from(home.is_accepted());
             let is_expected =
                 !home.is_accepted() && home.fault_count == 0 && now - home.opened_at < HEDGE_DELAY;
-            if is_expected || home.is_responsive(now) && home.is_storing(now) {
+            pending_count += usize::from(is_expected);
+            let is_counted =
+                !is_cut_off || rank < HOME_COUNT || pending_count % PARTITION_DIAL_FACTOR == 0;
+            if is_expected && is_counted || home.is_responsive(now) && home.is_storing(now) {
                 quorum.domains.push(relay.domain());
             }
         }

@@ -130,6 +130,20 @@ fn a_minority_of_relays_cannot_move_the_clock() {
     }
 }
 
+#[test]
+fn relays_with_scattered_clocks_do_not_block_the_start() {
+    for seed in 0..50 {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let mut encoder = Encoder::start();
+        for relay in &mut encoder.network.relays {
+            relay.clock_offset_ms = rng.i64(-6000..=0);
+        }
+        encoder.clock_offset_ms = rng.i64(-6000..=0);
+        encoder.stream_for(3);
+        assert_eq!(encoder.publisher.status().phase, PublisherPhase::Live);
+    }
+}
+
 /// Runs another encoder with key serial 7 for ten seconds.
 fn run_other_encoder(encoder: &mut Encoder, sequence_offset: u64) -> u64 {
     let first_sequence = encoder.network.now.unix_ms / 1000 + sequence_offset;
