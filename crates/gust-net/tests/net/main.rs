@@ -1,5 +1,6 @@
 //! Tests of `gust-net` on real loopback sockets.
 
+mod archive;
 mod operator;
 mod probe;
 mod transport;

@@ -1,0 +1,154 @@
+//! The fetcher against liars, slow holders, back-pressure and absent ranges.
+
+use std::ops::RangeInclusive;
+
+use gust_log::{Hash, MAX_SEQUENCE, Payload};
+use gust_viewer::fetch::MissingReason::{Expired, NeverPublished, Unreachable};
+use gust_viewer::fetch::{FetchItem, MissingRange, MissingReason};
+use gust_wire::{ArchiveMessage, MAX_PENDING_GETS, Message, SegmentId};
+
+use super::network::{START, VirtualNetwork, collect_parts, sign_stream};
+
+const SEQUENCES: RangeInclusive<u64> = START - 99..=START;
+
+fn create_missing(sequences: RangeInclusive<u64>, reason: MissingReason) -> FetchItem {
+    FetchItem::Missing(MissingRange { first_sequence: *sequences.start(), last_sequence: *sequences.end(), reason })
+}
+
+fn retain_missing(mut items: Vec<FetchItem>) -> Vec<FetchItem> {
+    items.retain(|item| matches!(item, FetchItem::Missing(_)));
+    items
+}
+
+/// Asserts an exact fetch while four of the five holders apply `filter`, for each honest one.
+#[track_caller]
+fn assert_tolerated(filter: impl FnMut(ArchiveMessage) -> Option<ArchiveMessage> + Clone + 'static) {
+    let parts = sign_stream(1, SEQUENCES, 0);
+    for honest_rank in 0..5 {
+        let mut network = VirtualNetwork::start(8);
+        let order = network.get_order();
+        network.store_parts(&order[..5], &parts);
+        for rank in (0..5).filter(|&rank| rank != honest_rank) {
+            network.hosts[order[rank]].message_filter = Box::new(filter.clone());
+        }
+        assert_eq!(collect_parts(&network.fetch_range(SEQUENCES)), parts, "honest rank {honest_rank}");
+    }
+}
+
+#[track_caller]
+fn assert_alteration_tolerated(alter: impl Fn(&mut ArchiveMessage) + Clone + 'static) {
+    assert_tolerated(move |mut message| {
+        alter(&mut message);
+        Some(message)
+    });
+}
+
+#[test]
+fn altered_and_replayed_parts_are_fetched_elsewhere() {
+    let replayed = sign_stream(1, SEQUENCES, 0).swap_remove(0);
+    for is_replay in [false, true] {
+        let replayed = replayed.clone();
+        assert_alteration_tolerated(move |message| match message {
+            ArchiveMessage::Data { part, .. } if is_replay => *part = replayed.clone(),
+            ArchiveMessage::Data { part, .. } => part.payload = Payload::new(vec![0; part.payload.len()]),
+            _ => {}
+        });
+    }
+}
+
+#[test]
+fn silent_and_withholding_holders_are_bypassed() {
+    assert_tolerated(|_| None);
+    assert_tolerated(|message| (!matches!(message, ArchiveMessage::Data { .. })).then_some(message));
+    assert_tolerated(|message| (!matches!(&message, ArchiveMessage::Data { part, request } if part.header.flags.is_last && request % 2 == 0)).then_some(message));
+    assert_alteration_tolerated(|message| {
+        if let ArchiveMessage::Data { request, .. } = *message {
+            *message = ArchiveMessage::NotHeld { request };
+        }
+    });
+}
+
+#[test]
+fn false_listings_change_nothing() {
+    let prefixes: Vec<_> = sign_stream(1, SEQUENCES, 0).chunks(5).map(|parts| SegmentId::from_last_header(&parts[2].header)).collect();
+    let invented = prefixes.iter().map(|&id| SegmentId { serial: 9, is_complete: true, last_hash: Hash::default(), ..id }).collect();
+    let inflated = prefixes.iter().map(|&id| SegmentId { serial: 9, is_complete: true, ..id }).collect();
+    for segments in [Vec::new(), invented, inflated, prefixes] {
+        assert_alteration_tolerated(move |message| {
+            if let ArchiveMessage::Listing(listing) = message {
+                (listing.segments, listing.is_truncated, listing.retained_from_sequence) = (segments.clone(), true, u64::MAX);
+            }
+        });
+    }
+}
+
+#[test]
+fn range_longer_than_a_listing_is_paged_and_waits_for_the_consumer() {
+    let sequences = START - 2499..=START;
+    let (mut network, parts) = (VirtualNetwork::start(3), sign_stream(1, sequences.clone(), 0));
+    network.store_parts(&[0, 1, 2], &parts);
+    let config = network.configure_fetch(0, sequences);
+    let window_segments = config.window_segments as u64;
+    network.start_fetch(config);
+    // Long enough for the relays to close the idle connections.
+    network.run_for_seconds(100);
+    let count_served = |network: &VirtualNetwork| [0, 1, 2].map(|index| network.get_relay(index).archive_stats().served_count);
+    assert_eq!(count_served(&network).iter().sum::<u64>(), window_segments);
+
+    assert_eq!(collect_parts(&network.finish_fetch()), parts);
+    assert_eq!(count_served(&network).iter().sum::<u64>(), 2500);
+    assert!(count_served(&network).iter().all(|&count| count > 250), "{:?}", count_served(&network));
+}
+
+#[test]
+fn new_key_is_chosen_over_a_revoked_one() {
+    let mut network = VirtualNetwork::start(10);
+    let order = network.get_order();
+    network.store_parts(&order[..5], &sign_stream(1, SEQUENCES, 1));
+    network.revoke_keys(2);
+    let parts = sign_stream(2, SEQUENCES, 0);
+    network.store_parts(&order[6..7], &parts);
+    assert_eq!(collect_parts(&network.fetch_range(SEQUENCES)), parts);
+}
+
+#[test]
+fn spliced_fork_is_flagged() {
+    let mut network = VirtualNetwork::start(3);
+    let [parts, rival] = [0, 1].map(|variant| sign_stream(1, START..=START + 1, variant));
+    network.store_parts(&[0], &[&parts[..5], &rival[5..]].concat());
+    let items = network.fetch_range(START..=START + 1);
+    assert!(matches!(&items[..], [FetchItem::Segment(first), FetchItem::Segment(second)] if !first.is_link_broken && second.is_link_broken));
+}
+
+#[test]
+fn each_absent_range_gets_its_own_reason() {
+    let mut network = VirtualNetwork::start(10);
+    let (order, parts) = (network.get_order(), sign_stream(1, SEQUENCES, 0));
+    network.store_parts(&order[..5], &[&parts[..50], &parts[60..]].concat());
+    let retained_from = network.now.unix_ms / 1000 - 7200;
+    let expected = [
+        create_missing(0..=retained_from - 1, Expired),
+        create_missing(retained_from..=START - 100, NeverPublished),
+        create_missing(START - 89..=START - 88, Unreachable),
+        create_missing(START + 1..=MAX_SEQUENCE, NeverPublished),
+    ];
+    assert_eq!(retain_missing(network.fetch_range(0..=u64::MAX)), expected);
+    assert_eq!(network.fetch_range(START - 89..=START - 89), [create_missing(START - 89..=START - 89, Unreachable)]);
+
+    for failed in order.chunks(5) {
+        failed.iter().for_each(|&index| network.cut_power(index));
+        assert_eq!(network.fetch_range(SEQUENCES), [create_missing(SEQUENCES, Unreachable)]);
+    }
+}
+
+#[test]
+fn reader_that_never_acknowledges_gets_one_window() {
+    let (mut network, parts) = (VirtualNetwork::start(1), sign_stream(1, START..=START, 0));
+    network.store_parts(&[0], &parts);
+    let header = &parts[4].header;
+    let replies = network.send_messages(0, (0..10_000).map(|request| ArchiveMessage::Get { request, channel: header.channel, sequence: START, last_hash: header.hash() }));
+    let refused_count = replies.iter().filter(|reply| matches!(reply, Message::Archive(ArchiveMessage::NotHeld { .. }))).count();
+    let stats = network.get_relay(0).archive_stats();
+    assert_eq!(stats.served_count, (8_u64 << 20).div_ceil(stats.stored_bytes));
+    assert_eq!(refused_count, 10_000 - stats.served_count as usize - MAX_PENDING_GETS);
+}

@@ -1,0 +1,7 @@
+//! Relays and fetchers together in virtual time: saving, repair, expiry and fetching.
+
+mod fetching;
+mod network;
+mod recording;
+mod repair;
+mod saving;

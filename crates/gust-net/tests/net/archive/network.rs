@@ -1,0 +1,313 @@
+//! A virtual network of relays with in-memory disks. Messages arrive at once.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use gust_log::fixtures::{create_relay, create_session_key, create_stream, derive_key};
+use gust_log::{Advertisement, ChannelId, ControlRecord, Part, Revocation, SecretKey, Signed};
+use gust_swarm::archive::{DiskRequest, DiskResponse, MemoryStore};
+use gust_swarm::control::RecordSet;
+use gust_swarm::{Relay, RelayEvent, RelaySettings};
+use gust_viewer::ViewerConfig;
+use gust_viewer::fetch::{FetchConfig, FetchItem, Fetcher};
+use gust_wire::{Admission, ArchiveMessage, CloseReason, Command, ConnectionId, Contact, ControlMessage, Input, Instant, Message, Network, Node, Now};
+
+/// The wall clock when a test starts, in seconds.
+pub const START: u64 = 1_800_000_000;
+const STEP: Duration = Duration::from_millis(250);
+/// Node indices of the fetcher, and of the client that [`VirtualNetwork::send_messages`] uses.
+const FETCHER: usize = 1000;
+const PROBE: usize = 1001;
+
+type Endpoint = (usize, ConnectionId);
+type MessageFilter = Box<dyn FnMut(ArchiveMessage) -> Option<ArchiveMessage>>;
+type DiskFilter = Box<dyn FnMut(&DiskRequest) -> Option<DiskResponse>>;
+
+pub struct Host {
+    pub relay: Option<Relay>,
+    pub disk: MemoryStore,
+    pub is_sync_blocked: bool,
+    /// Alters or drops the relay's outgoing archive messages.
+    pub message_filter: MessageFilter,
+    /// Answers disk requests in place of the disk.
+    pub disk_filter: DiskFilter,
+    pub advertisement: Advertisement,
+    key: SecretKey,
+}
+
+pub struct VirtualNetwork {
+    pub now: Now,
+    pub hosts: Vec<Host>,
+    pub fetcher: Option<Fetcher>,
+    /// What the probe has received.
+    pub replies: Vec<Message>,
+    records: RecordSet,
+    links: BTreeMap<Endpoint, Endpoint>,
+    next_connection: u64,
+}
+
+pub fn get_channel() -> ChannelId {
+    derive_key("channel", 0).public_key().into()
+}
+
+/// Signs one broadcast of five parts per sequence with the key numbered `serial`.
+pub fn sign_stream(serial: u64, sequences: RangeInclusive<u64>, variant: u32) -> Vec<Part> {
+    let key = create_session_key(&derive_key("channel", 0), serial, START - 40_000..=START + 40_000);
+    create_stream(&key, sequences, variant)
+}
+
+pub fn sign_revocation(floor: u64) -> ControlRecord {
+    ControlRecord::Revocation(Signed::sign(Revocation { channel: get_channel(), floor }, &derive_key("channel", 0)))
+}
+
+/// Returns the parts of `items`, which must all be segments.
+#[track_caller]
+pub fn collect_parts(items: &[FetchItem]) -> Vec<Part> {
+    let mut parts = Vec::new();
+    for item in items {
+        let FetchItem::Segment(segment) = item else { panic!("expected a segment: {item:?}") };
+        parts.extend(segment.parts.iter().map(|part| part.to_part()));
+    }
+    parts
+}
+
+impl VirtualNetwork {
+    /// Starts `relay_count` relays in five domains.
+    pub fn start(relay_count: usize) -> Self {
+        let mut network = Self {
+            now: Now { instant: Instant::from_micros(1_000_000), unix_ms: START * 1000 },
+            hosts: Vec::new(),
+            fetcher: None,
+            replies: Vec::new(),
+            records: RecordSet::default(),
+            links: BTreeMap::new(),
+            next_connection: 1,
+        };
+        network.add_relays(relay_count, u64::MAX);
+        network
+    }
+
+    pub fn add_relays(&mut self, count: usize, quota_bytes: u64) {
+        let indices = self.hosts.len()..self.hosts.len() + count;
+        for index in indices.clone() {
+            let (key, advertisement) = create_relay(&derive_key("authority", 0), index as u64, &format!("d{}", index % 5), 1000);
+            self.records.insert_verified(ControlRecord::Advertisement(advertisement.clone()));
+            let disk = MemoryStore::new(quota_bytes);
+            self.hosts.push(Host { relay: None, disk, is_sync_blocked: false, message_filter: Box::new(Some), disk_filter: Box::new(|_| None), advertisement, key });
+        }
+        indices.for_each(|index| self.start_relay(index));
+        self.run_for_seconds(4);
+    }
+
+    pub fn start_relay(&mut self, index: usize) {
+        let host = &self.hosts[index];
+        let settings = RelaySettings::new(host.key.clone(), host.advertisement.clone(), self.describe_network(), index as u64);
+        self.hosts[index].relay = Some(Relay::new(settings, self.records.clone(), host.disk.recover(), self.now));
+    }
+
+    pub fn cut_power(&mut self, index: usize) {
+        self.hosts[index].relay = None;
+        self.hosts[index].disk.lose_power();
+        self.close_all(index);
+    }
+
+    pub fn get_relay(&self, index: usize) -> &Relay {
+        self.hosts[index].relay.as_ref().unwrap()
+    }
+
+    /// Returns the relay indices in the channel's storage order.
+    pub fn get_order(&self) -> Vec<usize> {
+        let order = self.records.roster().storage_order(get_channel(), self.hosts.len());
+        order.iter().map(|relay| self.find_host(&relay.address)).collect()
+    }
+
+    /// Returns the running relays whose disks hold every one of `sequences`.
+    pub fn find_holders(&self, sequences: RangeInclusive<u64>) -> Vec<usize> {
+        let is_holder = |host: &Host| host.relay.is_some() && sequences.clone().all(|sequence| host.disk.holds(get_channel(), sequence));
+        self.get_order().into_iter().filter(|&index| is_holder(&self.hosts[index])).collect()
+    }
+
+    /// Sends `messages` to a relay on a new client connection, and returns the replies so far.
+    pub fn send_messages<M: Into<Message>>(&mut self, index: usize, messages: impl IntoIterator<Item = M>) -> Vec<Message> {
+        let connection = self.accept_connection((PROBE, ConnectionId(self.next_connection)), index);
+        for message in messages {
+            self.deliver_input(index, Input::Message { connection, message: message.into() });
+            self.drain_disk(index);
+        }
+        self.drain_nodes();
+        std::mem::take(&mut self.replies)
+    }
+
+    /// Uploads `parts` by `Store`, and returns the replies.
+    pub fn store_parts(&mut self, indices: &[usize], parts: &[Part]) -> Vec<Message> {
+        let messages = parts.iter().map(|part| ArchiveMessage::Store { part: part.clone(), is_final: Some(part) == parts.last() });
+        indices.iter().flat_map(|&index| self.send_messages(index, messages.clone())).collect()
+    }
+
+    pub fn revoke_keys(&mut self, floor: u64) {
+        self.send_messages(0, [ControlMessage::Submit(sign_revocation(floor))]);
+        self.run_for_seconds(1);
+    }
+
+    /// Returns the settings of a cold client that knows only the relay `bootstrap`.
+    pub fn configure_fetch(&self, bootstrap: usize, sequences: RangeInclusive<u64>) -> FetchConfig {
+        let bootstrap = vec![Contact::from_relay(&self.hosts[bootstrap].advertisement)];
+        FetchConfig::new(&ViewerConfig::new(&Network { bootstrap, ..self.describe_network() }), get_channel(), sequences)
+    }
+
+    pub fn start_fetch(&mut self, config: FetchConfig) {
+        self.close_all(FETCHER);
+        self.fetcher = Some(Fetcher::new(self.now, config, 1));
+    }
+
+    /// Runs the fetch to its end, and asserts the promised bound of 10 s.
+    pub fn finish_fetch(&mut self) -> Vec<FetchItem> {
+        let (mut items, deadline) = (Vec::new(), self.now.instant + Duration::from_secs(10));
+        loop {
+            self.drain_nodes();
+            let fetcher = self.fetcher.as_mut().unwrap();
+            match fetcher.poll_item(self.now) {
+                Some(item) => items.push(item),
+                None if fetcher.is_finished() => return items,
+                None => {
+                    assert!(fetcher.poll_timeout().is_some(), "the fetch waits without a timer");
+                    assert!(self.now.instant < deadline, "the fetch timed out after {} items", items.len());
+                    self.advance_step();
+                }
+            }
+        }
+    }
+
+    /// Fetches `sequences` through the running relay with the worst rank.
+    pub fn fetch_range(&mut self, sequences: RangeInclusive<u64>) -> Vec<FetchItem> {
+        let bootstrap = self.get_order().into_iter().rfind(|&index| self.hosts[index].relay.is_some());
+        self.start_fetch(self.configure_fetch(bootstrap.unwrap_or(0), sequences));
+        self.finish_fetch()
+    }
+
+    pub fn run_for_seconds(&mut self, seconds: u64) {
+        let end = self.now.instant + Duration::from_secs(seconds);
+        while self.now.instant < end {
+            self.advance_step();
+        }
+    }
+
+    fn advance_step(&mut self) {
+        self.drain_nodes();
+        self.now = self.now + STEP;
+        for index in (0..self.hosts.len()).chain([FETCHER]) {
+            let now = self.now;
+            if let Some(node) = self.get_node(index).filter(|node| node.poll_timeout().is_some_and(|due| due <= now.instant)) {
+                node.handle_timeout(now);
+            }
+        }
+        self.drain_nodes();
+    }
+
+    fn drain_nodes(&mut self) {
+        let mut has_progress = true;
+        while std::mem::take(&mut has_progress) {
+            for index in (0..self.hosts.len()).chain([FETCHER]) {
+                self.drain_disk(index);
+                while let Some(command) = self.get_node(index).and_then(|node| node.poll_command()) {
+                    self.execute_command(index, command);
+                    has_progress = true;
+                }
+            }
+        }
+    }
+
+    fn drain_disk(&mut self, index: usize) {
+        let Some(Host { relay: Some(relay), disk, disk_filter, is_sync_blocked, .. }) = self.hosts.get_mut(index) else { return };
+        loop {
+            if let Some(request) = relay.poll_disk_request() {
+                if let Some(response) = disk_filter(&request).or_else(|| disk.submit(request)) {
+                    relay.handle_disk_response(self.now, response);
+                }
+            } else if disk.has_unsynced_writes() && !*is_sync_blocked {
+                disk.sync().into_iter().for_each(|response| relay.handle_disk_response(self.now, response));
+            } else {
+                match relay.poll_event() {
+                    Some(RelayEvent::Persist { batch, .. }) => relay.handle_persisted(self.now, batch, true),
+                    Some(_) => {}
+                    None => return,
+                }
+            }
+        }
+    }
+
+    fn execute_command(&mut self, sender: usize, command: Command) {
+        match command {
+            Command::Connect { connection, contact } => {
+                let index = self.find_host(&contact.address);
+                if self.hosts[index].relay.is_none() {
+                    return self.deliver_input(sender, Input::Closed { connection, reason: CloseReason::ConnectFailed });
+                }
+                self.accept_connection((sender, connection), index);
+                self.deliver_input(sender, Input::Connected { connection, peer: Some(self.hosts[index].advertisement.id()) });
+            }
+            Command::Send { connection, message, .. } => self.route_message((sender, connection), message),
+            Command::Broadcast { connections, message, .. } => {
+                connections.iter().for_each(|&connection| self.route_message((sender, connection), message.clone()));
+            }
+            Command::Close { connection } => self.close_link((sender, connection)),
+        }
+    }
+
+    fn route_message(&mut self, sender: Endpoint, message: Message) {
+        let message = match (message, self.hosts.get_mut(sender.0)) {
+            (Message::Archive(message), Some(host)) => (host.message_filter)(message).map(Message::Archive),
+            (message, _) => Some(message),
+        };
+        match (self.links.get(&sender).copied(), message) {
+            (None, _) | (_, None) | (Some((PROBE, _)), Some(Message::Session(_) | Message::Control(_))) => {}
+            (Some((PROBE, _)), Some(message)) => self.replies.push(message),
+            (Some((index, connection)), Some(message)) => self.deliver_input(index, Input::Message { connection, message }),
+        }
+    }
+
+    fn accept_connection(&mut self, dialler: Endpoint, index: usize) -> ConnectionId {
+        let connection = ConnectionId(self.next_connection);
+        self.next_connection += 2;
+        self.links.extend([(dialler, (index, connection)), ((index, connection), dialler)]);
+        let peer = self.hosts.get(dialler.0).map(|host| host.advertisement.id());
+        self.deliver_input(index, Input::Accepted { connection, peer });
+        connection
+    }
+
+    fn close_all(&mut self, index: usize) {
+        while let Some(&endpoint) = self.links.keys().find(|endpoint| endpoint.0 == index) {
+            self.close_link(endpoint);
+        }
+    }
+
+    fn close_link(&mut self, endpoint: Endpoint) {
+        if let Some((index, connection)) = self.links.remove(&endpoint) {
+            self.links.remove(&(index, connection));
+            self.deliver_input(index, Input::Closed { connection, reason: CloseReason::Disconnected });
+        }
+    }
+
+    fn deliver_input(&mut self, index: usize, input: Input) {
+        let now = self.now;
+        if let Some(node) = self.get_node(index) {
+            node.handle_input(now, input);
+        }
+    }
+
+    fn get_node(&mut self, index: usize) -> Option<&mut dyn Node> {
+        match index {
+            FETCHER => Some(self.fetcher.as_mut()?),
+            _ => Some(self.hosts.get_mut(index)?.relay.as_mut()?),
+        }
+    }
+
+    fn find_host(&self, address: &str) -> usize {
+        self.hosts.iter().position(|host| &*host.advertisement.address == address).unwrap()
+    }
+
+    fn describe_network(&self) -> Network {
+        Network { authorities: [derive_key("authority", 0).public_key()].into(), admission: Admission::Open, bootstrap: Vec::new() }
+    }
+}
