@@ -28,24 +28,43 @@ impl TestStore {
 
     fn open_with(directory: &Path, options: StoreOptions) -> Self {
         let (sender, responses) = mpsc::channel();
-        let (store, recovered) = SegmentStore::open(directory, options, move |response| sender.send(response).unwrap()).unwrap();
-        Self { store, responses, recovered }
+        let (store, recovered) = SegmentStore::open(directory, options, move |response| {
+            sender.send(response).unwrap()
+        })
+        .unwrap();
+        Self {
+            store,
+            responses,
+            recovered,
+        }
     }
 
     fn write_segment(&self, parts: &[Part], clock_seconds: u64) -> Result<Location, DiskError> {
-        self.store.submit(DiskRequest::Write { token: 1, clock_seconds, parts: parts.to_vec() });
-        let Ok(DiskResponse::Written { token: 1, result }) = self.responses.recv() else { panic!("expected Written") };
+        self.store.submit(DiskRequest::Write {
+            token: 1,
+            clock_seconds,
+            parts: parts.to_vec(),
+        });
+        let Ok(DiskResponse::Written { token: 1, result }) = self.responses.recv() else {
+            panic!("expected Written")
+        };
         result
     }
 
     fn read_segment(&self, location: Location) -> Result<Vec<Part>, DiskError> {
         self.store.submit(DiskRequest::Read { token: 2, location });
-        let Ok(DiskResponse::Read { token: 2, result }) = self.responses.recv() else { panic!("expected Read") };
+        let Ok(DiskResponse::Read { token: 2, result }) = self.responses.recv() else {
+            panic!("expected Read")
+        };
         result
     }
 
     fn read_recovered(&self) -> Vec<Vec<Part>> {
-        self.recovered.segments.iter().map(|segment| self.read_segment(segment.location).unwrap()).collect()
+        self.recovered
+            .segments
+            .iter()
+            .map(|segment| self.read_segment(segment.location).unwrap())
+            .collect()
     }
 }
 
@@ -71,21 +90,42 @@ struct FaultyFile {
 
 impl FaultyDisk {
     fn to_options(&self) -> StoreOptions {
-        StoreOptions { quota_bytes: u64::MAX, file_system: Arc::new(self.clone()) }
+        StoreOptions {
+            quota_bytes: u64::MAX,
+            file_system: Arc::new(self.clone()),
+        }
     }
 
     fn start_operation(&self) -> io::Result<()> {
         let mut state = self.0.lock().unwrap();
         state.operation_count += 1;
-        if state.failing_operation == Some(state.operation_count) { Err(io::Error::other("injected")) } else { Ok(()) }
+        if state.failing_operation == Some(state.operation_count) {
+            Err(io::Error::other("injected"))
+        } else {
+            Ok(())
+        }
     }
 
     /// Returns a data directory with what a power loss at this moment would leave.
     fn copy_durable_state(&self) -> TempDir {
         let directory = TempDir::new().unwrap();
         fs::create_dir(directory.path().join("segments")).unwrap();
-        for (path, &(length, _)) in self.0.lock().unwrap().files.iter().filter(|(_, (_, is_linked))| *is_linked) {
-            fs::write(directory.path().join("segments").join(path.file_name().unwrap()), &fs::read(path).unwrap()[..length as usize]).unwrap();
+        for (path, &(length, _)) in self
+            .0
+            .lock()
+            .unwrap()
+            .files
+            .iter()
+            .filter(|(_, (_, is_linked))| *is_linked)
+        {
+            fs::write(
+                directory
+                    .path()
+                    .join("segments")
+                    .join(path.file_name().unwrap()),
+                &fs::read(path).unwrap()[..length as usize],
+            )
+            .unwrap();
         }
         directory
     }
@@ -94,8 +134,17 @@ impl FaultyDisk {
 impl FileSystem for FaultyDisk {
     fn create_file(&self, path: &Path) -> io::Result<Box<dyn WritableFile>> {
         self.start_operation()?;
-        self.0.lock().unwrap().files.insert(path.to_owned(), (0, false));
-        Ok(Box::new(FaultyFile { disk: self.clone(), path: path.to_owned(), file: File::create(path)?, has_lost_pages: false }))
+        self.0
+            .lock()
+            .unwrap()
+            .files
+            .insert(path.to_owned(), (0, false));
+        Ok(Box::new(FaultyFile {
+            disk: self.clone(),
+            path: path.to_owned(),
+            file: File::create(path)?,
+            has_lost_pages: false,
+        }))
     }
 
     fn remove_file(&self, path: &Path) -> io::Result<()> {
@@ -105,7 +154,12 @@ impl FileSystem for FaultyDisk {
 
     fn sync_path(&self, _: &Path) -> io::Result<()> {
         self.start_operation()?;
-        self.0.lock().unwrap().files.values_mut().for_each(|(_, is_linked)| *is_linked = true);
+        self.0
+            .lock()
+            .unwrap()
+            .files
+            .values_mut()
+            .for_each(|(_, is_linked)| *is_linked = true);
         Ok(())
     }
 }
@@ -119,9 +173,18 @@ impl WritableFile for FaultyFile {
     }
 
     fn sync(&mut self) -> io::Result<()> {
-        self.disk.start_operation().inspect_err(|_| self.has_lost_pages = true)?;
+        self.disk
+            .start_operation()
+            .inspect_err(|_| self.has_lost_pages = true)?;
         if !self.has_lost_pages {
-            self.disk.0.lock().unwrap().files.get_mut(&self.path).unwrap().0 = self.file.metadata()?.len();
+            self.disk
+                .0
+                .lock()
+                .unwrap()
+                .files
+                .get_mut(&self.path)
+                .unwrap()
+                .0 = self.file.metadata()?.len();
         }
         Ok(())
     }
@@ -129,13 +192,22 @@ impl WritableFile for FaultyFile {
 
 fn create_segments(count: u64) -> Vec<Vec<Part>> {
     let key = create_session_key(&derive_key("channel", 0), 1, 1..=count);
-    create_stream(&key, 1..=count, 0).chunks(5).map(<[Part]>::to_vec).collect()
+    create_stream(&key, 1..=count, 0)
+        .chunks(5)
+        .map(<[Part]>::to_vec)
+        .collect()
 }
 
 fn create_store(segments: &[Vec<Part>]) -> (TempDir, Vec<Location>) {
     let directory = TempDir::new().unwrap();
     let store = TestStore::open(directory.path());
-    (directory, segments.iter().map(|parts| store.write_segment(parts, 0).unwrap()).collect())
+    (
+        directory,
+        segments
+            .iter()
+            .map(|parts| store.write_segment(parts, 0).unwrap())
+            .collect(),
+    )
 }
 
 fn invert_byte(path: &Path, offset: u32) {
@@ -154,12 +226,20 @@ fn acknowledged_writes_survive_power_loss_after_any_failed_operation() {
         let mut acknowledged = Vec::new();
         for (index, parts) in segments.iter().enumerate() {
             if index == 4 {
-                store.store.submit(DiskRequest::Expire { clock_seconds: 1, cutoff_seconds: 0 });
+                store.store.submit(DiskRequest::Expire {
+                    clock_seconds: 1,
+                    cutoff_seconds: 0,
+                });
             }
             acknowledged.extend(store.write_segment(parts, 0).map(|_| parts.clone()));
             let remains = disk.copy_durable_state();
-            let recovered = TestStore::open_with(remains.path(), FaultyDisk::default().to_options()).read_recovered();
-            assert_eq!(recovered, acknowledged, "operation {failing_operation}, segment {index}");
+            let recovered =
+                TestStore::open_with(remains.path(), FaultyDisk::default().to_options())
+                    .read_recovered();
+            assert_eq!(
+                recovered, acknowledged,
+                "operation {failing_operation}, segment {index}"
+            );
         }
         assert!(acknowledged.len() >= 7, "operation {failing_operation}");
     }
@@ -168,15 +248,34 @@ fn acknowledged_writes_survive_power_loss_after_any_failed_operation() {
 #[test]
 fn torn_tail_is_ignored_and_never_appended_to() {
     let segments = create_segments(3);
-    for (cut_length, has_index) in [(1, false), (50, false), (111, false), (700, false), (700, true)] {
+    for (cut_length, has_index) in [
+        (1, false),
+        (50, false),
+        (111, false),
+        (700, false),
+        (700, true),
+    ] {
         let (directory, locations) = create_store(&segments[..2]);
-        let file = File::options().write(true).open(directory.path().join(FIRST_FILE)).unwrap();
-        file.set_len(u64::from(locations[1].offset) + cut_length).unwrap();
+        let file = File::options()
+            .write(true)
+            .open(directory.path().join(FIRST_FILE))
+            .unwrap();
+        file.set_len(u64::from(locations[1].offset) + cut_length)
+            .unwrap();
         if !has_index {
             fs::remove_file(directory.path().join(FIRST_INDEX)).unwrap();
         }
-        assert_eq!(TestStore::open(directory.path()).write_segment(&segments[2], 0).unwrap().file, 1);
-        assert_eq!(TestStore::open(directory.path()).read_recovered(), [&segments[0][..], &segments[2]]);
+        assert_eq!(
+            TestStore::open(directory.path())
+                .write_segment(&segments[2], 0)
+                .unwrap()
+                .file,
+            1
+        );
+        assert_eq!(
+            TestStore::open(directory.path()).read_recovered(),
+            [&segments[0][..], &segments[2]]
+        );
     }
 }
 
@@ -185,11 +284,21 @@ fn corrupt_record_is_never_returned_and_spares_its_neighbours() {
     let segments = create_segments(3);
     for offset in [0, 40, 100, 111, 900] {
         let (directory, locations) = create_store(&segments);
-        invert_byte(&directory.path().join(FIRST_FILE), locations[1].offset + offset);
-        assert_eq!(TestStore::open(directory.path()).read_segment(locations[1]), Err(DiskError::Corrupt));
+        invert_byte(
+            &directory.path().join(FIRST_FILE),
+            locations[1].offset + offset,
+        );
+        assert_eq!(
+            TestStore::open(directory.path()).read_segment(locations[1]),
+            Err(DiskError::Corrupt)
+        );
         invert_byte(&directory.path().join(FIRST_INDEX), 30);
         invert_byte(&directory.path().join(FIRST_FILE), 9);
-        assert_eq!(TestStore::open(directory.path()).read_recovered(), [&segments[0][..], &segments[2]], "offset {offset}");
+        assert_eq!(
+            TestStore::open(directory.path()).read_recovered(),
+            [&segments[0][..], &segments[2]],
+            "offset {offset}"
+        );
     }
 }
 
@@ -198,29 +307,62 @@ fn quota_is_hard_across_restarts_until_files_expire() {
     const QUOTA_BYTES: u64 = 20_000;
     let (directory, segments) = (TempDir::new().unwrap(), create_segments(20));
     let open_store = || TestStore::open_with(directory.path(), StoreOptions::new(QUOTA_BYTES));
-    let stored_count = segments.iter().take_while(|parts| open_store().write_segment(parts, 5).is_ok()).count();
-    let used_bytes: u64 = fs::read_dir(directory.path().join("segments")).unwrap().map(|entry| entry.unwrap().metadata().unwrap().len()).sum();
-    assert!((QUOTA_BYTES - 3000..=QUOTA_BYTES).contains(&used_bytes), "{used_bytes}");
+    let stored_count = segments
+        .iter()
+        .take_while(|parts| open_store().write_segment(parts, 5).is_ok())
+        .count();
+    let used_bytes: u64 = fs::read_dir(directory.path().join("segments"))
+        .unwrap()
+        .map(|entry| entry.unwrap().metadata().unwrap().len())
+        .sum();
+    assert!(
+        (QUOTA_BYTES - 3000..=QUOTA_BYTES).contains(&used_bytes),
+        "{used_bytes}"
+    );
 
     let store = open_store();
-    store.store.submit(DiskRequest::Expire { clock_seconds: 100, cutoff_seconds: 5 });
-    assert_eq!(store.write_segment(&segments[19], 100), Err(DiskError::Full));
+    store.store.submit(DiskRequest::Expire {
+        clock_seconds: 100,
+        cutoff_seconds: 5,
+    });
+    assert_eq!(
+        store.write_segment(&segments[19], 100),
+        Err(DiskError::Full)
+    );
     assert_eq!(store.read_recovered(), segments[..stored_count]);
-    store.store.submit(DiskRequest::Expire { clock_seconds: 101, cutoff_seconds: 6 });
-    assert!(matches!(store.responses.recv(), Ok(DiskResponse::Expired { last_file }) if last_file as usize == stored_count - 1));
+    store.store.submit(DiskRequest::Expire {
+        clock_seconds: 101,
+        cutoff_seconds: 6,
+    });
+    assert!(
+        matches!(store.responses.recv(), Ok(DiskResponse::Expired { last_file }) if last_file as usize == stored_count - 1)
+    );
     store.write_segment(&segments[19], 101).unwrap();
-    store.store.submit(DiskRequest::Expire { clock_seconds: 160, cutoff_seconds: 65 });
+    store.store.submit(DiskRequest::Expire {
+        clock_seconds: 160,
+        cutoff_seconds: 65,
+    });
     drop(store);
 
     let store = open_store();
-    assert_eq!((store.read_recovered(), store.recovered.clock_seconds), (segments[19..].to_vec(), 160));
+    assert_eq!(
+        (store.read_recovered(), store.recovered.clock_seconds),
+        (segments[19..].to_vec(), 160)
+    );
 }
 
 #[test]
 fn newer_format_version_is_an_error() {
     let (directory, _) = create_store(&[]);
     let header = b"GUSTSEGS\x02\0\0\0";
-    fs::write(directory.path().join(FIRST_FILE), [&header[..], &crc32fast::hash(header).to_le_bytes()].concat()).unwrap();
+    fs::write(
+        directory.path().join(FIRST_FILE),
+        [&header[..], &crc32fast::hash(header).to_le_bytes()].concat(),
+    )
+    .unwrap();
     let result = SegmentStore::open(directory.path(), StoreOptions::new(u64::MAX), drop);
-    assert!(matches!(result, Err(SegmentStoreError::UnsupportedVersion { version: 2, .. })));
+    assert!(matches!(
+        result,
+        Err(SegmentStoreError::UnsupportedVersion { version: 2, .. })
+    ));
 }

@@ -18,10 +18,19 @@ const MAX_INCOMPLETE_VARIANTS: usize = 4;
 pub(super) struct Entry {
     pub id: SegmentId,
     pub location: Location,
+    pub provenance: Provenance,
     /// When inventories start to include the segment.
     pub offer_from: Instant,
     /// When they stop. It precedes every holder's expiry, so repair never revives a segment.
     pub offer_until: Instant,
+}
+
+/// How an entry reached the index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Provenance {
+    Published,
+    Repaired,
+    Recovered,
 }
 
 #[derive(Debug, Default)]

@@ -126,6 +126,7 @@ impl Archive {
                 index::Entry {
                     id,
                     location,
+                    provenance: index::Provenance::Recovered,
                     offer_from: now.instant,
                     offer_until,
                 },

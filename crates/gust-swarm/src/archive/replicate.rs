@@ -216,7 +216,15 @@ impl Archive {
                 };
                 true
             }
-            ReplicaStatus::Repairing { missing_count } => history.record_progress(missing_count),
+            ReplicaStatus::Repairing { missing_count } => {
+                let offered_count = round
+                    .offer
+                    .blocks
+                    .iter()
+                    .map(|block| block.sequence_mask.count_ones())
+                    .sum();
+                missing_count <= offered_count && history.record_progress(missing_count)
+            }
             ReplicaStatus::Refused => false,
         };
         *outcome = if is_copy && history.remaining_probation == 0 {

@@ -10,7 +10,7 @@ use gust_log::{
 use gust_wire::{ArchiveMessage, ConnectionId, Instant, Now, SegmentId};
 
 use super::assembly::{Assembler, is_linked};
-use super::index::{Entry, has_variant_capacity};
+use super::index::{Entry, Provenance, has_variant_capacity};
 use super::{Archive, ArchiveContext, DiskError, DiskRequest, Location, MIB, measure_part};
 
 /// Bytes that may wait for the disk: 4 s of 250 typical channels.
@@ -222,11 +222,16 @@ impl Archive {
             last_header.channel,
             SegmentId::from_last_header(&last_header),
         );
-        if self
-            .index
-            .find_entry(channel, id.sequence, id.last_hash)
-            .is_some_and(|entry| self.has_full_retention(context.now, &entry))
+        if let Some(entry) = self.index.find_entry(channel, id.sequence, id.last_hash)
+            && self.has_full_retention(context.now, &entry)
         {
+            self.index.insert_entry(
+                channel,
+                Entry {
+                    provenance: Provenance::Published,
+                    ..entry
+                },
+            );
             return self.send_receipt(context, channel, id, &[origin]);
         }
         if let Some(write) = self.saves.writes.values_mut().find(|write| write.id == id) {
@@ -273,8 +278,8 @@ impl Archive {
     /// Returns whether the record of `entry` outlasts a receipt issued now. If not, the segment is
     /// written again, since retention counts from the receipt.
     fn has_full_retention(&self, now: Now, entry: &Entry) -> bool {
-        let is_recovered = entry.offer_from == self.started_at;
-        !is_recovered && now.instant - entry.offer_from < self.settings.expiry_margin() / 2
+        entry.provenance != Provenance::Recovered
+            && now.instant - entry.offer_from < self.settings.expiry_margin() / 2
     }
 
     pub(super) fn handle_written(
@@ -298,15 +303,19 @@ impl Archive {
             self.saves.refuse_until = now.instant + WRITE_FAILURE_BACKOFF;
             return self.send_refusal(context, channel, id.sequence, &origins);
         };
-        let offer_until = if origins == [Origin::Repair] {
+        let (provenance, offer_until) = if origins == [Origin::Repair] {
             self.stats.repaired_count += 1;
-            self.estimate_retention_end(now, id.sequence)
+            (
+                Provenance::Repaired,
+                self.estimate_retention_end(now, id.sequence),
+            )
         } else {
-            now.instant + self.settings.retention
+            (Provenance::Published, now.instant + self.settings.retention)
         };
         let entry = Entry {
             id,
             location,
+            provenance,
             offer_from: now.instant + OFFER_DELAY,
             offer_until,
         };

@@ -9,6 +9,7 @@ use gust_wire::{
     ArchiveMessage, ConnectionId, Instant, Listing, MAX_LISTING_LENGTH, MAX_PENDING_GETS, Priority,
 };
 
+use super::index::Provenance;
 use super::read::ReadPurpose;
 use super::{Archive, ArchiveContext, ArchiveEvent, MIB};
 
@@ -86,6 +87,7 @@ impl Archive {
         let mut listing = Listing {
             channel,
             segments: Vec::new(),
+            repaired_indices: Vec::new(),
             is_truncated: false,
             pointers: self.placement.find_holders(
                 now.instant,
@@ -97,9 +99,8 @@ impl Archive {
                 .saturating_sub(self.settings.retention.as_secs()),
             is_synchronized: control.is_channel_synchronized(now, channel),
         };
-        let is_blocked =
-            control.records().is_denied(channel) || !self.channel_policy.is_allowed(channel);
-        let entries = if is_blocked {
+
+        let entries = if self.is_blocked(context, channel) {
             &[]
         } else {
             self.index.get_range(channel, *sequences.start()..=u64::MAX)
@@ -109,9 +110,12 @@ impl Archive {
             if listing.is_truncated {
                 break;
             }
-            listing
-                .segments
-                .extend(variants.iter().map(|entry| entry.id));
+            for entry in variants {
+                if entry.provenance == Provenance::Repaired {
+                    listing.repaired_indices.push(listing.segments.len() as u16);
+                }
+                listing.segments.push(entry.id);
+            }
             if variants[0].id.sequence > *sequences.end() {
                 break;
             }
@@ -127,8 +131,7 @@ impl Archive {
         connection: ConnectionId,
         get: Get,
     ) {
-        let is_blocked = context.control.records().is_denied(get.channel)
-            || !self.channel_policy.is_allowed(get.channel);
+        let is_blocked = self.is_blocked(context, get.channel);
         let reader = self.readers.connections.entry(connection).or_default();
         if is_blocked || reader.queue.len() >= MAX_PENDING_GETS {
             return context.outbox.send_control(
@@ -203,6 +206,11 @@ impl Archive {
                 self.start_transfers(context, connection);
             }
         }
+    }
+
+    /// Reading needs no grant, which a relay that lost its control records may lack.
+    fn is_blocked(&self, context: &ArchiveContext, channel: ChannelId) -> bool {
+        context.control.records().is_denied(channel) || !self.channel_policy.is_allowed(channel)
     }
 
     fn start_transfers(&mut self, context: &mut ArchiveContext, connection: ConnectionId) {

@@ -1,9 +1,9 @@
 //! One relay that a fetch asks, and the segments that it claims to hold.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use gust_log::{Advertisement, ChannelId, RelayId};
+use gust_log::{Advertisement, ChannelId};
 use gust_wire::{
     ArchiveMessage, ConnectionId, Contact, Instant, Listing, MAX_LISTING_LENGTH,
     MAX_LISTING_POINTERS, Message, Outbox, SegmentDownload, SegmentId,
@@ -16,8 +16,8 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
 pub(super) struct Holder {
     pub contact: Contact,
     pub connection: Option<ConnectionId>,
-    /// The relay's ID, once its `Welcome` has verified.
-    pub relay: Option<RelayId>,
+    /// The relay's roster entry, once its `Welcome` has verified.
+    pub relay: Option<Advertisement>,
     pub origin: Origin,
     pub state: HolderState,
     pub is_awaiting_relays: bool,
@@ -26,6 +26,8 @@ pub(super) struct Holder {
     pub pointers: Vec<Advertisement>,
     /// Sorted by ID.
     pub claims: VecDeque<SegmentId>,
+    /// The claims that came to the relay by repair.
+    pub repaired_claims: BTreeSet<SegmentId>,
     pub downloads: BTreeMap<u32, SegmentDownload>,
     /// Requests that the relay refused, or that another relay had to answer for it.
     pub fault_count: usize,
@@ -69,6 +71,7 @@ impl Holder {
             retained_from_sequence: None,
             pointers: Vec::new(),
             claims: VecDeque::new(),
+            repaired_claims: BTreeSet::new(),
             downloads: BTreeMap::new(),
             fault_count: 0,
             progressed_at: Instant::default(),
@@ -110,6 +113,12 @@ impl Holder {
         let HolderState::AwaitingListing { first_sequence } = self.state else {
             return;
         };
+        self.repaired_claims.extend(
+            listing
+                .repaired_indices
+                .iter()
+                .filter_map(|&index| listing.segments.get(usize::from(index))),
+        );
         let mut claims: Vec<_> = self.claims.drain(..).chain(listing.segments).collect();
         claims.sort_unstable();
         claims.dedup();
@@ -154,6 +163,17 @@ impl Holder {
         self.downloads
             .values()
             .any(|download| download.id().sequence == sequence)
+    }
+
+    pub fn discard_claims_before(&mut self, sequence: u64) {
+        while let Some(id) = self.claims.pop_front_if(|id| id.sequence < sequence) {
+            self.repaired_claims.remove(&id);
+        }
+    }
+
+    pub fn get_claims(&self, sequence: u64) -> impl Iterator<Item = SegmentId> {
+        self.get_claims_from(sequence)
+            .take_while(move |id| id.sequence == sequence)
     }
 
     /// Returns the claims from `sequence` on.

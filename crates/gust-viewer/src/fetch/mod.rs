@@ -220,7 +220,7 @@ impl RangeFetcher {
         match message {
             Message::Session(SessionMessage::Welcome(welcome)) => {
                 welcome.verify(&self.search.config.authorities, holder.contact.id)?;
-                holder.relay = Some(welcome.advertisement.id());
+                holder.relay = Some(welcome.advertisement);
             }
             Message::Session(SessionMessage::Relays { relays, .. })
                 if holder.is_awaiting_relays =>
@@ -256,8 +256,10 @@ impl RangeFetcher {
         part: Part,
     ) -> Result<bool, Rejection> {
         let holder = &mut self.search.holders[index];
-        let (Some(download), Some(relay)) = (holder.downloads.get_mut(&request), holder.relay)
-        else {
+        let (Some(download), Some(relay)) = (
+            holder.downloads.get_mut(&request),
+            holder.relay.as_ref().map(|relay| relay.id()),
+        ) else {
             return Ok(false);
         };
         let (id, parts) = (download.id(), download.push_part(&mut self.verifier, part)?);

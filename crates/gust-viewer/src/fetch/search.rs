@@ -1,6 +1,6 @@
 //! Discovery of holders: bootstrap relays, then the homes, then further ranks and pointers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use gust_log::{
@@ -8,7 +8,8 @@ use gust_log::{
     compute_storage_order,
 };
 use gust_wire::{
-    Contact, ControlMessage, Instant, MAX_LISTING_LENGTH, Outbox, RelayQuery, SessionMessage,
+    Contact, ControlMessage, Instant, MAX_LISTING_LENGTH, Outbox, RelayQuery, SegmentId,
+    SessionMessage,
 };
 
 use super::FetchConfig;
@@ -90,11 +91,7 @@ impl Search {
             }
         }
         for holder in &mut self.holders {
-            while holder
-                .claims
-                .pop_front_if(|id| id.sequence < *remaining.start())
-                .is_some()
-            {}
+            holder.discard_claims_before(*remaining.start());
             if let HolderState::Truncated { next_sequence } = holder.state
                 && holder.claims.len() < MAX_LISTING_LENGTH / 2
             {
@@ -158,9 +155,13 @@ impl Search {
     /// Returns whether enough homes answered that one of them must hold any saved segment.
     pub fn has_home_quorum(&self) -> bool {
         let has_answered = |home: &&Advertisement| {
-            self.holders
-                .iter()
-                .any(|holder| holder.relay == Some(home.id()) && holder.is_synchronized)
+            self.holders.iter().any(|holder| {
+                holder
+                    .relay
+                    .as_ref()
+                    .is_some_and(|relay| relay.id() == home.id())
+                    && holder.is_synchronized
+            })
         };
         let homes = &self.order[..self.order.len().min(HOME_COUNT)];
         let answered_count = homes.iter().filter(has_answered).count();
@@ -179,6 +180,17 @@ impl Search {
             .get(sequences.len().saturating_sub(1) / 2)
             .copied()
             .unwrap_or(0)
+    }
+
+    /// Counts the domains, and the relays, that claim to have received `id` from a publisher.
+    pub fn count_votes(&self, id: SegmentId) -> (usize, usize) {
+        let voters = self.holders.iter().filter(|holder| {
+            holder.claims.binary_search(&id).is_ok() && !holder.repaired_claims.contains(&id)
+        });
+        let domains: Vec<_> = voters
+            .filter_map(|holder| Some(&holder.relay.as_ref()?.certificate.domain))
+            .collect();
+        (domains.iter().collect::<BTreeSet<_>>().len(), domains.len())
     }
 
     /// Returns the lowest claimed sequence from `sequence` on.

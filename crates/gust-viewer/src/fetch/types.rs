@@ -4,7 +4,7 @@ use std::fmt;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use gust_log::{ChannelId, Link, PublicKey, RelayId, VerifiedPart};
+use gust_log::{ChannelId, PublicKey, RelayId, VerifiedPart};
 use gust_wire::{Contact, SegmentId, Transport};
 
 use crate::ViewerConfig;
@@ -29,8 +29,6 @@ pub struct FetchConfig {
     pub is_pinned: bool,
     /// Most segments that are requested or buffered ahead of the consumer.
     pub window_segments: usize,
-    /// Links from receipts. Where a sequence has several segments, one named here is chosen.
-    pub preferred: Vec<Link>,
 }
 
 impl FetchConfig {
@@ -44,7 +42,6 @@ impl FetchConfig {
             transport: viewer.transport,
             is_pinned: viewer.is_pinned,
             window_segments: DEFAULT_WINDOW_SEGMENTS,
-            preferred: Vec::new(),
         }
     }
 }

@@ -54,10 +54,10 @@ impl RangeFetcher {
         let search = &self.search;
         let is_decided = if self.has_final_segment(self.cursor) {
             // The first answer may be a liar's, with a thief's segment and without the revocation.
-            search.count_synchronized() >= SAVED_DOMAIN_COUNT
-                || search.is_settled()
+            let has_enough_answers = search.count_synchronized() >= SAVED_DOMAIN_COUNT
                 || self.previous.is_some()
-                || now >= search.started_at + SEARCH_DELAY
+                || now >= search.started_at + SEARCH_DELAY;
+            search.is_settled() || (has_enough_answers && self.control.proof().is_none())
         } else {
             search.is_wide
                 && search.is_settled()
@@ -70,10 +70,9 @@ impl RangeFetcher {
         let segments = self.slots.remove(&self.cursor).unwrap_or_default().segments;
         let best = segments.into_iter().max_by_key(|segment| {
             (
-                self.is_preferred(segment.id),
                 !self.control.is_revoked(segment.id.serial),
                 !self.breaks_link(segment),
-                segment.id,
+                self.rank_segment(segment.id),
             )
         });
         let Some(mut segment) = best else {
@@ -147,15 +146,17 @@ impl RangeFetcher {
         let candidates = holders.flat_map(|(index, holder)| {
             let load =
                 std::cmp::Reverse(holder.downloads.len() + holder.fault_count * FAULT_WEIGHT);
-            let claims = holder
-                .get_claims_from(sequence)
-                .take_while(move |id| id.sequence == sequence);
+            let claims = holder.get_claims(sequence);
             claims
                 .filter(|id| !is_downloaded(id))
                 .map(move |id| (id, load, index))
         });
-        let Some((id, _, index)) =
-            candidates.max_by_key(|&candidate| (self.is_preferred(candidate.0), candidate))
+        // Equally busy holders take turns.
+        let rotate_index = |index: usize| {
+            (index + sequence as usize % self.search.holders.len()) % self.search.holders.len()
+        };
+        let Some((id, _, index)) = candidates
+            .max_by_key(|&(id, load, index)| (self.rank_segment(id), load, rotate_index(index)))
         else {
             return;
         };
@@ -216,19 +217,20 @@ impl RangeFetcher {
 
     /// Returns whether `sequence` has a segment so good that no other is worth waiting for.
     fn has_final_segment(&self, sequence: u64) -> bool {
-        let has_preference = self
-            .search
-            .config
-            .preferred
-            .iter()
-            .any(|link| link.position.sequence == sequence);
         self.get_segments(sequence).iter().any(|segment| {
-            if has_preference {
-                return self.is_preferred(segment.id);
-            }
+            let mut claims = self
+                .search
+                .holders
+                .iter()
+                .flat_map(|holder| holder.get_claims(sequence));
+            let is_outranked = self.control.proof().is_some()
+                && claims.any(|id| {
+                    id != segment.id && self.rank_segment(id) > self.rank_segment(segment.id)
+                });
             segment.id.is_complete
                 && !self.control.is_revoked(segment.id.serial)
                 && !self.breaks_link(segment)
+                && !is_outranked
         })
     }
 
@@ -236,8 +238,15 @@ impl RangeFetcher {
         self.slots.get(&sequence).map_or(&[], |slot| &slot.segments)
     }
 
-    fn is_preferred(&self, id: SegmentId) -> bool {
-        self.search.config.preferred.contains(&id.link())
+    /// Orders the segments of one sequence. Of a fork's branches, the saved one has the most votes.
+    fn rank_segment(&self, id: SegmentId) -> impl Ord + use<> {
+        let extent = if id.is_complete {
+            u16::MAX
+        } else {
+            id.last_part
+        };
+        let votes = self.control.proof().map(|_| self.search.count_votes(id));
+        (!self.control.is_revoked(id.serial), extent, votes, id)
     }
 
     fn breaks_link(&self, segment: &FetchedSegment) -> bool {

@@ -64,6 +64,9 @@ pub struct Listing {
     /// The segments in the range and those of the first held sequence after it, in ascending
     /// order of sequence.
     pub segments: Vec<SegmentId>,
+    /// Indices into `segments` of those that came by repair and not from a publisher. Repair
+    /// copies both branches of a fork, so only the others show which one was saved.
+    pub repaired_indices: Vec<u16>,
     /// The range holds more segments, all with higher sequences than those listed.
     pub is_truncated: bool,
     /// Other relays that recently announced segments in the range.

@@ -8,4 +8,5 @@ mod key_files;
 mod network;
 mod publish;
 mod video;
+mod storage;
 mod watch;

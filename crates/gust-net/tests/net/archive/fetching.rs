@@ -12,7 +12,11 @@ use super::network::{START, VirtualNetwork, collect_parts, sign_stream};
 const SEQUENCES: RangeInclusive<u64> = START - 99..=START;
 
 fn create_missing(sequences: RangeInclusive<u64>, reason: MissingReason) -> FetchItem {
-    FetchItem::Missing(MissingRange { first_sequence: *sequences.start(), last_sequence: *sequences.end(), reason })
+    FetchItem::Missing(MissingRange {
+        first_sequence: *sequences.start(),
+        last_sequence: *sequences.end(),
+        reason,
+    })
 }
 
 fn retain_missing(mut items: Vec<FetchItem>) -> Vec<FetchItem> {
@@ -22,7 +26,9 @@ fn retain_missing(mut items: Vec<FetchItem>) -> Vec<FetchItem> {
 
 /// Asserts an exact fetch while four of the five holders apply `filter`, for each honest one.
 #[track_caller]
-fn assert_tolerated(filter: impl FnMut(ArchiveMessage) -> Option<ArchiveMessage> + Clone + 'static) {
+fn assert_tolerated(
+    filter: impl FnMut(ArchiveMessage) -> Option<ArchiveMessage> + Clone + 'static,
+) {
     let parts = sign_stream(1, SEQUENCES, 0);
     for honest_rank in 0..5 {
         let mut network = VirtualNetwork::start(8);
@@ -31,7 +37,11 @@ fn assert_tolerated(filter: impl FnMut(ArchiveMessage) -> Option<ArchiveMessage>
         for rank in (0..5).filter(|&rank| rank != honest_rank) {
             network.hosts[order[rank]].message_filter = Box::new(filter.clone());
         }
-        assert_eq!(collect_parts(&network.fetch_range(SEQUENCES)), parts, "honest rank {honest_rank}");
+        assert_eq!(
+            collect_parts(&network.fetch_range(SEQUENCES)),
+            parts,
+            "honest rank {honest_rank}"
+        );
     }
 }
 
@@ -50,7 +60,9 @@ fn altered_and_replayed_parts_are_fetched_elsewhere() {
         let replayed = replayed.clone();
         assert_alteration_tolerated(move |message| match message {
             ArchiveMessage::Data { part, .. } if is_replay => *part = replayed.clone(),
-            ArchiveMessage::Data { part, .. } => part.payload = Payload::new(vec![0; part.payload.len()]),
+            ArchiveMessage::Data { part, .. } => {
+                part.payload = Payload::new(vec![0; part.payload.len()])
+            }
             _ => {}
         });
     }
@@ -59,8 +71,12 @@ fn altered_and_replayed_parts_are_fetched_elsewhere() {
 #[test]
 fn silent_and_withholding_holders_are_bypassed() {
     assert_tolerated(|_| None);
-    assert_tolerated(|message| (!matches!(message, ArchiveMessage::Data { .. })).then_some(message));
-    assert_tolerated(|message| (!matches!(&message, ArchiveMessage::Data { part, request } if part.header.flags.is_last && request % 2 == 0)).then_some(message));
+    assert_tolerated(|message| {
+        (!matches!(message, ArchiveMessage::Data { .. })).then_some(message)
+    });
+    assert_tolerated(|message| {
+        (!matches!(&message, ArchiveMessage::Data { part, request } if part.header.flags.is_last && request % 2 == 0)).then_some(message)
+    });
     assert_alteration_tolerated(|message| {
         if let ArchiveMessage::Data { request, .. } = *message {
             *message = ArchiveMessage::NotHeld { request };
@@ -70,13 +86,35 @@ fn silent_and_withholding_holders_are_bypassed() {
 
 #[test]
 fn false_listings_change_nothing() {
-    let prefixes: Vec<_> = sign_stream(1, SEQUENCES, 0).chunks(5).map(|parts| SegmentId::from_last_header(&parts[2].header)).collect();
-    let invented = prefixes.iter().map(|&id| SegmentId { serial: 9, is_complete: true, last_hash: Hash::default(), ..id }).collect();
-    let inflated = prefixes.iter().map(|&id| SegmentId { serial: 9, is_complete: true, ..id }).collect();
+    let prefixes: Vec<_> = sign_stream(1, SEQUENCES, 0)
+        .chunks(5)
+        .map(|parts| SegmentId::from_last_header(&parts[2].header))
+        .collect();
+    let invented = prefixes
+        .iter()
+        .map(|&id| SegmentId {
+            serial: 9,
+            is_complete: true,
+            last_hash: Hash::default(),
+            ..id
+        })
+        .collect();
+    let inflated = prefixes
+        .iter()
+        .map(|&id| SegmentId {
+            serial: 9,
+            is_complete: true,
+            ..id
+        })
+        .collect();
     for segments in [Vec::new(), invented, inflated, prefixes] {
         assert_alteration_tolerated(move |message| {
             if let ArchiveMessage::Listing(listing) = message {
-                (listing.segments, listing.is_truncated, listing.retained_from_sequence) = (segments.clone(), true, u64::MAX);
+                (
+                    listing.segments,
+                    listing.is_truncated,
+                    listing.retained_from_sequence,
+                ) = (segments.clone(), true, u64::MAX);
             }
         });
     }
@@ -85,19 +123,28 @@ fn false_listings_change_nothing() {
 #[test]
 fn range_longer_than_a_listing_is_paged_and_waits_for_the_consumer() {
     let sequences = START - 2499..=START;
-    let (mut network, parts) = (VirtualNetwork::start(3), sign_stream(1, sequences.clone(), 0));
+    let (mut network, parts) = (
+        VirtualNetwork::start(3),
+        sign_stream(1, sequences.clone(), 0),
+    );
     network.store_parts(&[0, 1, 2], &parts);
     let config = network.configure_fetch(0, sequences);
     let window_segments = config.window_segments as u64;
     network.start_fetch(config);
     // Long enough for the relays to close the idle connections.
     network.run_for_seconds(100);
-    let count_served = |network: &VirtualNetwork| [0, 1, 2].map(|index| network.get_relay(index).archive_stats().served_count);
+    let count_served = |network: &VirtualNetwork| {
+        [0, 1, 2].map(|index| network.get_relay(index).archive_stats().served_count)
+    };
     assert_eq!(count_served(&network).iter().sum::<u64>(), window_segments);
 
     assert_eq!(collect_parts(&network.finish_fetch()), parts);
     assert_eq!(count_served(&network).iter().sum::<u64>(), 2500);
-    assert!(count_served(&network).iter().all(|&count| count > 250), "{:?}", count_served(&network));
+    assert!(
+        count_served(&network).iter().all(|&count| count > 250),
+        "{:?}",
+        count_served(&network)
+    );
 }
 
 #[test]
@@ -117,7 +164,9 @@ fn spliced_fork_is_flagged() {
     let [parts, rival] = [0, 1].map(|variant| sign_stream(1, START..=START + 1, variant));
     network.store_parts(&[0], &[&parts[..5], &rival[5..]].concat());
     let items = network.fetch_range(START..=START + 1);
-    assert!(matches!(&items[..], [FetchItem::Segment(first), FetchItem::Segment(second)] if !first.is_link_broken && second.is_link_broken));
+    assert!(
+        matches!(&items[..], [FetchItem::Segment(first), FetchItem::Segment(second)] if !first.is_link_broken && second.is_link_broken)
+    );
 }
 
 #[test]
@@ -133,11 +182,17 @@ fn each_absent_range_gets_its_own_reason() {
         create_missing(START + 1..=MAX_SEQUENCE, NeverPublished),
     ];
     assert_eq!(retain_missing(network.fetch_range(0..=u64::MAX)), expected);
-    assert_eq!(network.fetch_range(START - 89..=START - 89), [create_missing(START - 89..=START - 89, Unreachable)]);
+    assert_eq!(
+        network.fetch_range(START - 89..=START - 89),
+        [create_missing(START - 89..=START - 89, Unreachable)]
+    );
 
     for failed in order.chunks(5) {
         failed.iter().for_each(|&index| network.cut_power(index));
-        assert_eq!(network.fetch_range(SEQUENCES), [create_missing(SEQUENCES, Unreachable)]);
+        assert_eq!(
+            network.fetch_range(SEQUENCES),
+            [create_missing(SEQUENCES, Unreachable)]
+        );
     }
 }
 
@@ -146,9 +201,26 @@ fn reader_that_never_acknowledges_gets_one_window() {
     let (mut network, parts) = (VirtualNetwork::start(1), sign_stream(1, START..=START, 0));
     network.store_parts(&[0], &parts);
     let header = &parts[4].header;
-    let replies = network.send_messages(0, (0..10_000).map(|request| ArchiveMessage::Get { request, channel: header.channel, sequence: START, last_hash: header.hash() }));
-    let refused_count = replies.iter().filter(|reply| matches!(reply, Message::Archive(ArchiveMessage::NotHeld { .. }))).count();
+    let replies = network.send_messages(
+        0,
+        (0..10_000).map(|request| ArchiveMessage::Get {
+            request,
+            channel: header.channel,
+            sequence: START,
+            last_hash: header.hash(),
+        }),
+    );
+    let refused_count = replies
+        .iter()
+        .filter(|reply| matches!(reply, Message::Archive(ArchiveMessage::NotHeld { .. })))
+        .count();
     let stats = network.get_relay(0).archive_stats();
-    assert_eq!(stats.served_count, (8_u64 << 20).div_ceil(stats.stored_bytes));
-    assert_eq!(refused_count, 10_000 - stats.served_count as usize - MAX_PENDING_GETS);
+    assert_eq!(
+        stats.served_count,
+        (8_u64 << 20).div_ceil(stats.stored_bytes)
+    );
+    assert_eq!(
+        refused_count,
+        10_000 - stats.served_count as usize - MAX_PENDING_GETS
+    );
 }

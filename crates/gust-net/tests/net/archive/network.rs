@@ -11,7 +11,10 @@ use gust_swarm::control::RecordSet;
 use gust_swarm::{Relay, RelayEvent, RelaySettings};
 use gust_viewer::ViewerConfig;
 use gust_viewer::fetch::{FetchConfig, FetchItem, Fetcher};
-use gust_wire::{Admission, ArchiveMessage, CloseReason, Command, ConnectionId, Contact, ControlMessage, Input, Instant, Message, Network, Node, Now};
+use gust_wire::{
+    Admission, ArchiveMessage, CloseReason, Command, ConnectionId, Contact, ControlMessage, Input,
+    Instant, Message, Network, Node, Now,
+};
 
 /// The wall clock when a test starts, in seconds.
 pub const START: u64 = 1_800_000_000;
@@ -53,12 +56,22 @@ pub fn get_channel() -> ChannelId {
 
 /// Signs one broadcast of five parts per sequence with the key numbered `serial`.
 pub fn sign_stream(serial: u64, sequences: RangeInclusive<u64>, variant: u32) -> Vec<Part> {
-    let key = create_session_key(&derive_key("channel", 0), serial, START - 40_000..=START + 40_000);
+    let key = create_session_key(
+        &derive_key("channel", 0),
+        serial,
+        START - 40_000..=START + 40_000,
+    );
     create_stream(&key, sequences, variant)
 }
 
 pub fn sign_revocation(floor: u64) -> ControlRecord {
-    ControlRecord::Revocation(Signed::sign(Revocation { channel: get_channel(), floor }, &derive_key("channel", 0)))
+    ControlRecord::Revocation(Signed::sign(
+        Revocation {
+            channel: get_channel(),
+            floor,
+        },
+        &derive_key("channel", 0),
+    ))
 }
 
 /// Returns the parts of `items`, which must all be segments.
@@ -66,7 +79,9 @@ pub fn sign_revocation(floor: u64) -> ControlRecord {
 pub fn collect_parts(items: &[FetchItem]) -> Vec<Part> {
     let mut parts = Vec::new();
     for item in items {
-        let FetchItem::Segment(segment) = item else { panic!("expected a segment: {item:?}") };
+        let FetchItem::Segment(segment) = item else {
+            panic!("expected a segment: {item:?}")
+        };
         parts.extend(segment.parts.iter().map(|part| part.to_part()));
     }
     parts
@@ -76,7 +91,10 @@ impl VirtualNetwork {
     /// Starts `relay_count` relays in five domains.
     pub fn start(relay_count: usize) -> Self {
         let mut network = Self {
-            now: Now { instant: Instant::from_micros(1_000_000), unix_ms: START * 1000 },
+            now: Now {
+                instant: Instant::from_micros(1_000_000),
+                unix_ms: START * 1000,
+            },
             hosts: Vec::new(),
             fetcher: None,
             replies: Vec::new(),
@@ -91,10 +109,24 @@ impl VirtualNetwork {
     pub fn add_relays(&mut self, count: usize, quota_bytes: u64) {
         let indices = self.hosts.len()..self.hosts.len() + count;
         for index in indices.clone() {
-            let (key, advertisement) = create_relay(&derive_key("authority", 0), index as u64, &format!("d{}", index % 5), 1000);
-            self.records.insert_verified(ControlRecord::Advertisement(advertisement.clone()));
+            let (key, advertisement) = create_relay(
+                &derive_key("authority", 0),
+                index as u64,
+                &format!("d{}", index % 5),
+                1000,
+            );
+            self.records
+                .insert_verified(ControlRecord::Advertisement(advertisement.clone()));
             let disk = MemoryStore::new(quota_bytes);
-            self.hosts.push(Host { relay: None, disk, is_sync_blocked: false, message_filter: Box::new(Some), disk_filter: Box::new(|_| None), advertisement, key });
+            self.hosts.push(Host {
+                relay: None,
+                disk,
+                is_sync_blocked: false,
+                message_filter: Box::new(Some),
+                disk_filter: Box::new(|_| None),
+                advertisement,
+                key,
+            });
         }
         indices.for_each(|index| self.start_relay(index));
         self.run_for_seconds(4);
@@ -102,8 +134,18 @@ impl VirtualNetwork {
 
     pub fn start_relay(&mut self, index: usize) {
         let host = &self.hosts[index];
-        let settings = RelaySettings::new(host.key.clone(), host.advertisement.clone(), self.describe_network(), index as u64);
-        self.hosts[index].relay = Some(Relay::new(settings, self.records.clone(), host.disk.recover(), self.now));
+        let settings = RelaySettings::new(
+            host.key.clone(),
+            host.advertisement.clone(),
+            self.describe_network(),
+            index as u64,
+        );
+        self.hosts[index].relay = Some(Relay::new(
+            settings,
+            self.records.clone(),
+            host.disk.recover(),
+            self.now,
+        ));
     }
 
     pub fn cut_power(&mut self, index: usize) {
@@ -118,21 +160,45 @@ impl VirtualNetwork {
 
     /// Returns the relay indices in the channel's storage order.
     pub fn get_order(&self) -> Vec<usize> {
-        let order = self.records.roster().storage_order(get_channel(), self.hosts.len());
-        order.iter().map(|relay| self.find_host(&relay.address)).collect()
+        let order = self
+            .records
+            .roster()
+            .storage_order(get_channel(), self.hosts.len());
+        order
+            .iter()
+            .map(|relay| self.find_host(&relay.address))
+            .collect()
     }
 
     /// Returns the running relays whose disks hold every one of `sequences`.
     pub fn find_holders(&self, sequences: RangeInclusive<u64>) -> Vec<usize> {
-        let is_holder = |host: &Host| host.relay.is_some() && sequences.clone().all(|sequence| host.disk.holds(get_channel(), sequence));
-        self.get_order().into_iter().filter(|&index| is_holder(&self.hosts[index])).collect()
+        let is_holder = |host: &Host| {
+            host.relay.is_some()
+                && sequences
+                    .clone()
+                    .all(|sequence| host.disk.holds(get_channel(), sequence))
+        };
+        self.get_order()
+            .into_iter()
+            .filter(|&index| is_holder(&self.hosts[index]))
+            .collect()
     }
 
     /// Sends `messages` to a relay on a new client connection, and returns the replies so far.
-    pub fn send_messages<M: Into<Message>>(&mut self, index: usize, messages: impl IntoIterator<Item = M>) -> Vec<Message> {
+    pub fn send_messages<M: Into<Message>>(
+        &mut self,
+        index: usize,
+        messages: impl IntoIterator<Item = M>,
+    ) -> Vec<Message> {
         let connection = self.accept_connection((PROBE, ConnectionId(self.next_connection)), index);
         for message in messages {
-            self.deliver_input(index, Input::Message { connection, message: message.into() });
+            self.deliver_input(
+                index,
+                Input::Message {
+                    connection,
+                    message: message.into(),
+                },
+            );
             self.drain_disk(index);
         }
         self.drain_nodes();
@@ -141,8 +207,14 @@ impl VirtualNetwork {
 
     /// Uploads `parts` by `Store`, and returns the replies.
     pub fn store_parts(&mut self, indices: &[usize], parts: &[Part]) -> Vec<Message> {
-        let messages = parts.iter().map(|part| ArchiveMessage::Store { part: part.clone(), is_final: Some(part) == parts.last() });
-        indices.iter().flat_map(|&index| self.send_messages(index, messages.clone())).collect()
+        let messages = parts.iter().map(|part| ArchiveMessage::Store {
+            part: part.clone(),
+            is_final: Some(part) == parts.last(),
+        });
+        indices
+            .iter()
+            .flat_map(|&index| self.send_messages(index, messages.clone()))
+            .collect()
     }
 
     pub fn revoke_keys(&mut self, floor: u64) {
@@ -153,7 +225,14 @@ impl VirtualNetwork {
     /// Returns the settings of a cold client that knows only the relay `bootstrap`.
     pub fn configure_fetch(&self, bootstrap: usize, sequences: RangeInclusive<u64>) -> FetchConfig {
         let bootstrap = vec![Contact::from_relay(&self.hosts[bootstrap].advertisement)];
-        FetchConfig::new(&ViewerConfig::new(&Network { bootstrap, ..self.describe_network() }), get_channel(), sequences)
+        FetchConfig::new(
+            &ViewerConfig::new(&Network {
+                bootstrap,
+                ..self.describe_network()
+            }),
+            get_channel(),
+            sequences,
+        )
     }
 
     pub fn start_fetch(&mut self, config: FetchConfig) {
@@ -171,8 +250,15 @@ impl VirtualNetwork {
                 Some(item) => items.push(item),
                 None if fetcher.is_finished() => return items,
                 None => {
-                    assert!(fetcher.poll_timeout().is_some(), "the fetch waits without a timer");
-                    assert!(self.now.instant < deadline, "the fetch timed out after {} items", items.len());
+                    assert!(
+                        fetcher.poll_timeout().is_some(),
+                        "the fetch waits without a timer"
+                    );
+                    assert!(
+                        self.now.instant < deadline,
+                        "the fetch timed out after {} items",
+                        items.len()
+                    );
                     self.advance_step();
                 }
             }
@@ -181,7 +267,10 @@ impl VirtualNetwork {
 
     /// Fetches `sequences` through the running relay with the worst rank.
     pub fn fetch_range(&mut self, sequences: RangeInclusive<u64>) -> Vec<FetchItem> {
-        let bootstrap = self.get_order().into_iter().rfind(|&index| self.hosts[index].relay.is_some());
+        let bootstrap = self
+            .get_order()
+            .into_iter()
+            .rfind(|&index| self.hosts[index].relay.is_some());
         self.start_fetch(self.configure_fetch(bootstrap.unwrap_or(0), sequences));
         self.finish_fetch()
     }
@@ -198,7 +287,10 @@ impl VirtualNetwork {
         self.now = self.now + STEP;
         for index in (0..self.hosts.len()).chain([FETCHER]) {
             let now = self.now;
-            if let Some(node) = self.get_node(index).filter(|node| node.poll_timeout().is_some_and(|due| due <= now.instant)) {
+            if let Some(node) = self
+                .get_node(index)
+                .filter(|node| node.poll_timeout().is_some_and(|due| due <= now.instant))
+            {
                 node.handle_timeout(now);
             }
         }
@@ -210,7 +302,8 @@ impl VirtualNetwork {
         while std::mem::take(&mut has_progress) {
             for index in (0..self.hosts.len()).chain([FETCHER]) {
                 self.drain_disk(index);
-                while let Some(command) = self.get_node(index).and_then(|node| node.poll_command()) {
+                while let Some(command) = self.get_node(index).and_then(|node| node.poll_command())
+                {
                     self.execute_command(index, command);
                     has_progress = true;
                 }
@@ -219,17 +312,30 @@ impl VirtualNetwork {
     }
 
     fn drain_disk(&mut self, index: usize) {
-        let Some(Host { relay: Some(relay), disk, disk_filter, is_sync_blocked, .. }) = self.hosts.get_mut(index) else { return };
+        let Some(Host {
+            relay: Some(relay),
+            disk,
+            disk_filter,
+            is_sync_blocked,
+            ..
+        }) = self.hosts.get_mut(index)
+        else {
+            return;
+        };
         loop {
             if let Some(request) = relay.poll_disk_request() {
                 if let Some(response) = disk_filter(&request).or_else(|| disk.submit(request)) {
                     relay.handle_disk_response(self.now, response);
                 }
             } else if disk.has_unsynced_writes() && !*is_sync_blocked {
-                disk.sync().into_iter().for_each(|response| relay.handle_disk_response(self.now, response));
+                disk.sync()
+                    .into_iter()
+                    .for_each(|response| relay.handle_disk_response(self.now, response));
             } else {
                 match relay.poll_event() {
-                    Some(RelayEvent::Persist { batch, .. }) => relay.handle_persisted(self.now, batch, true),
+                    Some(RelayEvent::Persist { batch, .. }) => {
+                        relay.handle_persisted(self.now, batch, true)
+                    }
                     Some(_) => {}
                     None => return,
                 }
@@ -239,17 +345,42 @@ impl VirtualNetwork {
 
     fn execute_command(&mut self, sender: usize, command: Command) {
         match command {
-            Command::Connect { connection, contact } => {
+            Command::Connect {
+                connection,
+                contact,
+            } => {
                 let index = self.find_host(&contact.address);
                 if self.hosts[index].relay.is_none() {
-                    return self.deliver_input(sender, Input::Closed { connection, reason: CloseReason::ConnectFailed });
+                    return self.deliver_input(
+                        sender,
+                        Input::Closed {
+                            connection,
+                            reason: CloseReason::ConnectFailed,
+                        },
+                    );
                 }
                 self.accept_connection((sender, connection), index);
-                self.deliver_input(sender, Input::Connected { connection, peer: Some(self.hosts[index].advertisement.id()) });
+                self.deliver_input(
+                    sender,
+                    Input::Connected {
+                        connection,
+                        peer: Some(self.hosts[index].advertisement.id()),
+                    },
+                );
             }
-            Command::Send { connection, message, .. } => self.route_message((sender, connection), message),
-            Command::Broadcast { connections, message, .. } => {
-                connections.iter().for_each(|&connection| self.route_message((sender, connection), message.clone()));
+            Command::Send {
+                connection,
+                message,
+                ..
+            } => self.route_message((sender, connection), message),
+            Command::Broadcast {
+                connections,
+                message,
+                ..
+            } => {
+                connections.iter().for_each(|&connection| {
+                    self.route_message((sender, connection), message.clone())
+                });
             }
             Command::Close { connection } => self.close_link((sender, connection)),
         }
@@ -257,21 +388,37 @@ impl VirtualNetwork {
 
     fn route_message(&mut self, sender: Endpoint, message: Message) {
         let message = match (message, self.hosts.get_mut(sender.0)) {
-            (Message::Archive(message), Some(host)) => (host.message_filter)(message).map(Message::Archive),
+            (Message::Archive(message), Some(host)) => {
+                (host.message_filter)(message).map(Message::Archive)
+            }
             (message, _) => Some(message),
         };
         match (self.links.get(&sender).copied(), message) {
-            (None, _) | (_, None) | (Some((PROBE, _)), Some(Message::Session(_) | Message::Control(_))) => {}
+            (None, _)
+            | (_, None)
+            | (Some((PROBE, _)), Some(Message::Session(_) | Message::Control(_))) => {}
             (Some((PROBE, _)), Some(message)) => self.replies.push(message),
-            (Some((index, connection)), Some(message)) => self.deliver_input(index, Input::Message { connection, message }),
+            (Some((index, connection)), Some(message)) => self.deliver_input(
+                index,
+                Input::Message {
+                    connection,
+                    message,
+                },
+            ),
         }
     }
 
     fn accept_connection(&mut self, dialler: Endpoint, index: usize) -> ConnectionId {
         let connection = ConnectionId(self.next_connection);
         self.next_connection += 2;
-        self.links.extend([(dialler, (index, connection)), ((index, connection), dialler)]);
-        let peer = self.hosts.get(dialler.0).map(|host| host.advertisement.id());
+        self.links.extend([
+            (dialler, (index, connection)),
+            ((index, connection), dialler),
+        ]);
+        let peer = self
+            .hosts
+            .get(dialler.0)
+            .map(|host| host.advertisement.id());
         self.deliver_input(index, Input::Accepted { connection, peer });
         connection
     }
@@ -285,7 +432,13 @@ impl VirtualNetwork {
     fn close_link(&mut self, endpoint: Endpoint) {
         if let Some((index, connection)) = self.links.remove(&endpoint) {
             self.links.remove(&(index, connection));
-            self.deliver_input(index, Input::Closed { connection, reason: CloseReason::Disconnected });
+            self.deliver_input(
+                index,
+                Input::Closed {
+                    connection,
+                    reason: CloseReason::Disconnected,
+                },
+            );
         }
     }
 
@@ -304,10 +457,17 @@ impl VirtualNetwork {
     }
 
     fn find_host(&self, address: &str) -> usize {
-        self.hosts.iter().position(|host| &*host.advertisement.address == address).unwrap()
+        self.hosts
+            .iter()
+            .position(|host| &*host.advertisement.address == address)
+            .unwrap()
     }
 
     fn describe_network(&self) -> Network {
-        Network { authorities: [derive_key("authority", 0).public_key()].into(), admission: Admission::Open, bootstrap: Vec::new() }
+        Network {
+            authorities: [derive_key("authority", 0).public_key()].into(),
+            admission: Admission::Open,
+            bootstrap: Vec::new(),
+        }
     }
 }

@@ -12,7 +12,10 @@ use super::network::{START, VirtualNetwork, collect_parts, sign_stream};
 const SEQUENCES: RangeInclusive<u64> = START - 99..=START;
 
 /// Returns a network whose first `holder_count` ranks hold the stream, and the storage order.
-fn start_with_stream(relay_count: usize, holder_count: usize) -> (VirtualNetwork, Vec<usize>, Vec<Part>) {
+fn start_with_stream(
+    relay_count: usize,
+    holder_count: usize,
+) -> (VirtualNetwork, Vec<usize>, Vec<Part>) {
     let mut network = VirtualNetwork::start(relay_count);
     let (order, parts) = (network.get_order(), sign_stream(1, SEQUENCES, 0));
     network.store_parts(&order[..holder_count], &parts);
@@ -24,14 +27,21 @@ fn one_copy_becomes_exactly_five_with_one_transfer_each() {
     let (mut network, order, _) = start_with_stream(12, 1);
     network.run_for_seconds(60);
     assert_eq!(network.find_holders(SEQUENCES), order[..5]);
-    assert_eq!((0..12).map(|index| network.get_relay(index).archive_stats().served_count).sum::<u64>(), 400);
+    assert_eq!(
+        (0..12)
+            .map(|index| network.get_relay(index).archive_stats().served_count)
+            .sum::<u64>(),
+        400
+    );
 }
 
 #[test]
 fn data_survives_two_losses_every_thirty_seconds() {
     let (mut network, _, parts) = start_with_stream(20, 3);
     for _ in 0..6 {
-        network.find_holders(SEQUENCES)[..2].iter().for_each(|&index| network.cut_power(index));
+        network.find_holders(SEQUENCES)[..2]
+            .iter()
+            .for_each(|&index| network.cut_power(index));
         assert_eq!(collect_parts(&network.fetch_range(SEQUENCES)), parts);
         network.run_for_seconds(30);
         assert!(network.find_holders(SEQUENCES).len() >= 5);
@@ -42,15 +52,34 @@ fn data_survives_two_losses_every_thirty_seconds() {
 fn liars_do_not_count_as_copies() {
     let (mut network, order, parts) = start_with_stream(15, 1);
     network.hosts[order[1]].disk_filter = Box::new(|request| match *request {
-        DiskRequest::Write { token, .. } => Some(DiskResponse::Written { token, result: Ok(Location { file: token as u32, offset: 0, length: 1 }) }),
-        DiskRequest::Read { token, .. } => Some(DiskResponse::Read { token, result: Err(DiskError::Io) }),
+        DiskRequest::Write { token, .. } => Some(DiskResponse::Written {
+            token,
+            result: Ok(Location {
+                file: token as u32,
+                offset: 0,
+                length: 1,
+            }),
+        }),
+        DiskRequest::Read { token, .. } => Some(DiskResponse::Read {
+            token,
+            result: Err(DiskError::Io),
+        }),
         DiskRequest::Expire { .. } => None,
     });
-    let false_statuses = [Some(ReplicaStatus::Complete { audit_hash: Some(Default::default()) }), Some(ReplicaStatus::Repairing { missing_count: 1 }), None];
+    let false_statuses = [
+        Some(ReplicaStatus::Complete {
+            audit_hash: Some(Default::default()),
+        }),
+        Some(ReplicaStatus::Repairing { missing_count: 1 }),
+        None,
+    ];
     for (&index, status) in order[2..].iter().zip(false_statuses) {
         network.hosts[index].disk.set_quota(0);
         network.hosts[index].message_filter = Box::new(move |message| match message {
-            ArchiveMessage::OfferReply { channel, .. } => Some(ArchiveMessage::OfferReply { channel, status: status? }),
+            ArchiveMessage::OfferReply { channel, .. } => Some(ArchiveMessage::OfferReply {
+                channel,
+                status: status?,
+            }),
             message => Some(message),
         });
     }
@@ -67,9 +96,14 @@ fn claimed_progress_is_bounded_by_the_offer() {
     let mut missing_count = 1_000_000;
     network.hosts[order[4]].disk.set_quota(0);
     network.hosts[order[4]].message_filter = Box::new(move |message| {
-        let ArchiveMessage::OfferReply { channel, .. } = message else { return None };
+        let ArchiveMessage::OfferReply { channel, .. } = message else {
+            return None;
+        };
         missing_count -= 1000;
-        Some(ArchiveMessage::OfferReply { channel, status: ReplicaStatus::Repairing { missing_count } })
+        Some(ArchiveMessage::OfferReply {
+            channel,
+            status: ReplicaStatus::Repairing { missing_count },
+        })
     });
     network.run_for_seconds(30);
     assert!(network.find_holders(SEQUENCES).len() >= 5);
@@ -78,7 +112,8 @@ fn claimed_progress_is_bounded_by_the_offer() {
 #[test]
 fn withholding_and_altering_sources_do_not_block_repair() {
     let (mut network, order, parts) = start_with_stream(10, 3);
-    network.hosts[order[0]].message_filter = Box::new(|message| (!matches!(message, ArchiveMessage::Data { .. })).then_some(message));
+    network.hosts[order[0]].message_filter =
+        Box::new(|message| (!matches!(message, ArchiveMessage::Data { .. })).then_some(message));
     network.hosts[order[1]].message_filter = Box::new(|mut message| {
         if let ArchiveMessage::Data { part, .. } = &mut message {
             part.payload = Payload::new("altered");
@@ -86,7 +121,9 @@ fn withholding_and_altering_sources_do_not_block_repair() {
         Some(message)
     });
     network.run_for_seconds(30);
-    order[..3].iter().for_each(|&index| network.cut_power(index));
+    order[..3]
+        .iter()
+        .for_each(|&index| network.cut_power(index));
     assert_eq!(collect_parts(&network.fetch_range(SEQUENCES)), parts);
 }
 
@@ -104,18 +141,43 @@ fn emptied_home_is_refilled() {
 fn corrupt_record_is_fetched_elsewhere_and_repaired() {
     let (mut network, order, parts) = start_with_stream(8, 5);
     network.hosts[order[0]].disk_filter = Box::new(|request| match *request {
-        DiskRequest::Read { token, location } if location.file == 7 => Some(DiskResponse::Read { token, result: Err(DiskError::Corrupt) }),
+        DiskRequest::Read { token, location } if location.file == 7 => Some(DiskResponse::Read {
+            token,
+            result: Err(DiskError::Corrupt),
+        }),
         _ => None,
     });
     let header = &parts[7 * 5 + 4].header;
-    let get = ArchiveMessage::Get { request: 1, channel: header.channel, sequence: header.position.sequence, last_hash: header.hash() };
-    assert_eq!(network.send_messages(order[0], [get.clone()]), [ArchiveMessage::NotHeld { request: 1 }.into()]);
+    let get = ArchiveMessage::Get {
+        request: 1,
+        channel: header.channel,
+        sequence: header.position.sequence,
+        last_hash: header.hash(),
+    };
+    assert_eq!(
+        network.send_messages(order[0], [get.clone()]),
+        [ArchiveMessage::NotHeld { request: 1 }.into()]
+    );
     assert_eq!(collect_parts(&network.fetch_range(SEQUENCES)), parts);
 
     network.run_for_seconds(15);
     let stats = network.get_relay(order[0]).archive_stats();
-    assert_eq!((stats.corrupt_count, stats.repaired_count, stats.segment_count), (1, 1, 100));
-    assert_eq!(network.send_messages(order[0], [get])[0], ArchiveMessage::Data { request: 1, part: parts[35].clone() }.into());
+    assert_eq!(
+        (
+            stats.corrupt_count,
+            stats.repaired_count,
+            stats.segment_count
+        ),
+        (1, 1, 100)
+    );
+    assert_eq!(
+        network.send_messages(order[0], [get])[0],
+        ArchiveMessage::Data {
+            request: 1,
+            part: parts[35].clone()
+        }
+        .into()
+    );
 }
 
 #[test]
@@ -134,40 +196,74 @@ fn data_is_findable_as_soon_as_the_roster_has_doubled() {
     network.add_relays(15, u64::MAX);
     assert_eq!(collect_parts(&network.fetch_range(SEQUENCES)), parts);
     network.run_for_seconds(20);
-    assert_eq!(network.find_holders(SEQUENCES)[..5], network.get_order()[..5]);
+    assert_eq!(
+        network.find_holders(SEQUENCES)[..5],
+        network.get_order()[..5]
+    );
 }
 
 #[test]
-fn both_branches_of_a_revoked_fork_are_repaired_and_fetchable() {
-    let (mut network, order, parts) = start_with_stream(8, 1);
-    let rival = sign_stream(1, SEQUENCES, 1);
-    network.store_parts(&order[1..2], &rival);
-    network.revoke_keys(2);
-    network.run_for_seconds(30);
-    order[..2].iter().for_each(|&index| network.cut_power(index));
-    for branch in [parts, rival] {
-        let mut config = network.configure_fetch(order[7], SEQUENCES);
-        config.preferred = vec![branch[4].header.link()];
-        network.start_fetch(config);
-        assert_eq!(collect_parts(&network.finish_fetch()), branch);
+fn both_branches_of_a_fork_are_repaired_and_the_saved_one_is_fetched() {
+    for (rival_serial, floor) in [(1, 1), (2, 1), (1, 3), (2, 3)] {
+        let (mut network, order, parts) = start_with_stream(8, 4);
+        let rival = sign_stream(rival_serial, SEQUENCES, 1);
+        network.store_parts(&order[7..], &rival);
+        network.revoke_keys(floor);
+        network.run_for_seconds(30);
+        order[..2]
+            .iter()
+            .for_each(|&index| network.cut_power(index));
+        assert_eq!(collect_parts(&network.fetch_range(SEQUENCES)), parts);
+        for branch in [parts, rival] {
+            let requests = branch
+                .chunks(5)
+                .map(|parts| &parts[4].header)
+                .map(|header| ArchiveMessage::Get {
+                    request: 0,
+                    channel: header.channel,
+                    sequence: header.position.sequence,
+                    last_hash: header.hash(),
+                });
+            let replies = network.send_messages(order[4], requests);
+            assert!(branch.into_iter().all(|part| replies.contains(&ArchiveMessage::Data { request: 0, part }.into())));
+        }
     }
 }
 
 #[test]
 fn repair_keeps_to_its_rate_limit() {
     let key = create_session_key(&derive_key("channel", 0), 1, START - 399..=START);
-    let mut writer = LogWriter::new(BroadcastId { first_sequence: START - 399, nonce: 0 }, None);
+    let mut writer = LogWriter::new(
+        BroadcastId {
+            first_sequence: START - 399,
+            nonce: 0,
+        },
+        None,
+    );
     let payload = Payload::new(vec![7; 50_000]);
-    let drafts = (0..2000).map(|index| PartDraft { payload: payload.clone(), flags: PartFlags { is_last: index % 5 == 4, ..Default::default() }, ..Default::default() });
-    let parts: Vec<_> = drafts.map(|draft| writer.append_part(&key, draft).unwrap()).collect();
+    let drafts = (0..2000).map(|index| PartDraft {
+        payload: payload.clone(),
+        flags: PartFlags {
+            is_last: index % 5 == 4,
+            ..Default::default()
+        },
+        ..Default::default()
+    });
+    let parts: Vec<_> = drafts
+        .map(|draft| writer.append_part(&key, draft).unwrap())
+        .collect();
     let mut network = VirtualNetwork::start(2);
     network.store_parts(&[0], &parts);
 
     let mut repair_seconds = 0;
     for _ in 0..30 {
         network.run_for_seconds(1);
-        repair_seconds += u32::from((1..400).contains(&network.get_relay(1).archive_stats().repaired_count));
+        repair_seconds +=
+            u32::from((1..400).contains(&network.get_relay(1).archive_stats().repaired_count));
     }
     assert_eq!(network.get_relay(1).archive_stats().repaired_count, 400);
-    assert!((7..=9).contains(&repair_seconds), "100 MB at 12.5 MB/s took {repair_seconds} s");
+    assert!(
+        (7..=9).contains(&repair_seconds),
+        "100 MB at 12.5 MB/s took {repair_seconds} s"
+    );
 }

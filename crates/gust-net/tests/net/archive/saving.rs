@@ -19,27 +19,47 @@ fn collect_receipts(replies: &[Message]) -> Vec<Link> {
 }
 
 fn publish_parts(network: &mut VirtualNetwork, index: usize, parts: &[Part]) -> Vec<Message> {
-    let parts = parts.iter().map(|part| Message::Live(LiveMessage::Part(part.clone())));
-    network.send_messages(index, [IngestMessage::Publish(get_channel()).into()].into_iter().chain(parts))
+    let parts = parts
+        .iter()
+        .map(|part| Message::Live(LiveMessage::Part(part.clone())));
+    network.send_messages(
+        index,
+        [IngestMessage::Publish(get_channel()).into()]
+            .into_iter()
+            .chain(parts),
+    )
 }
 
 fn create_refusal(sequence: u64) -> Message {
-    ArchiveMessage::StoreRefused { channel: get_channel(), sequence }.into()
+    ArchiveMessage::StoreRefused {
+        channel: get_channel(),
+        sequence,
+    }
+    .into()
 }
 
 #[test]
 fn receipt_follows_fsync_and_survives_power_loss() {
     let mut network = VirtualNetwork::start(3);
     let parts = sign_stream(1, START..=START + 1, 0);
-    assert_eq!(collect_receipts(&network.store_parts(&[0], &parts[..5])), [parts[4].header.link()]);
+    assert_eq!(
+        collect_receipts(&network.store_parts(&[0], &parts[..5])),
+        [parts[4].header.link()]
+    );
     network.hosts[0].is_sync_blocked = true;
     assert_eq!(network.store_parts(&[0, 0], &parts[5..]), []);
 
     network.cut_power(0);
     network.start_relay(0);
-    assert_eq!(collect_parts(&network.fetch_range(START..=START)), parts[..5]);
+    assert_eq!(
+        collect_parts(&network.fetch_range(START..=START)),
+        parts[..5]
+    );
     network.run_for_seconds(2);
-    let accepted = IngestMessage::Accepted { channel: get_channel(), head: Some(parts[4].header.clone()) };
+    let accepted = IngestMessage::Accepted {
+        channel: get_channel(),
+        head: Some(parts[4].header.clone()),
+    };
     assert_eq!(publish_parts(&mut network, 0, &[]), [accepted.into()]);
 }
 
@@ -48,8 +68,14 @@ fn reordered_and_duplicated_live_parts_yield_one_receipt() {
     let mut network = VirtualNetwork::start(3);
     let parts = sign_stream(1, START + 3..=START + 3, 0);
     let shuffled = [0, 3, 4, 3, 1, 2, 2].map(|index| parts[index].clone());
-    assert_eq!(collect_receipts(&publish_parts(&mut network, 0, &shuffled)), [parts[4].header.link()]);
-    assert_eq!(collect_parts(&network.fetch_range(START + 3..=START + 3)), parts);
+    assert_eq!(
+        collect_receipts(&publish_parts(&mut network, 0, &shuffled)),
+        [parts[4].header.link()]
+    );
+    assert_eq!(
+        collect_parts(&network.fetch_range(START + 3..=START + 3)),
+        parts
+    );
 }
 
 #[test]
@@ -60,10 +86,16 @@ fn segment_cut_short_is_saved_and_later_completed() {
     publish_parts(&mut network, 0, &parts[..3]);
     network.run_for_seconds(20);
     assert_eq!(collect_receipts(&network.replies), [parts[2].header.link()]);
-    assert_eq!(collect_parts(&network.fetch_range(sequences.clone())), parts[..3]);
+    assert_eq!(
+        collect_parts(&network.fetch_range(sequences.clone())),
+        parts[..3]
+    );
 
     network.store_parts(&[4], &parts);
-    assert_eq!(collect_parts(&network.fetch_range(sequences.clone())), parts);
+    assert_eq!(
+        collect_parts(&network.fetch_range(sequences.clone())),
+        parts
+    );
     network.run_for_seconds(20);
     network.cut_power(4);
     assert_eq!(collect_parts(&network.fetch_range(sequences)), parts);
@@ -77,15 +109,27 @@ fn full_or_failing_disk_refuses_and_evicts_nothing() {
     network.store_parts(&[0, 1], &parts[..5]);
     network.hosts[0].disk.set_quota(0);
     network.hosts[1].disk_filter = Box::new(|request| match *request {
-        DiskRequest::Write { token, .. } => Some(DiskResponse::Written { token, result: Err(DiskError::Io) }),
+        DiskRequest::Write { token, .. } => Some(DiskResponse::Written {
+            token,
+            result: Err(DiskError::Io),
+        }),
         _ => None,
     });
-    assert_eq!(network.store_parts(&[0, 1], &parts[5..]), vec![create_refusal(START + 1); 2]);
-    assert_eq!(collect_parts(&network.fetch_range(START..=START)), parts[..5]);
+    assert_eq!(
+        network.store_parts(&[0, 1], &parts[5..]),
+        vec![create_refusal(START + 1); 2]
+    );
+    assert_eq!(
+        collect_parts(&network.fetch_range(START..=START)),
+        parts[..5]
+    );
 
     network.hosts[0].disk.set_quota(u64::MAX);
     network.run_for_seconds(16);
-    assert_eq!(collect_receipts(&network.store_parts(&[0], &parts[5..])), [parts[9].header.link()]);
+    assert_eq!(
+        collect_receipts(&network.store_parts(&[0], &parts[5..])),
+        [parts[9].header.link()]
+    );
 }
 
 #[test]
@@ -104,16 +148,30 @@ fn invalid_uploads_store_nothing() {
         ("future", sign_stream(2, START + 3600..=START + 3600, 0)),
     ];
     for (name, upload) in uploads {
-        assert_eq!(collect_receipts(&network.store_parts(&[0], &upload)), [], "{name}");
-        assert_eq!(network.get_relay(0).archive_stats().segment_count, 0, "{name}");
+        assert_eq!(
+            collect_receipts(&network.store_parts(&[0], &upload)),
+            [],
+            "{name}"
+        );
+        assert_eq!(
+            network.get_relay(0).archive_stats().segment_count,
+            0,
+            "{name}"
+        );
     }
 }
 
 #[test]
 fn stolen_key_cannot_exhaust_a_sequence() {
     let mut network = VirtualNetwork::start(3);
-    let mut count_receipts = |serial, variant| collect_receipts(&network.store_parts(&[0], &sign_stream(serial, START..=START, variant))).len();
-    assert_eq!([0, 1, 2, 3].map(|variant| count_receipts(1, variant)), [1, 1, 0, 0]);
+    let mut count_receipts = |serial, variant| {
+        collect_receipts(&network.store_parts(&[0], &sign_stream(serial, START..=START, variant)))
+            .len()
+    };
+    assert_eq!(
+        [0, 1, 2, 3].map(|variant| count_receipts(1, variant)),
+        [1, 1, 0, 0]
+    );
     assert_eq!(count_receipts(2, 0), 1);
     assert!(network.get_relay(1).records().is_compromised(get_channel()));
 }
@@ -130,7 +188,13 @@ fn late_rival_header_conflicts_with_the_disk_of_a_restarted_home() {
     for (header, is_rival) in [(&parts[6].header, false), (&rival[7].header, true)] {
         network.send_messages(order[7], [LiveMessage::Witness(header.clone())]);
         network.run_for_seconds(3);
-        assert!((0..8).all(|index| network.get_relay(index).records().is_compromised(get_channel()) == is_rival));
+        assert!((0..8).all(|index| {
+            network
+                .get_relay(index)
+                .records()
+                .is_compromised(get_channel())
+                == is_rival
+        }));
     }
 }
 
@@ -140,7 +204,10 @@ fn segment_lasts_for_the_retention_despite_clock_steps_and_a_restart() {
     let parts = sign_stream(1, START..=START, 0);
     network.store_parts(&[0, 1, 2], &parts);
     for step_hours in [24, -48, 24] {
-        network.now.unix_ms = network.now.unix_ms.strict_add_signed(step_hours * 3_600_000);
+        network.now.unix_ms = network
+            .now
+            .unix_ms
+            .strict_add_signed(step_hours * 3_600_000);
         network.cut_power(0);
         network.start_relay(0);
         network.run_for_seconds(100);
@@ -150,10 +217,16 @@ fn segment_lasts_for_the_retention_despite_clock_steps_and_a_restart() {
     assert_eq!(collect_parts(&network.fetch_range(START..=START)), parts);
 
     network.run_for_seconds(245);
-    assert_eq!(network.find_holders(START..=START), [0], "only a restart delays expiry");
+    assert_eq!(
+        network.find_holders(START..=START),
+        [0],
+        "only a restart delays expiry"
+    );
     network.run_for_seconds(200);
     assert!(network.find_holders(START..=START).is_empty());
-    assert!(matches!(network.fetch_range(START..=START)[..], [FetchItem::Missing(range)] if range.reason == MissingReason::Expired));
+    assert!(
+        matches!(network.fetch_range(START..=START)[..], [FetchItem::Missing(range)] if range.reason == MissingReason::Expired)
+    );
 }
 
 #[test]
@@ -162,7 +235,10 @@ fn retention_counts_from_a_late_receipt_for_a_held_segment() {
     let parts = sign_stream(1, START..=START, 0);
     network.store_parts(&[0], &parts);
     network.run_for_seconds(600);
-    assert_eq!(collect_receipts(&network.store_parts(&[0], &parts)).len(), 1);
+    assert_eq!(
+        collect_receipts(&network.store_parts(&[0], &parts)).len(),
+        1
+    );
     network.run_for_seconds(7200);
     assert_eq!(collect_parts(&network.fetch_range(START..=START)), parts);
 }
