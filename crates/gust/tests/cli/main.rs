@@ -7,6 +7,6 @@ mod harness;
 mod key_files;
 mod network;
 mod publish;
-mod video;
 mod storage;
+mod video;
 mod watch;

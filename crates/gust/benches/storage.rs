@@ -1,0 +1,193 @@
+//! Times a relay that opens 180,000 segments (`-- index`), and `gust fetch` of 1 GB (`-- fetch`).
+
+#[allow(dead_code, reason = "the benchmark uses part of the test harness")]
+#[path = "../tests/cli/harness.rs"]
+mod harness;
+
+use std::ops::RangeInclusive;
+use std::path::Path;
+use std::sync::mpsc;
+use std::time::{Instant, UNIX_EPOCH};
+
+use gust_log::fixtures::{create_session_key, derive_key};
+use gust_log::{BroadcastId, ChannelId, LogWriter, Part, PartDraft, PartFlags, Payload};
+use gust_store::{SegmentStore, StoreOptions};
+use gust_swarm::archive::{DiskRequest, DiskResponse};
+use harness::{Cluster, assert_success};
+
+const RUN_COUNT: usize = 5;
+/// Sequences per file, as with the default retention.
+const FILE_SEQUENCE_COUNT: u64 = 60;
+
+fn main() -> anyhow::Result<()> {
+    let names: Vec<_> = std::env::args()
+        .skip(1)
+        .filter(|argument| !argument.starts_with('-'))
+        .collect();
+    let is_selected =
+        |name: &str| names.is_empty() || names.iter().any(|selected| selected == name);
+    let now_seconds = UNIX_EPOCH.elapsed()?.as_secs();
+    if is_selected("index") {
+        time_index(now_seconds - 7199..=now_seconds)?;
+    }
+    if is_selected("fetch") {
+        time_fetch(now_seconds - 3999..=now_seconds)?;
+    }
+    Ok(())
+}
+
+/// The segments are small, since opening reads only the index files.
+fn time_index(sequences: RangeInclusive<u64>) -> anyhow::Result<()> {
+    let mut cluster = Cluster::start(3, 3);
+    cluster.kill_relay(0);
+    fill_store(&cluster.relays[0].data_directory, 25, sequences, 20)?;
+    for _ in 0..RUN_COUNT {
+        let start = Instant::now();
+        cluster.restart_relay(0);
+        cluster.wait_until_ready(0);
+        let elapsed = start.elapsed();
+        anyhow::ensure!(
+            cluster
+                .request_admin(0, "/metrics")?
+                .contains("gust_stored_segments 180000\n")
+        );
+        let status = std::fs::read_to_string(format!("/proc/{}/status", cluster.relays[0].pid))?;
+        let peak_memory = status
+            .lines()
+            .find_map(|line| line.strip_prefix("VmHWM:"))
+            .unwrap_or_default();
+        println!(
+            "180,000 segments: process start to ready {elapsed:.2?}, peak resident memory {}",
+            peak_memory.trim()
+        );
+        cluster.kill_relay(0);
+    }
+    Ok(())
+}
+
+fn time_fetch(sequences: RangeInclusive<u64>) -> anyhow::Result<()> {
+    let mut cluster = Cluster::start(5, 5);
+    (0..5).for_each(|index| cluster.kill_relay(index));
+    fill_store(
+        &cluster.relays[0].data_directory,
+        1,
+        sequences.clone(),
+        50_000,
+    )?;
+    for entry in std::fs::read_dir(cluster.relays[0].data_directory.join("segments"))? {
+        let entry = entry?;
+        for relay in &cluster.relays[1..] {
+            std::fs::hard_link(
+                entry.path(),
+                relay
+                    .data_directory
+                    .join("segments")
+                    .join(entry.file_name()),
+            )?;
+        }
+    }
+    (0..5).for_each(|index| cluster.restart_relay(index));
+    (0..5).for_each(|index| cluster.wait_until_ready(index));
+
+    let channel = ChannelId::from(derive_key("identity", 0).public_key()).to_string();
+    let [from, to] = [sequences.start(), sequences.end()].map(u64::to_string);
+    let measure_rate = |arguments: &[&str]| {
+        let start = Instant::now();
+        assert_success(cluster.run(arguments));
+        1000.0 / start.elapsed().as_secs_f64()
+    };
+    for _ in 0..RUN_COUNT {
+        let fetch_rate = measure_rate(&[
+            "fetch",
+            &channel,
+            "--network",
+            "network.toml",
+            "--from",
+            &from,
+            "--to",
+            &to,
+            "--output",
+            "recording",
+        ]);
+        let verify_rate = measure_rate(&["verify", "recording", "--channel", &channel]);
+        anyhow::ensure!(cluster.path("recording").metadata()?.len() > 1_000_000_000);
+        std::fs::remove_file(cluster.path("recording"))?;
+        println!("1 GB: fetch {fetch_rate:.0} MB/s, verify {verify_rate:.0} MB/s");
+    }
+    Ok(())
+}
+
+fn fill_store(
+    data_directory: &Path,
+    channel_count: u64,
+    sequences: RangeInclusive<u64>,
+    part_length: usize,
+) -> anyhow::Result<()> {
+    let (sender, responses) = mpsc::channel();
+    let (store, _) = SegmentStore::open(
+        data_directory,
+        StoreOptions::new(u64::MAX),
+        move |response| drop(sender.send(response)),
+    )?;
+    let mut streams: Vec<_> = (0..channel_count)
+        .map(|index| generate_segments(index, sequences.clone(), part_length))
+        .collect();
+    for _ in sequences.step_by(FILE_SEQUENCE_COUNT as usize) {
+        let segments = streams
+            .iter_mut()
+            .flat_map(|stream| stream.take(FILE_SEQUENCE_COUNT as usize));
+        let mut write_count = 0;
+        for parts in segments {
+            store.submit(DiskRequest::Write {
+                token: 0,
+                clock_seconds: 0,
+                parts,
+            });
+            write_count += 1;
+        }
+        for response in responses.iter().take(write_count) {
+            anyhow::ensure!(
+                matches!(response, DiskResponse::Written { result: Ok(_), .. }),
+                "{response:?}"
+            );
+        }
+        store.submit(DiskRequest::Expire {
+            clock_seconds: 0,
+            cutoff_seconds: 0,
+        });
+    }
+    Ok(())
+}
+
+/// Signs segments of five random parts.
+fn generate_segments(
+    channel_index: u64,
+    sequences: RangeInclusive<u64>,
+    part_length: usize,
+) -> impl Iterator<Item = Vec<Part>> {
+    let key = create_session_key(&derive_key("identity", channel_index), 1, sequences.clone());
+    let mut writer = LogWriter::new(
+        BroadcastId {
+            first_sequence: *sequences.start(),
+            nonce: 0,
+        },
+        None,
+    );
+    sequences.map(move |sequence| {
+        let drafts = (0..5).map(|part| PartDraft {
+            payload: Payload::new(harness::generate_bytes(sequence * 5 + part, part_length)),
+            flags: PartFlags {
+                is_last: part == 4,
+                ..Default::default()
+            },
+            ..Default::default()
+        });
+        drafts
+            .map(|draft| {
+                writer
+                    .append_part(&key, draft)
+                    .expect("the key covers the sequences")
+            })
+            .collect()
+    })
+}
