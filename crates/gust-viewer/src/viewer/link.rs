@@ -58,6 +58,7 @@ pub(super) struct Feed {
     /// The relay has been sent the current revocation state.
     pub is_informed: bool,
     pub next_challenge_at: Instant,
+    pub next_repair_at: Instant,
 }
 
 impl AddressKey {

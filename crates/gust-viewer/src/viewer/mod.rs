@@ -11,6 +11,7 @@ mod events;
 mod link;
 mod pool;
 mod receive;
+mod repair;
 mod search;
 mod session;
 mod state;

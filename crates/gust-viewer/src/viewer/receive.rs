@@ -143,8 +143,19 @@ impl Session {
         self.accept_header(now, index, &part.to_verified_header(), pool, events)?;
         let position = Some(part.header.position);
         let missing = self.timeline.get_first_missing();
+        let frontier = self.timeline.get_frontier(now.instant);
         let link = &pool.links[index];
-        if link.is_source() && (missing == position || missing.is_none() && !self.has_records) {
+        let is_repair =
+            missing == position && !link.is_source() && now.instant < link.feed.next_repair_at;
+        if is_repair
+            && position >= self.supply.first_position
+            && let Some(source) = pool.find_source()
+        {
+            self.supply.record_failure(&mut pool.links[source]);
+            self.wake_at = now.instant;
+        }
+        let link = &pool.links[index];
+        if link.is_source() && position >= frontier && (frontier.is_some() || !self.has_records) {
             self.supply.record_progress(now.instant, link, &part.header);
         }
         if let Some(relay) = link.advertisement.clone().filter(|_| position >= missing) {
@@ -190,6 +201,7 @@ impl Session {
             self.report_clock_offset(now, header.position.sequence, events);
         })?;
         if self.timeline.is_forgotten(header.position) {
+            self.supply.record_failure(&mut pool.links[index]);
             self.forward_old_header(now.instant, index, header, pool);
             return Err(Rejection::Replayed);
         }

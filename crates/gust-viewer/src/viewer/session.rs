@@ -9,6 +9,7 @@ use super::backfill::Backfill;
 use super::events::EventQueue;
 use super::link::Link;
 use super::pool::Pool;
+use super::repair::Repair;
 use super::search::{Health, Search};
 use super::supply::{FAILOVER_TIMEOUT, Request, Supply};
 use super::timeline::Timeline;
@@ -57,6 +58,7 @@ pub(super) struct Session {
     pub control: ChannelControl,
     pub timeline: Timeline,
     pub supply: Supply,
+    repair: Repair,
     pub search: Search,
     pub backfill: Option<Box<Backfill>>,
     /// Fetches that found the next segment missing.
@@ -91,6 +93,7 @@ impl Session {
             supply: Supply::new(control.channel()),
             control,
             timeline,
+            repair: Repair::default(),
             search: Search::default(),
             backfill: None,
             archive_miss_count: 0,
@@ -165,7 +168,11 @@ impl Session {
             self.maintain_delivery(now, pool, events);
         }
         let live_deadline = self.update_state(now, events);
-        let deadlines = [live_deadline, self.get_failover_deadline(now, pool)];
+        let deadlines = [
+            live_deadline,
+            self.repair.get_deadline(now.instant, &self.timeline),
+            self.get_failover_deadline(now, pool),
+        ];
         let deadlines = deadlines
             .into_iter()
             .flatten()
@@ -216,6 +223,8 @@ impl Session {
         self.send_challenges(now, pool);
         if self.needs_source(now, events.is_paused) {
             self.supply.maintain_source(now, pool, &self.timeline);
+            self.repair
+                .request_holes(now.instant, self.channel(), pool, &self.timeline);
         } else if let Some(index) = pool.find_source() {
             self.supply
                 .subscribe_link(now.instant, pool, index, Request::HEADERS, &self.timeline);

@@ -31,12 +31,16 @@ const MIN_SWAP_INTERVAL: Duration = Duration::from_secs(2);
 #[derive(Debug)]
 pub(super) struct Supply {
     channel: ChannelId,
+    /// Where the source was asked to start.
+    pub first_position: Option<Position>,
     /// Time that the source has earned by delivering a backlog faster than real time.
     credit: Duration,
     /// Capture time of the newest part from the source.
     newest_capture_ms: Option<u64>,
     /// When the source last delivered the part that was needed next.
     progressed_at: Instant,
+    /// The source has skipped or replayed a part.
+    has_source_failed: bool,
     swap_count: u8,
 }
 
@@ -44,9 +48,11 @@ impl Supply {
     pub fn new(channel: ChannelId) -> Self {
         Self {
             channel,
+            first_position: None,
             credit: Duration::ZERO,
             newest_capture_ms: None,
             progressed_at: Instant::default(),
+            has_source_failed: false,
             swap_count: 0,
         }
     }
@@ -67,13 +73,15 @@ impl Supply {
             channel: self.channel,
             mode: request.mode,
             start: timeline
-                .get_first_missing()
+                .get_frontier(now)
                 .map_or(Start::Keyframe, Start::Position),
             is_insisting: is_insisting || link.is_referred() || pool.config.is_pinned,
             is_browser: pool.config.transport == Transport::WebSocket,
         };
         if request.mode == SubscriptionMode::Push {
+            self.first_position = timeline.get_frontier(now);
             self.credit = Duration::ZERO;
+            self.has_source_failed = false;
             self.newest_capture_ms = None;
         }
         if request.mode == SubscriptionMode::Control {
@@ -88,6 +96,12 @@ impl Supply {
         pool.outbox
             .send_control(link.connection, LiveMessage::Subscribe(subscription));
         pool.expect_reply(now, index);
+    }
+
+    /// Counts a skipped or replayed part against `link`.
+    pub fn record_failure(&mut self, link: &mut Link) {
+        link.feed.failure_count = link.feed.failure_count.saturating_add(1);
+        self.has_source_failed |= link.is_source();
     }
 
     /// Credits the source for the media up to `header`. A source that is not clearly faster than
@@ -123,7 +137,7 @@ impl Supply {
 
     /// Appoints a source if there is none, and replaces one that is overdue or steadily late.
     pub fn maintain_source(&mut self, now: Now, pool: &mut Pool, timeline: &Timeline) {
-        let awaited = timeline.find_awaited(now);
+        let awaited = timeline.find_unpushed(now);
         let Some(index) = pool.find_source() else {
             let position = awaited.map_or(Position::default(), |slot| slot.position);
             let standby = find_best_standby(pool, position);
@@ -177,13 +191,24 @@ impl Supply {
         timeline: &Timeline,
     ) {
         let feed = &pool.links[index].feed;
-        if feed.lateness_ms > MAX_LATENESS_MS
-            && now - feed.requested_at > MIN_SWAP_INTERVAL * (1 << self.swap_count)
-            && let Some(standby) = find_best_standby(pool, feed.head)
-            && pool.links[standby].feed.failure_count == 0
-            && feed.lateness_ms > pool.links[standby].feed.lateness_ms + MAX_LATENESS_MS
+        let Some(standby) = find_best_standby(
+            pool,
+            timeline
+                .last_header()
+                .map_or(feed.head, |last| last.position),
+        ) else {
+            return;
+        };
+        let other = &pool.links[standby].feed;
+        let is_slow = feed.lateness_ms > other.lateness_ms + MAX_LATENESS_MS
+            && other.failure_count == 0
+            && now - feed.requested_at > MIN_SWAP_INTERVAL * (1 << self.swap_count);
+        if is_slow
+            || other.has_head()
+                && other.failure_count < feed.failure_count
+                && self.has_source_failed
         {
-            self.swap_count = (self.swap_count + 1).min(8);
+            self.swap_count = (self.swap_count + u8::from(is_slow)).min(8);
             self.subscribe_link(now, pool, index, Request::HEADERS, timeline);
             self.subscribe_link(now, pool, standby, Request::PUSH, timeline);
         }

@@ -139,6 +139,10 @@ impl Window {
         self.slots.back()
     }
 
+    pub fn has_parts(&self) -> bool {
+        self.part_count > 0
+    }
+
     pub fn held_bytes(&self) -> usize {
         self.held_bytes
     }

@@ -118,6 +118,18 @@ fn colluding_slow_source_and_standby_are_replaced() {
 }
 
 #[test]
+fn hole_at_every_relay_is_repaired_without_downloading_later_parts_again() {
+    let mut harness = Harness::start_live(|_| {});
+    let parts = harness.relays[0].parts.clone();
+    harness.set_parts(&[&parts[..120], &parts[121..]].concat());
+    harness.run_for(3000);
+    harness.set_parts(&parts);
+    harness.run_for(2000);
+    assert_uninterrupted(&harness);
+    assert!(harness.received_part_count <= harness.list_plays().len() + 2);
+}
+
+#[test]
 fn lure_does_not_capture_the_viewer() {
     let mut harness = Harness::new(12, |_| {});
     let roster: Vec<_> = harness

@@ -65,6 +65,15 @@ impl Relay {
                 .filter(|part| part.header.position == position)
                 .map(|part| LiveMessage::Witness(part.header.clone()).into())
                 .collect(),
+            Message::Live(LiveMessage::GetParts {
+                channel,
+                first,
+                last,
+            }) => self
+                .iter_held(time_ms, channel)
+                .filter(|part| (first..=last).contains(&part.header.position))
+                .map(|part| LiveMessage::Part(part.clone()).into())
+                .collect(),
             Message::Session(SessionMessage::Ping) => {
                 vec![SessionMessage::Pong { unix_ms: time_ms }.into()]
             }
