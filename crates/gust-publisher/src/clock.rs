@@ -1,5 +1,6 @@
 //! The broadcast clock, and its check against relays.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 
 use gust_log::{CLOCK_TOLERANCE_SECONDS, RelayId};
@@ -140,9 +141,13 @@ impl ClockCheck {
     /// deviation spans a uniform scatter, and a minority cannot inflate it.
     fn compute_tolerance(&self) -> i64 {
         let clocks = self.samples.iter().map(|sample| sample.earliest);
-        let deviation_ms = find_median(clocks.clone())
-            .and_then(|median| find_median(clocks.map(|clock| clock.offset_from(median).abs())));
-        (4 * deviation_ms.unwrap_or(0)).clamp(TOLERANCE_MS, CLOCK_TOLERANCE_SECONDS as i64 * 1000)
+        let Some(median) = find_median(clocks.clone()).filter(|_| self.samples.len() > 2) else {
+            return TOLERANCE_MS;
+        };
+        // Reversed for the upper median, within which a strict majority lies.
+        let deviations = clocks.map(|clock| Reverse(clock.offset_from(median).abs()));
+        let Reverse(deviation_ms) = find_median(deviations).unwrap_or_default();
+        (4 * deviation_ms).clamp(TOLERANCE_MS, CLOCK_TOLERANCE_SECONDS as i64 * 1000)
     }
 
     fn select_agreeing(&self, clock: BroadcastClock) -> impl Iterator<Item = &Sample> {

@@ -109,6 +109,8 @@ struct Backoff {
     failure_count: u32,
     /// The relay said that the channel is not admitted.
     is_denied: bool,
+    /// It failed as a home, so it keeps its substitute until it has stored a segment.
+    needs_receipt: bool,
 }
 
 /// The relays that a walk along the storage order has counted so far.
@@ -215,6 +217,7 @@ impl Homes {
             let backoff = self.backoffs.entry(home.relay.id()).or_default();
             backoff.failure_count += 1;
             backoff.is_denied = is_denied;
+            backoff.needs_receipt |= home.is_accepted();
             backoff.retry_at = now
                 + MIN_RETRY_DELAY
                     .saturating_mul(2u32.saturating_pow(backoff.failure_count))
@@ -274,6 +277,10 @@ impl Homes {
             if !quorum.needs_relay(relay, target_count) {
                 continue;
             }
+            let needs_receipt = self
+                .backoffs
+                .get(&relay.id())
+                .is_some_and(|backoff| backoff.needs_receipt);
             let Some(home) = self.find_or_dial(now, relay, outbox) else {
                 continue;
             };
@@ -281,10 +288,11 @@ impl Homes {
             accepted_count += usize::from(home.is_accepted());
             let is_expected =
                 !home.is_accepted() && home.fault_count == 0 && now - home.opened_at < HEDGE_DELAY;
+            let is_usable = home.is_responsive(now) && home.is_storing(now) && !needs_receipt;
             pending_count += usize::from(is_expected);
             let is_counted =
                 !is_cut_off || rank < HOME_COUNT || pending_count % PARTITION_DIAL_FACTOR == 0;
-            if is_expected && is_counted || home.is_responsive(now) && home.is_storing(now) {
+            if is_expected && is_counted || is_usable {
                 quorum.domains.push(relay.domain());
             }
         }

@@ -246,6 +246,8 @@ impl Publisher {
             .maintain_lookups(now, !has_enough_relays, outbox);
         match &mut self.phase {
             Phase::Starting(startup) => {
+                // A start that takes long may lack clock samples.
+                self.discovery.request_refresh(now);
                 startup.poll_heads(now, IngestMessage::Publish(channel), &self.homes, outbox)
             }
             // Relays need not acknowledge or forward the parts of a compromised channel.
