@@ -55,9 +55,6 @@ pub fn serve_write_loop(address: SocketAddr, part_ms: u32, directory: &Path) -> 
             PrivateKeyDer::from_pem_file(directory.join(KEY_FILE))?,
         )?;
     let (config, listener) = (Arc::new(config), TcpListener::bind(address)?);
-    if std::env::var_os("GUST_TASK_PER_CONNECTION").is_some() {
-        return serve_with_tasks(listener, config, part_ms);
-    }
     let (sender, accepted) = mpsc::channel();
     std::thread::spawn(move || {
         listener
@@ -95,47 +92,4 @@ fn accept_viewer(
     connection.set_buffer_limit(None);
     connection.complete_io(&mut stream)?;
     Ok(StreamOwned::new(connection, stream))
-}
-
-/// The alternative I/O design: one tokio task and one `tokio-rustls` stream per connection.
-#[tokio::main(flavor = "current_thread")]
-async fn serve_with_tasks(
-    listener: TcpListener,
-    config: Arc<ServerConfig>,
-    part_ms: u32,
-) -> anyhow::Result<()> {
-    use tokio::io::AsyncWriteExt;
-    listener.set_nonblocking(true)?;
-    let listener = tokio::net::TcpListener::from_std(listener)?;
-    let acceptor = tokio_rustls::TlsAcceptor::from(config);
-    let load = Load {
-        viewer_count: 0,
-        part_ms,
-        bytes_per_second: STREAM_BYTES_PER_SECOND,
-    };
-    let part = bytes::Bytes::from(load.generate_part());
-    let mut interval = tokio::time::interval(load.part_interval());
-    let parts = tokio::sync::broadcast::Sender::<bytes::Bytes>::new(16);
-    loop {
-        let (stream, _) = tokio::select! {
-            accepted = listener.accept() => accepted?,
-            _ = interval.tick() => {
-                let _ = parts.send(part.clone());
-                continue;
-            }
-        };
-        stream.set_nodelay(true)?;
-        let (handshake, mut parts) = (acceptor.accept(stream), parts.subscribe());
-        tokio::spawn(async move {
-            let mut stream = handshake.await?;
-            loop {
-                let part = tokio::select! {
-                    part = parts.recv() => part?,
-                    _ = stream.fill_buf() => return anyhow::Ok(()),
-                };
-                stream.write_all(&part).await?;
-                stream.flush().await?;
-            }
-        });
-    }
 }
