@@ -39,6 +39,12 @@ const CLIENT_MESSAGE_RATE: u32 = 2_000;
 /// Messages read per second from a peer with a key. One link carries five per channel.
 const RELAY_MESSAGE_RATE: u32 = 20_000;
 
+/// Limit on the control and bulk bytes that all connections of a worker have queued. Without it,
+/// clients that send requests and read nothing would each hold a full queue.
+const QUEUE_BUDGET: usize = 256 << 20;
+/// Added for each connection, so that a control record sent to all of them always fits.
+const QUEUE_BUDGET_PER_CONNECTION: usize = 4 << 10;
+
 /// What the main loop asks of a worker.
 pub(super) enum WorkerCommand {
     /// Adds a connection, whose socket follows in `Attach`.
@@ -73,6 +79,8 @@ pub(super) struct Worker {
     /// When to check a slot's deadline and read pause. Stale timers are harmless.
     timers: BinaryHeap<Reverse<(Instant, usize)>>,
     buffers: Buffers,
+    /// The sum of the entries' `charged_bytes`.
+    queued_bytes: usize,
     received_messages: Vec<Message>,
     events: Vec<(ConnectionId, WorkerEvent)>,
     egress: Option<Arc<EgressLimiter>>,
@@ -90,6 +98,8 @@ struct Entry {
     /// The peer has closed: a short read does not mean that the end of the stream was seen.
     has_hangup: bool,
     message_limiter: MessageLimiter,
+    /// This connection's share of the queue budget.
+    charged_bytes: usize,
     is_writable: bool,
     /// The write queue that holds this entry. Its slot in any other queue is stale.
     write_priority: Option<Priority>,
@@ -152,6 +162,7 @@ impl Worker {
             run_queues: RunQueues::default(),
             timers: BinaryHeap::new(),
             buffers: Buffers::new(),
+            queued_bytes: 0,
             received_messages: Vec::new(),
             events: Vec::new(),
             egress,
@@ -268,6 +279,7 @@ impl Worker {
             read_state: ReadState::Idle,
             has_hangup: false,
             message_limiter: MessageLimiter::new(Instant::now()),
+            charged_bytes: 0,
             is_writable: false,
             write_priority: None,
         });
@@ -288,17 +300,38 @@ impl Worker {
     }
 
     fn finish_update(&mut self, slot: usize, result: Result<(), TransportError>) {
-        match result {
-            Ok(()) => self
-                .run_queues
-                .schedule_write(slot, &mut self.entries[slot]),
-            Err(error) => self.remove_entry(slot, error),
+        if let Err(error) = result {
+            return self.remove_entry(slot, error);
+        }
+        let entry = &mut self.entries[slot];
+        self.run_queues.schedule_write(slot, entry);
+        self.queued_bytes -= entry.charged_bytes;
+        entry.charged_bytes = entry.connection.count_exclusive_bytes();
+        self.queued_bytes += entry.charged_bytes;
+        let budget = QUEUE_BUDGET + self.entries.len() * QUEUE_BUDGET_PER_CONNECTION;
+        if self.queued_bytes > budget {
+            // Freeing a quarter at once amortizes the scan.
+            self.evict_longest_queues(budget - QUEUE_BUDGET / 4);
+        }
+    }
+
+    fn evict_longest_queues(&mut self, target_bytes: usize) {
+        let mut queues: BinaryHeap<_> = self
+            .entries
+            .iter()
+            .map(|(slot, entry)| (entry.charged_bytes, slot))
+            .collect();
+        while self.queued_bytes > target_bytes
+            && let Some((_, slot)) = queues.pop()
+        {
+            self.remove_entry(slot, TransportError::QueueBudgetExceeded);
         }
     }
 
     fn remove_entry(&mut self, slot: usize, error: TransportError) {
         let entry = self.entries.remove(slot);
         self.slots.remove(&entry.id);
+        self.queued_bytes -= entry.charged_bytes;
         let was_established = entry.connection.is_established();
         self.events.push((
             entry.id,
@@ -405,6 +438,12 @@ impl Worker {
                 .map(|message| (entry.id, WorkerEvent::Message(message))),
         );
 
+        if result.is_err()
+            && let Some(alert) = connection.take_alert()
+        {
+            // The alert tells the peer why its handshake failed. The connection ends either way.
+            let _ = stream.write(&alert);
+        }
         let transfer = result?;
         self.metrics.received_bytes.add(transfer.byte_count);
         let rate = if peer.is_some() {

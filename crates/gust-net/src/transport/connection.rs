@@ -149,6 +149,19 @@ impl Connection {
         self.queue.push(frame, priority)
     }
 
+    /// Returns the queued bytes that closing this connection would free.
+    pub fn count_exclusive_bytes(&self) -> usize {
+        self.queue.count_exclusive_bytes()
+    }
+
+    /// Returns the alert record of a failed TLS handshake, if there is one.
+    pub fn take_alert(&mut self) -> Option<Vec<u8>> {
+        match &mut self.encryption {
+            Encryption::Handshaking(handshake) => handshake.take_alert(),
+            _ => None,
+        }
+    }
+
     /// Stops receiving. Queued frames and a close notification are still sent.
     pub fn begin_close(&mut self) {
         if self.phase == Phase::Active {

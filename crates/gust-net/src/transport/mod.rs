@@ -63,6 +63,9 @@ pub enum TransportError {
     /// The peer reads too slowly for its control messages, which are never dropped.
     #[error("the control queue is full")]
     ControlQueueFull,
+    /// The server's queues were full, and this connection's was the longest.
+    #[error("the server's send queues are full")]
+    QueueBudgetExceeded,
 }
 
 impl TransportError {
@@ -81,7 +84,7 @@ impl TransportError {
     pub(crate) fn to_close_reason(&self, was_established: bool) -> CloseReason {
         match self {
             Self::Frame(error) => CloseReason::InvalidFrame((*error).into()),
-            Self::ControlQueueFull => CloseReason::QueueFull,
+            Self::ControlQueueFull | Self::QueueBudgetExceeded => CloseReason::QueueFull,
             _ if was_established => CloseReason::Disconnected,
             _ => CloseReason::ConnectFailed,
         }
@@ -98,6 +101,7 @@ impl TransportError {
             Self::WebSocket(_) => "websocket",
             Self::Frame(_) | Self::OversizedMessage(_) => "invalid_frame",
             Self::ControlQueueFull => "control_queue_full",
+            Self::QueueBudgetExceeded => "queue_budget_exceeded",
         }
     }
 }

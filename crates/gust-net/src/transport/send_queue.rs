@@ -85,6 +85,12 @@ impl SendQueue {
         Ok(PushOutcome::Queued)
     }
 
+    /// Returns the queued bytes that no other connection shares. Live media is shared.
+    pub fn count_exclusive_bytes(&self) -> usize {
+        self.queues[Priority::Control as usize].byte_count
+            + self.queues[Priority::Bulk as usize].byte_count
+    }
+
     pub fn highest_priority(&self) -> Option<Priority> {
         PRIORITIES
             .into_iter()

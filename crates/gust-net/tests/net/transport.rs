@@ -7,7 +7,7 @@ use gust_net::server::ServerOptions;
 use gust_wire::{CloseReason, Contact, Input, Message, Priority, SessionMessage};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::probe::{ProbeServer, create_media_message, dial_contact, step_until};
+use crate::probe::{ProbeServer, TIMEOUT, create_media_message, dial_contact, step_until};
 
 const PING: Message = Message::Session(SessionMessage::Ping);
 
@@ -181,6 +181,57 @@ async fn full_control_queue_disconnects() {
 }
 
 #[tokio::test]
+async fn exceeded_queue_budget_disconnects_only_the_longest_queues() {
+    let server = ProbeServer::start(ServerOptions::default());
+    let (mut reader, _) = server.connect_client().await;
+    queue_parts(&server, 100, Priority::Bulk).await;
+    let mut stalled_clients = Vec::new();
+    for _ in 0..9 {
+        stalled_clients.push(server.connect_client().await);
+    }
+    server.wait_until(|probe| probe.inputs.len() == 10).await;
+    let message = create_media_message(65_536);
+    server
+        .update(move |probe| {
+            for _ in 0..480 {
+                probe.outbox.broadcast(
+                    probe.list_accepted()[1..].into(),
+                    message.clone(),
+                    Priority::Bulk,
+                );
+            }
+        })
+        .await;
+    server
+        .wait_until(|probe| probe.find_close_reason() == Some(CloseReason::QueueFull))
+        .await;
+    step_until(&mut reader, |probe| probe.messages.len() == 100).await;
+}
+
+#[tokio::test]
+async fn silent_peers_time_out_in_the_server_and_the_driver() {
+    let server = ProbeServer::start(ServerOptions::default());
+    let mut silent_client = tokio::net::TcpStream::connect(&*server.contact.address)
+        .await
+        .unwrap();
+    let silent_server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let (mut client, _) = dial_contact(
+        silent_server
+            .local_addr()
+            .unwrap()
+            .to_string()
+            .parse()
+            .unwrap(),
+    );
+    step_until(&mut client, |probe| {
+        probe.find_close_reason() == Some(CloseReason::ConnectFailed)
+    })
+    .await;
+    let read = tokio::time::timeout(TIMEOUT, silent_client.read(&mut [0])).await;
+    assert_eq!(read.unwrap().unwrap(), 0);
+}
+
+#[tokio::test]
 async fn egress_cap_limits_the_rate() {
     let options = ServerOptions {
         egress_bytes_per_second: Some(20 * 65_536),
@@ -263,7 +314,10 @@ async fn bytes_that_are_not_tls_close_only_their_connection() {
             .await
             .unwrap();
         stream.write_all(bytes).await.unwrap();
-        assert_eq!(stream.read(&mut [0; 64]).await.unwrap(), 0);
+        let mut response = Vec::new();
+        stream.read_to_end(&mut response).await.unwrap();
+        // Only a well-formed handshake record (type 22) is answered, by an alert (type 21).
+        assert_eq!(response.first(), (bytes[0] == 22).then_some(&21));
     }
     assert!(server.update(|probe| probe.inputs.is_empty()).await);
     server.connect_client().await;

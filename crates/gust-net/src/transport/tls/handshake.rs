@@ -84,20 +84,40 @@ impl Handshake {
             .take_if(|side| !side.common_state().is_handshaking());
         Ok(completed.map(Side::extract_keys).transpose()?)
     }
+
+    /// Returns the records that rustls queued when [`Self::handle_record`] failed.
+    pub fn take_alert(&mut self) -> Option<Vec<u8>> {
+        let mut side = self
+            .side
+            .take_if(|side| side.common_state().wants_write())?;
+        let mut output = Vec::new();
+        while side.common_state().wants_write() {
+            side.process_once(&mut self.retained, &mut output).ok()?;
+        }
+        Some(output)
+    }
 }
 
 impl Side {
     /// Runs rustls until it needs another record.
     fn advance(&mut self, input: &mut Vec<u8>, output: &mut Vec<u8>) -> Result<(), TransportError> {
         loop {
-            let progress = match self {
-                Self::Client(client) => apply_status(client.process_tls_records(input), output),
-                Self::Server(server) => apply_status(server.process_tls_records(input), output),
-            }?;
+            let progress = self.process_once(input, output)?;
             input.drain(..progress.discarded_bytes);
             if progress.is_blocked {
                 return Ok(());
             }
+        }
+    }
+
+    fn process_once(
+        &mut self,
+        input: &mut [u8],
+        output: &mut Vec<u8>,
+    ) -> Result<Progress, TransportError> {
+        match self {
+            Self::Client(client) => apply_status(client.process_tls_records(input), output),
+            Self::Server(server) => apply_status(server.process_tls_records(input), output),
         }
     }
 

@@ -225,3 +225,92 @@ impl TrafficKey {
         Nonce::assume_unique_for_key(nonce.0)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::super::{Handshake, build_client_config, build_relay_server_config};
+    use super::*;
+
+    /// Returns the client's and the server's record layer after an in-memory handshake.
+    fn create_pair() -> [RecordLayer; 2] {
+        let key = gust_log::fixtures::derive_key("relay", 0);
+        let mut flight = Vec::new();
+        let client = Handshake::connect(build_client_config(None), &mut flight).unwrap();
+        let mut sides = [
+            client,
+            Handshake::accept(build_relay_server_config(&key)).unwrap(),
+        ];
+        let mut layers = [None, None];
+        for index in [1, 0, 1] {
+            for record in split_records(&std::mem::take(&mut flight)) {
+                layers[index] = sides[index].handle_record(&record, &mut flight).unwrap();
+            }
+        }
+        layers.map(|layer| layer.unwrap().0)
+    }
+
+    fn split_records(mut bytes: &[u8]) -> Vec<Vec<u8>> {
+        std::iter::from_fn(|| Some(bytes.split_off(..measure_record(bytes).unwrap()?)?.to_vec()))
+            .collect()
+    }
+
+    #[test]
+    fn send_key_is_replaced_at_its_record_limit() {
+        let [mut client, mut server] = create_pair();
+        server.send_key.sequence = RECORDS_PER_KEY - 1;
+        client.receive_key.sequence = RECORDS_PER_KEY - 1;
+        let (expected, mut output) = (vec![7; 3 * MAX_PLAINTEXT_LENGTH], Vec::new());
+        server.seal(&expected, &mut output).unwrap();
+        let open_record = |mut record: Vec<u8>| client.open(&mut record).unwrap().to_vec();
+        let plaintext: Vec<_> = split_records(&output)
+            .into_iter()
+            .flat_map(open_record)
+            .collect();
+        assert_eq!(plaintext, expected);
+        assert_eq!(
+            (server.send_key.sequence, client.receive_key.sequence),
+            (2, 2)
+        );
+    }
+
+    #[test]
+    fn altered_and_replayed_records_are_rejected() {
+        let [mut client, mut server] = create_pair();
+        let mut record = Vec::new();
+        client.seal(b"frame", &mut record).unwrap();
+        for index in 0..record.len() {
+            let mut altered = record.clone();
+            altered[index] ^= 1;
+            assert!(server.open(&mut altered).is_err(), "byte {index}");
+            server.receive_key.sequence = 0;
+        }
+        assert_eq!(server.open(&mut record.clone()).unwrap(), b"frame");
+        assert!(server.open(&mut record).is_err());
+    }
+
+    #[test]
+    fn fragmented_key_update_is_followed() {
+        let [mut client, mut server] = create_pair();
+        let mut output = Vec::new();
+        for byte in KEY_UPDATE_HEADER.into_iter().chain([1]) {
+            client
+                .send_key
+                .seal(HANDSHAKE, &[byte], &mut output)
+                .unwrap();
+        }
+        client.send_key = TrafficKey::new(client.schedule.derive_send_secret().unwrap()).unwrap();
+        client.seal(b"frame", &mut output).unwrap();
+        assert!(
+            split_records(&output)
+                .iter_mut()
+                .all(|record| server.open(record).is_ok())
+        );
+        output.clear();
+        server.seal(b"frame", &mut output).unwrap();
+        assert_eq!(
+            split_records(&output).len(),
+            2,
+            "the requested update precedes the data"
+        );
+    }
+}
