@@ -22,8 +22,8 @@ use super::{CompareOptions, Load};
 const SETUP_TIMEOUT: Duration = Duration::from_secs(60);
 /// Time between the last join and the window, for backlogs and slow start to finish.
 const WARM_UP: Duration = Duration::from_secs(2);
-/// Viewers that may be joining at once.
-const JOIN_CONCURRENCY: u64 = 250;
+/// Viewers that may be joining at once: within the write loop's listen backlog of 128.
+const JOIN_CONCURRENCY: u64 = 120;
 
 /// The measurements of one run.
 #[derive(Clone, Copy, Debug)]

@@ -2,8 +2,9 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::mpsc::{self, Receiver, Sender, SyncSender, TryRecvError};
+use std::sync::mpsc::{self, Receiver, Sender, SyncSender, TryRecvError, TrySendError};
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 use gust_wire::{ConnectionId, Priority};
 use mio::Waker;
@@ -11,9 +12,11 @@ use mio::Waker;
 use super::worker::{WAKER_TOKEN, Worker, WorkerCommand, WorkerEvent};
 use crate::transport::OutgoingFrame;
 
-/// Event batches that one thread may have waiting. A full channel blocks the thread, which stops
-/// its reading: peers can send no faster than the node processes.
-const EVENT_BATCH_CAPACITY: usize = 256;
+/// Event batches that one thread may have waiting. While the channel is full the thread keeps
+/// writing but stops reading, so peers can send no faster than the node processes.
+const EVENT_BATCH_CAPACITY: usize = 32;
+/// Delay before a thread offers a batch to a full channel again.
+const EVENT_RETRY_DELAY: Duration = Duration::from_micros(200);
 
 type EventBatch = Vec<(ConnectionId, WorkerEvent)>;
 
@@ -217,8 +220,9 @@ fn run_worker(
     events: &SyncSender<EventBatch>,
     main_waker: &Waker,
 ) -> io::Result<()> {
+    let mut refused_batch = None;
     loop {
-        worker.wait_for_work(None)?;
+        worker.wait_for_work(refused_batch.as_ref().map(|_| Duration::ZERO))?;
         loop {
             match commands.try_recv() {
                 Ok(batch) => batch
@@ -228,10 +232,17 @@ fn run_worker(
                 Err(TryRecvError::Disconnected) => return Ok(()),
             }
         }
-        worker.read_connections();
-        let batch = worker.take_events();
-        if !batch.is_empty() && events.send(batch).is_ok() {
-            main_waker.wake()?;
+        let batch = refused_batch.take().unwrap_or_else(|| {
+            worker.read_connections();
+            worker.take_events()
+        });
+        if !batch.is_empty() {
+            if let Err(TrySendError::Full(batch)) = events.try_send(batch) {
+                refused_batch = Some(batch);
+                thread::sleep(EVENT_RETRY_DELAY);
+            } else {
+                main_waker.wake()?;
+            }
         }
         worker.write_connections();
     }

@@ -232,6 +232,35 @@ async fn silent_peers_time_out_in_the_server_and_the_driver() {
 }
 
 #[tokio::test]
+async fn worker_loses_no_message_while_the_node_is_busy() {
+    let server = ProbeServer::start(ServerOptions {
+        core_count: 2,
+        connections_per_thread: 0,
+        ..ServerOptions::default()
+    });
+    let (mut client, connection) = server.connect_client().await;
+    let expected: Vec<_> = (0..200)
+        .map(|index| create_media_message(60_000 + index))
+        .collect();
+    server
+        .server
+        .handle()
+        .submit_task(|_, _| std::thread::sleep(Duration::from_millis(500)));
+    for message in &expected {
+        client
+            .node_mut()
+            .outbox
+            .send(connection, message.clone(), Priority::Bulk);
+    }
+    tokio::spawn(async move { step_until(&mut client, |_| false).await });
+    server.wait_until(|probe| probe.messages.len() == 200).await;
+    assert_eq!(
+        server.update(|probe| probe.messages.clone()).await,
+        expected
+    );
+}
+
+#[tokio::test]
 async fn egress_cap_limits_the_rate() {
     let options = ServerOptions {
         egress_bytes_per_second: Some(20 * 65_536),

@@ -8,5 +8,6 @@ mod key_files;
 mod network;
 mod publish;
 mod storage;
+mod relay;
 mod video;
 mod watch;
