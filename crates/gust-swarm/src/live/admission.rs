@@ -18,11 +18,13 @@ const VIEWERS_PER_CARRIER: usize = 30;
 /// A carrier takes new viewers until the swarm is this many times too narrow for its rank.
 const CARRIER_HYSTERESIS: usize = 2;
 /// Share of the capacity up to which new viewers are admitted.
-pub(super) const NEW_VIEWER_PERCENT: u64 = 92;
+pub(super) const NEW_VIEWER_PERCENT: u64 = 95;
+/// The same if the viewer would be the only one here, and so costs the network two streams.
+const LONE_VIEWER_PERCENT: u64 = 85;
 /// The same for a standby viewer whose source has failed.
-const STANDBY_VIEWER_PERCENT: u64 = 97;
+const STANDBY_VIEWER_PERCENT: u64 = 99;
 /// The same for relays, each of which stands for many viewers. Their parts go first at a peak.
-const RELAY_PERCENT: u64 = 105;
+const RELAY_PERCENT: u64 = 103;
 /// Share of its capacity that a home gives to the viewers of one channel.
 const HOME_VIEWER_PERCENT: u64 = 25;
 
@@ -143,7 +145,16 @@ impl Channel {
                     && roster.len() >= get_tier_ranks(1).end
                     && rate * self.subscribers.group_size(Group::PushViewers) as u64
                         >= load.get_capacity_share(HOME_VIEWER_PERCENT);
-                fits_within(NEW_VIEWER_PERCENT) && !is_reserved
+                let is_lone = subscription.is_insisting
+                    && self
+                        .feed
+                        .as_ref()
+                        .is_none_or(|feed| feed.fetching_since.is_none());
+                fits_within(if is_lone {
+                    LONE_VIEWER_PERCENT
+                } else {
+                    NEW_VIEWER_PERCENT
+                }) && !is_reserved
             }
         };
         has_capacity.then_some(()).ok_or(ReferralReason::Full)

@@ -218,6 +218,7 @@ impl Carrier<'_> {
             .parts_from(first)
             .take_while(|part| part.header.position <= last)
         {
+            self.context.load.record_backlog(part.payload.len() as u64);
             self.context.outbox.send(
                 peer.connection,
                 LiveMessage::Part(part.to_part()),

@@ -1,5 +1,7 @@
 //! A relay's commitments against its bandwidth and memory.
 
+use std::time::Duration;
+
 use super::feed::Feed;
 use super::subscribers::{Group, Subscribers};
 
@@ -8,8 +10,8 @@ const DEFAULT_BYTES_PER_SECOND: u64 = 250_000;
 /// Five headers a second, with their framing.
 const HEADER_BYTES_PER_SECOND: u64 = 3000;
 
-/// How far a segment with a keyframe exceeds a channel's mean.
-const RATE_DEVIATION_PERCENT: u64 = 40;
+/// Half of what a segment with a keyframe adds to a channel's mean. Queues absorb the rest.
+const RATE_DEVIATION_PERCENT: u64 = 20;
 
 /// What one channel takes of a relay's resources.
 #[derive(Clone, Copy, Debug, Default)]
@@ -29,6 +31,8 @@ pub(crate) struct Load {
     pub total: Usage,
     /// The sum of the squares of the channels' rates.
     squared_rate_sum: u128,
+    /// Bytes of backlog sent in about the last second.
+    backlog_bytes: u64,
 }
 
 impl Usage {
@@ -55,6 +59,7 @@ impl Load {
             cache_byte_limit,
             total: Usage::default(),
             squared_rate_sum: 0,
+            backlog_bytes: 0,
         }
     }
 
@@ -72,6 +77,16 @@ impl Load {
         };
     }
 
+    /// Counts parts that a join or a repair sends on top of the live rate.
+    pub(super) fn record_backlog(&mut self, byte_count: u64) {
+        self.backlog_bytes += byte_count;
+    }
+
+    pub(super) fn decay_backlog(&mut self, elapsed: Duration) {
+        self.backlog_bytes =
+            self.backlog_bytes * 1000u64.saturating_sub(elapsed.as_millis() as u64) / 1000;
+    }
+
     /// Returns whether another `rate` keeps the peaks within `percent` of the capacity.
     pub(super) fn has_room(&self, rate: u64, percent: u64) -> bool {
         self.estimate_peak() + rate <= self.get_capacity_share(percent)
@@ -87,6 +102,7 @@ impl Load {
     /// Channels peak independently, so a relay with many needs less headroom than one with few.
     fn estimate_peak(&self) -> u64 {
         self.total.bytes_per_second
+            + self.backlog_bytes
             + self.squared_rate_sum.isqrt() as u64 * RATE_DEVIATION_PERCENT / 100
     }
 

@@ -111,7 +111,8 @@ impl Live {
     }
 
     /// Runs the periodic work that belongs to no channel.
-    pub fn handle_tick(&mut self, context: &mut Context) {
+    pub fn handle_tick(&mut self, context: &mut Context, interval: Duration) {
+        context.load.decay_backlog(interval);
         for connection in context
             .links
             .check_liveness(context.now.instant, &mut context.outbox)

@@ -290,7 +290,7 @@ impl Relay {
 
     fn handle_tick(&mut self) {
         let now = self.context.now.instant;
-        self.live.handle_tick(&mut self.context);
+        self.live.handle_tick(&mut self.context, TICK_INTERVAL);
         if let Some(percent) = self.context.peer_loads.poll_report(now, &self.context.load) {
             let connections = self
                 .sessions

@@ -4,7 +4,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use gust_log::RelayId;
-use gust_wire::{ConnectionId, Instant, LiveMessage, Message, SubscriptionMode, TokenBucket};
+use gust_wire::{
+    ArchiveMessage, ConnectionId, Instant, LiveMessage, Message, SubscriptionMode, TokenBucket,
+};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::live::Peer;
@@ -162,6 +164,7 @@ fn create_budget(rate: u64) -> TokenBucket {
 
 fn compute_cost(message: &Message) -> u64 {
     match message {
+        Message::Archive(ArchiveMessage::List { .. } | ArchiveMessage::Offer(_)) => REQUEST_COST,
         // The control plane and the archive apply their own limits, and say when they refuse.
         Message::Control(_) | Message::Archive(_) | Message::Live(LiveMessage::Unsubscribe(_)) => 0,
         Message::Live(
