@@ -101,11 +101,7 @@ impl PublisherClock {
         };
         let offered = Proof::new(now, challenged_at, statement);
         let gain_ms = current.get_upper_bound_ms(now) - offered.get_upper_bound_ms(now);
-        if now - current.challenged_at >= RENEWAL_INTERVAL {
-            gain_ms > -MAX_DIVERGENCE_MS
-        } else {
-            gain_ms >= MIN_IMPROVEMENT_MS
-        }
+        gain_ms >= MIN_IMPROVEMENT_MS || challenged_at - current.challenged_at >= RENEWAL_INTERVAL
     }
 
     /// Stores a verified `statement` that answers the nonce created at `challenged_at`.
@@ -115,10 +111,23 @@ impl PublisherClock {
         challenged_at: Instant,
         statement: &Delegated<FreshnessStatement>,
     ) {
+        let mut proof = Proof::new(now, challenged_at, statement);
+        // A renewal that is looser than the current bound confirms it.
+        if let Some(&current) = self.find_valid_proof(statement.broadcast)
+            && let publisher_time_ms = current.get_upper_bound_ms(challenged_at)
+            && (publisher_time_ms..publisher_time_ms + proof.round_trip_ms)
+                .contains(&proof.publisher_time_ms)
+        {
+            proof = Proof {
+                challenged_at,
+                publisher_time_ms,
+                ..current
+            };
+        }
         if self.proofs[0].is_some_and(|proof| proof.broadcast != statement.broadcast) {
             self.proofs[1] = self.proofs[0];
         }
-        self.proofs[0] = Some(Proof::new(now, challenged_at, statement));
+        self.proofs[0] = Some(proof);
     }
 
     /// Forgets the proofs of revoked keys: a thief can sign any time.

@@ -140,7 +140,15 @@ impl Session {
         events: &mut EventQueue,
     ) -> Result<(), Rejection> {
         let part = self.verifier.verify_part(part)?;
-        self.accept_header(now, index, &part.to_verified_header(), pool, events)?;
+        let result = self.accept_header(now, index, &part.to_verified_header(), pool, events);
+        if result == Err(Rejection::Replayed)
+            && pool.links[index].is_source()
+            && Some(part.header.position) < self.supply.first_position
+        {
+            self.supply.record_failure(&mut pool.links[index]);
+            self.wake_at = now.instant;
+        }
+        result?;
         let position = Some(part.header.position);
         let missing = self.timeline.get_first_missing();
         let frontier = self.timeline.get_frontier(now.instant);
@@ -201,7 +209,6 @@ impl Session {
             self.report_clock_offset(now, header.position.sequence, events);
         })?;
         if self.timeline.is_forgotten(header.position) {
-            self.supply.record_failure(&mut pool.links[index]);
             self.forward_old_header(now.instant, index, header, pool);
             return Err(Rejection::Replayed);
         }

@@ -244,6 +244,7 @@ impl Round<'_> {
                 .filter_links(|link| link.is_standby() && self.has_had_trial(link));
             let worst = standbys.max_by_key(|(_, link)| {
                 (
+                    !link.feed.has_head() || self.get_lateness(link) > MAX_STANDBY_LATENESS,
                     self.is_poor(link),
                     Some(link.origin) == source_origin,
                     self.get_lateness(link),

@@ -291,8 +291,14 @@ impl Session {
         let awaited = timeline
             .find_awaited(now)
             .filter(|_| !self.is_query && !timeline.is_rewinding());
-        let part_delay = awaited.map(|slot| now.instant - slot.seen_at.max(self.released_at));
-        match header_delay_ms.max(part_delay.unwrap_or_default().as_millis() as i64) {
+        // Fresh headers do not end a search: only released parts do.
+        let part_delay_ms = awaited.map_or(0, |slot| {
+            let waiting_from = timeline
+                .last_header()
+                .map_or(slot.seen_at, |_| self.released_at);
+            (now.instant - waiting_from).as_millis() as i64 - timeline.part_ms()
+        });
+        match header_delay_ms.max(part_delay_ms) {
             _ if head.flags.is_end && awaited.is_none() => Health::Healthy,
             _ if now.instant - self.proven_at >= PROOF_TIMEOUT => Health::Starved,
             STARVED_DELAY_MS.. => Health::Starved,

@@ -11,7 +11,9 @@ use super::timeline::Timeline;
 
 /// Time for the source to deliver a part after any relay has announced it.
 pub(super) const FAILOVER_TIMEOUT: Duration = Duration::from_millis(300);
-/// The same for a source that has announced nothing yet, and so has nothing in flight.
+/// A source that has sent nothing for longer than the longest part is probably gone.
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(1300);
+/// The timeout for a source that is silent or has announced nothing, and so has nothing in flight.
 const UNANSWERED_TIMEOUT: Duration = Duration::from_millis(80);
 /// Extra time for a source that is still delivering earlier parts, as after a large keyframe.
 const BURST_ALLOWANCE: Duration = Duration::from_millis(400);
@@ -118,7 +120,9 @@ impl Supply {
     /// Returns when the source fails unless it delivers the part announced at `announced_at`.
     pub fn get_deadline(&self, pool: &Pool, source: &Link, announced_at: Instant) -> Instant {
         let requested_at = source.feed.requested_at;
-        if !source.feed.has_head() {
+        let is_silent =
+            source.deadline.is_some() || announced_at - source.active_at > SILENCE_TIMEOUT;
+        if is_silent || !source.feed.has_head() {
             return announced_at.max(requested_at + source.round_trip()) + UNANSWERED_TIMEOUT;
         }
         // One round trip for the request, and two for TCP slow start.

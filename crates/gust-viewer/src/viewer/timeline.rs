@@ -10,6 +10,7 @@ use gust_wire::{Instant, Now};
 use super::clock::PublisherClock;
 use super::display::Display;
 use super::events::EventQueue;
+use super::state::RESUME_LIVE_LAG_MS;
 use super::window::{Slot, Window};
 use crate::{Gap, GapReason, Play, Playback, StartAt, ViewerEvent};
 
@@ -20,7 +21,7 @@ const FRESH_AGE_MS: std::ops::RangeInclusive<i64> = -5000..=4000;
 /// cannot start the session seconds behind.
 const MAX_ENTRY_AGE_MS: u64 = 1000;
 /// A player this far behind skips to the live edge before it stops being live.
-const SKIP_LAG_MS: i64 = 4400;
+const SKIP_AGE_MS: i64 = 4400;
 /// A skip must gain at least this much to be worth the discontinuity.
 const MIN_SKIP_GAIN_MS: i64 = 800;
 /// Media that a paced player holds during a rewind.
@@ -110,7 +111,7 @@ impl Timeline {
         let is_buffer_stale = !self.is_rewinding
             && header.flags.is_keyframe
             && queueing_ms >= MIN_SKIP_GAIN_MS
-            && lag_ms + queueing_ms > SKIP_LAG_MS;
+            && lag_ms + queueing_ms >= RESUME_LIVE_LAG_MS;
         if is_buffer_stale || skipped_from.is_some() || header.is_broadcast_start() {
             self.restart_display(events);
         }
@@ -180,12 +181,10 @@ impl Timeline {
             if now.instant - following.seen_at >= BROKEN_LINK_TIMEOUT {
                 self.skip_to(following.header.next_position(), GapReason::BrokenLink);
             }
-        } else if following.position != next || following.delivery.is_none() {
-            if let Some(start) = self.find_next_broadcast(now.instant, next, following) {
-                self.skip_to(start, GapReason::Restart);
-            } else if let Some(entry) = self.find_skip_target(now, next) {
-                self.skip_to(entry, GapReason::Late);
-            }
+        } else if let Some(start) = self.find_next_broadcast(now.instant, next, following) {
+            self.skip_to(start, GapReason::Restart);
+        } else if let Some(entry) = self.find_skip_target(now, next) {
+            self.skip_to(entry, GapReason::Late);
         }
         self.next
     }
@@ -287,7 +286,8 @@ impl Timeline {
     /// Returns the newest keyframe if a player has waited too long for `next`.
     fn find_skip_target(&self, now: Now, next: Position) -> Option<Position> {
         let last = self.last.as_ref()?;
-        let is_late = self.clock.estimate_age_ms(now, last) > SKIP_LAG_MS;
+        let expected = self.window.get_slot(next).map_or(last, |slot| &slot.header);
+        let is_late = self.clock.estimate_age_ms(now, expected) > SKIP_AGE_MS;
         if self.is_lossless() || !is_late {
             return None;
         }

@@ -130,6 +130,21 @@ fn hole_at_every_relay_is_repaired_without_downloading_later_parts_again() {
 }
 
 #[test]
+fn only_reachable_relay_is_kept_although_its_first_head_was_old() {
+    let mut harness = Harness::start_live(|config| config.playback = Playback::Paced);
+    let survivor = harness.list_subscribed(SubscriptionMode::Control)[0];
+    for (index, relay) in harness.relays.iter_mut().enumerate() {
+        relay.is_frozen = index != survivor;
+    }
+    harness.relays[survivor].feed_delay_ms = 9000;
+    harness.run_for(2600);
+    harness.relays[survivor].feed_delay_ms = 0;
+    harness.run_for(6000);
+    assert_uninterrupted(&harness);
+    assert!(harness.get_max_latency_ms(6000) <= 3200);
+}
+
+#[test]
 fn lure_does_not_capture_the_viewer() {
     let mut harness = Harness::new(12, |_| {});
     let roster: Vec<_> = harness
