@@ -189,7 +189,8 @@ impl Publisher {
         self.head = Some(header.clone());
         self.published_bytes += part.payload.len() as u64;
         self.spool.add_part(now, &part, &mut self.output);
-        self.delivery.add_part(now, part.clone());
+        self.delivery
+            .add_part(now, part.clone(), &self.homes, &mut self.output.outbox);
         self.output.emit_event(PublisherEvent::Published(part));
         self.send_parts(now);
     }

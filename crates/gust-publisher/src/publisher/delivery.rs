@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use gust_log::{HOME_COUNT, Link, Part, Position, RelayId, SignedHeader};
+use gust_log::{HOME_COUNT, Link, MAX_PART_LENGTH, Part, Position, RelayId, SignedHeader};
 use gust_wire::{ConnectionId, Instant, LiveMessage, Outbox, Priority};
 use smallvec::SmallVec;
 
@@ -122,7 +122,21 @@ pub(super) struct Delivery {
 }
 
 impl Delivery {
-    pub fn add_part(&mut self, now: Instant, part: Part) {
+    pub fn add_part(&mut self, now: Instant, part: Part, homes: &Homes, outbox: &mut Outbox) {
+        // A substitute stores nothing until this link has been the first to deliver a header, and a
+        // small payload would reach it sooner through the other homes.
+        if part.payload.len() < MAX_PART_LENGTH / 4 {
+            for home in homes
+                .iter_accepted()
+                .filter(|home| home.rank >= HOME_COUNT && !home.has_sent_receipt)
+            {
+                outbox.send(
+                    home.connection,
+                    LiveMessage::Header(part.header.clone()),
+                    Priority::Relay,
+                );
+            }
+        }
         self.entries.push_back(Entry {
             part,
             signed_at: now,

@@ -92,6 +92,7 @@ impl Publisher {
             Message::Archive(ArchiveMessage::Receipt(receipt)) => {
                 let copy_count = HOME_COUNT.min(self.discovery.directory.order().len());
                 let relay = home.relay.id();
+                home.has_sent_receipt = true;
                 self.spool.handle_receipt(
                     now.instant,
                     home,

@@ -76,6 +76,35 @@ fn a_faulty_push_home_costs_under_600_ms_and_no_byte() {
 }
 
 #[test]
+fn a_failover_on_an_uplink_of_twice_the_stream_does_not_cause_further_ones() {
+    for behaviour in [Behaviour::Silent, Behaviour::Withhold, Behaviour::Delay] {
+        let mut encoder = start_on_narrow_uplink();
+        encoder.network.uplink_bytes_per_second /= 3;
+        encoder
+            .network
+            .set_behaviour(encoder.list_push_homes(), behaviour);
+        encoder.stream_for(10);
+        let (latency_ms, copy_count) = measure_stream(&mut encoder, 10);
+        assert!(
+            latency_ms < 200 && copy_count < 1.1,
+            "{behaviour:?}: {latency_ms} ms, {copy_count} copies"
+        );
+        assert_eq!(encoder.list_push_homes().len(), 2);
+    }
+}
+
+#[test]
+fn the_substitutes_dialled_in_a_partition_are_closed_when_it_heals() {
+    let mut encoder = start_on_narrow_uplink();
+    encoder.network.set_behaviour(0..19, Behaviour::Silent);
+    assert!(measure_stream(&mut encoder, 8).0 < 2500);
+    encoder.network.set_behaviour(0..19, Behaviour::Honest);
+    assert!(measure_stream(&mut encoder, 8).0 < 1000);
+    assert!(encoder.network.connections.len() <= 8);
+    encoder.assert_lossless_finish();
+}
+
+#[test]
 fn the_push_finds_the_one_honest_home() {
     let mut encoder = start_on_narrow_uplink();
     encoder.network.set_behaviour(0..4, Behaviour::Withhold);

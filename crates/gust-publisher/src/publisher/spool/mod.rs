@@ -1,36 +1,25 @@
-//! Segments that await receipts, and offers of them to homes that lack them.
+//! Segments that await receipts.
+
+mod offers;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gust_log::{
-    ChannelId, HOME_COUNT, Link, Part, Rejection, SAVED_DOMAIN_COUNT, Signed, StorageReceipt,
-};
-use gust_wire::{ArchiveMessage, ConnectionId, Instant, Priority};
+use gust_log::{ChannelId, Link, Part, Rejection, SAVED_DOMAIN_COUNT, Signed, StorageReceipt};
+use gust_wire::Instant;
 
+use self::offers::Offer;
 use super::homes::{Home, Homes};
 use super::output::Output;
 use crate::directory::count_domains;
 use crate::{
-    AbandonReason, DiskRequest, DiskResponse, PublisherEvent, PublisherWarning, Receipt,
-    SpooledSegment,
+    AbandonReason, DiskRequest, PublisherEvent, PublisherWarning, Receipt, SpooledSegment,
 };
 
 /// Time for the homes to swap, store and acknowledge a segment that was delivered live.
 const RECEIPT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The streamer is told of a segment that is not saved after this long.
 const WARNING_DELAY: Duration = Duration::from_secs(5);
-/// Offers at once. Live delivery then keeps a third of the uplink.
-const MAX_OFFER_COUNT: usize = 2;
-/// Time for a receipt after an offer, in addition to its transfer at the next constant's rate.
-const OFFER_TIMEOUT: Duration = Duration::from_secs(2);
-const MIN_OFFER_BYTES_PER_MS: u64 = 250;
-/// A home gets no offer for this long after it failed to store a segment.
-const HOME_RETRY_DELAY: Duration = Duration::from_secs(3);
-/// Each failed offer delays a segment's next one by this much more, up to the next constant, so
-/// that a segment that every relay refuses does not block the others.
-const SEGMENT_RETRY_STEP: Duration = Duration::from_millis(100);
-const MAX_SEGMENT_RETRY_DELAY: Duration = Duration::from_secs(30);
 /// After this many refusals a stopping publisher does not wait for the segment.
 const MAX_REFUSAL_COUNT: u32 = 15;
 /// A saved segment that still lacks five receipts after this long is left to the relays' repair.
@@ -83,14 +72,6 @@ impl Segment {
             && (last == self.content.last
                 || is_truncated && last.position > self.content.last.position)
     }
-}
-
-#[derive(Clone, Copy, Debug)]
-struct Offer {
-    sequence: u64,
-    connection: ConnectionId,
-    deadline: Instant,
-    is_sent: bool,
 }
 
 /// The index of the spool. The parts themselves are on disk.
@@ -195,7 +176,7 @@ impl Spool {
     }
 
     /// Declares that the newest segment gets no more parts.
-    pub fn close_segment(&mut self, now: Instant) {
+    fn close_segment(&mut self, now: Instant) {
         if let Some(segment) = self.segments.values_mut().next_back() {
             segment.due_at.get_or_insert(now + RECEIPT_TIMEOUT);
         }
@@ -247,49 +228,6 @@ impl Spool {
         Ok(())
     }
 
-    pub fn handle_refusal(&mut self, now: Instant, home: &mut Home, sequence: u64) {
-        let is_offered = self
-            .offers
-            .iter()
-            .any(|offer| (offer.sequence, offer.connection) == (sequence, home.connection));
-        if let Some(segment) = self.segments.get_mut(&sequence) {
-            segment.refusal_count += u32::from(is_offered);
-            if is_offered {
-                self.fail_offer(now, home, sequence);
-            } else {
-                home.storage_failed_at = Some(now);
-            }
-        }
-    }
-
-    /// Sends a segment that was read from disk to the homes that it is offered to.
-    pub fn handle_disk_response(&mut self, response: DiskResponse, output: &mut Output) {
-        let DiskResponse { sequence, parts } = response;
-        let Some(segment) = self.segments.get(&sequence) else {
-            return;
-        };
-        let last = segment.content.last;
-        if parts.last().map(|part| part.header.link()) != Some(last) {
-            return self.abandon_segment(sequence, AbandonReason::Unreadable, output);
-        }
-        for offer in self
-            .offers
-            .iter_mut()
-            .filter(|offer| offer.sequence == sequence && !offer.is_sent)
-        {
-            offer.is_sent = true;
-            for part in &parts {
-                let message = ArchiveMessage::Store {
-                    part: part.clone(),
-                    is_final: part.header.position == last.position,
-                };
-                output
-                    .outbox
-                    .send(offer.connection, message, Priority::Bulk);
-            }
-        }
-    }
-
     /// Relays refuse the segments of revoked keys.
     pub fn remove_revoked(&mut self, floor: u64, output: &mut Output) {
         for sequence in self.select_sequences(|segment| segment.content.key_serial < floor) {
@@ -305,13 +243,7 @@ impl Spool {
 
     /// Runs the timers of segments and offers.
     pub fn handle_tick(&mut self, now: Instant, homes: &mut Homes, output: &mut Output) {
-        self.offers
-            .retain(|offer| homes.get(offer.connection).is_some());
-        while let Some(&offer) = self.offers.iter().find(|offer| offer.deadline <= now)
-            && let Some(home) = homes.get_mut(offer.connection)
-        {
-            self.fail_offer(now, home, offer.sequence);
-        }
+        self.expire_offers(now, homes);
         self.mark_overdue(now, homes, output);
         for sequence in self.select_sequences(|segment| {
             segment.is_saved && segment.is_overdue_by(now, MAX_SAVED_AGE)
@@ -326,39 +258,6 @@ impl Spool {
             output.emit_warning(PublisherWarning::NotSaved { sequence });
         }
         self.has_warned = late.is_some();
-    }
-
-    /// Starts offers, first those that add a domain to an unsaved segment, oldest first.
-    pub fn start_offers(&mut self, now: Instant, homes: &Homes, output: &mut Output) {
-        // Only a fifth receipt frees space, so a filling spool completes its oldest segments first.
-        let has_space = self.byte_count <= self.max_bytes / 2;
-        for needs_domain in [has_space, !has_space] {
-            for (&sequence, segment) in &self.segments {
-                if !segment.is_overdue || now < segment.retry_at || needs_domain && segment.is_saved
-                {
-                    continue;
-                }
-                let initial_count = self.offers.len();
-                while self.offers.len() < MAX_OFFER_COUNT
-                    && let Some(connection) = self.choose_home(now, segment, homes, needs_domain)
-                {
-                    let transfer_time =
-                        Duration::from_millis(segment.content.byte_count / MIN_OFFER_BYTES_PER_MS);
-                    self.offers.push(Offer {
-                        sequence,
-                        connection,
-                        deadline: now + OFFER_TIMEOUT + transfer_time,
-                        is_sent: false,
-                    });
-                }
-                if self.offers.len() > initial_count {
-                    output.request_disk(DiskRequest::ReadSegment(sequence));
-                }
-                if self.offers.len() == MAX_OFFER_COUNT {
-                    return;
-                }
-            }
-        }
     }
 
     /// Makes room by removing saved segments that are gaining no further copy, then segments that
@@ -412,71 +311,6 @@ impl Spool {
                     home.storage_failed_at = Some(now);
                 }
             }
-        }
-    }
-
-    /// Homes that failed an offer since the segment became due come last, so each gets a turn.
-    fn choose_home(
-        &self,
-        now: Instant,
-        segment: &Segment,
-        homes: &Homes,
-        needs_domain: bool,
-    ) -> Option<ConnectionId> {
-        let sequence = segment.content.last.position.sequence;
-        let offered = self
-            .offers
-            .iter()
-            .filter(|offer| offer.sequence == sequence)
-            .filter_map(|offer| homes.get(offer.connection));
-        let domains = segment
-            .receipts
-            .iter()
-            .map(|receipt| &receipt.domain)
-            .chain(offered.map(|home| home.relay.domain()));
-        let is_satisfied = if needs_domain {
-            count_domains(domains.clone()) >= SAVED_DOMAIN_COUNT
-        } else {
-            domains.clone().count() >= HOME_COUNT
-        };
-        if is_satisfied {
-            return None;
-        }
-        homes
-            .iter_responsive(now)
-            .filter(|home| now >= home.next_offer_at && !segment.is_held_by(home))
-            .filter(|home| {
-                self.offers
-                    .iter()
-                    .all(|offer| offer.connection != home.connection)
-            })
-            .filter(|home| {
-                !needs_domain || domains.clone().all(|domain| domain != home.relay.domain())
-            })
-            .min_by_key(|home| {
-                (
-                    home.next_offer_at.max(segment.due_at.unwrap_or(now)),
-                    !home.is_storing(now),
-                    home.rank,
-                )
-            })
-            .map(|home| home.connection)
-    }
-
-    fn fail_offer(&mut self, now: Instant, home: &mut Home, sequence: u64) {
-        self.offers
-            .retain(|offer| offer.connection != home.connection);
-        let Some(segment) = self.segments.get_mut(&sequence) else {
-            return;
-        };
-        segment.failure_count += 1;
-        segment.retry_at =
-            now + (SEGMENT_RETRY_STEP * segment.failure_count).min(MAX_SEGMENT_RETRY_DELAY);
-        home.next_offer_at = now;
-        // Beyond this count the segment is the likelier cause.
-        if segment.failure_count as usize <= HOME_COUNT {
-            home.storage_failed_at = Some(now);
-            home.next_offer_at = now + HOME_RETRY_DELAY;
         }
     }
 

@@ -1,0 +1,185 @@
+//! Offers of overdue segments to the homes that lack them.
+
+use std::time::Duration;
+
+use gust_log::{HOME_COUNT, SAVED_DOMAIN_COUNT};
+use gust_wire::{ArchiveMessage, ConnectionId, Instant, Priority};
+
+use super::{Segment, Spool};
+use crate::directory::count_domains;
+use crate::publisher::homes::{Home, Homes};
+use crate::publisher::output::Output;
+use crate::{AbandonReason, DiskRequest, DiskResponse};
+
+/// Offers at once. Live delivery then keeps a third of the uplink.
+const MAX_OFFER_COUNT: usize = 2;
+/// Time for a receipt after an offer, in addition to its transfer at the next constant's rate.
+const OFFER_TIMEOUT: Duration = Duration::from_secs(2);
+const MIN_OFFER_BYTES_PER_MS: u64 = 250;
+/// A home gets no offer for this long after it failed to store a segment.
+const HOME_RETRY_DELAY: Duration = Duration::from_secs(3);
+/// Each failed offer delays a segment's next one by this much more, up to the next constant, so
+/// that a segment that every relay refuses does not block the others.
+const SEGMENT_RETRY_STEP: Duration = Duration::from_millis(100);
+const MAX_SEGMENT_RETRY_DELAY: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Offer {
+    pub sequence: u64,
+    pub connection: ConnectionId,
+    deadline: Instant,
+    is_sent: bool,
+}
+
+impl Spool {
+    /// Starts offers, first those that add a domain to an unsaved segment, oldest first.
+    pub fn start_offers(&mut self, now: Instant, homes: &Homes, output: &mut Output) {
+        // Only a fifth receipt frees space, so a filling spool completes its oldest segments first.
+        let has_space = self.byte_count <= self.max_bytes / 2;
+        for needs_domain in [has_space, !has_space] {
+            for (&sequence, segment) in &self.segments {
+                if !segment.is_overdue || now < segment.retry_at || needs_domain && segment.is_saved
+                {
+                    continue;
+                }
+                let initial_count = self.offers.len();
+                while self.offers.len() < MAX_OFFER_COUNT
+                    && let Some(connection) = self.choose_home(now, segment, homes, needs_domain)
+                {
+                    let transfer_time =
+                        Duration::from_millis(segment.content.byte_count / MIN_OFFER_BYTES_PER_MS);
+                    self.offers.push(Offer {
+                        sequence,
+                        connection,
+                        deadline: now + OFFER_TIMEOUT + transfer_time,
+                        is_sent: false,
+                    });
+                }
+                if self.offers.len() > initial_count {
+                    output.request_disk(DiskRequest::ReadSegment(sequence));
+                }
+                if self.offers.len() == MAX_OFFER_COUNT {
+                    return;
+                }
+            }
+        }
+    }
+
+    pub fn handle_refusal(&mut self, now: Instant, home: &mut Home, sequence: u64) {
+        let is_offered = self
+            .offers
+            .iter()
+            .any(|offer| (offer.sequence, offer.connection) == (sequence, home.connection));
+        if let Some(segment) = self.segments.get_mut(&sequence) {
+            segment.refusal_count += u32::from(is_offered);
+            if is_offered {
+                self.fail_offer(now, home, sequence);
+            } else {
+                home.storage_failed_at = Some(now);
+            }
+        }
+    }
+
+    /// Sends a segment that was read from disk to the homes that it is offered to.
+    pub fn handle_disk_response(&mut self, response: DiskResponse, output: &mut Output) {
+        let DiskResponse { sequence, parts } = response;
+        let Some(segment) = self.segments.get(&sequence) else {
+            return;
+        };
+        let last = segment.content.last;
+        if parts.last().map(|part| part.header.link()) != Some(last) {
+            return self.abandon_segment(sequence, AbandonReason::Unreadable, output);
+        }
+        for offer in self
+            .offers
+            .iter_mut()
+            .filter(|offer| offer.sequence == sequence && !offer.is_sent)
+        {
+            offer.is_sent = true;
+            for part in &parts {
+                let message = ArchiveMessage::Store {
+                    part: part.clone(),
+                    is_final: part.header.position == last.position,
+                };
+                output
+                    .outbox
+                    .send(offer.connection, message, Priority::Bulk);
+            }
+        }
+    }
+
+    pub(super) fn expire_offers(&mut self, now: Instant, homes: &mut Homes) {
+        self.offers
+            .retain(|offer| homes.get(offer.connection).is_some());
+        while let Some(&offer) = self.offers.iter().find(|offer| offer.deadline <= now)
+            && let Some(home) = homes.get_mut(offer.connection)
+        {
+            self.fail_offer(now, home, offer.sequence);
+        }
+    }
+
+    /// Homes that failed an offer since the segment became due come last, so each gets a turn.
+    fn choose_home(
+        &self,
+        now: Instant,
+        segment: &Segment,
+        homes: &Homes,
+        needs_domain: bool,
+    ) -> Option<ConnectionId> {
+        let sequence = segment.content.last.position.sequence;
+        let offered = self
+            .offers
+            .iter()
+            .filter(|offer| offer.sequence == sequence)
+            .filter_map(|offer| homes.get(offer.connection));
+        let domains = segment
+            .receipts
+            .iter()
+            .map(|receipt| &receipt.domain)
+            .chain(offered.map(|home| home.relay.domain()));
+        let is_satisfied = if needs_domain {
+            count_domains(domains.clone()) >= SAVED_DOMAIN_COUNT
+        } else {
+            domains.clone().count() >= HOME_COUNT
+        };
+        if is_satisfied {
+            return None;
+        }
+        homes
+            .iter_responsive(now)
+            .filter(|home| now >= home.next_offer_at && !segment.is_held_by(home))
+            .filter(|home| {
+                self.offers
+                    .iter()
+                    .all(|offer| offer.connection != home.connection)
+            })
+            .filter(|home| {
+                !needs_domain || domains.clone().all(|domain| domain != home.relay.domain())
+            })
+            .min_by_key(|home| {
+                (
+                    home.next_offer_at.max(segment.due_at.unwrap_or(now)),
+                    !home.is_storing(now),
+                    home.rank,
+                )
+            })
+            .map(|home| home.connection)
+    }
+
+    fn fail_offer(&mut self, now: Instant, home: &mut Home, sequence: u64) {
+        self.offers
+            .retain(|offer| offer.connection != home.connection);
+        let Some(segment) = self.segments.get_mut(&sequence) else {
+            return;
+        };
+        segment.failure_count += 1;
+        segment.retry_at =
+            now + (SEGMENT_RETRY_STEP * segment.failure_count).min(MAX_SEGMENT_RETRY_DELAY);
+        home.next_offer_at = now;
+        // Beyond this count the segment is the likelier cause.
+        if segment.failure_count as usize <= HOME_COUNT {
+            home.storage_failed_at = Some(now);
+            home.next_offer_at = now + HOME_RETRY_DELAY;
+        }
+    }
+}
