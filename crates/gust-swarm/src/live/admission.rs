@@ -14,7 +14,7 @@ use crate::relay::Context;
 /// audience.
 const SUBSCRIPTIONS_PER_VIEWER: usize = 5;
 /// Viewers for each relay that carries a channel. Relay-to-relay traffic is about its inverse.
-const VIEWERS_PER_CARRIER: usize = 30;
+pub(super) const VIEWERS_PER_CARRIER: usize = 30;
 /// A carrier takes new viewers until the swarm is this many times too narrow for its rank.
 const CARRIER_HYSTERESIS: usize = 2;
 /// Share of the capacity up to which new viewers are admitted.
@@ -51,15 +51,20 @@ impl Channel {
             role == Role::Viewer && !subscription.is_insisting,
             |previous| previous.is_sampled,
         );
+        let subscriber = Subscriber {
+            role,
+            mode,
+            is_sampled,
+            is_browser: subscription.is_browser,
+        };
         if previous.is_none() {
             context.send_channel_records(peer.connection, channel);
             self.subscribers.insert(
                 now,
                 peer.connection,
                 Subscriber {
-                    role,
-                    is_sampled,
                     mode: SubscriptionMode::Control,
+                    ..subscriber
                 },
             );
         }
@@ -69,15 +74,7 @@ impl Channel {
         {
             return self.refer_subscriber(context, peer, reason, subscription.is_browser);
         }
-        self.subscribers.insert(
-            now,
-            peer.connection,
-            Subscriber {
-                role,
-                mode,
-                is_sampled,
-            },
-        );
+        self.subscribers.insert(now, peer.connection, subscriber);
         let head = self
             .feed
             .as_ref()
@@ -160,7 +157,8 @@ impl Channel {
         has_capacity.then_some(()).ok_or(ReferralReason::Full)
     }
 
-    fn is_in_swarm(&mut self, context: &Context) -> bool {
+    /// Returns whether the audience calls for this relay to carry the channel.
+    pub fn is_in_swarm(&mut self, context: &Context) -> bool {
         let feed = self.feed.as_deref();
         if feed.is_some_and(|feed| feed.has_publisher() || feed.expected_viewers.is_some()) {
             return true;

@@ -40,6 +40,16 @@ impl Channel {
         Usage::measure(&self.subscribers, self.feed.as_deref())
     }
 
+    pub fn handle_timeout(&mut self, context: &mut Context) {
+        if self
+            .get_carrier(context)
+            .is_some_and(|mut carrier| !carrier.handle_timeout())
+        {
+            self.feed = None;
+        }
+        self.regroup_viewers(context);
+    }
+
     /// Returns the carrier, if the channel has a feed.
     pub fn get_carrier<'a>(&'a mut self, context: &'a mut Context) -> Option<Carrier<'a>> {
         self.feed.is_some().then(|| self.start_carrying(context))

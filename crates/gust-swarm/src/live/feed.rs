@@ -47,6 +47,8 @@ pub(super) struct Feed {
     pub announced: Option<Position>,
     /// The measured media rate.
     pub bytes_per_second: Option<u64>,
+    /// When the need to regroup was last checked.
+    pub regrouped_at: Instant,
     /// When the timers next run.
     pub wake_at: Instant,
     reviewed_at: Instant,
@@ -82,6 +84,7 @@ impl Feed {
             expected_viewers: None,
             bytes_per_second: None,
             wake_at: now + REVIEW_INTERVAL,
+            regrouped_at: now,
             reviewed_at: now,
             measured_at: now,
             needed_at: now,

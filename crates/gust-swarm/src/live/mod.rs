@@ -100,11 +100,8 @@ impl Live {
                     .timer_at
                     .take_if(|timer_at| *timer_at == deadline)
                     .is_some()
-                    && channel
-                        .get_carrier(context)
-                        .is_some_and(|mut carrier| !carrier.handle_timeout())
                 {
-                    channel.feed = None;
+                    channel.handle_timeout(context);
                 }
             });
         }

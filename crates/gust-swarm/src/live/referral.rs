@@ -1,18 +1,22 @@
 //! Chooses the relays to which a viewer is sent.
 
+use std::time::Duration;
+
 use gust_log::{Advertisement, HOME_COUNT};
 use gust_wire::{LiveMessage, ReferralReason, SubscriptionMode};
 
-use super::admission::compute_swarm_width;
+use super::admission::{VIEWERS_PER_CARRIER, compute_swarm_width};
 use super::channel::Channel;
 use super::placement::MAX_REACH;
-use super::subscribers::{Peer, Role, Subscriber};
+use super::subscribers::{Group, Peer, Role, Subscriber};
 use crate::relay::Context;
 
 /// Relays named in a referral. Each costs about 250 bytes.
 const REFERRAL_SIZE: usize = 3;
 /// Most ranks that are examined in one draw.
 const MAX_SAMPLE_SIZE: usize = 128;
+/// Period of the advice to regroup. A viewer moves its source and its standby one at a time.
+const REGROUP_INTERVAL: Duration = Duration::from_secs(5);
 
 impl Channel {
     /// Sends a referral, and leaves the subscription in `Control` mode.
@@ -39,6 +43,7 @@ impl Channel {
                 role,
                 mode: SubscriptionMode::Control,
                 is_sampled,
+                is_browser,
             },
         );
         context.stats.referrals_total += u64::from(reason == ReferralReason::NotCarried);
@@ -58,8 +63,40 @@ impl Channel {
         );
     }
 
+    /// Advises the few viewers that a shrunken audience has left here to move to lower ranks.
+    pub fn regroup_viewers(&mut self, context: &mut Context) {
+        let now = context.now.instant;
+        let Some(feed) = self
+            .feed
+            .as_mut()
+            .filter(|feed| now - feed.regrouped_at >= REGROUP_INTERVAL)
+        else {
+            return;
+        };
+        feed.regrouped_at = now;
+        if !self.subscribers.has_shrunk()
+            || self.subscribers.group_size(Group::PushViewers) >= VIEWERS_PER_CARRIER / 2
+            || self.is_in_swarm(context)
+        {
+            return;
+        }
+        let viewers = self.subscribers.iter().filter(|(_, subscriber)| {
+            subscriber.role == Role::Viewer && subscriber.receives_media()
+        });
+        for (connection, viewer) in viewers.collect::<Vec<_>>() {
+            let relays = self.choose_relays(context, ReferralReason::NotCarried, viewer.is_browser);
+            context.outbox.send_control(
+                connection,
+                LiveMessage::Regroup {
+                    channel: self.id,
+                    relays,
+                },
+            );
+        }
+    }
+
     /// Draws from the swarm, and widens it until enough relays are eligible.
-    pub fn choose_relays(
+    fn choose_relays(
         &mut self,
         context: &mut Context,
         reason: ReferralReason,

@@ -13,6 +13,8 @@ const SURGE_PERIOD: Duration = Duration::from_secs(2);
 const ORDINARY_ARRIVAL_COUNT: usize = 2;
 /// A surge is expected to continue for this many periods: a raid lasts about 10 s.
 const SURGE_PERIOD_COUNT: usize = 5;
+/// An audience has shrunk once it is this many times smaller than its peak.
+const SHRINK_FACTOR: u32 = 3;
 
 type Recipients = Arc<[ConnectionId]>;
 
@@ -39,6 +41,7 @@ pub(super) struct Subscriber {
     pub mode: SubscriptionMode,
     /// The viewer chose this relay at random. One that was referred says nothing about the audience.
     pub is_sampled: bool,
+    pub is_browser: bool,
 }
 
 /// The recipients of one broadcast.
@@ -56,6 +59,7 @@ pub(super) struct Subscribers {
     cached_groups: Option<Box<[Option<Recipients>; 3]>>,
     group_sizes: [u32; 3],
     viewer_count: u32,
+    peak_viewer_count: u32,
     demand_count: u32,
     /// Viewer arrivals in the previous and the current surge period.
     arrival_counts: [u32; 2],
@@ -121,6 +125,11 @@ impl Subscribers {
                 * SURGE_PERIOD_COUNT
     }
 
+    /// Returns whether the sample has fallen too far from its peak for chance.
+    pub fn has_shrunk(&self) -> bool {
+        (self.viewer_count + 2) * SHRINK_FACTOR <= self.peak_viewer_count
+    }
+
     /// Creates or replaces a subscription.
     pub fn insert(&mut self, now: Instant, connection: ConnectionId, subscriber: Subscriber) {
         match self.entries.insert(connection, subscriber) {
@@ -133,6 +142,7 @@ impl Subscribers {
             None => {}
         }
         self.update_counts(subscriber, 1);
+        self.peak_viewer_count = self.peak_viewer_count.max(self.viewer_count);
     }
 
     pub fn remove(&mut self, connection: ConnectionId) {

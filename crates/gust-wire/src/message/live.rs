@@ -28,7 +28,7 @@ pub enum LiveMessage {
     },
     /// A part: pushed, requested, or sent by a publisher.
     Part(Part),
-    /// Announces a part that the sender can supply.
+    /// Announces that the sender holds or can fetch this part and those before it.
     Header(SignedHeader),
     /// Requests an inclusive range from the sender's memory. Answered by `Part`s, and by
     /// `Unavailable` if `first` is not held.
@@ -62,6 +62,11 @@ pub enum LiveMessage {
     },
     /// A raid notice, sent to the homes and from there to every subscriber.
     Raid(Delegated<RaidNotice>),
+    /// Advises a viewer to move to `relays`, since the audience has shrunk. The subscription continues.
+    Regroup {
+        channel: ChannelId,
+        relays: Vec<Advertisement>,
+    },
 }
 
 /// A standing request.
@@ -71,7 +76,8 @@ pub struct Subscription {
     pub mode: SubscriptionMode,
     /// Where `Push` starts.
     pub start: Start,
-    /// The subscriber cannot use a referral, so a relay with capacity fetches the channel for it.
+    /// The subscriber was referred here or cannot use a referral, so a relay with capacity fetches
+    /// the channel for it. A relay that does not insist gets only what the other carries anyway.
     pub is_insisting: bool,
     /// Referrals must name relays that browsers can reach.
     pub is_browser: bool,
@@ -118,6 +124,7 @@ impl LiveMessage {
             | Self::Unsubscribe(channel)
             | Self::Subscribed { channel, .. }
             | Self::Referral { channel, .. }
+            | Self::Regroup { channel, .. }
             | Self::GetParts { channel, .. }
             | Self::Unavailable { channel, .. }
             | Self::GetHeader { channel, .. }

@@ -3,7 +3,8 @@ use std::time::Duration;
 use gust_log::fixtures::derive_key;
 use gust_log::{ChannelId, RaidNotice};
 use gust_wire::{
-    IngestMessage, LiveMessage, ReferralReason, SessionMessage, Start, SubscriptionMode,
+    IngestMessage, LiveMessage, ReferralReason, SessionMessage, Start, Subscription,
+    SubscriptionMode,
 };
 
 use super::network::{Client, FIRST_SEQUENCE, TestNetwork};
@@ -156,5 +157,71 @@ fn raid_notice_reaches_each_viewer_once_and_warms_the_target() {
             .channel_stats()
             .iter()
             .any(|stats| stats.channel == target)
+    );
+}
+
+#[test]
+fn viewer_left_over_from_a_large_audience_is_advised_to_regroup_and_still_served() {
+    let mut network = TestNetwork::new(30);
+    let mut encoder = network.add_encoder(0..5, 0);
+    let mut viewers: Vec<_> = (0..60).map(|_| ask_relay(&mut network, 20)).collect();
+    let remaining = viewers.pop().unwrap();
+    let is_advised = |network: &TestNetwork| {
+        network.get_live_messages(remaining).any(
+            |message| matches!(message, LiveMessage::Regroup { relays, .. } if !relays.is_empty()),
+        )
+    };
+    network.stream_for(&mut encoder, 8);
+    assert!(!is_advised(&network));
+    for viewer in viewers {
+        network.close_client(viewer);
+    }
+    network.stream_for(&mut encoder, 6);
+    assert!(is_advised(&network));
+    network.assert_received(remaining, &encoder.parts);
+}
+
+#[test]
+fn standby_costs_no_payload_until_it_becomes_a_source() {
+    let mut network = TestNetwork::new(12);
+    let mut encoder = network.add_encoder(0..5, 0);
+    let viewer = network.subscribe_client(11, SubscriptionMode::Headers, Start::Keyframe, true);
+    network.stream_for(&mut encoder, 4);
+    assert_eq!(network.relays[11].stats().parts_total, 0);
+    assert_eq!(
+        network.get_live_messages(viewer).last(),
+        Some(&LiveMessage::Header(encoder.parts[19].header.clone()))
+    );
+    let start = Start::Position(encoder.parts[17].header.position);
+    network.send_message(
+        viewer,
+        LiveMessage::Subscribe(Subscription {
+            channel: network.channel,
+            mode: SubscriptionMode::Push,
+            start,
+            is_insisting: true,
+            is_browser: false,
+        }),
+    );
+    network.stream_for(&mut encoder, 2);
+    network.assert_received(viewer, &encoder.parts[17..]);
+}
+
+#[test]
+fn referred_viewers_do_not_widen_the_swarm() {
+    let mut network = TestNetwork::new(40);
+    let mut encoder = network.add_encoder(0..5, 0);
+    for _ in 0..200 {
+        network.add_viewer(30);
+    }
+    let viewer = ask_relay(&mut network, 30);
+    network.stream_for(&mut encoder, 1);
+    assert!(
+        network
+            .get_referral(viewer)
+            .unwrap()
+            .1
+            .iter()
+            .all(|&rank| rank < 5)
     );
 }
