@@ -12,6 +12,8 @@ const TOLERANCE = 0.3;
 /** Rate changes of this size are hard to notice, since browsers preserve the pitch. */
 const FAST_RATE = 1.1;
 const SLOW_RATE = 0.9;
+/** Noticeable, so it is used only while the buffer is over twice the target. */
+const CATCH_UP_RATE = 1.3;
 
 /** Chooses how much media to buffer ahead of the playhead, and the rate that converges on it. */
 export class LatencyController {
@@ -40,7 +42,8 @@ export class LatencyController {
     this.#averageSeconds += weight * (bufferedSeconds - this.#averageSeconds);
 
     const error = this.#averageSeconds / this.#targetSeconds - 1;
-    if (error > TOLERANCE) this.#rate = FAST_RATE;
+    if (error > 1) this.#rate = CATCH_UP_RATE;
+    else if (error > TOLERANCE) this.#rate = FAST_RATE;
     else if (error < -TOLERANCE) this.#rate = SLOW_RATE;
     else if (Math.sign(error) !== Math.sign(this.#rate - 1)) this.#rate = 1;
     return this.#rate;

@@ -53,8 +53,7 @@ export class GustPlayerElement extends HTMLElement {
       await loadVerifier();
       if (!signal.aborted) this.#startPlayer(link, signal);
     } catch (error) {
-      const warning = error instanceof Error ? error.message : String(error);
-      if (!signal.aborted) this.#setStatus({ state: "error", warning });
+      if (!signal.aborted) this.#handleFailure(error);
     }
   }
 
@@ -64,12 +63,27 @@ export class GustPlayerElement extends HTMLElement {
       handleRaid: () => this.dispatchEvent(new Event("raid")),
     });
     this.#player = player;
-    const updateStatus = () => this.#setStatus(player.updateStatus());
+    const updateStatus = () => {
+      try {
+        this.#setStatus(player.updateStatus());
+      } catch (error) {
+        this.#handleFailure(error);
+      }
+    };
     const timer = setInterval(updateStatus, UPDATE_INTERVAL_MS);
     signal.addEventListener("abort", () => clearInterval(timer));
     // A tab that was hidden must not be painted with the state that it had before.
     document.addEventListener("visibilitychange", updateStatus, { signal });
     updateStatus();
+  }
+
+  /** A failed verifier must not leave its last state on display. */
+  #handleFailure(error: unknown): void {
+    this.#stopPlayer();
+    this.#setStatus({
+      state: "error",
+      warning: error instanceof Error ? error.message : String(error),
+    });
   }
 
   #stopPlayer(): void {

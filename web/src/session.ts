@@ -9,6 +9,9 @@ interface Connection {
   pendingFrames?: Uint8Array<ArrayBuffer>[];
 }
 
+/** Above the frame limit. A longer message is truncated, so it cannot exhaust wasm memory. */
+const MAX_MESSAGE_SIZE = 1 << 20;
+
 let wasmLoad: Promise<unknown> | undefined;
 
 /** Loads the verifier from the directory of this script. */
@@ -49,10 +52,10 @@ export class Session {
     }
   }
 
+  /** The garbage collector frees the viewer. `free` would throw after a wasm trap. */
   close(): void {
     this.#isClosed = true;
     for (const id of this.#connections.keys()) this.#closeConnection(id);
-    this.#viewer.free();
   }
 
   #openConnection(id: number, url: string, protocol: string): void {
@@ -75,7 +78,7 @@ export class Session {
     socket.onmessage = ({ data }) => {
       // A text message becomes an empty frame, which the viewer rejects.
       const frame = data instanceof ArrayBuffer ? new Uint8Array(data) : new Uint8Array();
-      this.updateViewer((viewer) => viewer.handleMessage(id, frame));
+      this.updateViewer((viewer) => viewer.handleMessage(id, frame.subarray(0, MAX_MESSAGE_SIZE)));
     };
     socket.onclose = () => {
       this.#connections.delete(id);

@@ -69,6 +69,10 @@ export class View {
     if (state !== previous?.state) this.#host.setAttribute("state", state);
     if (status.channel !== previous?.channel) this.#renderIdentity(status.channel ?? "");
     if (status.proof !== previous?.proof) this.#renderProof(status.proof);
+    this.#setText("label", STATE_TEXTS[state].label);
+    this.#setText("gaps", gapCount === 0 ? "" : gapCount === 1 ? "1 gap" : `${gapCount} gaps`);
+    this.#renderOverlay(status);
+    this.#renderControls(status);
     if (
       state !== previous?.state ||
       performance.now() - this.#delayRenderedAtMs > DELAY_REFRESH_INTERVAL_MS
@@ -76,10 +80,6 @@ export class View {
       this.#delayRenderedAtMs = performance.now();
       this.#setText("delay", formatDelay(status));
     }
-    this.#setText("label", STATE_TEXTS[state].label);
-    this.#setText("gaps", gapCount === 0 ? "" : gapCount === 1 ? "1 gap" : `${gapCount} gaps`);
-    this.#renderOverlay(status);
-    this.#renderControls(status);
   }
 
   showNotice(text: string): void {

@@ -158,6 +158,19 @@ testPlayer("stops on a conflict and offers a proof that verifies offline", async
   await assertRecovery(fixture, "compromised");
 });
 
+testPlayer(
+  "stops claiming to be live when the verifier crashes",
+  async ({ cluster, player, openLink }) => {
+    await openLink((await cluster.startBroadcast()).link);
+    await player.waitForFrames();
+    // An exception from an imported clock aborts the wasm call, as a trap does.
+    await player.page.evaluate(`performance.now = () => { throw new Error("injected fault"); }; 0`);
+    await player.waitForState("error", MAX_LIVE_LAG_MS);
+    await player.assertNoPicture();
+    player.errors.length = 0;
+  },
+);
+
 async function playWithSessionKey({ cluster, player, openLink }: Fixture) {
   const channel = await cluster.generateIdentity();
   await cluster.runCommand(
