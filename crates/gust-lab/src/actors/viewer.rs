@@ -1,6 +1,8 @@
 //! A viewing client: one [`Viewer`] through the chain of its planned sessions.
 
-use gust_check::{SECOND, SessionIndex, SessionLog, Time, ViewerRecord};
+use std::collections::VecDeque;
+
+use gust_check::{Digest, SECOND, SessionIndex, SessionLog, Time, ViewerRecord};
 use gust_log::RelayId;
 use gust_viewer::{Playback, StartAt, Viewer, ViewerConfig, ViewerEvent, ViewerState};
 use gust_wire::{Node, Now};
@@ -15,6 +17,8 @@ use crate::workload::Party;
 /// How long a rewind session waits for the director to name its segment before it starts live.
 const REWIND_INSTRUCTION_TIMEOUT: Time = SECOND;
 
+const RECENT_HEADER_COUNT: usize = 32;
+
 pub(super) struct ViewingClient {
     viewer: Option<Viewer>,
     /// The current session, or `None` after the last.
@@ -24,6 +28,8 @@ pub(super) struct ViewingClient {
     deadline: Time,
     source: Option<RelayId>,
     rewind_start: Option<(SessionIndex, StartAt)>,
+    /// Recently recorded headers. Most arrive from several relays, and only the first counts.
+    recent_headers: VecDeque<Digest>,
     is_crashed: bool,
     /// A restarted viewer remembers nothing, so the checker must see a new client.
     restart_time: Option<Time>,
@@ -38,6 +44,7 @@ impl ViewingClient {
             deadline: Time::MIN,
             source: None,
             rewind_start: None,
+            recent_headers: VecDeque::new(),
             is_crashed: false,
             restart_time: None,
         }
@@ -97,6 +104,7 @@ impl ViewingClient {
         }
         self.log = Some(SessionLog::new(info));
         self.source = None;
+        self.recent_headers.clear();
     }
 
     fn end_session(&mut self, time: Time, recorder: &mut Recorder) {
@@ -140,9 +148,15 @@ impl ViewingClient {
                 ViewerEvent::Conflict(proof) => ViewerRecord::Proof {
                     headers: digest_proof(&proof),
                 },
-                ViewerEvent::Header(header) => ViewerRecord::Got {
-                    header: digest_hash(header.hash()),
-                },
+                ViewerEvent::Header(header) => {
+                    let header = digest_hash(header.hash());
+                    if self.recent_headers.contains(&header) {
+                        continue;
+                    }
+                    self.recent_headers.truncate(RECENT_HEADER_COUNT - 1);
+                    self.recent_headers.push_front(header);
+                    ViewerRecord::Got { header }
+                }
                 ViewerEvent::Rejected { .. }
                 | ViewerEvent::Raid { .. }
                 | ViewerEvent::Warning(_) => continue,

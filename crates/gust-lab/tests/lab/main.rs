@@ -2,4 +2,5 @@
 
 mod process;
 mod scenario_file;
+mod simulator;
 mod workload;
