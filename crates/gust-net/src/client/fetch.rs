@@ -1,11 +1,17 @@
 //! Fetches a range of saved segments.
 
+use std::collections::VecDeque;
 use std::io;
 
-use gust_log::ChannelControl;
+use gust_log::{ChannelControl, ChannelVerifier};
 use gust_viewer::fetch::{FetchConfig, FetchItem, Fetcher};
+use gust_wire::{ArchiveMessage, Command, Input, Instant, Message, Node, Now};
+use tokio::task::JoinHandle;
 
 use crate::{ConnectionFailure, Driver, DriverOptions};
+
+/// Batches of input being verified at once. Reading pauses at this limit.
+const MAX_PENDING_BATCHES: usize = 8;
 
 /// A fetch in progress. It performs I/O only while [`Fetch::next_item`] is being awaited.
 ///
@@ -27,7 +33,16 @@ use crate::{ConnectionFailure, Driver, DriverOptions};
 /// # }
 /// ```
 pub struct Fetch {
-    driver: Driver<Fetcher>,
+    driver: Driver<DeferredInput>,
+    verifier: ChannelVerifier,
+    /// In order of arrival.
+    batches: VecDeque<JoinHandle<(ChannelVerifier, Vec<Input>)>>,
+}
+
+/// Collects a fetcher's input, so that the parts in it can first be verified on other threads.
+struct DeferredInput {
+    fetcher: Fetcher,
+    inputs: Vec<Input>,
 }
 
 impl Fetch {
@@ -35,7 +50,15 @@ impl Fetch {
     pub fn start(config: FetchConfig, options: DriverOptions) -> io::Result<Self> {
         let seed = getrandom::u64().map_err(io::Error::other)?;
         Ok(Self {
-            driver: Driver::new(Fetcher::new(options.clock.now(), config, seed), options),
+            verifier: ChannelVerifier::new(config.channel),
+            batches: VecDeque::new(),
+            driver: Driver::new(
+                DeferredInput {
+                    fetcher: Fetcher::new(options.clock.now(), config, seed),
+                    inputs: Vec::new(),
+                },
+                options,
+            ),
         })
     }
 
@@ -43,7 +66,7 @@ impl Fetch {
     pub async fn next_item(&mut self) -> Option<FetchItem> {
         loop {
             let now = self.driver.now();
-            let fetcher = self.driver.node_mut();
+            let fetcher = &mut self.driver.node_mut().fetcher;
             while let Some((relay, reason)) = fetcher.poll_rejection() {
                 tracing::debug!(?relay, %reason, "rejected a relay's answer");
             }
@@ -51,17 +74,77 @@ impl Fetch {
             if item.is_some() || fetcher.is_finished() {
                 return item;
             }
-            self.driver.step().await;
+            self.process_input().await;
         }
     }
 
     /// Returns the revocation floor and conflict proof that the relays reported.
     pub fn control(&self) -> &ChannelControl {
-        self.driver.node().control()
+        self.driver.node().fetcher.control()
     }
 
     /// Returns the latest connection failure, which may explain an unreachable range.
     pub fn last_failure(&self) -> Option<&ConnectionFailure> {
         self.driver.last_failure()
+    }
+
+    /// Passes the oldest verified batch to the fetcher, or starts to verify a new one.
+    async fn process_input(&mut self) {
+        let has_capacity = self.batches.len() < MAX_PENDING_BATCHES;
+        let oldest_batch = async { Some(self.batches.front_mut()?.await) };
+        tokio::select! {
+            biased;
+            Some(result) = oldest_batch => {
+                self.batches.pop_front();
+                // The task fails only while the runtime shuts down.
+                let Ok((verifier, inputs)) = result else { return };
+                self.verifier = verifier;
+                let now = self.driver.now();
+                for input in inputs {
+                    self.driver.node_mut().fetcher.handle_input(now, input);
+                }
+            }
+            () = self.driver.step(), if has_capacity => self.spawn_verification(),
+        }
+    }
+
+    /// A part caches its hash and a successful signature check, so the fetcher's own check, which
+    /// still decides, then costs almost nothing.
+    fn spawn_verification(&mut self) {
+        let inputs = std::mem::take(&mut self.driver.node_mut().inputs);
+        if inputs.is_empty() {
+            return;
+        }
+        let mut verifier = self.verifier.clone();
+        self.batches.push_back(tokio::task::spawn_blocking(move || {
+            for input in &inputs {
+                if let Input::Message {
+                    message: Message::Archive(ArchiveMessage::Data { part, .. }),
+                    ..
+                } = input
+                {
+                    let _ = verifier.verify_part(part.clone());
+                }
+            }
+            (verifier, inputs)
+        }));
+    }
+}
+
+impl Node for DeferredInput {
+    fn handle_input(&mut self, _now: Now, input: Input) {
+        self.inputs.push(input);
+    }
+
+    fn handle_timeout(&mut self, now: Now) {
+        self.fetcher.handle_timeout(now);
+    }
+
+    fn poll_timeout(&self) -> Option<Instant> {
+        self.fetcher.poll_timeout()
+    }
+
+    fn poll_command(&mut self) -> Option<Command> {
+        self.fetcher.poll_command()
     }
 }
