@@ -19,8 +19,9 @@ use super::{Archive, ArchiveContext};
 
 /// Leaves time for two rounds within the 30 s after which further holders may fail.
 const ROUND_INTERVAL: Duration = Duration::from_secs(10);
-/// A relay that has not answered an offer in this time is passed over for the round.
-const OFFER_TIMEOUT: Duration = Duration::from_secs(3);
+/// A relay that has not answered an offer in this time is passed over. A shorter timeout would
+/// mistake overload for loss, and add repair traffic to the overload.
+const OFFER_TIMEOUT: Duration = Duration::from_secs(8);
 /// A link that carried no offer for three rounds is closed.
 const LINK_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Consecutive passed audits after which a relay that failed one counts as a copy again.
@@ -76,6 +77,8 @@ struct Link {
     connection: ConnectionId,
     /// When the link was dialled or last carried a reply.
     active_at: Instant,
+    /// An offer timed out. Until the relay replies, it gets offers but no round waits for it.
+    is_silent: bool,
 }
 
 impl Replication {
@@ -295,14 +298,14 @@ impl Round {
     }
 
     /// Skips the relays whose offer timed out or whose link closed, and returns whether any did.
-    fn skip_unresponsive(&mut self, now: Instant, links: &Links) -> bool {
+    fn skip_unresponsive(&mut self, now: Instant, links: &mut Links) -> bool {
         let mut has_changed = false;
-        for (_, outcome) in &mut self.outcomes {
+        for (relay, outcome) in &mut self.outcomes {
             if let Outcome::Pending {
                 connection,
                 deadline,
             } = *outcome
-                && (now >= deadline || !links.relays.contains_key(&connection))
+                && links.detect_failure(*relay, connection, now >= deadline)
             {
                 *outcome = Outcome::Skipped;
                 has_changed = true;
@@ -334,6 +337,7 @@ impl Links {
             Link {
                 connection,
                 active_at: context.now.instant,
+                is_silent: false,
             }
         });
         link.connection
@@ -341,8 +345,25 @@ impl Links {
 
     fn record_reply(&mut self, now: Instant, connection: ConnectionId) -> Option<RelayId> {
         let relay = *self.relays.get(&connection)?;
-        self.by_relay.get_mut(&relay)?.active_at = now;
+        let link = self.by_relay.get_mut(&relay)?;
+        (link.active_at, link.is_silent) = (now, false);
         Some(relay)
+    }
+
+    /// Returns whether an offer to `relay` on `connection` has failed.
+    fn detect_failure(
+        &mut self,
+        relay: RelayId,
+        connection: ConnectionId,
+        is_overdue: bool,
+    ) -> bool {
+        self.by_relay
+            .get_mut(&relay)
+            .filter(|link| link.connection == connection)
+            .is_none_or(|link| {
+                link.is_silent |= is_overdue;
+                link.is_silent
+            })
     }
 
     fn close_idle(&mut self, context: &mut ArchiveContext) {

@@ -29,6 +29,8 @@ pub struct FetchConfig {
     pub is_pinned: bool,
     /// Most segments that are requested or buffered ahead of the consumer.
     pub window_segments: usize,
+    /// Where the channel forked, take the branch that the fewest domains saved instead of the most.
+    pub prefers_rival: bool,
 }
 
 impl FetchConfig {
@@ -42,6 +44,7 @@ impl FetchConfig {
             transport: viewer.transport,
             is_pinned: viewer.is_pinned,
             window_segments: DEFAULT_WINDOW_SEGMENTS,
+            prefers_rival: false,
         }
     }
 }

@@ -1,11 +1,13 @@
 //! The request window: which segments to request from whom, and which to release.
 
+use std::cmp::Reverse;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use gust_log::{Continuity, SAVED_DOMAIN_COUNT, SignedHeader};
 use gust_wire::{ArchiveMessage, Instant, Outbox, SegmentDownload, SegmentId};
 
+use super::holder::Holder;
 use super::missing::Evidence;
 use super::{FetchItem, FetchedSegment, RangeFetcher};
 
@@ -112,15 +114,10 @@ impl RangeFetcher {
                     && self.slots.get(&sequence).is_some_and(|slot| {
                         now >= slot.requested_at.max(self.released_at) + HEDGE_DELAY
                     });
-                let mut downloaders = self
-                    .search
-                    .holders
-                    .iter()
-                    .filter(|holder| holder.is_downloading(sequence));
-                let is_covered = downloaders
-                    .next()
-                    .is_some_and(|holder| holder.fault_count == 0)
-                    || downloaders.next().is_some();
+                let is_covered = self
+                    .find_downloaders(sequence)
+                    .enumerate()
+                    .any(|(index, holder)| index > 0 || holder.fault_count == 0);
                 if is_overdue || !is_covered {
                     self.request_segment(now, outbox, sequence);
                 }
@@ -130,13 +127,8 @@ impl RangeFetcher {
         }
     }
 
-    /// Requests the best segment of `sequence` that is not downloaded from its least busy holder.
+    /// Requests the best segment of `sequence` from its least busy holder, if it is an improvement.
     fn request_segment(&mut self, now: Instant, outbox: &mut Outbox, sequence: u64) {
-        let is_downloaded = |id: &SegmentId| {
-            self.get_segments(sequence)
-                .iter()
-                .any(|segment| segment.id == *id)
-        };
         let holders = self
             .search
             .holders
@@ -144,11 +136,10 @@ impl RangeFetcher {
             .enumerate()
             .filter(|(_, holder)| !holder.is_downloading(sequence));
         let candidates = holders.flat_map(|(index, holder)| {
-            let load =
-                std::cmp::Reverse(holder.downloads.len() + holder.fault_count * FAULT_WEIGHT);
+            let load = Reverse(holder.downloads.len() + holder.fault_count * FAULT_WEIGHT);
             let claims = holder.get_claims(sequence);
             claims
-                .filter(|id| !is_downloaded(id))
+                .filter(|&id| self.is_improvement(id))
                 .map(move |id| (id, load, index))
         });
         // Equally busy holders take turns.
@@ -195,15 +186,29 @@ impl RangeFetcher {
             .find_map(|(_, slot)| slot.segments.iter().max_by_key(|segment| segment.id))
     }
 
+    /// Returns the holders that are sending an improvement for `sequence`.
+    fn find_downloaders(&self, sequence: u64) -> impl Iterator<Item = &Holder> {
+        self.search.holders.iter().filter(move |holder| {
+            holder.downloads.values().any(|download| {
+                download.id().sequence == sequence && self.is_improvement(download.id())
+            })
+        })
+    }
+
+    /// Returns whether segment `id` could be released in place of those that are downloaded.
+    fn is_improvement(&self, id: SegmentId) -> bool {
+        self.get_segments(id.sequence).iter().all(|segment| {
+            segment.id != id
+                && (self.breaks_link(segment)
+                    || self.rank_segment(id) > self.rank_segment(segment.id))
+        })
+    }
+
     fn is_awaiting_download(&self) -> bool {
         self.find_next_sequence(self.cursor)
             .is_some_and(|sequence| {
                 !self.has_final_segment(sequence)
-                    && self
-                        .search
-                        .holders
-                        .iter()
-                        .any(|holder| holder.is_downloading(sequence))
+                    && self.find_downloaders(sequence).next().is_some()
             })
     }
 
@@ -223,10 +228,8 @@ impl RangeFetcher {
                 .holders
                 .iter()
                 .flat_map(|holder| holder.get_claims(sequence));
-            let is_outranked = self.control.proof().is_some()
-                && claims.any(|id| {
-                    id != segment.id && self.rank_segment(id) > self.rank_segment(segment.id)
-                });
+            let is_outranked =
+                self.control.proof().is_some() && claims.any(|id| self.is_improvement(id));
             segment.id.is_complete
                 && !self.control.is_revoked(segment.id.serial)
                 && !self.breaks_link(segment)
@@ -246,7 +249,18 @@ impl RangeFetcher {
             id.last_part
         };
         let votes = self.control.proof().map(|_| self.search.count_votes(id));
-        (!self.control.is_revoked(id.serial), extent, votes, id)
+        let rival_rank = self
+            .search
+            .config
+            .prefers_rival
+            .then_some(Reverse((votes, id)));
+        (
+            !self.control.is_revoked(id.serial),
+            extent,
+            rival_rank,
+            votes,
+            id,
+        )
     }
 
     fn breaks_link(&self, segment: &FetchedSegment) -> bool {

@@ -40,6 +40,9 @@ pub struct FetchArgs {
     /// Contact no other relay
     #[arg(long, value_name = "ADDRESS")]
     only_relay: Option<Contact>,
+    /// Where the channel forked, take the branch that the fewest domains saved instead of the most
+    #[arg(long)]
+    rival: bool,
 }
 
 #[derive(Default)]
@@ -64,7 +67,10 @@ pub async fn run_fetch(args: FetchArgs) -> anyhow::Result<()> {
         ViewerConfig::with_only_relay,
     );
     let mut fetch = Fetch::start(
-        FetchConfig::new(&config, link.channel, args.from..=args.to),
+        FetchConfig {
+            prefers_rival: args.rival,
+            ..FetchConfig::new(&config, link.channel, args.from..=args.to)
+        },
         Default::default(),
     )?;
     let mut shutdown = ShutdownSignal::new()?;

@@ -85,6 +85,22 @@ fn silent_and_withholding_holders_are_bypassed() {
 }
 
 #[test]
+fn slow_copy_of_a_downloaded_revoked_segment_is_not_awaited() {
+    let parts = sign_stream(1, START..=START, 0);
+    for slow_index in 0..3 {
+        let mut network = VirtualNetwork::start(3);
+        network.store_parts(&[0, 1, 2], &parts);
+        network.revoke_keys(2);
+        network.hosts[slow_index].message_filter = Box::new(|message| {
+            (!matches!(message, ArchiveMessage::Data { .. })).then_some(message)
+        });
+        let start = network.now.instant;
+        assert_eq!(collect_parts(&network.fetch_range(START..=START)), parts);
+        assert!((network.now.instant - start).as_secs() < 2);
+    }
+}
+
+#[test]
 fn false_listings_change_nothing() {
     let prefixes: Vec<_> = sign_stream(1, SEQUENCES, 0)
         .chunks(5)

@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use gust_log::fixtures::{create_session_key, derive_key};
 use gust_log::{BroadcastId, LogWriter, Part, PartDraft, PartFlags, Payload};
 use gust_swarm::archive::{DiskError, DiskRequest, DiskResponse, Location, MemoryStore};
+use gust_viewer::fetch::FetchConfig;
 use gust_wire::{ArchiveMessage, ReplicaStatus};
 
 use super::network::{START, VirtualNetwork, collect_parts, sign_stream};
@@ -214,19 +215,12 @@ fn both_branches_of_a_fork_are_repaired_and_the_saved_one_is_fetched() {
             .iter()
             .for_each(|&index| network.cut_power(index));
         assert_eq!(collect_parts(&network.fetch_range(SEQUENCES)), parts);
-        for branch in [parts, rival] {
-            let requests = branch
-                .chunks(5)
-                .map(|parts| &parts[4].header)
-                .map(|header| ArchiveMessage::Get {
-                    request: 0,
-                    channel: header.channel,
-                    sequence: header.position.sequence,
-                    last_hash: header.hash(),
-                });
-            let replies = network.send_messages(order[4], requests);
-            assert!(branch.into_iter().all(|part| replies.contains(&ArchiveMessage::Data { request: 0, part }.into())));
-        }
+        network.start_fetch(FetchConfig {
+            prefers_rival: true,
+            ..network.configure_fetch(order[6], SEQUENCES)
+        });
+        network.cut_power(order[7]);
+        assert_eq!(collect_parts(&network.finish_fetch()), rival);
     }
 }
 
