@@ -4,9 +4,12 @@ import type { Fragment } from "./session";
 
 /** Excess buffer above which a seek is better than faster playback, in seconds. */
 const SEEK_THRESHOLD_SECONDS = 1;
-/** Fragments this close together are one backlog. Seeking after its end decodes it only once. */
-const BURST_INTERVAL_MS = 30;
-/** Bounds that wait for a stream of very short fragments. */
+/**
+ * A backlog arrives as a burst, and a seek before its end would show a stale frame. The older a
+ * fragment, the likelier another follows, so a burst ends after a silence of this share of its lag.
+ */
+const BURST_TIMEOUT_SHARE = 1 / 8;
+/** Bounds that wait on a slow path. */
 const MAX_BURST_DURATION_MS = 500;
 /** Browsers stop this close to the end of a buffered range, in seconds. */
 const RANGE_END_MARGIN_SECONDS = 0.5;
@@ -37,7 +40,7 @@ export class Playback {
   #hasVideo = true;
   #hasPlayed = false;
   #burstStartMs = 0;
-  #lastFragmentMs = 0;
+  #burstEndMs = 0;
   #lastUpdateMs = 0;
   #seekStartMs = 0;
   #seekDurationSeconds = 0;
@@ -99,8 +102,8 @@ export class Playback {
     const { startSeconds, endSeconds, captureTimeMs } = fragment;
     this.#captureTimes.push({ startSeconds, endSeconds, captureTimeMs });
     const now = performance.now();
-    if (now - this.#lastFragmentMs > BURST_INTERVAL_MS) this.#burstStartMs = now;
-    this.#lastFragmentMs = now;
+    if (now > this.#burstEndMs) this.#burstStartMs = now;
+    this.#burstEndMs = now + fragment.lagMs * BURST_TIMEOUT_SHARE;
     this.#buffer.appendFragment(fragment);
     return true;
   }
@@ -138,9 +141,7 @@ export class Playback {
     const isPresentingFrames = this.#hasVideo && !document.hidden;
     if (this.#hasPlayed && !isPresentingFrames && !video.seeking)
       this.#reportDisplayed(video.currentTime);
-    const isInBurst =
-      now - this.#lastFragmentMs < BURST_INTERVAL_MS &&
-      now - this.#burstStartMs < MAX_BURST_DURATION_MS;
+    const isInBurst = now < this.#burstEndMs && now - this.#burstStartMs < MAX_BURST_DURATION_MS;
     if (isInBurst) return;
     if (this.#buffer?.isStarted === false) this.#startBuffer(this.#buffer);
     if (video.buffered.length === 0 || this.#isPaused) return;

@@ -4,9 +4,8 @@ mod output;
 
 use std::collections::VecDeque;
 
-use gust_log::VerifiedPart;
 use gust_media::{FragmentAssembler, PlayedPart};
-use gust_viewer::{Playback, StartAt, Viewer, ViewerConfig, ViewerEvent};
+use gust_viewer::{Play, Playback, StartAt, Viewer, ViewerConfig, ViewerEvent};
 use gust_wire::{
     CloseReason, Command, ConnectionId, FrameError, Input, Instant, Message, Node, Now,
     PROTOCOL_NAME, ShareLink, Transport, decode_frame, encode_frame,
@@ -232,7 +231,7 @@ impl BrowserViewer {
 
     fn convert_event(&mut self, event: ViewerEvent) {
         let output = match event {
-            ViewerEvent::Play(play) => match self.assemble_part(&play.part) {
+            ViewerEvent::Play(play) => match self.assemble_part(&play) {
                 Ok(()) => return,
                 Err(error) => Output::Warning {
                     message: format!("the stream is not playable video ({error})"),
@@ -268,7 +267,8 @@ impl BrowserViewer {
         self.outputs.push_back(output);
     }
 
-    fn assemble_part(&mut self, part: &VerifiedPart) -> Result<(), gust_media::Mp4Error> {
+    fn assemble_part(&mut self, play: &Play) -> Result<(), gust_media::Mp4Error> {
+        let part = &play.part;
         for fragment in self.assembler.push_part(PlayedPart::from(part))? {
             let fragment = Fragment {
                 data: fragment.data,
@@ -278,6 +278,7 @@ impl BrowserViewer {
                 start_seconds: fragment.time.start.as_secs_f64(),
                 end_seconds: fragment.time.end.as_secs_f64(),
                 capture_time_ms: part.header.capture_time_ms as f64,
+                lag_ms: play.lag_ms as f64,
                 first_sequence: part.header.broadcast.first_sequence,
             };
             self.outputs.push_back(Output::Fragment { fragment });
