@@ -23,6 +23,10 @@ export interface Fragment {
      */
     captureTimeMs: number;
     /**
+     * Time from capture to release.
+     */
+    lagMs: number;
+    /**
      * The first sequence of the fragment's broadcast.
      */
     firstSequence: number;
