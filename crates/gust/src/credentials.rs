@@ -25,19 +25,6 @@ impl TomlFile for IdentityFile {
     const IS_SECRET: bool = true;
 }
 
-/// An exported session key.
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct SessionKeyFile {
-    secret_key: SecretKey,
-    delegation: Signed<Delegation>,
-}
-
-impl TomlFile for SessionKeyFile {
-    const FORMAT: &'static str = "gust-session-key";
-    const IS_SECRET: bool = true;
-}
-
 /// The `--identity` option.
 #[derive(Args, Clone, Debug)]
 pub struct IdentityOption {
@@ -102,25 +89,21 @@ pub fn create_identity_file(path: &Path, secret_key: SecretKey) -> anyhow::Resul
 
 /// Writes a session key file. It replaces an older session key, but no other kind of file.
 pub fn write_session_key(path: &Path, key: SessionKey) -> anyhow::Result<()> {
-    let file = SessionKeyFile {
-        secret_key: key.secret_key,
-        delegation: key.delegation,
-    };
-    let is_renewal = SessionKeyFile::read_file(path)
-        .is_ok_and(|old| old.delegation.channel == file.delegation.channel);
+    let is_renewal = SessionKey::read_file(path)
+        .is_ok_and(|old| old.delegation.channel == key.delegation.channel);
     Ok(if is_renewal {
-        file.write_file(path)
+        key.write_file(path)
     } else {
-        file.create_file(path)
+        key.create_file(path)
     }?)
 }
 
 /// Reads a session key and verifies its delegation.
 pub fn read_session_key(path: &Path) -> anyhow::Result<SessionKey> {
-    let SessionKeyFile {
+    let SessionKey {
         secret_key,
         delegation,
-    } = SessionKeyFile::read_file(path)?;
+    } = SessionKey::read_file(path)?;
     delegation
         .verify(delegation.channel)
         .with_context(|| format!("{} is damaged: its delegation is invalid", path.display()))?;

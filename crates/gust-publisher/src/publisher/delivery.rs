@@ -26,7 +26,7 @@ const COPY_INTERVAL: Duration = Duration::from_millis(200);
 /// A requested copy that is unacknowledged after this long no longer holds back the others.
 const COPY_TIMEOUT: Duration = Duration::from_millis(600);
 /// A shorter part is announced only to the homes that have not acknowledged it after
-/// [`COPY_INTERVAL`]. That halves the upload of a 30 kbit/s stream.
+/// [`COPY_INTERVAL`]. That halves the headers of a 30 kbit/s stream.
 const SMALL_PART_LENGTH: usize = 2000;
 
 type Connections = SmallVec<[ConnectionId; HOME_COUNT]>;
@@ -289,6 +289,10 @@ impl Delivery {
                 .filter(|home| home.connection != push_home.connection)
         };
         let has_answering_peer = iter_peers().any(|home| is_answering(now, home));
+        let peer_round_trip = iter_peers()
+            .map(Home::estimate_round_trip)
+            .min()
+            .unwrap_or_default();
         let has_peers_since = iter_peers()
             .filter_map(|home| home.accepted_at)
             .min()
@@ -301,7 +305,7 @@ impl Delivery {
             match push.acknowledged_at {
                 None => oldest_sent_at = oldest_sent_at.or(Some(push.sent_at)),
                 Some(instant) if instant > has_peers_since && entry.holders.len() == 1 => {
-                    push_home.check_forwarding(now, instant)
+                    push_home.check_forwarding(now, instant, peer_round_trip)
                 }
                 Some(_) => {}
             }

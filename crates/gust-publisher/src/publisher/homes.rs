@@ -332,7 +332,7 @@ impl Homes {
             has_sent_receipt: false,
             is_draining: false,
             needed_at: now,
-            query_limit: TokenBucket::new(QUERY_RATE, 2 * QUERY_RATE),
+            query_limit: TokenBucket::new(QUERY_RATE, QUERY_RATE),
             complaint_limit: TokenBucket::new(1, 10 * COMPLAINT_COST),
         });
         self.links.last_mut()

@@ -14,9 +14,10 @@ use super::homes::{Home, Homes, SUBSTITUTE_PENALTY};
 /// failover in a series, in case the uplink is the cause.
 const STALL_TIMEOUT: Duration = Duration::from_millis(300);
 const MAX_STALL_DOUBLINGS: u32 = 2;
-/// Time after the push home's acknowledgement in which another home must hold the part.
+/// Time after the push home's acknowledgement, beyond the round trip to the nearest other home, in
+/// which another home must hold the part.
 const FORWARDING_TIMEOUT: Duration = Duration::from_millis(300);
-/// Time for the other homes to move their subscriptions to a new push home.
+/// Time for the other homes to move their subscriptions to a new push home, beyond a handshake.
 const HANDOVER_DURATION: Duration = Duration::from_millis(800);
 /// Two requests for pushed parts within this time replace the push home. One may be packet loss.
 const COMPLAINT_WINDOW: Duration = Duration::from_secs(3);
@@ -107,8 +108,14 @@ impl PushHome {
     }
 
     /// Judges a part that no other home holds, although this one has since `held_since`.
-    pub fn check_forwarding(&mut self, now: Instant, held_since: Instant) {
-        self.is_faulty |= self.is_established(now) && now - held_since >= FORWARDING_TIMEOUT;
+    pub fn check_forwarding(
+        &mut self,
+        now: Instant,
+        held_since: Instant,
+        peer_round_trip: Duration,
+    ) {
+        self.is_faulty |=
+            self.is_established(now) && now - held_since >= FORWARDING_TIMEOUT + peer_round_trip;
     }
 
     /// Records that `home` had to request a part that the push home holds. This exposes a push home
@@ -127,6 +134,6 @@ impl PushHome {
     }
 
     fn is_established(&self, now: Instant) -> bool {
-        now - self.selected_at >= HANDOVER_DURATION + self.round_trip
+        now - self.selected_at >= HANDOVER_DURATION + 3 * self.round_trip
     }
 }

@@ -7,7 +7,7 @@ mod harness;
 mod key_files;
 mod network;
 mod publish;
-mod storage;
 mod relay;
+mod storage;
 mod video;
 mod watch;

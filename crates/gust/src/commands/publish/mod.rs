@@ -113,7 +113,7 @@ pub async fn run_publish(args: PublishArgs) -> anyhow::Result<()> {
             status.unsaved_segment_count,
             state_directory.display()
         ));
-    } else if let Some(sequence) = status.saved_through {
+    } else if let Some(sequence) = status.saved_through.filter(|_| result.is_ok()) {
         reporter.print_line(&format!("Saved through sequence {sequence}"));
     }
     result

@@ -1,0 +1,43 @@
+# Push failover on a narrow uplink
+
+## Problem
+
+The publisher uploads each part to one home. That home may crash, withhold or delay, and the uplink may carry only a few copies of the stream. Pushing to two homes all the time would double the upload and still fail when both are bad, so it was not built.
+
+All figures are simulated. "Third home" is the time from a part's first push to its acknowledgement by a third home. "Copies" counts live part uploads per part.
+
+## First design: follow the homes' requests
+
+A home requests a part from the publisher if no other home supplied it in 300 ms. The publisher served each request and, after two, moved the push and resent the recent parts (commit a85c5da).
+
+It passed its unit tests and was unstable in the simulator. The resent parts filled the uplink, headers on other connections overtook them, the homes requested the late parts, and that moved the push again. One streamer changed homes 11 times in 4 s.
+
+## Second design: judge the push home by its own acknowledgements
+
+A home acknowledges each payload, which separates two delays (commit 21d7415). Before the push home's acknowledgement, the delay may be the uplink's: it counts only while another home shows that it is alive, and the timeout doubles with each failover in a series. After it, the delay is the push home's, and 300 ms without a second holder moves the push.
+
+| Scenario and seeds | Figure | First | Second |
+|---|---|---|---|
+| raid 1, 2, 3 | Third home, p99.9 | 903, 948, 1,494 ms | 626, 754, 716 ms |
+| | Failovers | 49, 67, 55 | 23, 30, 29 |
+| | Viewer latency, p99 | 918, 1,139, 950 ms | 807, 1,114, 852 ms |
+| storage-loss 4, 5, 6 | Copies | 1.10, 1.04, 1.23 | 1.04, 1.03, 1.05 |
+| | Viewer latency, p99 | 1,012, 729, 5,538 ms | 971, 709, 1,360 ms |
+
+A variant that failed over on a timer alone was worse for the worst cohort (1,434, 1,843 and 1,466 ms on the raid seeds, against 1,090, 1,524 and 1,155 ms). The two nearest homes crash together there, and it chose the second one before any home had shown that it was alive.
+
+## Three further faults
+
+They appeared in variants of the raid with 20 channels and 120 viewers, one seed each. The figure is the share of viewer time that was live.
+
+| Variant | Cause | Fix | Before | After |
+|---|---|---|---|---|
+| Uplink of twice the stream | Requested copies starved the push | Copies are clocked by their acknowledgements, recent parts first | 94.9% | 100% |
+| A site cut off for 8 s | The same after the heal, at 90 parts a second, and a slow walk to substitutes | The same, and three dials per missing home | 99.71% | 99.97% |
+| 32 kbit/s streams | The swap beat the publisher's header to a substitute, which then issued no receipts and was replaced in turn | A new substitute gets the header before the payload leaves | 71.0% | 100% |
+
+Small parts are announced only to homes that have not acknowledged them. That cut headers per part from 4.4 to 2.2 at 32 kbit/s, but it did not cure that variant: the first guess, that headers filled the uplink, was wrong.
+
+## Open
+
+With 20 Mbit/s streams on relays of 200 to 600 Mbit/s, that variant was 98.3% live at best, and once collapsed to 22% with about ten homes per channel. Each substitute pulls a full copy of the stream, so replacing homes that are merely overloaded adds load. Closing surplus substitutes at once, together with a relay change that stopped probes from pulling payloads, ended the collapse on that seed. The feedback itself remains, bounded by 12 homes.
