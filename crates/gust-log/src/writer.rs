@@ -10,6 +10,7 @@ use crate::{
 
 /// A session key with its delegation.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct SessionKey {
     /// The private key.
     pub secret_key: SecretKey,

@@ -6,13 +6,14 @@
 use std::collections::BTreeMap;
 
 use gust_log::{BroadcastId, Link, Part};
+use gust_wire::Contact;
 use serde::{Deserialize, Serialize};
 
 /// Spool bytes charged for a part's header and delegation.
 const PART_OVERHEAD_BYTES: usize = 600;
 
 /// What a publisher remembers between runs.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct PublisherState {
     /// No higher sequence was signed. During a broadcast it is written one segment ahead.
@@ -21,6 +22,9 @@ pub struct PublisherState {
     pub key_serial: u64,
     /// The newest broadcast.
     pub broadcast: Option<BroadcastId>,
+    /// The homes. A restart contacts them too, in case the bootstrap relays have failed.
+    #[serde(default)]
+    pub relays: Vec<Contact>,
 }
 
 /// Describes one segment in the spool.
@@ -114,7 +118,7 @@ impl MemoryDisk {
     pub fn load_state(&self) -> StoredState {
         let segments = self.segments.values();
         StoredState {
-            state: self.state,
+            state: self.state.clone(),
             segments: segments
                 .filter_map(|parts| SpooledSegment::from_parts(parts))
                 .collect(),

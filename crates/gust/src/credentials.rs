@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use clap::Args;
-use gust_log::{Delegation, SecretKey, SessionKey, Signed};
+use gust_log::{SecretKey, SessionKey};
 use gust_net::files::TomlFile;
 use gust_publisher::Credentials;
 use serde::{Deserialize, Serialize};

@@ -1,7 +1,7 @@
 //! The life of a broadcast: its start, the signing of its parts, its interruption and its end.
 
-use gust_log::{BroadcastId, Link, LogWriter, PartDraft};
-use gust_wire::{Instant, Now};
+use gust_log::{BroadcastId, HOME_COUNT, Link, LogWriter, PartDraft};
+use gust_wire::{Contact, Instant, Now};
 
 use super::segmenter::Step;
 use super::startup::{MAX_PAUSE, StartPlan, Startup};
@@ -177,13 +177,16 @@ impl Publisher {
             .append_part(key, draft)
             .expect("the segmenter and the key ring enforce the header's rules");
         let header = &part.header;
+        let homes = self.discovery.directory.order().iter().take(HOME_COUNT);
         let state = PublisherState {
             // One ahead, so that the mark holds while the next segment's write is in progress.
             high_water_sequence: header.position.sequence + u64::from(!header.flags.is_end),
             key_serial: self.state.key_serial.max(header.serial()),
             broadcast: Some(header.broadcast),
+            relays: homes.map(|relay| Contact::from_relay(relay)).collect(),
         };
-        if std::mem::replace(&mut self.state, state) != state {
+        if self.state != state {
+            self.state = state.clone();
             self.output.request_disk(DiskRequest::WriteState(state));
         }
         self.head = Some(header.clone());

@@ -25,8 +25,10 @@ const MAX_ANNOUNCEMENT_DELAY: Duration = Duration::from_millis(400);
 const COPY_INTERVAL: Duration = Duration::from_millis(200);
 /// A requested copy that is unacknowledged after this long no longer holds back the others.
 const COPY_TIMEOUT: Duration = Duration::from_millis(600);
-/// A shorter part is announced only to the homes that have not acknowledged it after
-/// [`COPY_INTERVAL`]. That halves the headers of a 30 kbit/s stream.
+/// A first acknowledgement later than this exceeds a long round trip with one retransmission.
+const SATURATION_DELAY: Duration = Duration::from_millis(600);
+/// A shorter part is announced only if it has not reached a second home after [`COPY_INTERVAL`].
+/// Headers to ten homes would otherwise cost five times a 32 kbit/s stream.
 const SMALL_PART_LENGTH: usize = 2000;
 
 type Connections = SmallVec<[ConnectionId; HOME_COUNT]>;
@@ -86,7 +88,9 @@ impl Entry {
         self.is_announced = true;
         for home in homes.iter_accepted_mut() {
             let is_holder = self.holders.contains(&home.connection);
-            if self.recipients.contains(&home.connection) || is_holder && self.is_small() {
+            if self.recipients.contains(&home.connection)
+                || self.is_small() && self.holders.len() >= 2
+            {
                 continue;
             }
             outbox.send(
@@ -125,7 +129,7 @@ impl Delivery {
     pub fn add_part(&mut self, now: Instant, part: Part, homes: &Homes, outbox: &mut Outbox) {
         // A substitute stores nothing until this link has been the first to deliver a header, and a
         // small payload would reach it sooner through the other homes.
-        if part.payload.len() < MAX_PART_LENGTH / 4 {
+        if part.header.position.part == 0 && part.payload.len() < MAX_PART_LENGTH / 4 {
             for home in homes
                 .iter_accepted()
                 .filter(|home| home.rank >= HOME_COUNT && !home.has_sent_receipt)
@@ -163,6 +167,18 @@ impl Delivery {
     /// Returns whether parts wait for the uplink.
     pub fn is_behind(&self) -> bool {
         self.push_home.as_ref().is_some_and(PushHome::is_behind)
+    }
+
+    /// Returns whether parts reach a home, but late. The uplink is then the likely bottleneck, and
+    /// each further connection would add to its load.
+    pub fn is_saturated(&self, now: Instant) -> bool {
+        let mut held = self
+            .entries
+            .iter()
+            .filter_map(|entry| Some((entry.signed_at, entry.held_since?)));
+        held.next_back().is_some_and(|(signed_at, held_since)| {
+            held_since - signed_at >= SATURATION_DELAY && now - held_since < ACKNOWLEDGEMENT_TIMEOUT
+        })
     }
 
     pub fn find_header(&self, position: Position) -> Option<&SignedHeader> {

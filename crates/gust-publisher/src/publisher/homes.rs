@@ -239,6 +239,7 @@ impl Homes {
         &mut self,
         now: Instant,
         order: &[Advertisement],
+        is_saturated: bool,
         outbox: &mut Outbox,
     ) -> bool {
         while let Some(home) = self.links.iter().find(|home| home.is_expired(now)) {
@@ -247,7 +248,7 @@ impl Homes {
         if now >= self.extra_until {
             self.extra_count = 0;
         }
-        let is_sufficient = self.walk_order(now, order, outbox);
+        let is_sufficient = self.walk_order(now, order, is_saturated, outbox);
         self.links
             .sort_by_key(|home| (now - home.needed_at, home.rank));
         let mut link_count = 0;
@@ -266,7 +267,13 @@ impl Homes {
 
     /// Relays that failed are retried but not counted, so the stream returns to the top ranks,
     /// where the swarm looks for it, without waiting for them.
-    fn walk_order(&mut self, now: Instant, order: &[Advertisement], outbox: &mut Outbox) -> bool {
+    fn walk_order(
+        &mut self,
+        now: Instant,
+        order: &[Advertisement],
+        is_saturated: bool,
+        outbox: &mut Outbox,
+    ) -> bool {
         let target_count = HOME_COUNT + self.extra_count;
         let mut quorum = Quorum::default();
         let (mut accepted_count, mut pending_count) = (0, 0);
@@ -289,7 +296,9 @@ impl Homes {
             accepted_count += usize::from(home.is_accepted());
             let is_expected =
                 !home.is_accepted() && home.fault_count == 0 && now - home.opened_at < HEDGE_DELAY;
-            let is_usable = home.is_responsive(now) && home.is_storing(now) && !needs_receipt;
+            // Late receipts say nothing about a home while the uplink is saturated.
+            let is_usable =
+                home.is_responsive(now) && (is_saturated || home.is_storing(now) && !needs_receipt);
             pending_count += usize::from(is_expected);
             let is_counted =
                 !is_cut_off || rank < HOME_COUNT || pending_count % PARTITION_DIAL_FACTOR == 0;

@@ -105,6 +105,8 @@ impl Publisher {
             .iter()
             .map(|segment| segment.last.position.sequence);
         state.high_water_sequence = spooled_sequences.fold(state.high_water_sequence, u64::max);
+        let mut network = config.network;
+        network.bootstrap.extend(state.relays.iter().cloned());
         let mut publisher = Self {
             phase: Phase::Starting(Startup::new(now.instant)),
             control: ChannelControl::new(channel),
@@ -117,7 +119,7 @@ impl Publisher {
             state,
             head: None,
             segmenter: Segmenter::new(now.instant),
-            discovery: Discovery::new(channel, &config.network, rng.fork()),
+            discovery: Discovery::new(channel, &network, rng.fork()),
             homes: Homes::new(channel),
             delivery: Delivery::default(),
             spool: Spool::new(now.instant, channel, config.max_spool_bytes, &segments),
@@ -238,12 +240,13 @@ impl Publisher {
     }
 
     fn handle_tick(&mut self, now: Instant) {
+        let is_saturated = self.delivery.is_saturated(now);
         let (channel, outbox) = (self.channel(), &mut self.output.outbox);
         let has_enough_relays =
             self.homes
-                .maintain_links(now, self.discovery.directory.order(), outbox);
+                .maintain_links(now, self.discovery.directory.order(), is_saturated, outbox);
         self.discovery
-            .maintain_lookups(now, !has_enough_relays, outbox);
+            .maintain_lookups(now, !has_enough_relays && !is_saturated, outbox);
         match &mut self.phase {
             Phase::Starting(startup) => {
                 // A start that takes long may lack clock samples.
@@ -255,6 +258,7 @@ impl Publisher {
                 .homes
                 .iter_accepted_mut()
                 .for_each(|home| home.awaiting_since = None),
+            Phase::Live(_) if is_saturated => self.prober.finish_round(now, outbox),
             Phase::Live(_) => self.prober.handle_tick(
                 now,
                 self.discovery.directory.sample(),

@@ -57,7 +57,7 @@ impl ScriptedRelay {
             .map(|(part, _)| part.header.clone())
     }
 
-    fn sign_receipt(&self, last: Link) -> Signed<StorageReceipt> {
+    pub fn sign_receipt(&self, last: Link) -> Signed<StorageReceipt> {
         let index = self
             .advertisement
             .address

@@ -7,6 +7,7 @@ use gust_publisher::*;
 
 use crate::encoder::{Encoder, PART_DURATION};
 use crate::network::{create_revocation, get_identity};
+use crate::relay::Behaviour;
 
 #[track_caller]
 fn assert_live(encoder: &Encoder) {
@@ -142,6 +143,16 @@ fn relays_with_scattered_clocks_do_not_block_the_start() {
         encoder.stream_for(3);
         assert_eq!(encoder.publisher.status().phase, PublisherPhase::Live);
     }
+}
+
+#[test]
+fn a_restart_finds_its_homes_without_the_bootstrap_relays() {
+    let mut encoder = Encoder::start();
+    encoder.stream_for(3);
+    encoder.network.set_behaviour(15..20, Behaviour::Silent);
+    encoder.restart_publisher();
+    encoder.stream_for(4);
+    assert_live(&encoder);
 }
 
 /// Runs another encoder with key serial 7 for ten seconds.

@@ -1,8 +1,11 @@
 //! Receipts and the spool.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
+use gust_log::{Hash, Link};
 use gust_publisher::*;
+use gust_wire::ArchiveMessage;
 
 use crate::delivery::measure_stream;
 use crate::encoder::Encoder;
@@ -140,6 +143,33 @@ fn a_full_spool_pauses_input_and_drops_nothing() {
     );
     encoder.network.set_behaviour(0..20, Behaviour::Honest);
     encoder.assert_lossless_finish();
+}
+
+#[test]
+fn receipts_for_another_chain_do_not_save_a_segment_that_a_crash_cut_short() {
+    let mut encoder = Encoder::start();
+    encoder
+        .network
+        .set_behaviour(0..20, Behaviour::OmitReceipts);
+    encoder.stream_for(3);
+    encoder.run_for(Duration::from_millis(400));
+    let head = encoder.parts.last().unwrap().header.clone();
+    assert!(!head.flags.is_last);
+    encoder.restart_publisher();
+    encoder.stream_for(1);
+    for position in [head.position, head.next_position()] {
+        for index in 0..5 {
+            let receipt = encoder.network.relays[index].sign_receipt(Link {
+                position,
+                hash: Hash::default(),
+            });
+            encoder
+                .network
+                .send_to_publisher(index, ArchiveMessage::Receipt(receipt));
+        }
+    }
+    encoder.stream_for(1);
+    assert!(list_saved(&encoder).is_empty());
 }
 
 #[test]

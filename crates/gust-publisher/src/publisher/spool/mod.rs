@@ -65,12 +65,9 @@ impl Segment {
             .any(|receipt| receipt.record.relay == home.relay.id())
     }
 
-    /// After a crash, relays may hold parts that never reached the spool.
+    /// A receipt for a higher part does not count, even after a crash: it may cover another chain.
     fn is_covered_by(&self, last: Link) -> bool {
-        let is_truncated = self.opened_at.is_none() && !self.content.has_last_part;
-        self.due_at.is_some()
-            && (last == self.content.last
-                || is_truncated && last.position > self.content.last.position)
+        self.due_at.is_some() && last == self.content.last
     }
 }
 

@@ -37,13 +37,19 @@ impl Spool {
         // Only a fifth receipt frees space, so a filling spool completes its oldest segments first.
         let has_space = self.byte_count <= self.max_bytes / 2;
         for needs_domain in [has_space, !has_space] {
+            // Fourth and fifth copies are not urgent.
+            let max_count = if has_space && !needs_domain {
+                1
+            } else {
+                MAX_OFFER_COUNT
+            };
             for (&sequence, segment) in &self.segments {
                 if !segment.is_overdue || now < segment.retry_at || needs_domain && segment.is_saved
                 {
                     continue;
                 }
                 let initial_count = self.offers.len();
-                while self.offers.len() < MAX_OFFER_COUNT
+                while self.offers.len() < max_count
                     && let Some(connection) = self.choose_home(now, segment, homes, needs_domain)
                 {
                     let transfer_time =
@@ -58,7 +64,7 @@ impl Spool {
                 if self.offers.len() > initial_count {
                     output.request_disk(DiskRequest::ReadSegment(sequence));
                 }
-                if self.offers.len() == MAX_OFFER_COUNT {
+                if self.offers.len() >= max_count {
                     return;
                 }
             }
