@@ -3,4 +3,5 @@
 mod process;
 mod scenario_file;
 mod simulator;
+mod test_doubles;
 mod workload;
