@@ -1,13 +1,18 @@
 //! The data path: verify each header and part, hold it, and forward it at once.
 
+use std::time::Duration;
+
 use gust_log::{
     ControlRecord, Part, Position, Rejection, SignedHeader, VerifiedHeader, VerifiedPart,
 };
-use gust_wire::{ConnectionId, LiveMessage, Priority, Start};
+use gust_wire::{ConnectionId, LiveMessage, Priority, SessionMessage, Start};
 
 use super::feed::Carrier;
 use super::ingest::Arrival;
 use super::subscribers::{Group, Peer};
+
+/// A link whose queue and round trip exceed this is congested.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(800);
 
 impl Carrier<'_> {
     /// Handles an announcement from an upstream or a publisher.
@@ -82,6 +87,9 @@ impl Carrier<'_> {
             self.store_part(&part);
         } else {
             self.context.stats.duplicate_bytes_total += length;
+            if was_requested {
+                self.feed.backoff.record_duplicate(self.now);
+            }
             self.acknowledge_duplicate(sender, header.position);
         }
         self.evict_slots();
@@ -211,7 +219,13 @@ impl Carrier<'_> {
         }
     }
 
+    /// A `Ping` queued behind the parts measures the link. A congested one gets no further backlog,
+    /// since every timeout at its other end would otherwise lengthen the queue.
     fn send_parts(&mut self, peer: Peer, first: Position, last: Position) {
+        let probed_at = self.context.queue_probes.get(&peer.connection).copied();
+        if probed_at.is_some_and(|probed_at| self.now - probed_at > MAX_QUEUE_DELAY) {
+            return;
+        }
         for part in self
             .feed
             .window
@@ -224,6 +238,12 @@ impl Carrier<'_> {
                 LiveMessage::Part(part.to_part()),
                 peer.media_priority(),
             );
+        }
+        if peer.relay.is_some() && probed_at.is_none() {
+            self.context.queue_probes.insert(peer.connection, self.now);
+            self.context
+                .outbox
+                .send(peer.connection, SessionMessage::Ping, Priority::Relay);
         }
     }
 

@@ -20,6 +20,8 @@ const BACKLOG_DURATION: Duration = Duration::from_millis(1500);
 const PUBLISHER_STAGGER: Duration = Duration::from_millis(50);
 /// A publisher that does not answer is congested, and repeating the request sooner adds to that.
 const PUBLISHER_TIMEOUT: Duration = Duration::from_secs(1);
+/// Requests for one part before their timeout grows: one for each regular upstream.
+const ATTEMPTS_PER_ROUND: u8 = 3;
 /// Time after which a home asks the publisher, however many other homes announce the part.
 const HOME_EXCHANGE_TIMEOUT: Duration = Duration::from_millis(700);
 /// A source that is on average this much later than a standby is replaced. It bounds what a relay
@@ -203,7 +205,8 @@ impl Carrier<'_> {
                 )
             })
             .map(|upstream| upstream.connection);
-        let is_exhausted = self.now - self.feed.window.slot(index).seen_at >= HOME_EXCHANGE_TIMEOUT;
+        let is_exhausted = self.now - self.feed.window.slot(index).seen_at
+            >= self.scale_timeout(HOME_EXCHANGE_TIMEOUT);
         if best.is_some() && best != failed && !is_exhausted {
             return best;
         }
@@ -221,7 +224,7 @@ impl Carrier<'_> {
     /// Returns when a home stops waiting for other homes, unless it has asked the publisher already.
     fn get_exchange_deadline(&self, index: usize) -> Option<Instant> {
         let slot = self.feed.window.slot(index);
-        let deadline = slot.seen_at + HOME_EXCHANGE_TIMEOUT;
+        let deadline = slot.seen_at + self.scale_timeout(HOME_EXCHANGE_TIMEOUT);
         let has_publisher = self
             .feed
             .publishers
@@ -262,17 +265,22 @@ impl Carrier<'_> {
         supplier: ConnectionId,
     ) -> Instant {
         let slot = self.feed.window.slot(index);
+        let (timeout, idle_timeout) = (
+            self.scale_timeout(FAILOVER_TIMEOUT),
+            self.scale_timeout(IDLE_SOURCE_TIMEOUT),
+        );
         let (seen_at, busy_until) = (slot.seen_at, self.feed.source.busy_until());
         if let Some(request) = slot.request {
             // A publisher holds requests while it moves its push, so a relay's offer voids them.
             if self.feed.find_publisher(request.supplier).is_some()
+                && timeout == FAILOVER_TIMEOUT
                 && self.feed.find_upstream(supplier).is_some_and(|upstream| {
                     upstream.announced_at > request.sent_at && upstream.penalty <= FAILOVER_TIMEOUT
                 })
             {
                 return seen_at;
             }
-            return request.deadline.max(busy_until + FAILOVER_TIMEOUT);
+            return request.deadline.max(busy_until + timeout);
         }
         let source = self
             .get_responsible(index, first)
@@ -284,13 +292,13 @@ impl Carrier<'_> {
                 .round_trip(source.connection)
                 .unwrap_or_default();
             if source.head.is_none() {
-                seen_at.max(source.requested_at + round_trip) + IDLE_SOURCE_TIMEOUT
+                seen_at.max(source.requested_at + round_trip) + idle_timeout
             } else {
                 // One round trip for the request and one for TCP slow start.
                 seen_at
                     .max(source.requested_at + round_trip * 2)
                     .max(busy_until)
-                    + FAILOVER_TIMEOUT
+                    + timeout
             }
         });
         if self
@@ -299,7 +307,7 @@ impl Carrier<'_> {
             .is_some_and(|publisher| !publisher.is_pushing)
         {
             let rank = self.placement.own_rank().min(gust_log::HOME_COUNT) as u32;
-            return deadline.max(seen_at + FAILOVER_TIMEOUT) + PUBLISHER_STAGGER * rank;
+            return deadline.max(seen_at + timeout) + PUBLISHER_STAGGER * rank;
         }
         deadline
     }
@@ -354,16 +362,18 @@ impl Carrier<'_> {
             );
         }
         let round_trip = self.context.links.round_trip(supplier);
-        let deadline = self.now
-            + round_trip.map_or(PUBLISHER_TIMEOUT, |round_trip| {
-                round_trip * 2 + FAILOVER_TIMEOUT
-            });
         let attempt_count = self
             .feed
             .window
             .slot(index)
             .request
             .map_or(1, |request| request.attempt_count + 1);
+        let timeout = round_trip.map_or(PUBLISHER_TIMEOUT, |round_trip| {
+            round_trip * 2 + FAILOVER_TIMEOUT
+        });
+        let deadline = self.now
+            + self.scale_timeout(timeout)
+                * u32::from(attempt_count.div_ceil(ATTEMPTS_PER_ROUND)).pow(2);
         self.feed.window.set_request(
             index,
             Request {
@@ -394,6 +404,10 @@ impl Carrier<'_> {
             SubscriptionMode::Push,
             start.map_or(Start::Keyframe, Start::Position),
         );
+    }
+
+    fn scale_timeout(&self, timeout: Duration) -> Duration {
+        self.feed.backoff.scale_timeout(self.now, timeout)
     }
 
     fn penalize_upstream(&mut self, connection: ConnectionId, penalty: Duration) {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use gust_log::{ChannelId, ChannelVerifier, Position, VerifiedHeader};
 use gust_wire::{ConnectionId, Instant};
 
+use super::backoff::Backoff;
 use super::failover::Source;
 use super::freshness::Challenges;
 use super::health::Health;
@@ -31,6 +32,7 @@ pub(super) struct Feed {
     pub upstreams: Vec<Upstream>,
     pub publishers: Vec<Publisher>,
     pub source: Source,
+    pub backoff: Backoff,
     pub health: Health,
     pub search: Search,
     pub challenges: Challenges,
@@ -75,6 +77,7 @@ impl Feed {
             upstreams: Vec::new(),
             publishers: Vec::new(),
             source: Source::default(),
+            backoff: Backoff::default(),
             health: Health::default(),
             search: Search::default(),
             challenges: Challenges::default(),

@@ -64,11 +64,11 @@ impl Placement {
     }
 
     /// Returns the capacity that `relay` has for viewers. Serving as a home and a parent takes about
-    /// a third of the capped weight.
+    /// half of the capped weight.
     pub fn compute_viewer_capacity(&self, relay: &Advertisement) -> u64 {
         let typical = u64::from(self.typical_weight_mbit.max(1));
         let weight = u64::from(relay.certificate.weight_mbit).clamp(1, typical * MAX_WEIGHT_FACTOR);
-        weight - weight.min(typical) / 3
+        weight - weight.min(typical) / 2
     }
 
     pub fn get_relay<'a>(&self, roster: &'a Roster, rank: usize) -> Option<&'a Advertisement> {

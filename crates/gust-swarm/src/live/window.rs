@@ -16,7 +16,7 @@ const MAX_SLOT_COUNT: usize = 2560;
 /// Parts this many sequences behind the head are no longer live, and are left to the archive.
 const REPAIR_SEQUENCES: u64 = 5;
 /// Requests for one range before it is left to the archive.
-const MAX_REPAIR_ATTEMPTS: u8 = 10;
+const MAX_REPAIR_ATTEMPTS: u8 = 7;
 /// Shortest span of media from which a rate is computed.
 const MIN_RATE_SPAN_MS: u64 = 600;
 

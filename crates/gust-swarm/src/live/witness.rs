@@ -15,7 +15,8 @@ use super::subscribers::Role;
 /// Headers held outside the window, per channel.
 const MAX_WITNESS_COUNT: usize = 64;
 /// Headers forwarded a second, per channel. The others wait their turn.
-const FORWARD_RATE: u64 = 10;
+const FORWARD_RATE: u64 = 2;
+const FORWARD_BURST: u64 = 8;
 /// A header above the head usually arrives from upstream within this time, and then needs no report.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A channel that is not carried keeps its witnessed headers for this long.
@@ -40,7 +41,7 @@ impl Default for Witnessed {
     fn default() -> Self {
         Self {
             entries: VecDeque::new(),
-            forward_budget: TokenBucket::new(FORWARD_RATE, FORWARD_RATE),
+            forward_budget: TokenBucket::new(FORWARD_RATE, FORWARD_BURST),
         }
     }
 }

@@ -1,7 +1,8 @@
 //! The state that every part of a relay shares.
 
 use gust_log::{Advertisement, ChannelId, ConflictProof, ControlRecord, Rejection, SignedHeader};
-use gust_wire::{ConnectionId, ControlMessage, Input, Now, Outbox};
+use gust_wire::{ConnectionId, ControlMessage, Input, Instant, Now, Outbox};
+use rustc_hash::FxHashMap;
 
 use super::{ChannelPolicy, RelaySettings, RelayStats};
 use crate::archive::{Archive, ArchiveContext, ArchiveSettings, Recovered};
@@ -18,6 +19,8 @@ pub(crate) struct Context {
     pub links: Links,
     pub reports: Reports,
     pub load: Load,
+    /// When the unanswered `Ping` behind the backlog on each relay's connection was queued.
+    pub queue_probes: FxHashMap<ConnectionId, Instant>,
     pub peer_loads: PeerLoads,
     pub stats: RelayStats,
     pub rng: fastrand::Rng,
@@ -71,6 +74,7 @@ impl Context {
             links: Links::default(),
             reports: Reports::default(),
             load: Load::new(bandwidth_mbit, cache_bytes),
+            queue_probes: FxHashMap::default(),
             peer_loads: PeerLoads::default(),
             stats: RelayStats::default(),
             rng,

@@ -214,7 +214,10 @@ impl Relay {
                     unix_ms: context.now.unix_ms,
                 },
             ),
-            SessionMessage::Pong { .. } => context.links.handle_pong(connection),
+            SessionMessage::Pong { .. } => {
+                context.links.handle_pong(connection);
+                context.queue_probes.remove(&connection);
+            }
             SessionMessage::Load { percent } => {
                 if let Some(relay) = relay.or_else(|| context.links.get_relay(connection)) {
                     context
@@ -304,6 +307,8 @@ impl Relay {
             );
         }
         while let Some(connection) = self.sessions.pop_overflowed(now) {
+            // The probe may be among the dropped messages.
+            self.context.queue_probes.remove(&connection);
             self.live.handle_overflow(&mut self.context, connection);
         }
         while let Some(connection) = self.sessions.pop_idle(now, |connection| {
@@ -324,6 +329,7 @@ impl Relay {
 
     fn remove_connection(&mut self, connection: ConnectionId, failure: LinkFailure) {
         self.sessions.remove(connection);
+        self.context.queue_probes.remove(&connection);
         self.context.archive.remove_connection(connection);
         self.live.close_link(&mut self.context, connection, failure);
         self.live.remove_connection(&mut self.context, connection);

@@ -187,3 +187,27 @@ fn draining_homes_hand_their_children_over_without_loss() {
         network.assert_received(viewer, &encoder.parts);
     }
 }
+
+#[test]
+fn congestion_on_every_link_does_not_multiply_the_traffic() {
+    let delay: Filter = |message| {
+        Some(Duration::from_millis(
+            if matches!(message, LiveMessage::Part(_)) {
+                1500
+            } else {
+                0
+            },
+        ))
+    };
+    let mut network = TestNetwork::new(12);
+    network.add_viewer(11);
+    let mut encoder = network.add_encoder(0..5, 0);
+    network.stream_for(&mut encoder, 2);
+    network.filters.extend((0..12).map(|rank| (rank, delay)));
+    network.stream_for(&mut encoder, 40);
+    let stats = network.relays[11].stats();
+    assert!(
+        stats.parts_total >= 190 && stats.duplicate_bytes_total < stats.payload_bytes_total,
+        "{stats:?}"
+    );
+}
