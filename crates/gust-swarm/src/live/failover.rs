@@ -18,8 +18,8 @@ const IDLE_SOURCE_TIMEOUT: Duration = Duration::from_millis(100);
 const BACKLOG_DURATION: Duration = Duration::from_millis(1500);
 /// Homes ask the publisher one after another, so that one copy usually serves them all.
 const PUBLISHER_STAGGER: Duration = Duration::from_millis(50);
-/// A publisher that does not answer is congested, and repeating the request sooner adds to that.
-const PUBLISHER_TIMEOUT: Duration = Duration::from_secs(1);
+/// A congested publisher keeps a request queued, so repeating it sooner only adds traffic.
+const PUBLISHER_TIMEOUT: Duration = Duration::from_millis(2500);
 /// Requests for one part before their timeout grows: one for each regular upstream.
 const ATTEMPTS_PER_ROUND: u8 = 3;
 /// Time after which a home asks the publisher, however many other homes announce the part.

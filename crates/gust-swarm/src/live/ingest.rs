@@ -48,6 +48,15 @@ impl Publisher {
             .is_some_and(|head| position <= head.position)
     }
 
+    /// A rival within the publisher's own broadcast reaches it as a proof instead.
+    pub fn may_have_signed(&self, header: &VerifiedHeader) -> bool {
+        self.can_supply(header.position)
+            && self
+                .head
+                .as_ref()
+                .is_some_and(|head| head.broadcast == header.broadcast)
+    }
+
     pub fn record_request(&mut self, now: Instant) {
         let is_repeated = now - self.requested_at < DEPENDENCE_DURATION;
         self.requested_count = if is_repeated {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use gust_log::{
     ConflictProof, HOME_COUNT, Position, Rejection, SignedHeader, VerifiedHeader, is_conflict,
 };
-use gust_wire::{ConnectionId, Instant, LiveMessage, TokenBucket};
+use gust_wire::{ConnectionId, Instant, LiveMessage, Priority, TokenBucket};
 
 use super::feed::Carrier;
 use super::subscribers::Role;
@@ -221,7 +221,24 @@ impl Carrier<'_> {
     /// a few times.
     fn forward_witness(&mut self, header: &VerifiedHeader) {
         self.context.archive.handle_witness(header);
-        self.send_to_suppliers(&LiveMessage::Witness(header.to_signed()));
+        let upstreams = self
+            .feed
+            .upstreams
+            .iter()
+            .map(|upstream| upstream.connection);
+        let publishers = self
+            .feed
+            .publishers
+            .iter()
+            .filter(|publisher| !publisher.may_have_signed(header));
+        let connections = upstreams
+            .chain(publishers.map(|publisher| publisher.connection))
+            .collect();
+        self.context.outbox.broadcast(
+            connections,
+            LiveMessage::Witness(header.to_signed()),
+            Priority::Control,
+        );
         let is_connecting =
             self.feed.window.head().is_none() && self.now < self.feed.health.starved_at();
         let is_attached = self
