@@ -43,6 +43,8 @@ pub struct RangeFetcher {
     cursor: u64,
     last_sequence: u64,
     slots: BTreeMap<u64, window::Slot>,
+    /// Claims, holders or the time have changed, so requests within the window may need repeating.
+    needs_rescan: bool,
     /// The last header of the last released segment, and when it was released.
     previous: Option<SignedHeader>,
     released_at: Instant,
@@ -61,6 +63,7 @@ impl RangeFetcher {
             last_sequence: MAX_SEQUENCE.min(*config.sequences.end()),
             search: Search::new(now.instant, config, seed),
             slots: BTreeMap::new(),
+            needs_rescan: false,
             previous: None,
             released_at: now.instant,
             rejections: VecDeque::new(),
@@ -155,6 +158,7 @@ impl RangeFetcher {
                 ..
             } => Err(rejection),
             Input::Closed { .. } => {
+                self.needs_rescan = true;
                 holder.disconnect(outbox, HolderState::Failed);
                 Ok(())
             }
@@ -162,6 +166,7 @@ impl RangeFetcher {
         };
         let holder = &mut self.search.holders[index];
         if let Err(rejection) = result {
+            self.needs_rescan = true;
             self.rejections.push_back((holder.contact.id, rejection));
             holder.disconnect(outbox, HolderState::Banned);
         }
@@ -173,6 +178,7 @@ impl RangeFetcher {
         let Some(due_at) = self.next_tick_at.take_if(|due_at| *due_at <= now.instant) else {
             return;
         };
+        self.needs_rescan = true;
         for holder in &mut self.search.holders {
             if now.instant - due_at >= MAX_TICK_LATENESS {
                 holder.record_progress(now.instant);
@@ -216,6 +222,7 @@ impl RangeFetcher {
         index: usize,
         message: Message,
     ) -> Result<(), Rejection> {
+        self.needs_rescan = true;
         let holder = &mut self.search.holders[index];
         match message {
             Message::Session(SessionMessage::Welcome(welcome)) => {

@@ -102,7 +102,17 @@ impl RangeFetcher {
     /// A segment beyond the range is requested only to explain a gap at the end of it.
     fn fill_window(&mut self, now: Instant, outbox: &mut Outbox) {
         let (mut next_sequence, mut part_count) = (self.cursor, 0);
+        let needs_rescan = std::mem::take(&mut self.needs_rescan);
         for index in 0..self.search.config.window_segments.max(1) {
+            if let Some(slot) = self
+                .slots
+                .get(&next_sequence)
+                .filter(|_| index > 0 && !needs_rescan)
+            {
+                part_count += slot.part_count;
+                next_sequence = next_sequence.saturating_add(1);
+                continue;
+            }
             let is_in_window = |&sequence: &u64| {
                 index == 0 || (sequence <= self.last_sequence && part_count < MAX_WINDOW_PARTS)
             };
