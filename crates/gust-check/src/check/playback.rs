@@ -47,7 +47,7 @@ pub fn replay_session(context: &Context, session: &SessionLog, summary: &mut Sum
         conflicting_keys: Vec::new(),
         expected: None,
         last_played: None,
-        has_gap: false,
+        gap_end: None,
         has_flush: false,
         display_delay: None,
         live_since: None,
@@ -84,8 +84,8 @@ struct Replay<'a> {
     /// The position that the next play or gap must start at.
     expected: Option<Position>,
     last_played: Option<&'a Sign>,
-    /// A gap follows `last_played`.
-    has_gap: bool,
+    /// The last position of the gap that follows `last_played`.
+    gap_end: Option<Position>,
     /// A flush follows `last_played`.
     has_flush: bool,
     /// Display time minus capture time, until the next flush.
@@ -170,7 +170,7 @@ impl<'a> Replay<'a> {
         let abandoned = self
             .last_played
             .filter(|last| self.has_flush && last.part.key < self.floor);
-        if let Some(expected) = self.expected.filter(|&expected| expected != position) {
+        if let Some(expected) = self.find_mismatch(position) {
             if position > expected || abandoned.is_none_or(|last| last.author == Author::Streamer) {
                 self.report(
                     Property::P2,
@@ -183,7 +183,7 @@ impl<'a> Replay<'a> {
             .filter(|last| last.part.header != sign.part.previous)
         {
             let is_restart = sign.is_discontinuity && sign.author == last.author;
-            if !(self.has_gap || is_restart || abandoned.is_some()) {
+            if !(self.gap_end.is_some() || is_restart || abandoned.is_some()) {
                 self.report(
                     Property::P2,
                     time,
@@ -193,7 +193,20 @@ impl<'a> Replay<'a> {
         }
         self.expected = Some(get_successor(position, sign.is_last));
         self.last_played = Some(sign);
-        (self.has_gap, self.has_flush) = (false, false);
+        (self.gap_end, self.has_flush) = (None, false);
+    }
+
+    /// Returns the expected position, unless the next play or gap may start at `position`. After a
+    /// gap, that is the successor in any branch of a fork.
+    fn find_mismatch(&self, position: Position) -> Option<Position> {
+        let signs = self.gap_end.map_or(&[][..], |last| {
+            self.context.channel.get_signs_between(last, last)
+        });
+        let is_successor = signs
+            .iter()
+            .any(|(_, sign)| get_successor(sign.part.position, sign.is_last) == position);
+        self.expected
+            .filter(|&expected| expected != position && !is_successor)
     }
 
     fn display_part(&mut self, release_time: Time, sign: &Sign) {
@@ -241,7 +254,7 @@ impl<'a> Replay<'a> {
     fn handle_gap(&mut self, time: Time, first: Position, last: Position) {
         let (channel, setup) = (self.context.channel, self.context.setup);
         self.summary.add_count(Counter::Gaps, 1);
-        let expected = self.expected.unwrap_or(first);
+        let expected = self.find_mismatch(first).unwrap_or(first);
         let is_open_ended = last.part == Position::END_OF_SEGMENT;
         let highest_named = if is_open_ended {
             Position { part: 0, ..last }
@@ -266,9 +279,11 @@ impl<'a> Replay<'a> {
             .iter()
             .any(|(_, sign)| sign.is_last && sign.part.position == last);
         self.expected = Some(get_successor(last, is_open_ended || ends_segment));
-        self.has_gap = true;
+        self.gap_end = Some(last);
+        // A gap up to a thief's position may cover media that does not exist yet.
         let media = signs
             .iter()
+            .filter(|(_, sign)| sign.capture_time <= time)
             .map(|(_, sign)| sign)
             .filter(|sign| sign.author == Author::Streamer && sign.length > 0);
         let captured: IntervalSet = media

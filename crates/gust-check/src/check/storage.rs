@@ -136,8 +136,9 @@ fn check_fetch(context: &Context, end_time: Time, fetch: &Fetch, summary: &mut S
     let window = start_time..start_time + context.convert_bound(context.setup.criteria.fetch_max_s);
     let is_exact = fetch
         .result
-        .as_ref()
-        .is_ok_and(|payloads| is_saved_content(context, sequence, segment, payloads));
+        .iter()
+        .chain(&fetch.rival_result)
+        .any(|payloads| is_saved_content(context, sequence, segment, payloads));
     summary.add_count(Counter::Checks(Property::P4), 1);
     summary
         .fetch

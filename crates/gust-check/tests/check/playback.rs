@@ -165,6 +165,38 @@ fn gap_above_the_head_violates_p2() {
 }
 
 #[test]
+fn gap_may_end_where_only_the_rival_branch_ends_its_segment() {
+    let mut run = Run::new();
+    run.add_record(
+        get_offer_time(101),
+        Record::Sign(Sign {
+            is_last: true,
+            ..build_rival(101)
+        }),
+    );
+    run.remove_plays(100..102);
+    run.add_viewer_record(get_play_time(102) - 1, build_gap(100, 101));
+    run.assert_holds(P2);
+}
+
+#[test]
+fn gap_up_to_a_thiefs_position_is_not_charged_to_the_time_before_the_leak() {
+    let mut run = Run::new();
+    run.add_fault(
+        20,
+        None,
+        FaultKind::LeakKey {
+            channel: CHANNEL,
+            relays: vec![0],
+        },
+    );
+    run.add_record(20 * SECOND, Record::Sign(build_rival(200)));
+    run.stop_viewer(get_play_time(100), ViewerState::Stalled);
+    run.add_viewer_record(21 * SECOND - 1, build_gap(100, 199));
+    run.assert_passes();
+}
+
+#[test]
 fn unsigned_end_violates_p2() {
     let mut run = Run::new();
     run.stop_viewer(30 * SECOND, ViewerState::Ended);

@@ -22,6 +22,7 @@ fn build_fetch(end_s: Time, result: Result<Vec<Digest>, String>) -> Run {
         start_time: 55 * SECOND,
         site: 0,
         bootstrap_relays: vec![4],
+        rival_result: None,
         result,
     };
     run.add_record(end_s * SECOND, Record::Fetch(Box::new(fetch)));

@@ -76,6 +76,7 @@ impl ClientActor {
                     site,
                     bootstrap_relays,
                     result: Ok(Vec::new()),
+                    rival_result: None,
                 };
                 Box::new(Auditor::new(&environment, party, fetch, now))
             }
