@@ -34,10 +34,16 @@ They appeared in variants of the raid with 20 channels and 120 viewers, one seed
 |---|---|---|---|---|
 | Uplink of twice the stream | Requested copies starved the push | Copies are clocked by their acknowledgements, recent parts first | 94.9% | 100% |
 | A site cut off for 8 s | The same after the heal, at 90 parts a second, and a slow walk to substitutes | The same, and three dials per missing home | 99.71% | 99.97% |
-| 32 kbit/s streams | The swap beat the publisher's header to a substitute, which then issued no receipts and was replaced in turn | A new substitute gets the header before the payload leaves | 71.0% | 100% |
+| 32 kbit/s streams | The swap beat the publisher's header to a substitute, which then issued no receipts and was replaced in turn | A new substitute gets the header before the payload leaves | 71.0% | 100% on this seed; see Open |
 
-Small parts are announced only to homes that have not acknowledged them. That cut headers per part from 4.4 to 2.2 at 32 kbit/s, but it did not cure that variant: the first guess, that headers filled the uplink, was wrong.
+Small parts are announced only if they have not spread after 200 ms. That cut headers per part from 4.4 to 1.0 at 32 kbit/s. While acknowledgements arrive late, the publisher also stops probing and stops replacing homes for late receipts.
 
 ## Open
 
-With 20 Mbit/s streams on relays of 200 to 600 Mbit/s, that variant was 98.3% live at best, and once collapsed to 22% with about ten homes per channel. Each substitute pulls a full copy of the stream, so replacing homes that are merely overloaded adds load. Closing surplus substitutes at once, together with a relay change that stopped probes from pulling payloads, ended the collapse on that seed. The feedback itself remains, bounded by 12 homes.
+With 20 Mbit/s streams on relays of 200 to 600 Mbit/s, that variant was 94.5% to 99.4% live across these versions, and once collapsed to 22% with about ten homes per channel. Each substitute pulls a full copy of the stream, so replacing homes that are merely overloaded adds load. Closing surplus substitutes at once, together with a relay change that stopped probes from pulling payloads, ended the collapse on that seed. The feedback itself remains, bounded by 12 homes.
+
+A 32 kbit/s stream on a link of 192 kbit/s still collapses on two of four seeds (45% and 48% live) when two homes crash in a raid. The homes' repeated requests and forwarded headers fill the publisher's downlink. At 80 kbit/s on 480 kbit/s, four of four seeds passed.
+
+Homes whose own links are degraded request parts that have already spread, which costs copies and failovers: `unequal.toml` gave a streamer growth of 1.84, 1.10, 1.35 and 1.65 on seeds 6 to 9. Ignoring requests for parts that three homes had held for a second gave 1.32, 1.10, 1.29 and 1.54, but it starved the one honest home among four withholders, so it was not kept. The rule needs to judge the requester's own link instead.
+
+After a one-way partition of 7 s on 250 ms paths with 1% loss, the oldest segments were saved in up to 12 s (random seed 5034). Offers wait behind live delivery and its failovers.
