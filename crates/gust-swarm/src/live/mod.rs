@@ -18,6 +18,7 @@ mod placement;
 mod raid;
 mod referral;
 mod reports;
+mod stripes;
 mod subscribers;
 mod topology;
 mod upstream;
