@@ -190,7 +190,6 @@ impl Carrier<'_> {
 
     /// Child relays come first, since each stands for many viewers.
     fn forward_part(&mut self, part: &VerifiedPart) {
-        self.forward_stripes(part);
         for (group, priority) in [
             (Group::PushRelays, Priority::Relay),
             (Group::PushViewers, Priority::Viewer),

@@ -147,9 +147,6 @@ impl Live {
                     path,
                     statement,
                 } => carrier.handle_freshness(sender, nonce, &path, &statement)?,
-                LiveMessage::Stripe { index, count, .. } => {
-                    carrier.handle_stripe(sender, index, count)
-                }
                 LiveMessage::Challenge { nonce, .. } => carrier.handle_challenge(sender, nonce),
                 LiveMessage::GetParts { first, last, .. } => {
                     carrier.handle_get_parts(peer, first, last)

@@ -85,8 +85,7 @@ impl Carrier<'_> {
 
     /// A root waits for an announcement, since its peers may be about to take parts from it.
     fn lacks_source(&self) -> bool {
-        self.feed.stripes.parents.is_empty()
-            && self.feed.source.connection.is_none()
+        self.feed.source.connection.is_none()
             && self.feed.fetching_since.is_some()
             && self.feed.publishers.is_empty()
             && !self.is_root()
@@ -256,15 +255,6 @@ impl Carrier<'_> {
             .request
             .map(|request| request.supplier)
             .or(source)
-            .or(self
-                .feed
-                .stripes
-                .parents
-                .get(super::stripes::get_stripe(
-                    position,
-                    self.feed.stripes.parents.len(),
-                ))
-                .copied())
     }
 
     /// Returns when `supplier` is asked for the slot at `index`, whose range starts at `first`.
@@ -342,8 +332,7 @@ impl Carrier<'_> {
 
         let [source_delay, supplier_delay] = [source, Some(supplier)]
             .map(|connection| Some(self.feed.find_upstream(connection?)?.expected_delay()));
-        let is_promoted = self.feed.stripes.parents.is_empty()
-            && supplier_delay.is_some()
+        let is_promoted = supplier_delay.is_some()
             && (source.is_none() || source == failed && supplier_delay < source_delay)
             && !self
                 .feed

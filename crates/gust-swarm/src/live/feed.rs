@@ -33,7 +33,6 @@ pub(super) struct Feed {
     pub publishers: Vec<Publisher>,
     pub source: Source,
     pub backoff: Backoff,
-    pub stripes: super::stripes::Stripes,
     pub health: Health,
     pub search: Search,
     pub challenges: Challenges,
@@ -79,7 +78,6 @@ impl Feed {
             publishers: Vec::new(),
             source: Source::default(),
             backoff: Backoff::default(),
-            stripes: Default::default(),
             health: Health::default(),
             search: Search::default(),
             challenges: Challenges::default(),
@@ -166,10 +164,7 @@ impl Carrier<'_> {
     fn review_fetching(&mut self) {
         let push_count = self.subscribers.group_size(Group::PushViewers)
             + self.subscribers.group_size(Group::PushRelays);
-        if push_count + self.feed.stripes.children.len() > 0
-            || self.is_root()
-            || self.feed.expected_viewers.is_some()
-        {
+        if push_count > 0 || self.is_root() || self.feed.expected_viewers.is_some() {
             self.fetch_payloads(None);
         } else if self.now - self.feed.payloads_needed_at >= LINGER_DURATION {
             self.feed.fetching_since = None;
@@ -197,7 +192,6 @@ impl Carrier<'_> {
             self.review_fetching();
             self.attach_upstreams();
             self.replace_slow_source();
-            self.assign_stripes();
         }
         self.adjust_upstreams();
         self.flush_challenges();

@@ -42,13 +42,7 @@ impl Usage {
                 .map(|group| subscribers.group_size(group));
         let rate = get_rate(feed);
         Self {
-            bytes_per_second: feed.map_or(0, |feed| {
-                feed.stripes
-                    .children
-                    .iter()
-                    .map(|child| rate / u64::from(child.2))
-                    .sum()
-            }) + rate * (viewer_count + child_count) as u64
+            bytes_per_second: rate * (viewer_count + child_count) as u64
                 + HEADER_BYTES_PER_SECOND * (viewer_count + child_count + standby_count) as u64,
             cache_bytes: feed.map_or(0, |feed| feed.window.payload_bytes()),
             feed_count: feed.is_some_and(Feed::is_attached).into(),

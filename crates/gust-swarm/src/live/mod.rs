@@ -18,7 +18,6 @@ mod placement;
 mod raid;
 mod referral;
 mod reports;
-mod stripes;
 mod subscribers;
 mod topology;
 mod upstream;

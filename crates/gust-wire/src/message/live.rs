@@ -62,12 +62,6 @@ pub enum LiveMessage {
     },
     /// A raid notice, sent to the homes and from there to every subscriber.
     Raid(Delegated<RaidNotice>),
-    /// Makes a `Headers` subscription also push one in `count` parts. A `count` of 0 ends that.
-    Stripe {
-        channel: ChannelId,
-        index: u8,
-        count: u8,
-    },
     /// Advises a viewer to move to `relays`, since the audience has shrunk. The subscription continues.
     Regroup {
         channel: ChannelId,
@@ -131,7 +125,6 @@ impl LiveMessage {
             | Self::Subscribed { channel, .. }
             | Self::Referral { channel, .. }
             | Self::Regroup { channel, .. }
-            | Self::Stripe { channel, .. }
             | Self::GetParts { channel, .. }
             | Self::Unavailable { channel, .. }
             | Self::GetHeader { channel, .. }
