@@ -10,37 +10,25 @@ use super::{Environment, Recorder, convert_to_time};
 use crate::workload::Party;
 
 pub(super) struct Auditor {
+    party: Party,
     fetcher: Fetcher,
     /// The record, until the fetch ends.
     fetch: Option<Fetch>,
+    /// On a contested channel a sequence may name two segments, so the auditor asks for both.
+    is_fetching_rival: bool,
+    is_fetcher_replaced: bool,
 }
 
 impl Auditor {
-    pub fn new(environment: &Environment, party: Party, fetch: Fetch, now: Now) -> Self {
-        let config = FetchConfig::new(
-            &ViewerConfig::new(&environment.build_network(party)),
-            environment.get_channel_id(fetch.channel),
-            fetch.sequence..=fetch.sequence,
-        );
-        let seed = environment.plan.scenario.seed ^ party.to_index();
+    pub fn new(environment: &Environment, party: Party, mut fetch: Fetch, now: Now) -> Self {
+        fetch.result = Err("the fetch had not finished at the end of the run".into());
+        let fetcher = start_fetcher(environment, party, &fetch, false, now);
         Self {
-            fetcher: Fetcher::new(now, config, seed),
+            party,
+            fetcher,
             fetch: Some(fetch),
-        }
-    }
-
-    fn record_result(
-        &mut self,
-        now: Now,
-        result: Result<Vec<gust_check::Digest>, String>,
-        recorder: &mut Recorder,
-    ) {
-        recorder.trace(format_args!("{result:?}"));
-        if let Some(fetch) = self.fetch.take() {
-            recorder.record(
-                convert_to_time(now.instant),
-                Record::Fetch(Box::new(Fetch { result, ..fetch })),
-            );
+            is_fetching_rival: false,
+            is_fetcher_replaced: false,
         }
     }
 }
@@ -51,16 +39,32 @@ impl Role for Auditor {
     }
 
     fn advance(&mut self, now: Now, recorder: &mut Recorder) -> Option<Time> {
+        let (fetch, environment) = (self.fetch.as_mut()?, recorder.environment.clone());
         let result = match self.fetcher.poll_item(now)? {
             FetchItem::Segment(segment) => Ok(segment
                 .parts
                 .iter()
-                .map(|part| recorder.environment.digest_payload(&part.payload))
+                .map(|part| environment.digest_payload(&part.payload))
                 .collect()),
             FetchItem::Missing(range) => Err(range.to_string()),
         };
-        self.record_result(now, result, recorder);
+        recorder.trace(format_args!("{result:?}"));
+        if self.is_fetching_rival {
+            fetch.rival_result = result.ok();
+        } else {
+            fetch.result = result;
+            if fetch.result.is_ok() && environment.plan.get_channel(fetch.channel).is_contested {
+                self.fetcher = start_fetcher(&environment, self.party, fetch, true, now);
+                (self.is_fetching_rival, self.is_fetcher_replaced) = (true, true);
+                return None;
+            }
+        }
+        self.finish(now, recorder);
         None
+    }
+
+    fn poll_node_replaced(&mut self) -> bool {
+        std::mem::take(&mut self.is_fetcher_replaced)
     }
 
     fn is_finished(&self) -> bool {
@@ -68,10 +72,30 @@ impl Role for Auditor {
     }
 
     fn finish(&mut self, now: Now, recorder: &mut Recorder) {
-        self.record_result(
-            now,
-            Err("the fetch had not finished at the end of the run".into()),
-            recorder,
-        );
+        if let Some(fetch) = self.fetch.take() {
+            recorder.record(convert_to_time(now.instant), Record::Fetch(Box::new(fetch)));
+        }
     }
+}
+
+fn start_fetcher(
+    environment: &Environment,
+    party: Party,
+    fetch: &Fetch,
+    prefers_rival: bool,
+    now: Now,
+) -> Fetcher {
+    let config = FetchConfig::new(
+        &ViewerConfig::new(&environment.build_network(party)),
+        environment.get_channel_id(fetch.channel),
+        fetch.sequence..=fetch.sequence,
+    );
+    Fetcher::new(
+        now,
+        FetchConfig {
+            prefers_rival,
+            ..config
+        },
+        environment.plan.scenario.seed ^ party.to_index(),
+    )
 }

@@ -37,8 +37,11 @@ pub(super) struct Connection {
     pub ready_time: Time,
     /// When the newest sent packet arrives. Later ones never arrive before it.
     pub last_arrival_time: Time,
-    /// When the newest received packet leaves the ingress queue.
-    pub last_delivery_time: Time,
+    /// The peer's downlink is congested until this time.
+    pub throttled_until: Time,
+    pub is_peer_throttled: bool,
+    /// Received packets that wait for this host's downlink.
+    pub waiting_packet_count: u32,
     pub queue: Option<Box<SendQueue>>,
     /// When the first failed transmission was attempted, or `Time::MAX`.
     blocked_since: Time,
@@ -63,7 +66,9 @@ impl Connection {
             is_waiting: false,
             ready_time: now,
             last_arrival_time: now,
-            last_delivery_time: Time::MIN,
+            throttled_until: now,
+            is_peer_throttled: false,
+            waiting_packet_count: 0,
             queue: None,
             blocked_since: Time::MAX,
             unacknowledged_bytes: 0,
@@ -93,8 +98,9 @@ impl Connection {
                 };
             }
         }
-        if self.ready_time > horizon {
-            Readiness::WaitUntil(self.ready_time)
+        let ready_time = self.ready_time.max(self.throttled_until);
+        if ready_time > horizon {
+            Readiness::WaitUntil(ready_time)
         } else {
             Readiness::Ready
         }

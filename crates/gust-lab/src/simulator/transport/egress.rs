@@ -231,20 +231,13 @@ impl Connection {
         }
     }
 
-    /// Asks the peer to send nothing that would arrive before `time`.
+    /// Asks the peer to send nothing before `time`.
     pub(super) fn send_throttle(&self, scheduler: &mut Scheduler, id: ConnectionId, time: Time) {
         let delay = scheduler
             .topology
             .get_path(scheduler.host, self.remote.host)
             .delay;
-        if time - delay > scheduler.now + delay {
-            self.schedule_arrival(
-                scheduler,
-                id,
-                scheduler.now + delay,
-                Packet::Throttle(time - delay),
-            );
-        }
+        self.schedule_arrival(scheduler, id, scheduler.now + delay, Packet::Throttle(time));
     }
 
     fn schedule_arrival(

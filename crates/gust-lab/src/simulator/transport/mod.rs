@@ -3,6 +3,7 @@
 mod connection;
 mod cpu;
 mod egress;
+mod ingress;
 mod queue;
 
 use std::collections::VecDeque;
@@ -12,8 +13,9 @@ use gust_log::RelayId;
 use gust_wire::{CloseReason, Command, ConnectionId, Contact, Input};
 use rustc_hash::FxHashMap;
 
-use self::connection::{Connection, PACKET_LENGTH, Remote};
+use self::connection::{Connection, Remote};
 use self::cpu::Cpu;
+use self::ingress::Downlink;
 use self::queue::{Frame, PRIORITY_COUNT};
 use super::event::{EventKind, Scheduler};
 use super::topology::{HostId, Link, Reachability};
@@ -24,8 +26,6 @@ use crate::workload::SeededRng;
 const HANDSHAKE_TIMEOUT: Time = 10 * SECOND;
 /// Linux repeats its first SYN packets at this interval.
 const SYN_INTERVAL: Time = SECOND;
-/// The buffer in front of a host's downlink. A longer backlog slows the senders instead.
-const INGRESS_BUFFER: Time = 30 * MILLISECOND;
 
 pub(super) enum TransportEvent {
     /// The TCP handshake is complete and the TLS ClientHello arrives from the event's source.
@@ -40,11 +40,7 @@ pub(super) enum TransportEvent {
         token: u32,
         packet: Packet,
     },
-    /// A packet leaves the ingress queue.
-    Delivery {
-        connection: ConnectionId,
-        packet: Packet,
-    },
+    IngressReady,
     Overflowed(ConnectionId),
     Failed(ConnectionId, CloseReason),
     ConnectionReady(ConnectionId),
@@ -87,7 +83,7 @@ pub(super) struct Transport {
     is_relay: bool,
     is_egress_scheduled: bool,
     egress_idle_time: Time,
-    ingress_idle_time: Time,
+    downlink: Downlink,
     cpu: Cpu,
     rng: SeededRng,
     usage: Usage,
@@ -109,7 +105,7 @@ impl Transport {
             is_relay,
             is_egress_scheduled: false,
             egress_idle_time: Time::MIN,
-            ingress_idle_time: Time::MIN,
+            downlink: Downlink::default(),
             cpu: Cpu::new(link.bytes_per_micro),
             rng,
             usage: Usage::default(),
@@ -168,6 +164,7 @@ impl Transport {
         }
         self.backlog = Default::default();
         self.dials.clear();
+        self.downlink = Downlink::default();
         self.is_egress_scheduled = false;
     }
 
@@ -204,8 +201,8 @@ impl Transport {
                 let packet = self.admit_packet(scheduler, connection, remote, packet)?;
                 return self.deliver_packet(scheduler, environment, connection, packet);
             }
-            TransportEvent::Delivery { connection, packet } => {
-                self.connections.get(&connection)?;
+            TransportEvent::IngressReady => {
+                let (connection, packet) = self.dequeue_packet(scheduler)?;
                 return self.deliver_packet(scheduler, environment, connection, packet);
             }
             TransportEvent::Overflowed(connection) => {
@@ -319,54 +316,6 @@ impl Transport {
         let arrival_time = self.cpu.charge_handshake(scheduler.now) + delay;
         connection.send_packet(scheduler, id, arrival_time, Packet::ServerFinished(id));
         self.connections.insert(id, connection);
-    }
-
-    /// Passes a packet through the downlink. Returns it unless it must wait or is unexpected.
-    fn admit_packet(
-        &mut self,
-        scheduler: &mut Scheduler,
-        id: ConnectionId,
-        remote: Remote,
-        packet: Packet,
-    ) -> Option<Packet> {
-        let now = scheduler.now;
-        let Some(connection) = self.connections.get_mut(&id).filter(|connection| {
-            (connection.remote.host, connection.remote.token) == (remote.host, remote.token)
-        }) else {
-            if !matches!(packet, Packet::Reset | Packet::Throttle(_)) {
-                Connection::new(now, remote).send_reset(scheduler, id);
-            }
-            return None;
-        };
-        let mut delivery_time = now;
-        match &packet {
-            Packet::Throttle(time) => {
-                connection.ready_time = connection.ready_time.max(*time);
-                return None;
-            }
-            Packet::Data(frame) => {
-                let link = scheduler.topology.get_link(scheduler.host);
-                let duration = (frame.length as f32 / link.bytes_per_micro) as Time;
-                self.ingress_idle_time = (self.ingress_idle_time + duration).max(now);
-                delivery_time = self.ingress_idle_time;
-                if frame.length <= PACKET_LENGTH {
-                    delivery_time = delivery_time.min(now + INGRESS_BUFFER);
-                } else if delivery_time > now + INGRESS_BUFFER {
-                    connection.send_throttle(scheduler, id, delivery_time);
-                }
-            }
-            _ => {}
-        }
-        if delivery_time == now && connection.last_delivery_time < now {
-            return Some(packet);
-        }
-        connection.last_delivery_time = connection.last_delivery_time.max(delivery_time);
-        let delivery = TransportEvent::Delivery {
-            connection: id,
-            packet,
-        };
-        scheduler.schedule_transport(connection.last_delivery_time, delivery);
-        None
     }
 
     fn deliver_packet(
