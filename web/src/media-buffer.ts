@@ -3,6 +3,12 @@ import type { Fragment } from "./session";
 /** Played media kept in the buffer, in seconds. Rewinding refetches from relays instead. */
 const BACK_BUFFER_SECONDS = 10;
 
+/**
+ * Element time minus fragment time. Chromium paints any media that is buffered near time zero
+ * before it applies a pending seek, which would flash the oldest frame of a backlog.
+ */
+export const TIME_OFFSET_SECONDS = 2;
+
 const Source = window.ManagedMediaSource ?? window.MediaSource;
 
 /** One MediaSource with one SourceBuffer, and the queue of data to append to it. */
@@ -56,7 +62,7 @@ export class MediaBuffer {
     if (fragment.init) {
       if (fragment.hasNewInit || !this.#hasInit) this.#queue.push(fragment.init);
       this.#hasInit = true;
-      this.#keyframeTimes.push(fragment.startSeconds);
+      this.#keyframeTimes.push(fragment.startSeconds + TIME_OFFSET_SECONDS);
     }
     this.#queue.push(fragment.data);
     this.#processQueue();
@@ -78,6 +84,7 @@ export class MediaBuffer {
 
   #openSourceBuffer(): void {
     this.#sourceBuffer = this.#source.addSourceBuffer(this.#mimeType);
+    this.#sourceBuffer.timestampOffset = TIME_OFFSET_SECONDS;
     const options = { signal: this.#listeners.signal };
     this.#sourceBuffer.addEventListener("updateend", () => this.#processQueue(), options);
     this.#video.addEventListener("error", this.#handleError, options);

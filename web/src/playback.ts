@@ -1,16 +1,13 @@
 import { LatencyController } from "./latency-controller";
-import { MediaBuffer } from "./media-buffer";
+import { MediaBuffer, TIME_OFFSET_SECONDS } from "./media-buffer";
 import type { Fragment } from "./session";
 
 /** Excess buffer above which a seek is better than faster playback, in seconds. */
 const SEEK_THRESHOLD_SECONDS = 1;
-/**
- * A backlog arrives as a burst, and a seek before its end would show a stale frame. The older a
- * fragment, the likelier another follows, so a burst ends after a silence of this share of its lag.
- */
-const BURST_TIMEOUT_SHARE = 1 / 8;
-/** Bounds that wait on a slow path. */
-const MAX_BURST_DURATION_MS = 500;
+/** While more than this is announced but not delivered, a seek would land on a stale frame. */
+const BACKLOG_THRESHOLD_MS = 100;
+/** Bounds the wait for the end of a backlog on a slow path. */
+const BACKLOG_TIMEOUT_MS = 3000;
 /** Browsers stop this close to the end of a buffered range, in seconds. */
 const RANGE_END_MARGIN_SECONDS = 0.5;
 
@@ -39,9 +36,9 @@ export class Playback {
   #isPaused = false;
   #hasVideo = true;
   #hasPlayed = false;
-  #burstStartMs = 0;
-  #burstEndMs = 0;
+  #backlogDeadlineMs: number | undefined;
   #lastUpdateMs = 0;
+  #startSeconds = 0;
   #seekStartMs = 0;
   #seekDurationSeconds = 0;
 
@@ -99,11 +96,13 @@ export class Playback {
     // After a decode error, playback restarts at the next keyframe.
     this.#buffer ??= new MediaBuffer(this.#video, fragment.mimeType, () => this.discardMedia());
     this.#hasVideo = fragment.mimeType.startsWith("video/");
-    const { startSeconds, endSeconds, captureTimeMs } = fragment;
-    this.#captureTimes.push({ startSeconds, endSeconds, captureTimeMs });
-    const now = performance.now();
-    if (now > this.#burstEndMs) this.#burstStartMs = now;
-    this.#burstEndMs = now + fragment.lagMs * BURST_TIMEOUT_SHARE;
+    this.#captureTimes.push({
+      startSeconds: fragment.startSeconds + TIME_OFFSET_SECONDS,
+      endSeconds: fragment.endSeconds + TIME_OFFSET_SECONDS,
+      captureTimeMs: fragment.captureTimeMs,
+    });
+    if (fragment.backlogMs <= BACKLOG_THRESHOLD_MS) this.#backlogDeadlineMs = undefined;
+    else this.#backlogDeadlineMs ??= performance.now() + BACKLOG_TIMEOUT_MS;
     this.#buffer.appendFragment(fragment);
     return true;
   }
@@ -141,8 +140,7 @@ export class Playback {
     const isPresentingFrames = this.#hasVideo && !document.hidden;
     if (this.#hasPlayed && !isPresentingFrames && !video.seeking)
       this.#reportDisplayed(video.currentTime);
-    const isInBurst = now < this.#burstEndMs && now - this.#burstStartMs < MAX_BURST_DURATION_MS;
-    if (isInBurst) return;
+    if (now < (this.#backlogDeadlineMs ?? 0) && !this.isBufferFull) return;
     if (this.#buffer?.isStarted === false) this.#startBuffer(this.#buffer);
     if (video.buffered.length === 0 || this.#isPaused) return;
 
@@ -157,7 +155,10 @@ export class Playback {
     const edgeSeconds = (this.#captureTimes.at(-1)?.endSeconds ?? 0) - this.#latency.targetSeconds;
     this.#seekStartMs = performance.now();
     this.#latency.handleSeek();
-    buffer.startAt(this.isFollowingEdge ? Math.max(firstSeconds, edgeSeconds) : firstSeconds);
+    this.#startSeconds = this.isFollowingEdge ? Math.max(firstSeconds, edgeSeconds) : firstSeconds;
+    // If decoding from the keyframe is slow, Chromium paints a frame from before the start.
+    this.#video.style.visibility = "hidden";
+    buffer.startAt(this.#startSeconds);
   }
 
   /** Falls back to muted playback, then to a paused state, as the autoplay policy requires. */
@@ -208,6 +209,8 @@ export class Playback {
   #observeFrames(): void {
     this.#frameCallback = this.#video.requestVideoFrameCallback((_now, { mediaTime }) => {
       this.#observeFrames();
+      if (mediaTime < this.#startSeconds) return;
+      this.#video.style.visibility = "";
       this.#reportDisplayed(mediaTime);
     });
   }

@@ -4,8 +4,9 @@ mod output;
 
 use std::collections::VecDeque;
 
+use gust_log::VerifiedPart;
 use gust_media::{FragmentAssembler, PlayedPart};
-use gust_viewer::{Play, Playback, StartAt, Viewer, ViewerConfig, ViewerEvent};
+use gust_viewer::{Playback, StartAt, Viewer, ViewerConfig, ViewerEvent};
 use gust_wire::{
     CloseReason, Command, ConnectionId, FrameError, Input, Instant, Message, Node, Now,
     PROTOCOL_NAME, ShareLink, Transport, decode_frame, encode_frame,
@@ -28,6 +29,7 @@ pub struct BrowserViewer {
     link: ShareLink,
     viewer: Viewer,
     assembler: FragmentAssembler,
+    head_capture_time_ms: u64,
     outputs: VecDeque<Output>,
 }
 
@@ -44,6 +46,7 @@ impl BrowserViewer {
         }
         config.transport = Transport::WebSocket;
         config.playback = Playback::Reported;
+        config.reports_headers = true;
         if !config
             .bootstrap
             .iter()
@@ -59,6 +62,7 @@ impl BrowserViewer {
             link,
             viewer,
             assembler: FragmentAssembler::default(),
+            head_capture_time_ms: 0,
             outputs: VecDeque::new(),
         })
     }
@@ -71,7 +75,7 @@ impl BrowserViewer {
         while self.viewer.poll_event().is_some() {}
         self.outputs
             .retain(|output| !matches!(output, Output::Fragment { .. }));
-        self.assembler = FragmentAssembler::default();
+        self.reset_media();
         let start = sequence.map_or(StartAt::Live, |sequence| StartAt::Sequence(sequence as u64));
         self.viewer.watch(read_clocks(), self.link.channel, start);
         Ok(())
@@ -193,6 +197,11 @@ impl BrowserViewer {
 }
 
 impl BrowserViewer {
+    fn reset_media(&mut self) {
+        self.assembler = FragmentAssembler::default();
+        self.head_capture_time_ms = 0;
+    }
+
     fn convert_command(&mut self, command: Command) {
         match command {
             Command::Connect {
@@ -231,7 +240,7 @@ impl BrowserViewer {
 
     fn convert_event(&mut self, event: ViewerEvent) {
         let output = match event {
-            ViewerEvent::Play(play) => match self.assemble_part(&play) {
+            ViewerEvent::Play(play) => match self.assemble_part(&play.part) {
                 Ok(()) => return,
                 Err(error) => Output::Warning {
                     message: format!("the stream is not playable video ({error})"),
@@ -246,7 +255,7 @@ impl BrowserViewer {
                 }
             }
             ViewerEvent::Flush => {
-                self.assembler = FragmentAssembler::default();
+                self.reset_media();
                 Output::Flush
             }
             ViewerEvent::Conflict(proof) => Output::Conflict {
@@ -261,14 +270,17 @@ impl BrowserViewer {
             ViewerEvent::Warning(warning) => Output::Warning {
                 message: warning.to_string(),
             },
-            // The player polls the state, and has no use for audit events.
+            ViewerEvent::Header(header) if header.length > 0 => {
+                self.head_capture_time_ms = self.head_capture_time_ms.max(header.capture_time_ms);
+                return;
+            }
+            // The player polls the state.
             _ => return,
         };
         self.outputs.push_back(output);
     }
 
-    fn assemble_part(&mut self, play: &Play) -> Result<(), gust_media::Mp4Error> {
-        let part = &play.part;
+    fn assemble_part(&mut self, part: &VerifiedPart) -> Result<(), gust_media::Mp4Error> {
         for fragment in self.assembler.push_part(PlayedPart::from(part))? {
             let fragment = Fragment {
                 data: fragment.data,
@@ -278,7 +290,9 @@ impl BrowserViewer {
                 start_seconds: fragment.time.start.as_secs_f64(),
                 end_seconds: fragment.time.end.as_secs_f64(),
                 capture_time_ms: part.header.capture_time_ms as f64,
-                lag_ms: play.lag_ms as f64,
+                backlog_ms: self
+                    .head_capture_time_ms
+                    .saturating_sub(part.header.capture_time_ms),
                 first_sequence: part.header.broadcast.first_sequence,
             };
             self.outputs.push_back(Output::Fragment { fragment });

@@ -56,8 +56,8 @@ pub struct Fragment {
     pub end_seconds: f64,
     /// Unix time on the publisher's clock.
     pub capture_time_ms: f64,
-    /// Time from capture to release.
-    pub lag_ms: f64,
+    /// Capture time from this fragment to the newest media that a verified header announces.
+    pub backlog_ms: u64,
     /// The first sequence of the fragment's broadcast.
     pub first_sequence: u64,
 }

@@ -116,7 +116,7 @@ function installRecorder({ bitCount, indexBitCount }: typeof BARCODE): void {
     context.imageSmoothingEnabled = false;
     for (;;) {
       await new Promise((resolve) => video.requestVideoFrameCallback(resolve));
-      if (video.videoWidth === 0) continue;
+      if (video.videoWidth === 0 || !video.checkVisibility({ visibilityProperty: true })) continue;
       context.drawImage(video, 0, 4, video.videoWidth, 8, 0, 0, bitCount, 1);
       const { data } = context.getImageData(0, 0, bitCount, 1);
       let code = 0;

@@ -1,0 +1,42 @@
+# Browser player
+
+## Problem
+
+The browser must verify exactly as other clients do, show a picture within 1 s of opening a link, and
+stay within 0.8 s of RTMP arrival. It runs the Rust viewer as wasm; TypeScript does only I/O and
+playback.
+
+## Latency
+
+Real processes on loopback: five relays, 720p at 2 Mbit/s, 2 s keyframes, B-frames, the dev profile
+and headless Chromium without a GPU. The 32-core machine was shared, at a load average of 49 to 67.
+Each row is one run of `npm --prefix web run bench -- 60 PART`, with ten cold joins, taken before
+steps 4 to 6 below.
+
+| Part | Link to first picture, p50 / max | RTMP arrival to display, p50 / p99 / max | Underruns |
+|---|---|---|---|
+| 200 ms | 434 / 503 ms | 464 / 1,349 / 2,345 ms | 0 |
+| 100 ms | 580 / 738 ms | 416 / 1,313 / 2,436 ms | 0 |
+
+An earlier 200 ms run, with catch-up limited to 1.1 times real speed, gave 588 / 824 ms and
+735 / 1,499 / 2,320 ms with one underrun. The median meets the goal and p99 does not. Shorter parts
+gain little, because the 0.35 s buffer target dominates.
+
+## Joining without a stale frame
+
+A joiner receives everything since the last keyframe, up to 8.3 s, and must show only its end.
+
+1. Append, then seek: the old keyframe flashed.
+2. Seek before appending, after 30 ms without a fragment: the worst frame was still 2.3 s old.
+3. Scale that silence with the fragment's lag: no better.
+4. Compare each fragment with the signed head instead of timing arrivals: 5 of 6 joins were stale. A
+   trace showed the correct seek target, so blaming the timing was a wrong guess. Chromium paints
+   media near time zero before it applies a pending seek. Waiting for metadata first left 12 of 18.
+5. Offset the element's timeline by 2 s: 4 of 18, now frames from the middle of a slow decode.
+6. Also keep the element invisible until a frame at the start position is presented. Chosen.
+
+## Staleness of the committed build
+
+Comparing a rebuild would need one exact wasm toolchain in CI. `scripts/build-web --check` instead
+compares hashes of the sources and outputs, and the dependency versions, with a manifest. It works in
+any clone, but does not prove that the outputs came from those sources.
