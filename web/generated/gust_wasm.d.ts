@@ -23,9 +23,9 @@ export interface Fragment {
      */
     captureTimeMs: number;
     /**
-     * Time from capture to release.
+     * Capture time from this fragment to the newest media that a verified header announces.
      */
-    lagMs: number;
+    backlogMs: number;
     /**
      * The first sequence of the fragment's broadcast.
      */
