@@ -19,7 +19,8 @@ steps 4 to 6 below.
 | 100 ms | 580 / 738 ms | 416 / 1,313 / 2,436 ms | 0 |
 
 An earlier 200 ms run, with catch-up limited to 1.1 times real speed, gave 588 / 824 ms and
-735 / 1,499 / 2,320 ms with one underrun. The median meets the goal and p99 does not. Shorter parts
+735 / 1,499 / 2,320 ms with one underrun. A run made between steps 4 and 6 gave 497 / 960 ms and
+467 / 1,067 / 1,831 ms. The median meets the goal and p99 does not. Shorter parts
 gain little, because the 0.35 s buffer target dominates.
 
 ## Joining without a stale frame
