@@ -9,6 +9,7 @@ use gust_log::ControlRecord;
 use serde_json::{Value, json};
 
 use crate::options::get_unix_ms;
+use crate::output_file::create_output_file;
 
 /// Writes events, or discards them if no file was given.
 pub struct EventWriter(Option<File>);
@@ -17,7 +18,7 @@ impl EventWriter {
     /// Creates or truncates the file at `path`.
     pub fn create(path: Option<&Path>) -> anyhow::Result<Self> {
         let create_file = |path: &Path| {
-            File::create(path)
+            create_output_file(path)
                 .with_context(|| format!("cannot create the events file {}", path.display()))
         };
         path.map(create_file).transpose().map(Self)

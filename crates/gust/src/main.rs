@@ -7,6 +7,7 @@ mod exit;
 mod listener;
 mod log_limit;
 mod options;
+mod output_file;
 mod process;
 mod shutdown;
 mod staged_output;

@@ -24,6 +24,7 @@ enum Destination {
 impl StagedOutput {
     /// Stages output for `path`, where `-` is standard output.
     pub fn create(path: &Path) -> io::Result<Self> {
+        crate::output_file::check_not_key_file(path)?;
         let destination = match fs::metadata(path) {
             _ if path == Path::new("-") => Destination::StandardOutput,
             Ok(metadata) if metadata.is_dir() => return Err(io::ErrorKind::IsADirectory.into()),

@@ -43,6 +43,8 @@ pub(super) struct Segmenter {
     rate_limit: TokenBucket,
     last_part_at: Instant,
     is_finishing: bool,
+    /// Whether every chunk so far was a keyframe without a codec init. `None` before the first.
+    is_byte_stream: Option<bool>,
 }
 
 impl Segmenter {
@@ -54,6 +56,7 @@ impl Segmenter {
             rate_limit: TokenBucket::new(MAX_BYTES_PER_SECOND, RATE_BURST_BYTES),
             last_part_at: now,
             is_finishing: false,
+            is_byte_stream: None,
         }
     }
 
@@ -69,6 +72,8 @@ impl Segmenter {
             _ if !self.has_room() => Err(ChunkError::QueueFull),
             length if length > MAX_INIT_LENGTH => Err(ChunkError::OversizedInit(length)),
             _ => {
+                *self.is_byte_stream.get_or_insert(true) &=
+                    chunk.is_keyframe && chunk.init.is_none();
                 self.queued_bytes += chunk.data.len();
                 self.chunks.push_back(chunk);
                 Ok(())
@@ -126,6 +131,7 @@ impl Segmenter {
     }
 
     /// An empty part is no newer than the queued input, so it cannot make stale media look live.
+    /// In a byte stream it is a keyframe, so a viewer that joins during a pause starts at the edge.
     pub fn create_empty_draft(&self, now: Instant, clock: BroadcastClock) -> PartDraft {
         let captured_at = self
             .chunks
@@ -133,6 +139,12 @@ impl Segmenter {
             .map_or(now, |chunk| chunk.captured_at.min(now));
         PartDraft {
             init: self.init.clone(),
+            flags: PartFlags {
+                is_keyframe: self.is_byte_stream == Some(true)
+                    && self.chunks.is_empty()
+                    && !self.is_finishing,
+                ..PartFlags::default()
+            },
             capture_time_ms: clock.to_unix_ms(captured_at),
             ..PartDraft::default()
         }

@@ -16,6 +16,9 @@ const SHORT_GRACE: Duration = Duration::from_secs(1);
 const LONG_GRACE: Duration = Duration::from_millis(2500);
 /// A neighbour that keeps supplying new records can extend a catch-up only this long.
 const MAX_PROGRESS_EXTENSION: Duration = Duration::from_secs(60);
+/// A relay that was already serving without neighbours goes back to that if it finds none in this
+/// time, which exceeds a dial timeout.
+const ISOLATION_TIMEOUT: Duration = Duration::from_millis(2500);
 /// Most channels fetched ahead of the whole set. Further ones wait for it.
 pub(super) const MAX_REQUESTED_CHANNELS: usize = 4096;
 
@@ -23,6 +26,7 @@ pub(super) const MAX_REQUESTED_CHANNELS: usize = 4096;
 #[derive(Debug)]
 pub(super) struct CatchUp {
     started_at: Instant,
+    pub was_isolated: bool,
     /// The neighbours whose whole set has been pulled.
     pub whole_set: Quorum,
     pub requested_channels: BTreeMap<ChannelId, Quorum>,
@@ -39,13 +43,20 @@ pub(super) struct Quorum {
 }
 
 impl CatchUp {
-    pub fn new(now: Instant) -> Self {
+    pub fn new(now: Instant, was_isolated: bool) -> Self {
         Self {
             started_at: now,
+            was_isolated,
             whole_set: Quorum::default(),
             requested_channels: BTreeMap::new(),
             synchronized_channels: BTreeSet::new(),
         }
+    }
+
+    pub fn is_still_isolated(&self, now: Instant, overlay: &Overlay) -> bool {
+        self.was_isolated
+            && now - self.started_at >= ISOLATION_TIMEOUT
+            && overlay.established_connections().next().is_none()
     }
 
     /// Restarts the grace period, since a neighbour is still supplying new records.

@@ -129,7 +129,7 @@ impl ControlPlane {
             records,
             flood: FloodState::new(),
             persist: PersistQueue::default(),
-            catch_up: Some(CatchUp::new(now.instant)),
+            catch_up: Some(CatchUp::new(now.instant, false)),
             is_isolated: false,
             authenticated_peers: FxHashMap::default(),
             shared_answer_budget: TokenBucket::new(SHARED_ANSWER_RATE, SHARED_ANSWER_RATE),
@@ -437,7 +437,12 @@ impl ControlPlane {
 
     /// Only answers to queries sent from now on count, since buffered ones may predate a record.
     fn begin_catch_up(&mut self, now: Now, outbox: &mut Outbox) {
-        self.catch_up = Some(CatchUp::new(now.instant));
+        let was_isolated = std::mem::take(&mut self.is_isolated)
+            || self
+                .catch_up
+                .as_ref()
+                .is_some_and(|catch_up| catch_up.was_isolated);
+        self.catch_up = Some(CatchUp::new(now.instant, was_isolated));
         self.overlay.reset_backoff();
         for connection in self.overlay.established_connections().collect::<Vec<_>>() {
             self.begin_reconciliation(now, outbox, connection);
@@ -456,7 +461,11 @@ impl ControlPlane {
         let Some(catch_up) = &self.catch_up else {
             return;
         };
-        if self.is_only_relay() || catch_up.whole_set.is_reached(now.instant, &self.overlay) {
+        self.is_isolated = catch_up.is_still_isolated(now.instant, &self.overlay);
+        if self.is_isolated
+            || self.is_only_relay()
+            || catch_up.whole_set.is_reached(now.instant, &self.overlay)
+        {
             self.catch_up = None;
             self.events.push_back(ControlEvent::Synchronized);
         } else {

@@ -75,7 +75,7 @@ impl ControlPlane {
         };
         link.domain = Some(member.domain().clone());
         link.last_heard_at = now.instant;
-        if std::mem::take(&mut self.is_isolated) {
+        if self.is_isolated {
             return self.begin_catch_up(now, outbox);
         }
         for &channel in self

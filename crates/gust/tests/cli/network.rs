@@ -98,7 +98,7 @@ fn a_closed_network_carries_granted_channels_and_admits_a_new_relay() {
 }
 
 #[test]
-fn authority_commands_never_overwrite_a_key_and_name_a_wrong_file() {
+fn commands_never_overwrite_a_key_and_name_a_wrong_file() {
     let directory = TempDir::new().unwrap();
     let directory = directory.path();
     assert_success(run_line(directory, "network init"));
@@ -126,5 +126,21 @@ fn authority_commands_never_overwrite_a_key_and_name_a_wrong_file() {
         1,
         "another network",
     );
+    let channel = assert_success(run_line(directory, "key generate --output identity.key"));
+    let link = format!(
+        "gust://{channel}?authority={}&relay=127.0.0.1:0",
+        "ab".repeat(32)
+    );
+    for command in [
+        "watch --output",
+        "watch --events",
+        "fetch --from 1 --to 2 --output",
+    ] {
+        assert_failure(
+            run_line(directory, &format!("{command} authority.key {link}")),
+            1,
+            "private key",
+        );
+    }
     assert_eq!(std::fs::read(directory.join("authority.key")).unwrap(), key);
 }

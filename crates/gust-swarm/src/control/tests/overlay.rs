@@ -121,6 +121,24 @@ fn a_restarted_relay_that_reaches_nobody_stays_unsynchronized() {
 }
 
 #[test]
+fn an_isolated_relay_serves_again_after_a_pause_and_catches_up_on_contact() {
+    let mut network = TestNetwork::start(5);
+    network.relays[1].side = 1;
+    network.run_for(Duration::from_secs(5));
+    network.submit_record(0, create_revocation(0, 5));
+    for (side, expected_floor) in [(1, 0), (0, 5)] {
+        network.relays[1].is_paused = true;
+        network.run_for(Duration::from_secs(2));
+        (network.relays[1].is_paused, network.relays[1].side) = (false, side);
+        network.run_until(|network| network.relays[1].plane.is_synchronized(network.now));
+        assert_eq!(
+            network.relays[1].plane.records().floor(get_channel(0)),
+            expected_floor
+        );
+    }
+}
+
+#[test]
 fn a_requested_channel_is_synchronized_before_the_whole_set() {
     let mut network = TestNetwork::start(10);
     preload_revocations(&mut network, 5000);

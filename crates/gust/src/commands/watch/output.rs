@@ -34,7 +34,7 @@ impl Output {
     pub fn open(path: Option<&Path>) -> anyhow::Result<Self> {
         let file = match path {
             Some(path) if path != Path::new("-") => Some(
-                File::create(path)
+                crate::output_file::create_output_file(path)
                     .with_context(|| format!("cannot create the output file {}", path.display()))?,
             ),
             None if io::stdout().is_terminal() => {
