@@ -55,7 +55,7 @@ impl Usage {
 impl Load {
     pub fn new(bandwidth_mbit: u32, cache_byte_limit: u64) -> Self {
         Self {
-            capacity_bytes_per_second: u64::from(bandwidth_mbit) * 1_000_000 / 8,
+            capacity_bytes_per_second: convert_mbit(bandwidth_mbit),
             cache_byte_limit,
             total: Usage::default(),
             squared_rate_sum: 0,
@@ -123,4 +123,9 @@ impl Load {
 pub(super) fn get_rate(feed: Option<&Feed>) -> u64 {
     feed.and_then(|feed| feed.bytes_per_second)
         .unwrap_or(DEFAULT_BYTES_PER_SECOND)
+}
+
+/// Converts Mbit/s to bytes a second.
+pub(super) fn convert_mbit(mbit: u32) -> u64 {
+    u64::from(mbit) * 1_000_000 / 8
 }

@@ -9,6 +9,7 @@ use gust_wire::{ConnectionId, Instant};
 use super::admission::compute_swarm_width;
 use super::failover::Source;
 use super::feed::Carrier;
+use super::load::{convert_mbit, get_rate};
 use super::placement::{get_tier, get_tier_ranks};
 use super::subscribers::Role;
 use super::upstream::{Upstream, UpstreamKind};
@@ -38,6 +39,8 @@ const EXCLUSION_DURATION: Duration = Duration::from_secs(20);
 const STARVED_EXCLUSION_DURATION: Duration = Duration::from_secs(1);
 /// Round-trip times within one step count as equal, which spreads children over nearby parents.
 const ROUND_TRIP_STEP_MS: u128 = 40;
+/// With this many streams to spare, a parent sends two seconds of backlog within 100 ms.
+const MIN_SPARE_STREAM_COUNT: u64 = 20;
 
 #[derive(Debug, Default)]
 pub(super) struct Search {
@@ -378,6 +381,7 @@ impl Carrier<'_> {
             .min_by_key(|relay| {
                 (
                     links.is_suspected(relay.id()),
+                    !self.has_spare_capacity(relay),
                     self.feed
                         .upstreams
                         .iter()
@@ -395,6 +399,18 @@ impl Carrier<'_> {
         best.cloned()
             .map(|relay| self.add_upstream(relay, UpstreamKind::Parent))
             .is_some()
+    }
+
+    /// A parent that can barely carry the stream cannot send a backlog in time.
+    fn has_spare_capacity(&self, relay: &Advertisement) -> bool {
+        let capacity = convert_mbit(relay.certificate.weight_mbit);
+        capacity
+            * self
+                .context
+                .peer_loads
+                .estimate_spare_percent(self.now, relay.id())
+            / 100
+            >= get_rate(Some(self.feed)) * MIN_SPARE_STREAM_COUNT
     }
 
     fn is_candidate(&self, relay: RelayId, exclusion: Duration) -> bool {
