@@ -82,7 +82,7 @@ impl Carrier<'_> {
             );
             self.feed.source.record_delivery(self.now, sender);
             if let Some(upstream) = self.feed.find_upstream(sender) {
-                upstream.record_delivery();
+                upstream.record_delivery(self.now);
             }
             self.store_part(&part);
         } else {

@@ -16,6 +16,8 @@ const FAILOVER_TIMEOUT: Duration = Duration::from_millis(300);
 const IDLE_SOURCE_TIMEOUT: Duration = Duration::from_millis(100);
 /// A new source that keeps delivering has this long to send its backlog.
 const BACKLOG_DURATION: Duration = Duration::from_millis(1500);
+/// Time for a part to reach the push home and be announced, after the publisher's header.
+const PUBLISHER_DELAY: Duration = Duration::from_millis(300);
 /// Homes ask the publisher one after another, so that one copy usually serves them all.
 const PUBLISHER_STAGGER: Duration = Duration::from_millis(50);
 /// A congested publisher keeps a request queued, so repeating it sooner only adds traffic.
@@ -205,8 +207,7 @@ impl Carrier<'_> {
                 )
             })
             .map(|upstream| upstream.connection);
-        let is_exhausted = self.now - self.feed.window.slot(index).seen_at
-            >= self.scale_timeout(HOME_EXCHANGE_TIMEOUT);
+        let is_exhausted = self.now >= self.compute_exchange_end(index);
         if best.is_some() && best != failed && !is_exhausted {
             return best;
         }
@@ -221,10 +222,16 @@ impl Carrier<'_> {
             .min_by_key(|&connection| Some(connection) == failed)
     }
 
+    /// A home that is receiving a backlog from another does not ask the publisher for it too.
+    fn compute_exchange_end(&self, index: usize) -> Instant {
+        let end = self.feed.window.slot(index).seen_at + self.scale_timeout(HOME_EXCHANGE_TIMEOUT);
+        end.max(self.feed.source.busy_until() + FAILOVER_TIMEOUT)
+    }
+
     /// Returns when a home stops waiting for other homes, unless it has asked the publisher already.
     fn get_exchange_deadline(&self, index: usize) -> Option<Instant> {
         let slot = self.feed.window.slot(index);
-        let deadline = slot.seen_at + self.scale_timeout(HOME_EXCHANGE_TIMEOUT);
+        let deadline = self.compute_exchange_end(index);
         let has_publisher = self
             .feed
             .publishers
@@ -280,7 +287,14 @@ impl Carrier<'_> {
             {
                 return seen_at;
             }
-            return request.deadline.max(busy_until + timeout);
+            let supplied_at = self
+                .feed
+                .find_upstream(request.supplier)
+                .map(|upstream| upstream.delivered_at)
+                .unwrap_or_default();
+            return request
+                .deadline
+                .max(supplied_at.min(request.sent_at + BACKLOG_DURATION / 2) + timeout);
         }
         let source = self
             .get_responsible(index, first)
@@ -294,9 +308,9 @@ impl Carrier<'_> {
             if source.head.is_none() {
                 seen_at.max(source.requested_at + round_trip) + idle_timeout
             } else {
-                // One round trip for the request and one for TCP slow start.
+                // One round trip for the request and two for TCP slow start.
                 seen_at
-                    .max(source.requested_at + round_trip * 2)
+                    .max(source.requested_at + round_trip * 3)
                     .max(busy_until)
                     + timeout
             }
@@ -307,7 +321,8 @@ impl Carrier<'_> {
             .is_some_and(|publisher| !publisher.is_pushing)
         {
             let rank = self.placement.own_rank().min(gust_log::HOME_COUNT) as u32;
-            return deadline.max(seen_at + timeout) + PUBLISHER_STAGGER * rank;
+            return deadline.max(seen_at + self.scale_timeout(PUBLISHER_DELAY))
+                + PUBLISHER_STAGGER * rank;
         }
         deadline
     }
@@ -326,8 +341,17 @@ impl Carrier<'_> {
         }
         if let Some(publisher) = self.feed.find_publisher(supplier) {
             publisher.record_request(self.now);
-            // The source may now take the part from this relay, and would send it back.
-            self.demote_source();
+            // A failed source may now take the part from this relay, and would send it back.
+            if self.now
+                - self
+                    .feed
+                    .source
+                    .promoted_at
+                    .max(self.feed.source.delivered_at)
+                >= FAILOVER_TIMEOUT
+            {
+                self.demote_source();
+            }
         }
 
         let [source_delay, supplier_delay] = [source, Some(supplier)]
@@ -369,7 +393,7 @@ impl Carrier<'_> {
             .request
             .map_or(1, |request| request.attempt_count + 1);
         let timeout = round_trip.map_or(PUBLISHER_TIMEOUT, |round_trip| {
-            round_trip * 2 + FAILOVER_TIMEOUT
+            round_trip * 3 + FAILOVER_TIMEOUT
         });
         let deadline = self.now
             + self.scale_timeout(timeout)

@@ -41,6 +41,8 @@ pub(super) struct Upstream {
     /// The highest announced position.
     pub head: Option<Position>,
     pub announced_at: Instant,
+    /// When it last delivered a part that was missing.
+    pub delivered_at: Instant,
     /// The upstream holds nothing below this position.
     pub oldest: Position,
     /// Smoothed delay behind the first announcement of each part.
@@ -66,6 +68,7 @@ impl Upstream {
             answered_at: None,
             head: None,
             announced_at: now,
+            delivered_at: Instant::default(),
             oldest: Position::default(),
             lateness: Duration::ZERO,
             penalty: Duration::ZERO,
@@ -93,7 +96,8 @@ impl Upstream {
         }
     }
 
-    pub fn record_delivery(&mut self) {
+    pub fn record_delivery(&mut self, now: Instant) {
+        self.delivered_at = now;
         self.penalty = self.penalty.saturating_sub(DELIVERY_CREDIT);
     }
 
