@@ -1,6 +1,6 @@
 //! Live delivery: payloads to one home, headers to the others, and failover between them.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -30,6 +30,10 @@ const SATURATION_DELAY: Duration = Duration::from_millis(600);
 /// A shorter part is announced only if it has not reached a second home after [`COPY_INTERVAL`].
 /// Headers to ten homes would otherwise cost five times a 32 kbit/s stream.
 const SMALL_PART_LENGTH: usize = 2000;
+
+/// How long a home counts as slow after it left a payload unacknowledged for [`COPY_TIMEOUT`],
+/// unless it acknowledges another in time.
+const SLOW_HOME_DURATION: Duration = Duration::from_secs(30);
 
 type Connections = SmallVec<[ConnectionId; HOME_COUNT]>;
 
@@ -123,6 +127,8 @@ pub(super) struct Delivery {
     /// When the window was last found full.
     window_full_at: Option<Instant>,
     is_window_full: bool,
+    /// Homes whose own link is the bottleneck, and when that was last seen. It outlasts a redial.
+    slow_homes: BTreeMap<RelayId, Instant>,
 }
 
 impl Delivery {
@@ -215,6 +221,9 @@ impl Delivery {
         for transfer in entry.push.iter_mut().chain(&mut entry.copy) {
             if transfer.connection == connection {
                 transfer.acknowledged_at = Some(now);
+                if now - transfer.sent_at < COPY_TIMEOUT {
+                    self.slow_homes.remove(&home.relay.id());
+                }
             }
         }
         if let Some(push_home) = self
@@ -240,11 +249,22 @@ impl Delivery {
         let owes_acknowledgement = self.entries.iter().any(|entry| {
             entry.recipients.contains(&home.connection) && !entry.holders.contains(&home.connection)
         });
+        // A slow home misses parts whoever pushes them, and further copies only fill its link.
+        // Of the parts that have spread it gets one at a time, to show that it has recovered.
+        let is_slow = self.slow_homes.contains_key(&home.relay.id());
+        let mut has_trial = owes_acknowledgement
+            || self
+                .entries
+                .iter()
+                .any(|entry| entry.requesters.contains(&home.connection));
         let mut is_complaint = false;
         for entry in &mut self.entries {
             if range.contains(&entry.part.header.position)
                 && !entry.has_reached(home.connection)
                 && !entry.requesters.contains(&home.connection)
+                && (!is_slow
+                    || entry.holders.len() <= HOME_COUNT / 2
+                    || !std::mem::replace(&mut has_trial, true))
             {
                 entry.requesters.push(home.connection);
                 // A home cannot acknowledge a part that is still being uploaded.
@@ -260,7 +280,7 @@ impl Delivery {
                 });
             }
         }
-        if let Some(push_home) = self.push_home.as_mut().filter(|_| is_complaint) {
+        if let Some(push_home) = self.push_home.as_mut().filter(|_| is_complaint && !is_slow) {
             push_home.record_complaint(now, home);
         }
     }
@@ -276,6 +296,7 @@ impl Delivery {
             .entries
             .partition_point(|entry| now - entry.signed_at >= PART_LIFETIME);
         self.entries.drain(..expired_count);
+        self.update_slow_homes(now, homes);
         self.is_window_full = false;
         if self.entries.is_empty() {
             self.push_home = None;
@@ -283,7 +304,9 @@ impl Delivery {
         }
         let previous_relay = self.push_home.as_ref().map(|push_home| push_home.relay);
         if !self.check_push_home(now, homes) {
-            self.push_home = PushHome::select(now, homes, self.push_home.as_ref());
+            self.push_home = PushHome::select(now, homes, self.push_home.as_ref(), |home| {
+                self.slow_homes.contains_key(&home.relay.id())
+            });
         }
         let &PushHome {
             relay, connection, ..
@@ -292,6 +315,28 @@ impl Delivery {
         self.announce_headers(now, homes, outbox);
         self.serve_requests(now, homes, outbox);
         (Some(relay) != previous_relay).then_some(relay)
+    }
+
+    /// A transfer is overdue once a much later one has been acknowledged, which rules out the uplink.
+    fn update_slow_homes(&mut self, now: Instant, homes: &Homes) {
+        self.slow_homes
+            .retain(|_, &mut seen_at| now - seen_at < SLOW_HOME_DURATION);
+        let transfers = self
+            .entries
+            .iter()
+            .flat_map(|entry| entry.push.iter().chain(&entry.copy));
+        let acknowledged = transfers
+            .clone()
+            .filter(|transfer| transfer.acknowledged_at.is_some());
+        let newest_sent_at = acknowledged.map(|transfer| transfer.sent_at).max();
+        for transfer in transfers {
+            if transfer.acknowledged_at.is_none()
+                && Some(transfer.sent_at + COPY_TIMEOUT) <= newest_sent_at
+                && let Some(home) = homes.get(transfer.connection)
+            {
+                self.slow_homes.insert(home.relay.id(), now);
+            }
+        }
     }
 
     /// Returns whether the push home stays, and counts a fault if it does not.
@@ -333,6 +378,9 @@ impl Delivery {
         push_home.check_progress(now, oldest_sent_at, is_window_full, has_answering_peer);
         let is_kept = home.is_responsive(now) && !push_home.is_faulty();
         home.fault_count += u32::from(!is_kept);
+        if !is_kept && has_answering_peer && push_home.is_behind() {
+            self.slow_homes.insert(push_home.relay, now);
+        }
         is_kept
     }
 

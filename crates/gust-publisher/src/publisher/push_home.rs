@@ -48,13 +48,19 @@ pub(super) struct PushHome {
 }
 
 impl PushHome {
-    /// Selects the nearest home among those with the fewest faults.
-    pub fn select(now: Instant, homes: &Homes, previous: Option<&Self>) -> Option<Self> {
+    /// Selects the nearest home among those with the fewest faults, and a slow one last.
+    pub fn select(
+        now: Instant,
+        homes: &Homes,
+        previous: Option<&Self>,
+        is_slow: impl Fn(&Home) -> bool,
+    ) -> Option<Self> {
         let home = homes.iter_responsive(now).min_by_key(|home| {
             let penalty =
                 home.fault_count + SUBSTITUTE_PENALTY * u32::from(home.rank >= HOME_COUNT);
             let is_silent = !is_answering(now, home);
             (
+                is_slow(home),
                 penalty,
                 is_silent,
                 home.estimate_round_trip().as_millis() / ROUND_TRIP_STEP_MS,

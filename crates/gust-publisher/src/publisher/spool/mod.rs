@@ -34,6 +34,8 @@ struct Segment {
     due_at: Option<Instant>,
     is_overdue: bool,
     is_saved: bool,
+    /// It was saved before its receipts were overdue.
+    is_saved_live: bool,
     receipts: Vec<Receipt>,
     retry_at: Instant,
     failure_count: u32,
@@ -48,6 +50,7 @@ impl Segment {
             due_at,
             is_overdue: false,
             is_saved: false,
+            is_saved_live: false,
             receipts: Vec::new(),
             retry_at: Instant::default(),
             failure_count: 0,
@@ -84,6 +87,8 @@ pub(super) struct Spool {
     lost_count: usize,
     last_receipt_at: Instant,
     has_warned: bool,
+    /// Earliest time of the next offer that is not urgent.
+    next_spare_offer_at: Instant,
 }
 
 impl Spool {
@@ -109,6 +114,7 @@ impl Spool {
             lost_count: 0,
             last_receipt_at: now,
             has_warned: false,
+            next_spare_offer_at: now,
         }
     }
 
@@ -213,6 +219,7 @@ impl Spool {
                 >= SAVED_DOMAIN_COUNT
         {
             segment.is_saved = true;
+            segment.is_saved_live = !segment.is_overdue;
             self.highest_saved = self.highest_saved.max(Some(sequence));
             output.emit_event(PublisherEvent::Saved {
                 last: segment.content.last,

@@ -13,6 +13,9 @@ use crate::{AbandonReason, DiskRequest, DiskResponse};
 
 /// Offers at once. Live delivery then keeps a third of the uplink.
 const MAX_OFFER_COUNT: usize = 2;
+/// Further copies of segments that live delivery saved add at most a fifth to the upload, since
+/// they fall due when homes fail under load. The relays repair such segments too.
+const SPARE_OFFER_INTERVAL: Duration = Duration::from_secs(5);
 /// Time for a receipt after an offer, in addition to its transfer at the next constant's rate.
 const OFFER_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_OFFER_BYTES_PER_MS: u64 = 250;
@@ -38,14 +41,15 @@ impl Spool {
         let has_space = self.byte_count <= self.max_bytes / 2;
         for needs_domain in [has_space, !has_space] {
             // Fourth and fifth copies are not urgent.
-            let max_count = if has_space && !needs_domain {
-                1
-            } else {
-                MAX_OFFER_COUNT
-            };
+            let is_spare = has_space && !needs_domain;
+            let max_count = if is_spare { 1 } else { MAX_OFFER_COUNT };
             for (&sequence, segment) in &self.segments {
                 if !segment.is_overdue || now < segment.retry_at || needs_domain && segment.is_saved
                 {
+                    continue;
+                }
+                let is_paced = is_spare && segment.is_saved_live;
+                if is_paced && now < self.next_spare_offer_at {
                     continue;
                 }
                 let initial_count = self.offers.len();
@@ -63,6 +67,9 @@ impl Spool {
                 }
                 if self.offers.len() > initial_count {
                     output.request_disk(DiskRequest::ReadSegment(sequence));
+                    if is_paced {
+                        self.next_spare_offer_at = now + SPARE_OFFER_INTERVAL;
+                    }
                 }
                 if self.offers.len() >= max_count {
                     return;
