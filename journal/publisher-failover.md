@@ -38,6 +38,19 @@ They appeared in variants of the raid with 20 channels and 120 viewers, one seed
 
 Small parts are announced only if they have not spread after 200 ms. That cut headers per part from 4.4 to 1.0 at 32 kbit/s. While acknowledgements arrive late, the publisher also stops probing and stops replacing homes for late receipts.
 
+## Homes with a slow link
+
+`unequal.toml` caps two homes at 10 Mbit/s in mid-raid. They requested parts that had already spread, their requests replaced healthy push homes, and the push returned to them because a redial forgot their faults. Streamer growth, changes applied cumulatively:
+
+| Change | Seed 8 | Seed 9 | Seed 10 | Seed 11 |
+|---|---|---|---|---|
+| None | 1.33 | 1.70 | 1.34 | 2.14 |
+| A home that leaves a copy unacknowledged is ignored for 2 s | 1.27 | 1.68 | 1.27 | 2.54 |
+| Fourth and fifth copies paced at one per 5 s | 1.22 | 1.66 | 1.12 | 2.09 |
+| Slow for 30 s across redials, one trial copy at a time, last choice for the push (on a newer relay and link model) | 1.16 | 1.57 | | 1.57 |
+
+Pacing every spare copy broke three outage tests, which expect five receipts soon after the heal. Only segments that live delivery saved are paced.
+
 ## Open
 
 With 20 Mbit/s streams on relays of 200 to 600 Mbit/s, that variant was 94.5% to 99.4% live across these versions, and once collapsed to 22% with about ten homes per channel. Each substitute pulls a full copy of the stream, so replacing homes that are merely overloaded adds load. Closing surplus substitutes at once, together with a relay change that stopped probes from pulling payloads, ended the collapse on that seed. The feedback itself remains, bounded by 12 homes.
