@@ -1,5 +1,6 @@
 //! The messages between the coordinator and a host, and between a supervisor and its relay.
 
+use std::io::ErrorKind::{ConnectionRefused, HostUnreachable, TimedOut};
 use std::marker::PhantomData;
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use futures_util::{SinkExt, StreamExt};
 use gust_check::{FaultKind, MILLISECOND, RelayIndex, Time};
+use rustix::net::sockopt;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -26,6 +28,8 @@ pub const PROTOCOL_VERSION: u32 = 1;
 /// Hosts may be started this long before their coordinator.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(600);
 const CONNECT_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// A load host is silent for most of a run. Probes keep its path open for the next event.
+const KEEPALIVE_TIME: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum HostRole {
@@ -171,6 +175,8 @@ impl CoordinatorLink {
             .await
             .with_context(|| format!("cannot reach the coordinator at {address:?}"))?;
         stream.set_nodelay(true)?;
+        sockopt::set_socket_keepalive(&stream, true)?;
+        sockopt::set_tcp_keepidle(&stream, KEEPALIVE_TIME)?;
         let (reader, writer) = stream.into_split();
         let mut link = Self {
             sender: Sender::spawn(writer),
@@ -235,7 +241,7 @@ async fn connect_with_retries(address: &str) -> std::io::Result<TcpStream> {
     loop {
         match TcpStream::connect(address).await {
             Err(error)
-                if error.kind() == std::io::ErrorKind::ConnectionRefused
+                if matches!(error.kind(), ConnectionRefused | HostUnreachable | TimedOut)
                     && start.elapsed() < CONNECT_TIMEOUT =>
             {
                 tokio::time::sleep(CONNECT_RETRY_INTERVAL).await;
