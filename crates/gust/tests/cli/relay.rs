@@ -26,7 +26,7 @@ fn operator_initializes_checks_runs_and_stops_a_relay() {
     let init = format!("relay init --listen {address} --admin-listen 127.0.0.1:0");
     let id = assert_success(run(&init));
     assert_failure(run(&init), 1, "cannot create relay.toml");
-    assert_success(run(&format!("network init --bootstrap {id}@{address}")));
+    assert_success(run(&format!("network init --bootstrap {address}")));
     assert_failure(run("relay run"), 1, &format!("certify relay {id}"));
     assert_success(run(&format!(
         "network certify {id} --domain d0 --authority authority.key --output certificate.toml"
@@ -37,7 +37,8 @@ fn operator_initializes_checks_runs_and_stops_a_relay() {
     wait_until("the relay's addresses", TIMEOUT, || {
         relay.read_stdout().ends_with(b"\n")
     });
-    assert!(assert_success(run("relay doctor")).contains("reaches this relay"));
+    let diagnosis = assert_success(run("relay doctor"));
+    assert!(diagnosis.contains("reaches this relay") && diagnosis.contains("no other relay"));
     send_signal(relay.child.id(), Signal::TERM);
     assert_eq!(relay.wait_for_exit(), Some(0));
 }

@@ -179,19 +179,21 @@ async fn check_browser_url(config: &RelayConfig, is_running: bool) -> Option<Out
 
 /// Returns the outcomes of the bootstrap check and, if any relay answered, the clock check.
 async fn check_network(identity: &RelayIdentity) -> (Outcome, Option<Outcome>) {
-    let is_other_relay = |contact: &&Contact| {
-        contact.transport() == Transport::Tls && contact.id != Some(identity.certificate.relay)
-    };
-    let contacts = identity
-        .network
+    let network = &identity.network;
+    let contacts = network
         .bootstrap
         .iter()
-        .filter(is_other_relay)
-        .take(MAX_PROBED_RELAYS);
-    let probes =
-        contacts.map(|contact| probe::measure_clock_offset(contact.clone(), &identity.network));
-    let results = futures_util::future::join_all(probes).await;
-    let mut offsets: Vec<i64> = results.iter().flatten().copied().collect();
+        .filter(|contact| contact.transport() == Transport::Tls);
+    let probes = contacts
+        .take(MAX_PROBED_RELAYS)
+        .map(|contact| probe::measure_clock_offset(contact.clone(), network));
+    let mut results = futures_util::future::join_all(probes).await;
+    results.retain(|result| !matches!(result, Ok((id, _)) if *id == identity.certificate.relay));
+    let mut offsets: Vec<i64> = results
+        .iter()
+        .flatten()
+        .map(|&(_, offset_ms)| offset_ms)
+        .collect();
     offsets.sort_unstable();
     let bootstrap = match results.first() {
         None => (

@@ -19,12 +19,12 @@ use crate::{Driver, DriverOptions, connect_stream};
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_STATUS_LINE_LENGTH: u64 = 200;
 
-/// Dials a relay of `network`, and returns the local wall clock minus the relay's, in milliseconds.
-/// The result includes one network delay.
+/// Dials a relay of `network`, and returns its ID and the local wall clock minus its own, in
+/// milliseconds. The offset includes one network delay.
 pub(super) async fn measure_clock_offset(
     contact: Contact,
     network: &Network,
-) -> Result<i64, String> {
+) -> Result<(RelayId, i64), String> {
     let address = contact.address.clone();
     let mut driver = Driver::new(WelcomeProbe::default(), DriverOptions::default());
     driver.node_mut().outbox.connect(contact);
@@ -50,7 +50,8 @@ pub(super) async fn measure_clock_offset(
     welcome
         .verify(&network.authorities, *peer)
         .map_err(|rejection| format!("{address}: {rejection}"))?;
-    Ok((driver.now().unix_ms as i64).saturating_sub_unsigned(welcome.unix_ms))
+    let offset_ms = (driver.now().unix_ms as i64).saturating_sub_unsigned(welcome.unix_ms);
+    Ok((welcome.advertisement.id(), offset_ms))
 }
 
 /// Performs a WebSocket upgrade at `url`, verifying its certificate as a browser would.
