@@ -110,3 +110,33 @@ async fn plain_http_request_is_told_to_upgrade() {
     assert!(head.starts_with("HTTP/1.1 426"));
     assert!(head.ends_with(&format!("Content-Length: {}", body.len())));
 }
+
+#[test]
+fn decoder_is_independent_of_read_boundaries_and_survives_corruption() {
+    let expected: Vec<u8> = (0..=255).collect();
+    let mut stream = b"GET / HTTP/1.1\r\nupgrade: WebSocket\r\nConnection: keep-alive, Upgrade\r\n\
+        Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n"
+        .to_vec();
+    for payload in [&expected[..5], &[], &expected[5..]] {
+        let mut frame = Frame::message(payload.to_vec(), OpCode::Data(Data::Binary), true);
+        frame.header_mut().mask = Some([1, 2, 3, 4]);
+        frame.format(&mut stream).unwrap();
+    }
+    let decode_stream = |mut stream: Vec<u8>, read_length| {
+        let (mut decoder, mut output) = (gust_net::WebSocketDecoder::default(), Vec::new());
+        for input in stream.chunks_mut(read_length) {
+            decoder
+                .decode(input, |payload| Ok(output.write_all(payload)?))
+                .ok()?;
+        }
+        Some(output)
+    };
+    for index in 0..stream.len() {
+        assert_eq!(decode_stream(stream.clone(), index + 1).unwrap(), expected);
+        for value in 0..=255 {
+            let mut corrupted = stream.clone();
+            corrupted[index] = value;
+            assert!(decode_stream(corrupted, 97).is_none_or(|output| output.len() < stream.len()));
+        }
+    }
+}
