@@ -24,8 +24,12 @@ impl Clock for SystemClock {
     fn now(&self) -> Now {
         let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         Now {
-            instant: INITIAL_INSTANT + ORIGIN.elapsed(),
+            instant: read_monotonic_clock(),
             unix_ms: unix_time.as_millis() as u64,
         }
     }
+}
+
+pub(crate) fn read_monotonic_clock() -> Instant {
+    INITIAL_INSTANT + ORIGIN.elapsed()
 }

@@ -14,4 +14,4 @@ mod transport;
 pub use clock::{Clock, SystemClock};
 pub use driver::{ConnectionFailure, Driver, DriverOptions};
 pub use transport::socket::{ByteStream, Dialer, connect_stream};
-pub use transport::{TransportError, WebSocketDecoder};
+pub use transport::{PushOutcome, SendQueue, TransportError, WebSocketDecoder};

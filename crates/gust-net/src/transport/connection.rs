@@ -12,6 +12,7 @@ use super::frame::{FrameAssembler, OutgoingFrame};
 use super::send_queue::{PushOutcome, SendQueue};
 use super::tls::{Handshake, RecordLayer, measure_record};
 use super::{TransportError, WebSocketDecoder, websocket};
+use crate::clock::read_monotonic_clock;
 
 /// Bytes per `read`. It holds a maximum-size part, and bounds the work of one connection's turn.
 const READ_BUFFER_LENGTH: usize = 128 * 1024;
@@ -53,7 +54,7 @@ pub(crate) struct Connection {
     peer: Option<RelayId>,
     incomplete_record: Vec<u8>,
     assembler: FrameAssembler,
-    queue: SendQueue,
+    queue: SendQueue<OutgoingFrame>,
     /// Final socket bytes that no `write` has accepted yet.
     unwritten: Vec<u8>,
     phase: Phase,
@@ -146,7 +147,9 @@ impl Connection {
         if self.is_closing() {
             return Ok(PushOutcome::Queued);
         }
-        self.queue.push(frame, priority)
+        let length = frame.len();
+        self.queue
+            .push(read_monotonic_clock(), frame, length, priority)
     }
 
     /// Returns the queued bytes that closing this connection would free.

@@ -18,7 +18,8 @@ use gust_wire::{CloseReason, MAX_FRAME_LENGTH};
 
 pub(crate) use connection::{Buffers, Connection};
 pub(crate) use frame::OutgoingFrame;
-pub(crate) use send_queue::{PRIORITIES, PushOutcome};
+pub(crate) use send_queue::PRIORITIES;
+pub use send_queue::{PushOutcome, SendQueue};
 pub use websocket::WebSocketDecoder;
 
 /// Limit on DNS resolution, the TCP handshake, the TLS handshake and the WebSocket upgrade

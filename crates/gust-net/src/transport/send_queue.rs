@@ -1,11 +1,11 @@
-//! A connection's outgoing frames: one queue per priority, each bounded in bytes.
+//! A connection's outgoing frames: one queue per priority, bounded in bytes and in delay.
 
 use std::collections::VecDeque;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use gust_wire::{MAX_FRAME_LENGTH, Priority};
+use gust_wire::{Instant, MAX_FRAME_LENGTH, Priority};
 
-use super::{OutgoingFrame, TransportError};
+use super::TransportError;
 
 /// All priorities, highest first.
 pub(crate) const PRIORITIES: [Priority; 4] = [
@@ -18,94 +18,191 @@ pub(crate) const PRIORITIES: [Priority; 4] = [
 const MIB: usize = 1 << 20;
 /// Charged per frame on top of its length, so that tiny frames are bounded in memory too.
 const FRAME_OVERHEAD: usize = 256;
-/// How long a queue may stay above its standing limit.
-const BURST_DURATION: Duration = Duration::from_secs(3);
 /// Frame slots that an empty queue keeps allocated.
-const IDLE_CAPACITY: usize = 8;
+const IDLE_CAPACITY: usize = 4;
 
-/// Returns the bytes that a queue may hold indefinitely, and for [`BURST_DURATION`].
-fn get_limits(priority: Priority) -> (usize, usize) {
+fn get_byte_limit(priority: Priority) -> usize {
     match priority {
         // Four times a roster of 6,000 relays.
-        Priority::Control => (8 * MIB, 8 * MIB),
+        Priority::Control => 8 * MIB,
         // A link between relays carries many channels.
-        Priority::Relay => (8 * MIB, 64 * MIB),
-        // 4 s at 2 Mbit/s. The burst holds a joiner's backlog: 10 s at 20 Mbit/s.
-        Priority::Viewer => (MIB, 32 * MIB),
-        // Sent on request, so the reader's request window keeps it below this.
-        Priority::Bulk => (32 * MIB, 32 * MIB),
+        Priority::Relay => 64 * MIB,
+        // A joiner's backlog of 10 s at 20 Mbit/s, or several of a fetcher's request windows.
+        Priority::Viewer | Priority::Bulk => 32 * MIB,
+    }
+}
+
+/// Live media that waits longer than this cannot be played within the 5 s lag bound.
+fn get_delay_limit(priority: Priority) -> Option<Duration> {
+    match priority {
+        Priority::Relay => Some(Duration::from_secs(4)),
+        Priority::Viewer => Some(Duration::from_secs(3)),
+        Priority::Control | Priority::Bulk => None,
     }
 }
 
 /// What happened to a pushed frame.
 #[derive(Clone, Copy, Debug, Eq, PartialEq)]
-pub(crate) enum PushOutcome {
+pub enum PushOutcome {
+    /// The frame was queued.
     Queued,
     /// The frame and all queued frames of its priority were dropped.
     Overflowed,
 }
 
-#[derive(Default)]
-pub(super) struct SendQueue {
-    queues: [FrameQueue; PRIORITIES.len()],
+/// The queueing policy of one connection. It performs no I/O, so the simulator uses it too.
+pub struct SendQueue<F> {
+    queues: [FrameQueue<F>; PRIORITIES.len()],
 }
 
-#[derive(Default)]
-struct FrameQueue {
-    frames: VecDeque<OutgoingFrame>,
-    byte_count: usize,
-    /// When `byte_count` rose above the standing limit.
-    burst_start: Option<Instant>,
+impl<F> Default for SendQueue<F> {
+    fn default() -> Self {
+        Self {
+            queues: PRIORITIES.map(|_| FrameQueue::new()),
+        }
+    }
 }
 
-impl SendQueue {
+impl<F> SendQueue<F> {
+    /// Queues a `frame` of `length` bytes. After an error the connection must be closed.
     pub fn push(
         &mut self,
-        frame: OutgoingFrame,
+        now: Instant,
+        frame: F,
+        length: usize,
         priority: Priority,
     ) -> Result<PushOutcome, TransportError> {
-        if frame.len() > MAX_FRAME_LENGTH {
-            return Err(TransportError::OversizedMessage(frame.len()));
+        if length > MAX_FRAME_LENGTH {
+            return Err(TransportError::OversizedMessage(length));
         }
         let queue = &mut self.queues[priority as usize];
-        queue.byte_count += frame.len() + FRAME_OVERHEAD;
-        queue.frames.push_back(frame);
-        let (standing_limit, burst_limit) = get_limits(priority);
-        if queue.byte_count <= standing_limit {
-            queue.burst_start = None;
-        } else if queue.byte_count > burst_limit
-            || queue.burst_start.get_or_insert_with(Instant::now).elapsed() > BURST_DURATION
-        {
-            if priority == Priority::Control {
-                return Err(TransportError::ControlQueueFull);
-            }
-            *queue = FrameQueue::default();
-            return Ok(PushOutcome::Overflowed);
+        let cost = length + FRAME_OVERHEAD;
+        queue.byte_count += cost;
+        queue.entries.push_back(Entry {
+            frame,
+            cost,
+            queued_at: now,
+            popped_bytes_at_push: queue.popped_bytes,
+        });
+        let is_stale = get_delay_limit(priority).is_some_and(|limit| queue.is_stale(now, limit));
+        if queue.byte_count <= get_byte_limit(priority) && !is_stale {
+            return Ok(PushOutcome::Queued);
         }
-        Ok(PushOutcome::Queued)
-    }
-
-    /// Returns the queued bytes that no other connection shares. Live media is shared.
-    pub fn count_exclusive_bytes(&self) -> usize {
-        self.queues[Priority::Control as usize].byte_count
-            + self.queues[Priority::Bulk as usize].byte_count
-    }
-
-    pub fn highest_priority(&self) -> Option<Priority> {
-        PRIORITIES
-            .into_iter()
-            .find(|&priority| !self.queues[priority as usize].frames.is_empty())
+        if priority == Priority::Control {
+            return Err(TransportError::ControlQueueFull);
+        }
+        *queue = FrameQueue::new();
+        Ok(PushOutcome::Overflowed)
     }
 
     /// Removes the oldest frame of the highest priority, unless that is below `lowest_priority`.
-    pub fn pop(&mut self, lowest_priority: Priority) -> Option<OutgoingFrame> {
-        let queues = &mut self.queues[..=lowest_priority as usize];
-        let queue = queues.iter_mut().find(|queue| !queue.frames.is_empty())?;
-        let frame = queue.frames.pop_front()?;
-        queue.byte_count -= frame.len() + FRAME_OVERHEAD;
-        if queue.frames.is_empty() {
-            queue.frames.shrink_to(IDLE_CAPACITY);
+    pub fn pop(&mut self, lowest_priority: Priority) -> Option<F> {
+        self.queues[..=lowest_priority as usize]
+            .iter_mut()
+            .find_map(FrameQueue::pop)
+    }
+
+    /// The highest priority that has a frame.
+    pub fn highest_priority(&self) -> Option<Priority> {
+        PRIORITIES
+            .into_iter()
+            .find(|&priority| self.count_frames(priority) > 0)
+    }
+
+    /// Returns the number of frames queued at `priority`.
+    pub fn count_frames(&self, priority: Priority) -> usize {
+        self.queues[priority as usize].entries.len()
+    }
+
+    /// Returns the queued bytes that no other connection shares. Live media is shared.
+    pub(super) fn count_exclusive_bytes(&self) -> usize {
+        self.queues[Priority::Control as usize].byte_count
+            + self.queues[Priority::Bulk as usize].byte_count
+    }
+}
+
+struct FrameQueue<F> {
+    entries: VecDeque<Entry<F>>,
+    byte_count: usize,
+    popped_bytes: u64,
+}
+
+struct Entry<F> {
+    frame: F,
+    cost: usize,
+    queued_at: Instant,
+    popped_bytes_at_push: u64,
+}
+
+impl<F> FrameQueue<F> {
+    fn new() -> Self {
+        Self {
+            entries: VecDeque::new(),
+            byte_count: 0,
+            popped_bytes: 0,
         }
-        Some(frame)
+    }
+
+    fn pop(&mut self) -> Option<F> {
+        let entry = self.entries.pop_front()?;
+        self.byte_count -= entry.cost;
+        self.popped_bytes += entry.cost as u64;
+        if self.entries.is_empty() {
+            self.entries.shrink_to(IDLE_CAPACITY);
+        }
+        Some(entry.frame)
+    }
+
+    /// Returns whether the oldest frame has waited longer than `limit` and, at the rate since it
+    /// was queued, the newest will too. The second condition spares a joiner that is catching up.
+    fn is_stale(&self, now: Instant, limit: Duration) -> bool {
+        self.entries.front().is_some_and(|oldest| {
+            let age = now - oldest.queued_at;
+            let drained_bytes = u128::from(self.popped_bytes - oldest.popped_bytes_at_push);
+            age > limit
+                && self.byte_count as u128 * age.as_micros() > drained_bytes * limit.as_micros()
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Queues `backlog_count` parts and then five a second, for a reader that takes one every
+    /// `read_interval_ms`. Returns the time of the first overflow within a minute.
+    fn find_overflow_ms(
+        priority: Priority,
+        backlog_count: usize,
+        read_interval_ms: u64,
+    ) -> Option<u64> {
+        let mut queue = SendQueue::default();
+        for _ in 0..backlog_count {
+            queue
+                .push(Instant::default(), (), 50_000, priority)
+                .unwrap();
+        }
+        (1..60_000).find(|time_ms| {
+            if time_ms % read_interval_ms == 0 {
+                queue.pop(Priority::Bulk);
+            }
+            let now = Instant::from_micros(time_ms * 1000);
+            time_ms % 200 == 0
+                && queue.push(now, (), 50_000, priority).unwrap() == PushOutcome::Overflowed
+        })
+    }
+
+    #[test]
+    fn live_media_is_dropped_once_it_is_stale() {
+        assert_eq!(find_overflow_ms(Priority::Viewer, 1, u64::MAX), Some(3200));
+        assert_eq!(find_overflow_ms(Priority::Relay, 1, u64::MAX), Some(4200));
+        assert_eq!(find_overflow_ms(Priority::Viewer, 1, 400), Some(6200));
+        assert_eq!(find_overflow_ms(Priority::Bulk, 1, u64::MAX), None);
+    }
+
+    #[test]
+    fn long_backlog_is_kept_only_for_a_joiner_that_catches_up() {
+        assert_eq!(find_overflow_ms(Priority::Viewer, 42, 100), None);
+        assert_eq!(find_overflow_ms(Priority::Viewer, 42, 190), Some(3200));
     }
 }

@@ -60,10 +60,11 @@ pub async fn diagnose_relay(config: &RelayConfig) -> Result<Vec<Finding>, RelayE
             io::ErrorKind::AddrInUse => Ok(true),
             _ => Err(RelayError::wrap_bind("listen", config.listen)(error)),
         })?;
+    let address = config.resolve_public_address(config.listen)?;
     let (reachability, browser_url, (bootstrap, clock)) = tokio::join!(
         check_reachability(config, &identity, is_running),
         check_browser_url(config, is_running),
-        check_network(&identity),
+        check_network(&identity, &address),
     );
     let expiry = identity.certificate.expires_at_seconds as i64;
     let outcomes = [
@@ -178,12 +179,11 @@ async fn check_browser_url(config: &RelayConfig, is_running: bool) -> Option<Out
 }
 
 /// Returns the outcomes of the bootstrap check and, if any relay answered, the clock check.
-async fn check_network(identity: &RelayIdentity) -> (Outcome, Option<Outcome>) {
+async fn check_network(identity: &RelayIdentity, own_address: &str) -> (Outcome, Option<Outcome>) {
     let network = &identity.network;
-    let contacts = network
-        .bootstrap
-        .iter()
-        .filter(|contact| contact.transport() == Transport::Tls);
+    let contacts = network.bootstrap.iter().filter(|contact| {
+        contact.transport() == Transport::Tls && &*contact.address != own_address
+    });
     let probes = contacts
         .take(MAX_PROBED_RELAYS)
         .map(|contact| probe::measure_clock_offset(contact.clone(), network));
