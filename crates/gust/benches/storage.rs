@@ -1,9 +1,11 @@
-//! Times a relay that opens 180,000 segments (`-- index`), and `gust fetch` of 1 GB (`-- fetch`).
+//! Times saving (`-- save`), a relay that opens 180,000 segments (`-- index`), and `gust fetch`
+//! of 1 GB (`-- fetch`).
 
 #[allow(dead_code, reason = "the benchmark uses part of the test harness")]
 #[path = "../tests/cli/harness.rs"]
 mod harness;
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::mpsc;
@@ -26,6 +28,9 @@ fn main() -> anyhow::Result<()> {
         .collect();
     let is_selected =
         |name: &str| names.is_empty() || names.iter().any(|selected| selected == name);
+    if is_selected("save") {
+        time_saves();
+    }
     let now_seconds = UNIX_EPOCH.elapsed()?.as_secs();
     if is_selected("index") {
         time_index(now_seconds - 7199..=now_seconds)?;
@@ -34,6 +39,48 @@ fn main() -> anyhow::Result<()> {
         time_fetch(now_seconds - 3999..=now_seconds)?;
     }
     Ok(())
+}
+
+/// Uses the publishers' events: from a sequence's last `published` to its `saved`.
+fn time_saves() {
+    let cluster = Cluster::start(5, 5);
+    let spawn_publisher = |index| {
+        let identity = format!("{index}.key");
+        assert_success(cluster.run(&["key", "generate", "--output", &identity]));
+        cluster.spawn_client(
+            &format!("publisher-{index}"),
+            &[
+                "publish",
+                "--identity",
+                &identity,
+                "--synthetic",
+                "--duration",
+                "20s",
+            ],
+        )
+    };
+    let mut delays_ms = Vec::new();
+    for mut publisher in (0..25).map(spawn_publisher).collect::<Vec<_>>() {
+        assert_eq!(publisher.wait_for_exit(), Some(0));
+        let [published, saved] = ["published", "saved"].map(|name| {
+            let events = publisher.read_events(name).into_iter();
+            events
+                .filter_map(|event| event["sequence"].as_u64().zip(event["time_ms"].as_u64()))
+                .collect::<BTreeMap<_, _>>()
+        });
+        delays_ms.extend(
+            published
+                .iter()
+                .map(|(sequence, time_ms)| saved[sequence].saturating_sub(*time_ms)),
+        );
+    }
+    delays_ms.sort_unstable();
+    let [p50, p99, max] =
+        [50, 99, 100].map(|percent| delays_ms[(delays_ms.len() * percent).div_ceil(100) - 1]);
+    println!(
+        "{} segments: last part to saved p50 {p50} ms, p99 {p99} ms, max {max} ms",
+        delays_ms.len()
+    );
 }
 
 /// The segments are small, since opening reads only the index files.
