@@ -1,0 +1,68 @@
+//! Viewers with wrong wall clocks, through Debian's libfaketime.
+
+use super::record::*;
+use super::*;
+
+fn start_skewed_viewer(cluster: &Cluster, name: &str, options: &str, offset_s: i64) -> ChildGuard {
+    let library = format!(
+        "/usr/lib/{}-linux-gnu/faketime/libfaketimeMT.so.1",
+        std::env::consts::ARCH
+    );
+    assert!(Path::new(&library).exists(), "{library} is not installed");
+    let files = format!("--network network.toml --output {name}.out --events {name}.jsonl");
+    let line = format!("watch {} {files} {options}", cluster.channel);
+    let child = create_command_in(&cluster.path(""), &split_arguments(&line))
+        .env("LD_PRELOAD", library)
+        .env("FAKETIME", format!("{offset_s:+}"))
+        .env("FAKETIME_DONT_FAKE_MONOTONIC", "1")
+        .stderr(Stdio::null())
+        .spawn();
+    ChildGuard(child.unwrap())
+}
+
+/// Reads a record and converts its wall-clock readings to the true clock. Until a freshness proof
+/// arrives, `lag_ms` is such a reading.
+fn read_skewed_record(cluster: &Cluster, name: &str, offset_s: i64) -> ViewerRecord {
+    let mut record = ViewerRecord::read(cluster, name);
+    let mut has_proof = false;
+    for event in &mut record.events {
+        has_proof |= event["state"] == "live";
+        if event["event"] == "play" && !has_proof && offset_s < 0 {
+            event["lag_ms"] = (get_number(event, "lag_ms") as i64 - offset_s * 1000).into();
+        }
+        event["time_ms"] = (get_number(event, "time_ms") as i64 - offset_s * 1000).into();
+    }
+    record
+}
+
+#[test]
+#[ignore = "needs gust-lab and libfaketime"]
+fn with_a_wrong_clock_an_honest_feed_is_live_and_a_delayed_feed_never_is() {
+    let cluster = Cluster::start(8, 4);
+    let _relay = replace_with_malicious_relay(&cluster, 0, "delay");
+    let pin = pin_to_relay(&cluster, 0);
+    let viewers = [-30, -6, 0, 30].map(|offset_s| {
+        let processes = [("honest", ""), ("delayed", &pin)].map(|(path, options)| {
+            start_skewed_viewer(&cluster, &format!("{path}{offset_s}"), options, offset_s)
+        });
+        (offset_s, processes)
+    });
+    let mut broadcast = Broadcast::start(&cluster, "publisher", IDENTITY, 25);
+    broadcast.check_saved(&cluster, &cluster.channel);
+    for (offset_s, [mut honest, delayed]) in viewers {
+        drop(delayed);
+        wait_until("viewer exit", TIMEOUT, || {
+            honest.0.try_wait().unwrap().is_some()
+        });
+        read_skewed_record(&cluster, &format!("honest{offset_s}"), offset_s)
+            .check_safety(&[&broadcast])
+            .check_always_live()
+            .check_output(&broadcast.input);
+        let record = read_skewed_record(&cluster, &format!("delayed{offset_s}"), offset_s);
+        let states = record.check_safety(&[&broadcast]).list_states();
+        assert!(
+            states.contains(&"stalled") && !states.contains(&"live"),
+            "{states:?}"
+        );
+    }
+}

@@ -1,0 +1,90 @@
+//! Revocation, expiry and equivocation.
+
+use super::record::*;
+use super::*;
+
+#[test]
+fn a_range_that_spans_a_revocation_is_fetchable_and_unplayable() {
+    let cluster = Cluster::start(6, 3);
+    let mut viewer = start_viewer(&cluster, "viewer", "");
+    let mut broadcast = Broadcast::start(&cluster, "publisher", IDENTITY, 8);
+    broadcast.process.wait_for_events("saved", 2);
+    // Revoke in mid-segment.
+    let part_count = broadcast.process.read_events("published").len();
+    broadcast
+        .process
+        .wait_for_events("published", part_count + 1);
+    revoke_keys(&cluster);
+    assert_eq!(broadcast.process.wait_for_exit(), Some(0));
+    assert_eq!(viewer.wait_for_exit(), Some(0));
+    ViewerRecord::read(&cluster, "viewer").check_safety(&[&broadcast]);
+    broadcast.fetch_recording(&cluster, &cluster.channel);
+    assert_failure(
+        cluster.run(&["verify", "recording.gust", "--channel", &cluster.channel]),
+        3,
+        "revoked",
+    );
+}
+
+#[test]
+fn an_expired_key_ends_the_broadcast_and_leaves_it_verifiable() {
+    let cluster = Cluster::start(6, 3);
+    let mut viewer = start_viewer(&cluster, "viewer", "");
+    run_gust(
+        &cluster,
+        &format!("key delegate {IDENTITY} --valid-for 8s --output short.key"),
+    );
+    let mut broadcast = Broadcast::start(&cluster, "publisher", "--session-key short.key", 20);
+    assert_eq!(broadcast.process.wait_for_exit(), Some(1));
+    assert!(broadcast.process.read_stderr().contains("expired"));
+    assert_eq!(viewer.wait_for_exit(), Some(0));
+    broadcast.fetch_recording(&cluster, &cluster.channel);
+    run_gust(
+        &cluster,
+        &format!(
+            "verify recording.gust --channel {} --output payload",
+            cluster.channel
+        ),
+    );
+    ViewerRecord::read(&cluster, "viewer")
+        .check_safety(&[&broadcast])
+        .check_output(&std::fs::read(cluster.path("payload")).unwrap());
+}
+
+#[test]
+#[ignore = "needs gust-lab"]
+fn an_unwatched_fork_marks_every_relay_and_late_viewers_until_a_revocation() {
+    let mut cluster = Cluster::start(12, 4);
+    delegate_key(&cluster, "old.key");
+    let mut forked = Broadcast::start(&cluster, "forked", "--session-key old.key", 60);
+    forked.process.wait_for_events("saved", 2);
+    let line = "equivocate --network network.toml --session-key old.key";
+    assert!(
+        spawn_lab(&cluster, &split_arguments(line))
+            .0
+            .wait()
+            .unwrap()
+            .success()
+    );
+    wait_for_every_status(&cluster, |status| status["state"] == "compromised");
+    (0..12).for_each(|index| cluster.kill_relay(index));
+    (0..12).for_each(|index| cluster.restart_relay(index));
+    (0..12).for_each(|index| cluster.wait_until_ready(index));
+
+    let viewers = [("live", ""), ("rewind", "--from -10m")].map(|(name, options)| {
+        let viewer = start_viewer(&cluster, name, options);
+        viewer.wait_for_state("compromised", SPREAD_TIMEOUT);
+        (name, viewer)
+    });
+    revoke_keys(&cluster);
+    assert_eq!(forked.process.wait_for_exit(), Some(1));
+    delegate_key(&cluster, "new.key");
+    let mut restored = Broadcast::start(&cluster, "restored", "--session-key new.key", 5);
+    restored.check_saved(&cluster, &cluster.channel);
+    for (name, mut viewer) in viewers {
+        assert_eq!(viewer.wait_for_exit(), Some(0));
+        ViewerRecord::read(&cluster, name)
+            .check_safety(&[&restored])
+            .check_output(&restored.input);
+    }
+}

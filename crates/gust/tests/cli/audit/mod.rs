@@ -1,0 +1,127 @@
+//! Black-box workloads whose recorded input, output and events are checked against the promises
+//! in `docs/security.md`. They use the binaries only, and no Gust library.
+//!
+//! The ignored tests are long, or need `gust-lab`, libfaketime, nftables and root. To run all:
+//!
+//! ```sh
+//! cargo test --workspace audit:: -- --include-ignored
+//! ```
+
+mod clocks;
+mod faults;
+mod keys;
+mod partitions;
+mod record;
+mod sessions;
+
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+use serde_json::Value;
+
+use crate::harness::*;
+
+/// 2 Mbit/s.
+const BYTES_PER_SECOND: usize = 250_000;
+/// The promised bound on the spread of a revocation or conflict proof.
+const SPREAD_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The promised bound from regaining an honest path to the state `live`.
+const LIVE_TIMEOUT: Duration = Duration::from_secs(5);
+const IDENTITY: &str = "--identity identity.key";
+
+/// A process that is killed on drop.
+struct ChildGuard(Child);
+
+impl Drop for ChildGuard {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+fn split_arguments(line: &str) -> Vec<&str> {
+    line.split_whitespace().collect()
+}
+
+fn sleep_seconds(seconds: u64) {
+    std::thread::sleep(Duration::from_secs(seconds));
+}
+
+/// Runs `gust LINE`, asserts success and returns its standard output.
+#[track_caller]
+fn run_gust(cluster: &Cluster, line: &str) -> String {
+    assert_success(cluster.run(&split_arguments(line)))
+}
+
+fn delegate_key(cluster: &Cluster, file_name: &str) {
+    let line = format!("key delegate --identity identity.key --valid-for 4h --output {file_name}");
+    run_gust(cluster, &line);
+}
+
+fn revoke_keys(cluster: &Cluster) {
+    run_gust(
+        cluster,
+        "key revoke --identity identity.key --network network.toml",
+    );
+}
+
+fn pin_to_relay(cluster: &Cluster, index: usize) -> String {
+    format!("--only-relay {}", cluster.relays[index].address)
+}
+
+/// Waits until `gust status` through each relay satisfies `condition`.
+fn wait_for_every_status(cluster: &Cluster, condition: fn(&Value) -> bool) {
+    std::thread::scope(|scope| {
+        for index in 0..cluster.relays.len() {
+            let pin = pin_to_relay(cluster, index);
+            let line = format!(
+                "status {} --network network.toml --json {pin}",
+                cluster.channel
+            );
+            scope.spawn(move || {
+                wait_until(&line, SPREAD_TIMEOUT, || {
+                    condition(&serde_json::from_str(&run_gust(cluster, &line)).unwrap())
+                })
+            });
+        }
+    });
+}
+
+#[track_caller]
+fn wait_for_every_state(viewers: &[(String, Process)], state: &str, timeout: Duration) {
+    let start = std::time::Instant::now();
+    for (_, viewer) in viewers {
+        viewer.wait_for_state(state, timeout.saturating_sub(start.elapsed()));
+    }
+}
+
+fn spawn_lab(cluster: &Cluster, arguments: &[&str]) -> ChildGuard {
+    let child = Command::new(Path::new(env!("CARGO_BIN_EXE_gust")).with_file_name("gust-lab"))
+        .args(arguments)
+        .current_dir(cluster.path(""))
+        .stdout(Stdio::null())
+        .stderr(Stdio::null())
+        .spawn();
+    ChildGuard(child.expect("gust-lab is not built; run cargo test with --workspace"))
+}
+
+fn replace_with_malicious_relay(cluster: &Cluster, index: usize, behaviours: &str) -> ChildGuard {
+    cluster.kill_relay(index);
+    let relay = &cluster.relays[index];
+    let process = spawn_lab(
+        cluster,
+        &[
+            "relay",
+            "--config",
+            &relay.config,
+            "--behaviours",
+            behaviours,
+        ],
+    );
+    wait_until("malicious relay start", TIMEOUT, || {
+        std::net::TcpStream::connect(&relay.address).is_ok()
+    });
+    process
+}

@@ -1,0 +1,173 @@
+//! Partitions that drop packets, on the loopback interface of a private network namespace.
+//!
+//! Processes of the remote side run with `REMOTE_GROUP_ID`. nftables marks each connection from a
+//! process of one side to a relay of the other.
+
+use std::ops::Range;
+
+use rustix::process::Gid;
+use rustix::thread::set_thread_gid;
+
+use super::record::*;
+use super::*;
+
+const REMOTE_GROUP_ID: u32 = 7;
+/// Each side has all three domains, so each can save segments.
+const REMOTE_RELAYS: Range<usize> = 0..6;
+const LOCAL_RELAYS: Range<usize> = 6..12;
+
+/// Runs the current test again in a new network namespace, where it calls `workload`.
+fn run_in_namespace(workload: fn(&Cluster)) {
+    const MARKER_VARIABLE: &str = "GUST_TEST_IN_NAMESPACE";
+    if std::env::var_os(MARKER_VARIABLE).is_some() {
+        return workload(&start_two_sided_cluster());
+    }
+    let output = Command::new("unshare")
+        .arg("--net")
+        .arg(std::env::current_exe().unwrap())
+        .args(["--ignored", "--nocapture", "--exact"])
+        .arg(std::thread::current().name().unwrap())
+        .env(MARKER_VARIABLE, "1")
+        .output();
+    assert!(assert_success(output.unwrap()).contains("1 passed"));
+}
+
+fn start_two_sided_cluster() -> Cluster {
+    assert_success(
+        Command::new("ip")
+            .args(["link", "set", "lo", "up"])
+            .output()
+            .unwrap(),
+    );
+    let mut cluster = Cluster::start(LOCAL_RELAYS.end, 3);
+    run_nft("add table audit; add chain audit crossing");
+    run_nft("add chain audit classify { type filter hook output priority 0; }");
+    for (group_id, relays) in [(REMOTE_GROUP_ID, LOCAL_RELAYS), (0, REMOTE_RELAYS)] {
+        for relay in &cluster.relays[relays] {
+            let (_, port) = relay.address.rsplit_once(':').unwrap();
+            run_nft(&format!(
+                "add rule audit classify meta skgid {group_id} tcp dport {port} ct mark set 1"
+            ));
+        }
+    }
+    run_nft("add rule audit classify ct mark 1 jump crossing");
+    for index in REMOTE_RELAYS {
+        cluster.kill_relay(index);
+        run_on_remote_side(|| cluster.restart_relay(index));
+        cluster.wait_until_ready(index);
+    }
+    cluster
+}
+
+fn run_nft(command: &str) {
+    assert_success(Command::new("nft").arg(command).output().unwrap());
+}
+
+fn run_on_remote_side<T>(spawn: impl FnOnce() -> T) -> T {
+    set_thread_gid(Gid::from_raw(REMOTE_GROUP_ID)).unwrap();
+    let result = spawn();
+    set_thread_gid(Gid::ROOT).unwrap();
+    result
+}
+
+fn start_partition() {
+    run_nft("add rule audit crossing drop");
+}
+
+fn heal_partition() {
+    run_nft("flush chain audit crossing");
+}
+
+fn start_remote_viewers(cluster: &Cluster) -> Vec<(String, Process)> {
+    run_on_remote_side(|| {
+        REMOTE_RELAYS
+            .map(|index| start_pinned_viewer(cluster, index))
+            .collect()
+    })
+}
+
+#[test]
+#[ignore = "needs root and nftables"]
+fn viewers_stall_only_on_the_remote_side_and_lose_nothing() {
+    run_in_namespace(|cluster| {
+        let mut viewers = start_remote_viewers(cluster);
+        viewers.extend(LOCAL_RELAYS.map(|index| start_pinned_viewer(cluster, index)));
+        let mut broadcast = Broadcast::start(cluster, "publisher", IDENTITY, 30);
+        broadcast.process.wait_for_events("saved", 4);
+        start_partition();
+        sleep_seconds(15);
+        wait_for_every_state(&viewers[REMOTE_RELAYS], "stalled", Duration::ZERO);
+        heal_partition();
+        wait_for_every_state(&viewers, "live", LIVE_TIMEOUT);
+        broadcast.check_saved(cluster, &cluster.channel);
+        for (index, (name, viewer)) in viewers.iter_mut().enumerate() {
+            assert_eq!(viewer.wait_for_exit(), Some(0));
+            let record = ViewerRecord::read(cluster, name);
+            record
+                .check_safety(&[&broadcast])
+                .check_output(&broadcast.input);
+            if LOCAL_RELAYS.contains(&index) {
+                record.check_always_live();
+            }
+        }
+    });
+}
+
+#[test]
+#[ignore = "needs root and nftables"]
+fn a_revocation_reaches_the_side_with_the_leaked_key_after_the_partition() {
+    run_in_namespace(|cluster| {
+        delegate_key(cluster, "leaked.key");
+        let viewers = start_remote_viewers(cluster);
+        let mut leaked = run_on_remote_side(|| {
+            Broadcast::start(cluster, "leaked", "--session-key leaked.key", 60)
+        });
+        wait_for_every_state(&viewers, "live", TIMEOUT);
+        start_partition();
+        revoke_keys(cluster);
+        sleep_seconds(15);
+        wait_for_every_state(&viewers, "live", Duration::ZERO);
+        heal_partition();
+        std::thread::scope(|scope| {
+            scope.spawn(|| wait_for_every_state(&viewers, "revoked", SPREAD_TIMEOUT));
+            wait_for_every_status(cluster, |status| get_number(status, "revocation_floor") > 0);
+        });
+        assert_eq!(leaked.process.wait_for_exit(), Some(1));
+        for (name, _) in &viewers {
+            let record = ViewerRecord::read(cluster, name);
+            let events = record.check_safety(&[&leaked]).events.iter();
+            let mut later_events = events.skip_while(|event| event["event"] != "revocation");
+            assert!(later_events.next().is_some(), "{name} logged no revocation");
+            assert_eq!(later_events.find(|event| event["event"] == "play"), None);
+        }
+    });
+}
+
+#[test]
+#[ignore = "needs root and nftables"]
+fn an_unwatched_fork_that_ended_during_the_partition_is_detected() {
+    run_in_namespace(|cluster| {
+        delegate_key(cluster, "shared.key");
+        start_partition();
+        sleep_seconds(4);
+        let start_broadcast = |name| {
+            Broadcast::start(
+                cluster,
+                name,
+                &format!("--session-key shared.key --state-directory {name}"),
+                8,
+            )
+        };
+        for mut broadcast in [
+            run_on_remote_side(|| start_broadcast("remote")),
+            start_broadcast("local"),
+        ] {
+            assert_eq!(broadcast.process.wait_for_exit(), Some(0));
+        }
+        sleep_seconds(40);
+        heal_partition();
+        // The branches have 10 s to meet, and the proof has 10 s more to spread.
+        std::thread::sleep(SPREAD_TIMEOUT);
+        wait_for_every_status(cluster, |status| status["state"] == "compromised");
+    });
+}
