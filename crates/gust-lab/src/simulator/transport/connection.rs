@@ -1,9 +1,10 @@
 //! One end of a TCP connection: pacing, slow start, loss and retransmission backoff.
 
 use gust_check::{MILLISECOND, SECOND, Time};
+use gust_net::SendQueue;
 use gust_wire::ConnectionId;
 
-use super::queue::SendQueue;
+use super::Frame;
 use crate::simulator::topology::{HostId, Path, Reachability};
 
 /// Payload of one packet at an MTU of 1,500 bytes.
@@ -42,7 +43,7 @@ pub(super) struct Connection {
     pub is_peer_throttled: bool,
     /// Received packets that wait for this host's downlink.
     pub waiting_packet_count: u32,
-    pub queue: Option<Box<SendQueue>>,
+    pub queue: Option<Box<SendQueue<Frame>>>,
     /// When the first failed transmission was attempted, or `Time::MAX`.
     blocked_since: Time,
     unacknowledged_bytes: u32,

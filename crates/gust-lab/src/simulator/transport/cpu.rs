@@ -3,7 +3,7 @@
 use gust_check::Time;
 use gust_wire::{ControlMessage, LiveMessage, Message};
 
-use super::queue::Frame;
+use super::Frame;
 
 /// Costs in microseconds, measured on one core of an AMD EPYC with rustls and ed25519-dalek.
 const WRITE_COST: f32 = 12.0;

@@ -1,15 +1,22 @@
 //! The uplink: strict priority between queues, and round robin between connections.
 
 use gust_check::{MILLISECOND, Time};
+use gust_net::{PushOutcome, SendQueue};
 use gust_wire::{CloseReason, ConnectionId, MAX_FRAME_LENGTH, Message, Priority, measure_frame};
 use rand::prelude::*;
 
 use super::connection::{Connection, PACKET_LENGTH, Readiness};
-use super::queue::{Frame, PRIORITY_COUNT};
-use super::{Packet, Transport, TransportEvent};
+use super::{Frame, Packet, Transport, TransportEvent};
+use crate::actors::convert_to_instant;
 use crate::simulator::event::{EventKind, Scheduler};
 use crate::simulator::topology::{Path, Reachability};
 
+pub(super) const PRIORITIES: [Priority; 4] = [
+    Priority::Control,
+    Priority::Relay,
+    Priority::Viewer,
+    Priority::Bulk,
+];
 /// How far ahead frames are committed to the kernel, where nothing overtakes them.
 const COMMIT_HORIZON: Time = 3 * MILLISECOND;
 /// A TLS record adds 22 bytes to at most 16 KiB.
@@ -20,13 +27,22 @@ const fn add_tls_overhead(length: usize) -> u32 {
     (length + length.div_ceil(RECORD_LENGTH) * RECORD_OVERHEAD) as u32
 }
 
-/// Returns the priorities that wait in backlog number `class`.
-fn get_priorities(is_relay: bool, class: usize) -> std::ops::Range<usize> {
-    match (is_relay, class) {
-        (true, _) | (false, 0) => class..class + 1,
-        (false, 1) => 1..PRIORITY_COUNT,
-        (false, _) => 0..0,
+/// Returns the number of the backlog in which frames of `priority` wait.
+fn get_class(is_relay: bool, priority: Priority) -> usize {
+    if is_relay || priority == Priority::Control {
+        priority as usize
+    } else {
+        Priority::Bulk as usize
     }
+}
+
+fn count_frames(queue: &SendQueue<Frame>, is_relay: bool, class: usize) -> usize {
+    let priorities = PRIORITIES
+        .into_iter()
+        .filter(|&priority| get_class(is_relay, priority) == class);
+    priorities
+        .map(|priority| queue.count_frames(priority))
+        .sum()
 }
 
 impl Frame {
@@ -65,19 +81,20 @@ impl Transport {
             }
         }
         let queue = connection.queue.get_or_insert_default();
-        if !queue.push(now, frame, priority) {
-            let event = match priority {
-                Priority::Control => TransportEvent::Failed(id, CloseReason::QueueFull),
-                _ => TransportEvent::Overflowed(id),
-            };
-            return scheduler.schedule_transport(now, event);
+        // The queue's limit on one frame excludes TLS overhead.
+        let length = (frame.length as usize).min(MAX_FRAME_LENGTH);
+        match queue.push(convert_to_instant(now), frame, length, priority) {
+            Ok(PushOutcome::Queued) => {}
+            Ok(PushOutcome::Overflowed) => {
+                return scheduler.schedule_transport(now, TransportEvent::Overflowed(id));
+            }
+            Err(_) => {
+                return scheduler
+                    .schedule_transport(now, TransportEvent::Failed(id, CloseReason::QueueFull));
+            }
         }
-        let class = if self.is_relay {
-            priority as usize
-        } else {
-            (priority as usize).min(1)
-        };
-        if queue.count_frames(get_priorities(self.is_relay, class)) == 1
+        let class = get_class(self.is_relay, priority);
+        if count_frames(queue, self.is_relay, class) == 1
             && connection.is_established
             && !connection.is_waiting
         {
@@ -93,8 +110,8 @@ impl Transport {
         };
         connection.is_waiting = false;
         if let Some(queue) = &connection.queue {
-            for index in (0..PRIORITY_COUNT)
-                .filter(|&index| queue.count_frames(get_priorities(self.is_relay, index)) > 0)
+            for index in
+                (0..PRIORITIES.len()).filter(|&index| count_frames(queue, self.is_relay, index) > 0)
             {
                 self.backlog[index].push_back(id);
             }
@@ -129,9 +146,7 @@ impl Transport {
             && path.reachability != Reachability::Blocked
             && let Some(mut queue) = connection.queue.take()
         {
-            while let Some(frame) =
-                queue.pop(get_priorities(self.is_relay, Priority::Control as usize))
-            {
+            while let Some(frame) = queue.pop(Priority::Control) {
                 self.transmit_frame(scheduler, id, &path, frame);
             }
         }
@@ -161,11 +176,10 @@ impl Transport {
         match connection.check_readiness(now, now + COMMIT_HORIZON, &path) {
             Readiness::Ready => {
                 let queue = connection.queue.as_mut()?;
-                let priorities = get_priorities(self.is_relay, class);
-                let frame = queue.pop(priorities.clone());
-                if queue.count_frames(priorities) > 0 {
+                let frame = queue.pop(PRIORITIES[class]);
+                if count_frames(queue, self.is_relay, class) > 0 {
                     self.backlog[class].push_back(id);
-                } else if queue.count_frames(0..PRIORITY_COUNT) == 0 {
+                } else if queue.highest_priority().is_none() {
                     connection.queue = None;
                 }
                 self.transmit_frame(scheduler, id, &path, frame?);

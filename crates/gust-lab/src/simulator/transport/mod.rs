@@ -4,19 +4,18 @@ mod connection;
 mod cpu;
 mod egress;
 mod ingress;
-mod queue;
 
 use std::collections::VecDeque;
 
 use gust_check::{MILLISECOND, SECOND, Time};
 use gust_log::RelayId;
-use gust_wire::{CloseReason, Command, ConnectionId, Contact, Input};
+use gust_wire::{CloseReason, Command, ConnectionId, Contact, Input, Message};
 use rustc_hash::FxHashMap;
 
 use self::connection::{Connection, Remote};
 use self::cpu::Cpu;
+use self::egress::PRIORITIES;
 use self::ingress::Downlink;
-use self::queue::{Frame, PRIORITY_COUNT};
 use super::event::{EventKind, Scheduler};
 use super::topology::{HostId, Link, Reachability};
 use crate::actors::Environment;
@@ -58,6 +57,13 @@ pub(super) enum Packet {
     Reset,
 }
 
+/// A message and its length on the wire.
+#[derive(Clone)]
+pub(super) struct Frame {
+    message: Message,
+    length: u32,
+}
+
 /// Counters since they were last taken.
 #[derive(Default)]
 pub(super) struct Usage {
@@ -78,7 +84,7 @@ pub(super) struct Transport {
     /// Outbound handshakes. A `HandshakeTimer` event is scheduled unless this is empty.
     dials: Vec<Dial>,
     /// For each priority, the connections that wait for the uplink.
-    backlog: [VecDeque<ConnectionId>; PRIORITY_COUNT],
+    backlog: [VecDeque<ConnectionId>; PRIORITIES.len()],
     /// A relay orders media across its connections. A client does so only within each one.
     is_relay: bool,
     is_egress_scheduled: bool,
