@@ -9,6 +9,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use gust_log::{RelayCertificate, SecretKey, Signed};
+use gust_store::{FileSystem, OsFileSystem};
 use gust_wire::{NETWORK_FILE_VERSION, Network};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -137,7 +138,7 @@ pub fn write_atomically(
 ) -> io::Result<()> {
     let path = std::path::absolute(path)?;
     let directory = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
-    std::fs::create_dir_all(directory)?;
+    OsFileSystem.create_directory(directory, 0o777)?;
     let mut file = tempfile::Builder::new()
         .permissions(Permissions::from_mode(mode))
         .tempfile_in(directory)?;

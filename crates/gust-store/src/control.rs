@@ -7,6 +7,8 @@ use gust_log::ControlRecord;
 pub use redb::StorageBackend as ControlStorageBackend;
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 
+use crate::{FileSystem, OsFileSystem};
+
 /// Name of the database in the data directory.
 pub const CONTROL_FILE_NAME: &str = "control.redb";
 /// Version of the table layout and record encoding.
@@ -54,7 +56,7 @@ impl ControlStore {
     /// Opens or creates the store in `directory`. A corrupt database is renamed to
     /// `control.corrupt` and replaced by an empty one, which the relay fills from its peers.
     pub fn open(directory: &Path) -> Result<Self, ControlStoreError> {
-        std::fs::create_dir_all(directory)?;
+        OsFileSystem.create_directory(directory, 0o777)?;
         let path = directory.join(CONTROL_FILE_NAME);
         // redb reports some corruption by panicking.
         let database = match std::panic::catch_unwind(|| open_file(&path)) {
@@ -68,7 +70,7 @@ impl ControlStore {
                 open_file(&path)?
             }
         };
-        std::fs::File::open(directory)?.sync_all()?;
+        OsFileSystem.sync_path(directory)?;
         Ok(Self {
             database: Some(database),
             path: Some(path),

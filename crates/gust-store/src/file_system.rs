@@ -2,8 +2,9 @@
 //! Reads use the operating system directly.
 
 use std::fmt::Debug;
-use std::fs::File;
+use std::fs::{DirBuilder, File};
 use std::io::{self, Write};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
 /// Creates and removes files.
@@ -14,6 +15,23 @@ pub trait FileSystem: Debug + Send + Sync {
     fn remove_file(&self, path: &Path) -> io::Result<()>;
     /// Makes the content of the existing file or directory at `path` durable.
     fn sync_path(&self, path: &Path) -> io::Result<()>;
+
+    /// Creates the directory at `path` and its missing ancestors durably, with permissions `mode`.
+    fn create_directory(&self, path: &Path, mode: u32) -> io::Result<()> {
+        let path = std::path::absolute(path)?;
+        let missing_count = path
+            .ancestors()
+            .take_while(|ancestor| !ancestor.exists())
+            .count();
+        DirBuilder::new().recursive(true).mode(mode).create(&path)?;
+        for parent in path.ancestors().skip(1).take(missing_count) {
+            match self.sync_path(parent) {
+                Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {}
+                result => result?,
+            }
+        }
+        Ok(())
+    }
 }
 
 /// An append-only file.

@@ -106,6 +106,7 @@ fn build_vectors() -> Value {
             describe_record(&Signed::sign(StorageReceipt { relay: relay.id(), channel, last: head }, relay_key)),
         ],
         "parts": parts,
+        "invalid_revocation_with_small_order_key": encode_hex(&crate::verification::create_small_order_revocation()),
         "proof_file": HEXLOWER.encode(&ConflictProof { first: second.header, second: rival.header }.to_file_bytes()),
         "nonce_tree": {"nonces": nonces, "root": tree.root(), "path_of_nonce_1": tree.path(1).collect::<Vec<_>>()},
         "ranking": {

@@ -134,19 +134,24 @@ fn a_session_key_cannot_exceed_its_delegation() {
     );
 }
 
-#[test]
-fn a_small_order_key_verifies_nothing() {
+/// A cofactored or lax verifier accepts this signature.
+pub fn create_small_order_revocation() -> Signed<Revocation> {
     let mut identity_point = [0; 32];
     identity_point[0] = 1;
     let mut signature = [0; 64];
     signature[0] = 1;
-    let revocation = Signed::from_parts(
+    Signed::from_parts(
         Revocation {
             channel: ChannelId(identity_point),
             floor: 1,
         },
         signature,
-    );
+    )
+}
+
+#[test]
+fn a_small_order_key_verifies_nothing() {
+    let revocation = create_small_order_revocation();
     assert_eq!(
         ControlRecord::Revocation(revocation).verify(&[]),
         Err(Rejection::BadSignature)

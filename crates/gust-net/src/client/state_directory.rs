@@ -1,14 +1,14 @@
 //! A publisher's files: `CHANNEL/state.toml` and `CHANNEL/spool-NETWORK/SEQUENCE.segment`.
 
-use std::fs::{self, DirBuilder, File, TryLockError};
+use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
-use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use gust_log::{ChannelId, ChannelVerifier, Part, Position, PublicKey};
 use gust_publisher::{
     DiskRequest, DiskResponse, MemoryDisk, PublisherState, SpooledSegment, StoredState,
 };
+use gust_store::{FileSystem, OsFileSystem};
 use gust_wire::Network;
 
 use crate::files::TomlFile;
@@ -64,10 +64,8 @@ impl StateDirectory {
         // Media spooled for a private network must never be offered to another one.
         let authority = network.authorities.first().unwrap_or(&PublicKey([0; 32]));
         let spool_directory = channel_directory.join(format!("spool-{authority:.16}"));
-        DirBuilder::new()
-            .recursive(true)
-            .mode(0o700)
-            .create(&spool_directory)
+        OsFileSystem
+            .create_directory(&spool_directory, 0o700)
             .map_err(create_error)?;
         let lock = File::open(&channel_directory).map_err(create_error)?;
         lock.try_lock().map_err(|error| match error {

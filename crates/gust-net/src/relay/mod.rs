@@ -15,7 +15,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gust_log::{RelayAdvertisement, RelayId, Signed};
-use gust_store::{ControlStore, ControlStoreError, SegmentStoreError, StoreOptions};
+use gust_store::{
+    ControlStore, ControlStoreError, FileSystem, OsFileSystem, SegmentStoreError, StoreOptions,
+};
 use gust_swarm::{ChannelPolicy, Relay, RelaySettings};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
@@ -105,10 +107,12 @@ impl RelayEnvironment {
     /// Opens the stores in the data directory of `config`.
     pub fn open(config: &RelayConfig) -> Result<Self, RelayError> {
         let directory = &config.data_directory;
-        std::fs::create_dir_all(directory).map_err(RelayError::wrap_io(format!(
-            "cannot create {}",
-            directory.display()
-        )))?;
+        OsFileSystem
+            .create_directory(directory, 0o777)
+            .map_err(RelayError::wrap_io(format!(
+                "cannot create {}",
+                directory.display()
+            )))?;
         Ok(Self {
             server_options: config.limits.to_server_options(),
             control_store: ControlStore::open(directory)?,

@@ -25,20 +25,7 @@ impl Directory {
     /// Creates the directory and its missing ancestors durably.
     pub fn create(path: PathBuf, file_system: Arc<dyn FileSystem>) -> io::Result<Self> {
         let path = std::path::absolute(path)?;
-        // The data directory's own entry is synced too, since another store may have created it.
-        let missing_count = path
-            .ancestors()
-            .take_while(|ancestor| !ancestor.exists())
-            .count();
-        if missing_count > 0 {
-            fs::create_dir_all(&path)?;
-            for parent in path.ancestors().skip(1).take(missing_count + 1) {
-                match file_system.sync_path(parent) {
-                    Err(error) if error.kind() == ErrorKind::PermissionDenied => {}
-                    result => result?,
-                }
-            }
-        }
+        file_system.create_directory(&path, 0o777)?;
         Ok(Self { path, file_system })
     }
 
