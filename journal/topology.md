@@ -1,0 +1,78 @@
+# The swarm's topology
+
+## Problem
+
+Of 30,000 channels most have a few dozen viewers, a few have tens of thousands, and any can gain
+150,000 in ten seconds. Relays may send at most 1.25 bytes for each byte played or saved. A fifth of
+them collude, and there is no coordinator.
+
+## Shape
+
+These were rejected by reasoning, and not built:
+
+| Option | Why not |
+|---|---|
+| A gossip mesh that pushes payloads to several neighbours | Each relay receives about as many copies as it has neighbours; the budget is 1.15 |
+| Announce, then request each part, as BitTorrent does | It adds a round trip on each of up to six hops |
+| A tree that a tracker or the parents assign | Whoever assigns parents can surround a relay with colluders |
+| Every relay fetches whatever it is asked for | A viewer of a small channel then costs two streams, an overhead near 2 |
+| Every relay subscribes to the homes | Five relays would feed 6,000 in a raid |
+
+Chosen: tiers computed from the rank order, three parents, one of them pushing. Relay-to-relay
+edges that cause fetching point only to lower ranks, so no cycle can keep itself alive.
+[striping.md](striping.md) compares one pushing parent with three.
+
+## Estimating the audience
+
+The swarm's width must follow the audience. Summing counts up the tree and flooding the total
+would let one colluder choose the total. Instead each relay uses its own control subscribers as a
+sample. At 6,000 relays one subscriber stands for 1,200 viewers, which is coarse, but the rule
+"carry if rank < k N / 150" gives about one carrier for 30 viewers at any scale.
+
+The first version counted referred viewers too. By arithmetic, a home with 60 subscribers would
+then have spread its overflow over 2,400 ranks. They are now left out of the sample
+(`referred_viewers_do_not_widen_the_swarm`).
+
+## Load
+
+`raid.toml`, where relays are about a third loaded, met the latency, join and overhead goals with
+the first version. The scale models collapsed. There viewers need 80 to 90% of the honest relays'
+capacity, and 30% of the capacity sits on 3% of the relays.
+
+All figures are simulated, on a third of `gusthaven-600.toml` cut to 40 s: 200 relays and 55,000
+viewers. Seed 1 loses three of its six 10 Gbit/s relays, and needs about 90% of what is left. The
+viewer and the publisher were changing at the same time, so a row's gain is not the relay's alone.
+
+| Step | Live share | Overhead | Joins over 5 s | Latency p99 |
+|---|---|---|---|---|
+| Fixed 75% admission, referrals by capped weight | 87.5% | 1.256 | 5,741 | infinite |
+| Large relays reach further; a yes-or-no "saturated" notice; admission to 92% | 86.1% | 1.509 | 2,667 | infinite |
+| Standbys fetch headers only; referrals by reported spare capacity | 98.7% | 1.136 | 403 | infinite |
+| Backlogs count as load; less headroom; busy relays take no lone viewer | 99.60% | 1.090 | 227 | 2,556 ms |
+| Room kept for small channels; overflow sent to large relays; slow start allowed for | 99.88% | 1.085 | 57 | 1,679 ms |
+
+What each step showed:
+
+- **The collapse was a feedback loop.** A starved viewer insists on all five of its relays. Each
+  then fetched payloads, which filled more relays and starved more viewers: carried channels rose
+  from 13,000 to 33,000. Raising the admission limit made it worse. A relay now fetches only headers
+  until somebody asks for a part (`standby_costs_no_payload_until_it_becomes_a_source`). The price
+  is one more round trip when such a standby becomes a source.
+- **Skipping saturated relays selects for malicious ones**, because their viewers leave and they
+  are never full. In one trace, six of the first nine referred relays were malicious. Referrals are
+  now weighted by spare capacity, and all loads below 65% count alike.
+- **The last step is no gain on a network with room.** With seed 3, which keeps its large relays,
+  the reserved room and the overflow rule changed join p99 from 2,294 to 2,376 ms and the worst
+  cohort from 1,393 to 1,597 ms, in one run each.
+
+## The failover timeout
+
+Simulated, seeds 1 / 3 / 4, latency p99 in ms:
+
+| Timeout | `raid.toml` | `gusthaven-60.toml`, 40 s | Payload copies there |
+|---|---|---|---|
+| 200 ms | 823 / 811 / 778 | 1,130 / 1,262 / 1,352 | 1.02 |
+| 300 ms | 791 / 823 / 803 | 1,073 / 1,180 / 1,303 | 1.01 |
+
+It stays at 300 ms. A standby's TCP window is cold, so each failover costs about three round trips
+before a 64 KB part arrives, and failing over sooner mostly starts that again.
