@@ -79,16 +79,25 @@ impl Channel {
             return self.refer_subscriber(context, peer, reason, subscription.is_browser);
         }
         self.subscribers.insert(now, peer.connection, subscriber);
-        let head = self
+        let fetching = self
             .feed
             .as_ref()
-            .and_then(|feed| feed.offered_head())
+            .filter(|feed| feed.fetching_since.is_some());
+        let head = fetching
+            .and_then(|feed| feed.window.latest())
             .map(|latest| latest.to_signed());
         // A relay would take the head of an offline channel for an offer of its parts.
         let head = head.or_else(|| {
             context
                 .get_stored_head(channel)
                 .filter(|_| role == Role::Viewer)
+        });
+        let offered = self.feed.as_ref().and_then(|feed| feed.offered_head());
+        let offered = offered.filter(|offered| {
+            subscriber.receives_media()
+                && head
+                    .as_ref()
+                    .is_none_or(|head| head.position < offered.position)
         });
         context.outbox.send_control(
             peer.connection,
@@ -98,6 +107,11 @@ impl Channel {
                 head,
             },
         );
+        if let Some(offered) = offered {
+            context
+                .outbox
+                .send_control(peer.connection, LiveMessage::Header(offered.to_signed()));
+        }
         if mode == SubscriptionMode::Control || role == Role::Passive && self.feed.is_none() {
             return;
         }

@@ -1,18 +1,11 @@
 //! The data path: verify each header and part, hold it, and forward it at once.
 
-use std::time::Duration;
-
-use gust_log::{
-    ControlRecord, Part, Position, Rejection, SignedHeader, VerifiedHeader, VerifiedPart,
-};
-use gust_wire::{ConnectionId, LiveMessage, Priority, SessionMessage, Start};
+use gust_log::{ControlRecord, Part, Rejection, SignedHeader, VerifiedHeader, VerifiedPart};
+use gust_wire::{ConnectionId, LiveMessage, Priority};
 
 use super::feed::Carrier;
 use super::ingest::Arrival;
-use super::subscribers::{Group, Peer};
-
-/// A link whose queue and round trip exceed this is congested.
-const MAX_QUEUE_DELAY: Duration = Duration::from_millis(800);
+use super::subscribers::Group;
 
 impl Carrier<'_> {
     /// Handles an announcement from an upstream or a publisher.
@@ -49,7 +42,15 @@ impl Carrier<'_> {
             return Ok(());
         };
         upstream.answered_at = Some(self.now);
-        match head.map_or(Ok(()), |head| self.handle_header(sender, head)) {
+        // An upstream that only accepts subscriptions must not hide that the feed is silent.
+        let advanced_at = self
+            .feed
+            .window
+            .head()
+            .map(|_| self.feed.health.advanced_at);
+        let result = head.map_or(Ok(()), |head| self.handle_header(sender, head));
+        self.feed.health.advanced_at = advanced_at.unwrap_or(self.feed.health.advanced_at);
+        match result {
             Err(Rejection::Replayed) => Ok(()),
             result => result,
         }
@@ -95,39 +96,6 @@ impl Carrier<'_> {
         self.evict_slots();
         self.schedule_repair();
         Ok(())
-    }
-
-    /// Sends the parts with which a push subscription starts.
-    pub fn send_backlog(&mut self, peer: Peer, start: Start) {
-        let first = match (start, self.feed.window.head()) {
-            (Start::Position(position), _) => position,
-            (Start::Keyframe, Some(head)) => head.keyframe.unwrap_or(head.position),
-            (Start::Keyframe, None) => return self.fetch_payloads(None),
-        };
-        if self.feed.window.is_evicted(first) {
-            self.send_unavailable(peer, first);
-        }
-        self.send_parts(peer, first, Position::new(u64::MAX, 0));
-        self.fetch_payloads(Some(first));
-    }
-
-    pub fn handle_get_parts(&mut self, peer: Peer, first: Position, last: Position) {
-        if self
-            .feed
-            .window
-            .get(first)
-            .is_none_or(|slot| slot.part.is_none())
-        {
-            self.send_unavailable(peer, first);
-        }
-        self.send_parts(peer, first, last);
-        if self
-            .subscribers
-            .get(peer.connection)
-            .is_some_and(|subscriber| subscriber.receives_media())
-        {
-            self.fetch_payloads(Some(first));
-        }
     }
 
     /// Raises the floor to the one that `header` carries, and rejects a revoked key.
@@ -202,6 +170,7 @@ impl Carrier<'_> {
                 );
             }
         }
+        self.serve_waiting_requests(part);
         self.announce_header(&part.header);
     }
 
@@ -217,45 +186,5 @@ impl Carrier<'_> {
                 Priority::Relay,
             );
         }
-    }
-
-    /// A `Ping` queued behind the parts measures the link. A congested one gets no further backlog,
-    /// since every timeout at its other end would otherwise lengthen the queue.
-    fn send_parts(&mut self, peer: Peer, first: Position, last: Position) {
-        let probed_at = self.context.queue_probes.get(&peer.connection).copied();
-        if probed_at.is_some_and(|probed_at| self.now - probed_at > MAX_QUEUE_DELAY) {
-            return;
-        }
-        for part in self
-            .feed
-            .window
-            .parts_from(first)
-            .take_while(|part| part.header.position <= last)
-        {
-            self.context.load.record_backlog(part.payload.len() as u64);
-            self.context.outbox.send(
-                peer.connection,
-                LiveMessage::Part(part.to_part()),
-                peer.media_priority(),
-            );
-        }
-        if peer.relay.is_some() && probed_at.is_none() {
-            self.context.queue_probes.insert(peer.connection, self.now);
-            self.context
-                .outbox
-                .send(peer.connection, SessionMessage::Ping, Priority::Relay);
-        }
-    }
-
-    fn send_unavailable(&mut self, peer: Peer, position: Position) {
-        let oldest = self.feed.window.oldest_position();
-        self.context.outbox.send_control(
-            peer.connection,
-            LiveMessage::Unavailable {
-                channel: self.channel,
-                position,
-                oldest,
-            },
-        );
     }
 }

@@ -22,8 +22,6 @@ const PUBLISHER_DELAY: Duration = Duration::from_millis(300);
 const PUBLISHER_STAGGER: Duration = Duration::from_millis(50);
 /// A congested publisher keeps a request queued, so repeating it sooner only adds traffic.
 const PUBLISHER_TIMEOUT: Duration = Duration::from_millis(2500);
-/// Requests for one part before their timeout grows: one for each regular upstream.
-const ATTEMPTS_PER_ROUND: u8 = 3;
 /// Time after which a home asks the publisher, however many other homes announce the part.
 const HOME_EXCHANGE_TIMEOUT: Duration = Duration::from_millis(700);
 /// A source that is on average this much later than a standby is replaced. It bounds what a relay
@@ -287,14 +285,24 @@ impl Carrier<'_> {
             {
                 return seen_at;
             }
+            // An upstream with a clean record need not wait for one that has already failed.
+            let [has_failed, has_pending_failed] = [supplier, request.supplier].map(|connection| {
+                self.feed
+                    .find_upstream(connection)
+                    .map(|upstream| !upstream.penalty.is_zero())
+            });
+            let is_overtaken = has_failed == Some(false) && has_pending_failed == Some(true);
+            let deadline = if is_overtaken {
+                request.sent_at + idle_timeout
+            } else {
+                request.deadline
+            };
             let supplied_at = self
                 .feed
                 .find_upstream(request.supplier)
                 .map(|upstream| upstream.delivered_at)
                 .unwrap_or_default();
-            return request
-                .deadline
-                .max(supplied_at.min(request.sent_at + BACKLOG_DURATION / 2) + timeout);
+            return deadline.max(supplied_at.min(request.sent_at + BACKLOG_DURATION / 2) + timeout);
         }
         let source = self
             .get_responsible(index, first)
@@ -392,12 +400,12 @@ impl Carrier<'_> {
             .slot(index)
             .request
             .map_or(1, |request| request.attempt_count + 1);
+        // The timeout grows only once every upstream has had its turn.
+        let round = u32::from(attempt_count).div_ceil(self.feed.upstreams.len().max(1) as u32);
         let timeout = round_trip.map_or(PUBLISHER_TIMEOUT, |round_trip| {
             round_trip * 3 + FAILOVER_TIMEOUT
         });
-        let deadline = self.now
-            + self.scale_timeout(timeout)
-                * u32::from(attempt_count.div_ceil(ATTEMPTS_PER_ROUND)).pow(2);
+        let deadline = self.now + self.scale_timeout(timeout) * round.pow(2);
         self.feed.window.set_request(
             index,
             Request {

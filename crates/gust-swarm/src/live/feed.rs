@@ -5,6 +5,7 @@ use std::time::Duration;
 use gust_log::{ChannelId, ChannelVerifier, Position, VerifiedHeader};
 use gust_wire::{ConnectionId, Instant};
 
+use super::backlog::WaitingRequest;
 use super::backoff::Backoff;
 use super::failover::Source;
 use super::freshness::Challenges;
@@ -31,6 +32,7 @@ pub(super) struct Feed {
     pub window: Window,
     pub upstreams: Vec<Upstream>,
     pub publishers: Vec<Publisher>,
+    pub waiting_requests: Vec<WaitingRequest>,
     pub source: Source,
     pub backoff: Backoff,
     pub health: Health,
@@ -76,6 +78,7 @@ impl Feed {
             window: Window::default(),
             upstreams: Vec::new(),
             publishers: Vec::new(),
+            waiting_requests: Vec::new(),
             source: Source::default(),
             backoff: Backoff::default(),
             health: Health::default(),

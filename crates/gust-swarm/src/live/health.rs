@@ -25,7 +25,7 @@ pub(super) struct Health {
     /// Since when an announced part has been missing.
     pub awaited_since: Option<Instant>,
     /// When the head last advanced, or the feed was attached.
-    advanced_at: Instant,
+    pub advanced_at: Instant,
     /// A decaying maximum of the intervals between capture times.
     part_duration_ms: u64,
     late_count: u8,

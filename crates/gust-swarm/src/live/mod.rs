@@ -1,6 +1,7 @@
 //! Live delivery: subscriptions, the tiers of each channel's swarm, ingest and fork detection.
 
 mod admission;
+mod backlog;
 mod backoff;
 mod channel;
 mod deferred;

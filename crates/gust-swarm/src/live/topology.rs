@@ -39,8 +39,8 @@ const EXCLUSION_DURATION: Duration = Duration::from_secs(20);
 const STARVED_EXCLUSION_DURATION: Duration = Duration::from_secs(1);
 /// Round-trip times within one step count as equal, which spreads children over nearby parents.
 const ROUND_TRIP_STEP_MS: u128 = 40;
-/// With this many streams to spare, a parent sends two seconds of backlog within 100 ms.
-const MIN_SPARE_STREAM_COUNT: u64 = 20;
+/// With a third of this many streams to spare, a parent sends 2 s of backlog in 100 ms.
+const MIN_PARENT_STREAM_COUNT: u64 = 60;
 
 #[derive(Debug, Default)]
 pub(super) struct Search {
@@ -381,7 +381,7 @@ impl Carrier<'_> {
             .min_by_key(|relay| {
                 (
                     links.is_suspected(relay.id()),
-                    !self.has_spare_capacity(relay),
+                    self.is_too_small(relay),
                     self.feed
                         .upstreams
                         .iter()
@@ -401,16 +401,11 @@ impl Carrier<'_> {
             .is_some()
     }
 
-    /// A parent that can barely carry the stream cannot send a backlog in time.
-    fn has_spare_capacity(&self, relay: &Advertisement) -> bool {
-        let capacity = convert_mbit(relay.certificate.weight_mbit);
-        capacity
-            * self
-                .context
-                .peer_loads
-                .estimate_spare_percent(self.now, relay.id())
-            / 100
-            >= get_rate(Some(self.feed)) * MIN_SPARE_STREAM_COUNT
+    /// A small parent cannot send a backlog in time. Reported load is ignored, since the idle relays
+    /// are often the malicious ones.
+    fn is_too_small(&self, relay: &Advertisement) -> bool {
+        convert_mbit(relay.certificate.weight_mbit)
+            < get_rate(Some(self.feed)) * MIN_PARENT_STREAM_COUNT
     }
 
     fn is_candidate(&self, relay: RelayId, exclusion: Duration) -> bool {

@@ -12,6 +12,8 @@ const PENALTY_DECAY_DIVISOR: u32 = 100;
 /// Each delivered part shrinks a penalty, so that a slow upstream ranks above one that only announces.
 const DELIVERY_CREDIT: Duration = Duration::from_millis(100);
 const MAX_PENALTY: Duration = Duration::from_secs(2);
+/// Added for an upstream that has sent nothing since its acceptance.
+const UNPROVEN_DELAY: Duration = Duration::from_millis(200);
 /// Cost of each sequence by which an upstream trails the head, beyond the first.
 const SEQUENCE_DURATION: Duration = Duration::from_secs(1);
 /// Cost of an upstream that leaves challenges unanswered while others answer them.
@@ -111,7 +113,10 @@ impl Upstream {
 
     /// Returns the expected delay of a part from this upstream.
     pub fn expected_delay(&self) -> Duration {
-        self.lateness + self.penalty
+        let has_only_answered = self
+            .answered_at
+            .is_none_or(|answered_at| self.announced_at.max(self.delivered_at) <= answered_at);
+        self.lateness + self.penalty + UNPROVEN_DELAY * u32::from(has_only_answered)
     }
 
     /// Returns how little the upstream is worth keeping while the channel's head is `head`.

@@ -13,7 +13,8 @@ pub enum LiveMessage {
     Subscribe(Subscription),
     /// Ends a subscription, control records included.
     Unsubscribe(ChannelId),
-    /// Accepts a subscription. `head` is the newest header that the relay holds.
+    /// Accepts a subscription. `head` is the newest part that the relay holds. Without one, the relay
+    /// must fetch before it can push.
     Subscribed {
         channel: ChannelId,
         mode: SubscriptionMode,

@@ -211,3 +211,28 @@ fn congestion_on_every_link_does_not_multiply_the_traffic() {
         "{stats:?}"
     );
 }
+
+#[test]
+fn cold_relay_soon_gets_past_homes_that_only_accept() {
+    let only_accept: Filter = |message| {
+        matches!(
+            message,
+            LiveMessage::Subscribe(_) | LiveMessage::Subscribed { .. }
+        )
+        .then_some(Duration::ZERO)
+    };
+    for honest_rank in 0..5 {
+        let mut network = TestNetwork::new(12);
+        let mut encoder = network.add_encoder((0..5).map(|offset| (honest_rank + offset) % 5), 0);
+        network.stream_for(&mut encoder, 3);
+        network.filters.extend(
+            (0..5)
+                .filter(|&rank| rank != honest_rank)
+                .map(|rank| (rank, only_accept)),
+        );
+        let start = Start::Position(encoder.parts[10].header.position);
+        let viewer = network.subscribe_client(11, SubscriptionMode::Push, start, true);
+        network.stream_for(&mut encoder, 2);
+        network.assert_received(viewer, &encoder.parts[10..]);
+    }
+}

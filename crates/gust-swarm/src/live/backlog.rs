@@ -1,0 +1,135 @@
+//! Serves the parts that a subscriber has missed.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use gust_log::{Position, VerifiedPart};
+use gust_wire::{Instant, LiveMessage, Priority, SessionMessage, Start, SubscriptionMode};
+
+use super::feed::Carrier;
+use super::subscribers::Peer;
+
+/// A link whose queue and round trip exceed this is congested.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(800);
+/// How long a request waits for parts that the relay is still fetching.
+const MAX_WAIT: Duration = Duration::from_secs(1);
+/// Waiting requests of one channel. Beyond it a requester asks again.
+const MAX_WAITING_COUNT: usize = 256;
+
+/// A standby's request for parts that the relay did not hold yet.
+#[derive(Debug)]
+pub(super) struct WaitingRequest {
+    peer: Peer,
+    positions: RangeInclusive<Position>,
+    expires_at: Instant,
+}
+
+impl Carrier<'_> {
+    /// Sends the parts with which a push subscription starts.
+    pub fn send_backlog(&mut self, peer: Peer, start: Start) {
+        let first = match (start, self.feed.window.head()) {
+            (Start::Position(position), _) => position,
+            (Start::Keyframe, Some(head)) => head.keyframe.unwrap_or(head.position),
+            (Start::Keyframe, None) => return self.fetch_payloads(None),
+        };
+        if self.feed.window.is_evicted(first) {
+            self.send_unavailable(peer, first);
+        }
+        self.send_parts(peer, first, Position::new(u64::MAX, 0));
+        self.fetch_payloads(Some(first));
+    }
+
+    pub fn handle_get_parts(&mut self, peer: Peer, first: Position, last: Position) {
+        if self
+            .feed
+            .window
+            .get(first)
+            .is_none_or(|slot| slot.part.is_none())
+        {
+            self.send_unavailable(peer, first);
+            if self.feed.waiting_requests.len() < MAX_WAITING_COUNT {
+                self.feed.waiting_requests.push(WaitingRequest {
+                    peer,
+                    positions: first..=last,
+                    expires_at: self.now + MAX_WAIT,
+                });
+            }
+        }
+        self.send_parts(peer, first, last);
+        if self
+            .subscribers
+            .get(peer.connection)
+            .is_some_and(|subscriber| subscriber.receives_media())
+        {
+            self.fetch_payloads(Some(first));
+        }
+    }
+
+    /// Sends a new part to the standbys that asked for it too early.
+    pub fn serve_waiting_requests(&mut self, part: &VerifiedPart) {
+        self.feed
+            .waiting_requests
+            .retain(|request| self.now < request.expires_at);
+        let mut served = Vec::new();
+        for WaitingRequest {
+            peer, positions, ..
+        } in &self.feed.waiting_requests
+        {
+            if positions.contains(&part.header.position)
+                && !served.contains(&peer.connection)
+                && self
+                    .subscribers
+                    .get(peer.connection)
+                    .is_some_and(|subscriber| subscriber.mode == SubscriptionMode::Headers)
+            {
+                served.push(peer.connection);
+                self.context.load.record_backlog(part.payload.len() as u64);
+                self.context.outbox.send(
+                    peer.connection,
+                    LiveMessage::Part(part.to_part()),
+                    peer.media_priority(),
+                );
+            }
+        }
+    }
+
+    /// A `Ping` queued behind the parts measures the link. A congested one gets no further backlog,
+    /// since every timeout at its other end would otherwise lengthen the queue.
+    fn send_parts(&mut self, peer: Peer, first: Position, last: Position) {
+        let probed_at = self.context.queue_probes.get(&peer.connection).copied();
+        if probed_at.is_some_and(|probed_at| self.now - probed_at > MAX_QUEUE_DELAY) {
+            return;
+        }
+        for part in self
+            .feed
+            .window
+            .parts_from(first)
+            .take_while(|part| part.header.position <= last)
+        {
+            self.context.load.record_backlog(part.payload.len() as u64);
+            self.context.outbox.send(
+                peer.connection,
+                LiveMessage::Part(part.to_part()),
+                peer.media_priority(),
+            );
+        }
+        if peer.relay.is_some() && probed_at.is_none() {
+            self.context.queue_probes.insert(peer.connection, self.now);
+            self.context
+                .outbox
+                .send(peer.connection, SessionMessage::Ping, Priority::Relay);
+        }
+    }
+
+    fn send_unavailable(&mut self, peer: Peer, position: Position) {
+        let oldest = self.feed.window.oldest_position();
+        self.context.outbox.send_control(
+            peer.connection,
+            LiveMessage::Unavailable {
+                channel: self.channel,
+                position,
+                oldest,
+            },
+        );
+    }
+}
