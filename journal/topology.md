@@ -49,7 +49,8 @@ viewer and the publisher were changing at the same time, so a row's gain is not 
 | Large relays reach further; a yes-or-no "saturated" notice; admission to 92% | 86.1% | 1.509 | 2,667 | infinite |
 | Standbys fetch headers only; referrals by reported spare capacity | 98.7% | 1.136 | 403 | infinite |
 | Backlogs count as load; less headroom; busy relays take no lone viewer | 99.60% | 1.090 | 227 | 2,556 ms |
-| Room kept for small channels; overflow sent to large relays; slow start allowed for | 99.88% | 1.085 | 57 | 1,679 ms |
+| Failover allows for slow start; timeouts back off | 99.97% | 1.098 | 0 | 1,352 ms |
+| Reverted: room kept for small channels, overflow sent to large relays | 99.88% | 1.085 | 57 | 1,679 ms |
 
 What each step showed:
 
@@ -61,9 +62,10 @@ What each step showed:
 - **Skipping saturated relays selects for malicious ones**, because their viewers leave and they
   are never full. In one trace, six of the first nine referred relays were malicious. Referrals are
   now weighted by spare capacity, and all loads below 65% count alike.
-- **The last step is no gain on a network with room.** With seed 3, which keeps its large relays,
-  the reserved room and the overflow rule changed join p99 from 2,294 to 2,376 ms and the worst
-  cohort from 1,393 to 1,597 ms, in one run each.
+- **Reserving room was a wrong guess** (commit `2b13887`). It refused large channels' viewers from
+  87% load and sent a full relay's overflow mostly to 10 Gbit/s relays. Seed 3 got worse too: join
+  p99 went from 2,294 to 2,376 ms. Likely causes: each refusal costs a viewer three round trips, and
+  a large relay that is dead or malicious keeps its share of referrals.
 
 ## The failover timeout
 

@@ -18,13 +18,9 @@ pub(super) const VIEWERS_PER_CARRIER: usize = 30;
 /// A carrier takes new viewers until the swarm is this many times too narrow for its rank.
 const CARRIER_HYSTERESIS: usize = 2;
 /// Share of the capacity up to which new viewers are admitted.
-pub(super) const NEW_VIEWER_PERCENT: u64 = 96;
+pub(super) const NEW_VIEWER_PERCENT: u64 = 95;
 /// The same if the viewer would be the only one here, and so costs the network two streams.
-const LONE_VIEWER_PERCENT: u64 = 91;
-/// The same for a channel with many other carriers. The rest is kept for viewers who have no choice.
-const WIDE_SWARM_PERCENT: u64 = 87;
-/// Sampled viewers from which a swarm counts as wide, if it also extends beyond the homes.
-const MIN_WIDE_SAMPLE_SIZE: usize = 4;
+const LONE_VIEWER_PERCENT: u64 = 85;
 /// The same for a standby viewer whose source has failed.
 const STANDBY_VIEWER_PERCENT: u64 = 99;
 /// The same for relays, each of which stands for many viewers. Their parts go first at a peak.
@@ -146,20 +142,6 @@ impl Channel {
             return Err(ReferralReason::NotCarried);
         }
         self.placement.update(&context.control, self.id, HOME_COUNT);
-        let sample_size = self.subscribers.project_viewer_count(context.now.instant);
-        let is_wide = sample_size >= MIN_WIDE_SAMPLE_SIZE
-            && compute_swarm_width(sample_size, context.control.records().roster().len())
-                > 2 * HOME_COUNT;
-        // A viewer that insists on a relay of its own choice has been refused elsewhere.
-        let is_last_resort = subscription.is_insisting
-            && self
-                .subscribers
-                .get(peer.connection)
-                .is_some_and(|subscriber| subscriber.is_sampled);
-        let is_large = self
-            .placement
-            .compute_reach(context.control.advertisement())
-            > 1;
         let (load, roster) = (&context.load, context.control.records().roster());
         let rate = get_rate(self.feed.as_deref());
         let fits_within = |percent| load.has_room(rate, percent);
@@ -179,9 +161,7 @@ impl Channel {
                         .feed
                         .as_ref()
                         .is_none_or(|feed| feed.fetching_since.is_none());
-                fits_within(if is_wide && !is_last_resort && !is_large {
-                    WIDE_SWARM_PERCENT
-                } else if is_lone {
+                fits_within(if is_lone {
                     LONE_VIEWER_PERCENT
                 } else {
                     NEW_VIEWER_PERCENT

@@ -15,8 +15,6 @@ use crate::relay::Context;
 const REFERRAL_SIZE: usize = 3;
 /// Most ranks that are examined in one draw.
 const MAX_SAMPLE_SIZE: usize = 128;
-/// The overflow of a full relay goes to large relays this many times further down the order.
-const OVERFLOW_REACH_FACTOR: usize = 4;
 /// Period of the advice to regroup. A viewer moves its source and its standby one at a time.
 const REGROUP_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -119,13 +117,8 @@ impl Channel {
                 .compute_reach(context.control.advertisement());
             width = width.max(own_rank.unwrap_or(0) / reach) * 3 / 2;
         }
-        let reach_factor = if reason == ReferralReason::Full {
-            OVERFLOW_REACH_FACTOR
-        } else {
-            1
-        };
         loop {
-            let relays = self.draw_relays(context, width, reach_factor, is_browser);
+            let relays = self.draw_relays(context, width, is_browser);
             if relays.len() == REFERRAL_SIZE || width >= relay_count {
                 return relays;
             }
@@ -138,7 +131,6 @@ impl Channel {
         &mut self,
         context: &mut Context,
         width: usize,
-        reach_factor: usize,
         is_browser: bool,
     ) -> Vec<Advertisement> {
         let Context {
@@ -150,7 +142,7 @@ impl Channel {
             ..
         } = context;
         let (roster, own_id) = (control.records().roster(), control.advertisement().id());
-        let depth = (width * MAX_REACH * reach_factor).min(roster.len());
+        let depth = (width * MAX_REACH).min(roster.len());
         self.placement.update(control, self.id, depth);
         let step = depth.div_ceil(MAX_SAMPLE_SIZE).max(1);
         let mut candidates: Vec<_> = (rng.usize(..step)..depth)
@@ -158,14 +150,10 @@ impl Channel {
             .filter_map(|rank| {
                 let relay = self.placement.get_relay(roster, rank)?;
                 let reach = (width * self.placement.compute_reach(relay)).min(roster.len());
-                let is_eligible =
-                    rank < if reach > width {
-                        reach * reach_factor
-                    } else {
-                        reach
-                    } && relay.id() != own_id
-                        && (!is_browser || relay.browser_url.is_some())
-                        && !links.is_suspected(relay.id());
+                let is_eligible = rank < reach
+                    && relay.id() != own_id
+                    && (!is_browser || relay.browser_url.is_some())
+                    && !links.is_suspected(relay.id());
                 // A relay that is in more swarms takes less of each.
                 is_eligible.then(|| {
                     (
