@@ -200,6 +200,7 @@ impl Carrier<'_> {
             .min_by_key(|upstream| {
                 (
                     Some(upstream.connection) == failed,
+                    !upstream.is_delivering(self.now),
                     Some(upstream.connection) != self.feed.source.connection,
                     upstream.expected_delay(),
                 )

@@ -12,6 +12,8 @@ const PENALTY_DECAY_DIVISOR: u32 = 100;
 /// Each delivered part shrinks a penalty, so that a slow upstream ranks above one that only announces.
 const DELIVERY_CREDIT: Duration = Duration::from_millis(100);
 const MAX_PENALTY: Duration = Duration::from_secs(2);
+/// An upstream that delivered a part this recently is asked before those that only announce.
+const DELIVERY_MEMORY: Duration = Duration::from_secs(2);
 /// Added for an upstream that has sent nothing since its acceptance.
 const UNPROVEN_DELAY: Duration = Duration::from_millis(200);
 /// Cost of each sequence by which an upstream trails the head, beyond the first.
@@ -101,6 +103,10 @@ impl Upstream {
     pub fn record_delivery(&mut self, now: Instant) {
         self.delivered_at = now;
         self.penalty = self.penalty.saturating_sub(DELIVERY_CREDIT);
+    }
+
+    pub fn is_delivering(&self, now: Instant) -> bool {
+        self.delivered_at != Instant::default() && now - self.delivered_at < DELIVERY_MEMORY
     }
 
     pub fn add_penalty(&mut self, penalty: Duration) {
