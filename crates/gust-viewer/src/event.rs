@@ -106,6 +106,8 @@ pub enum ViewerWarning {
     Unreachable,
     #[error("the relays do not admit this channel")]
     NotAdmitted,
+    #[error("no relay sent the channel's revocation state; the relays may still be catching up")]
+    Unanswered,
     #[error(
         "the stream's signed time differs from this machine's clock by {offset_seconds} s; check the clock"
     )]

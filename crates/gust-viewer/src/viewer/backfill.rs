@@ -22,8 +22,12 @@ const HOLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Fetches that must find a segment missing before it becomes a gap. A publisher that was cut off
 /// may still be uploading it, and a holder may be restarting.
 const MAX_MISS_COUNT: u8 = 6;
+/// A single relay usually never stores the channel, so waiting would only delay live play.
+const MAX_PINNED_MISS_COUNT: u8 = 2;
 /// Shortest interval between two fetches of one range.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// Longest interval between searches for the end of a silent broadcast.
+const MAX_TAIL_INTERVAL: Duration = Duration::from_secs(60);
 /// Time for a head to arrive before a rewind is placed by the wall clock.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(2);
 /// Segments fetched ahead of a player, and of a file or pipe.
@@ -55,15 +59,34 @@ impl Session {
         else {
             return;
         };
-        let last_sequence = self.get_saved_sequence(now);
+        let is_tail_unknown = self.is_tail_unknown(now);
+        let mut last_sequence = self.get_saved_sequence(now);
+        if is_tail_unknown {
+            last_sequence = last_sequence.max((now.unix_ms / 1000).saturating_sub(SAVED_SEQUENCES));
+        }
         let Some(backfill) = &mut self.backfill else {
-            if missing.sequence <= last_sequence && !events.is_paused && self.needs_archive(now) {
+            let is_needed = if is_tail_unknown {
+                now.instant >= self.next_backfill_at
+            } else {
+                self.needs_archive(now)
+            };
+            if is_needed && missing.sequence <= last_sequence && !events.is_paused {
                 self.start_backfill(now, missing.sequence, last_sequence, pool);
             }
             return;
         };
         let is_retry_due =
             backfill.needs_retry && now.instant - backfill.started_at >= RETRY_INTERVAL;
+        let is_exhausted =
+            backfill.parts.is_empty() && (backfill.needs_retry || backfill.fetcher.is_finished());
+        if is_exhausted && self.timeline.has_reached_end() {
+            self.timeline.finish_rewind();
+            return self.stop_backfill(pool);
+        }
+        if is_retry_due && is_tail_unknown {
+            self.next_backfill_at =
+                now.instant + ((now.instant - self.released_at) / 8).min(MAX_TAIL_INTERVAL);
+        }
         if is_retry_due || missing.sequence > last_sequence.max(backfill.last_sequence) {
             return self.stop_backfill(pool);
         }
@@ -112,6 +135,18 @@ impl Session {
             .max(final_sequence)
     }
 
+    /// Returns whether the broadcast fell silent without an end marker. Its end may have passed while
+    /// the relays were down, and then only the archive holds it.
+    fn is_tail_unknown(&self, now: Now) -> bool {
+        !self.timeline.is_rewinding()
+            && self
+                .timeline
+                .last_header()
+                .is_some_and(|last| !last.flags.is_end)
+            && now.instant - self.released_at >= HOLE_TIMEOUT * 2
+            && self.timeline.find_awaited(now).is_none()
+    }
+
     fn needs_archive(&self, now: Now) -> bool {
         let awaited = self.timeline.find_awaited(now);
         self.is_far_behind(now)
@@ -123,6 +158,7 @@ impl Session {
         match self.timeline.get_first_missing() {
             Some(missing) => {
                 self.timeline.is_lossless()
+                    && (self.timeline.is_rewinding() || !self.timeline.has_reached_end())
                     && missing.sequence + MEMORY_SEQUENCES < self.get_edge_sequence(now)
             }
             None => self.timeline.is_rewinding(),
@@ -221,12 +257,23 @@ impl Session {
                         .extend(segment.parts.into_iter().map(|part| (part, segment.relay)));
                 }
                 FetchItem::Missing(range) => {
+                    let max_miss_count = if pool.config.is_pinned {
+                        MAX_PINNED_MISS_COUNT
+                    } else {
+                        MAX_MISS_COUNT
+                    };
+                    let has_successor = range.last_sequence < backfill.last_sequence
+                        || self.timeline.find_awaited(now).is_some();
                     self.archive_miss_count = self
                         .archive_miss_count
-                        .saturating_add(backfill.has_answer.into());
+                        .saturating_add((backfill.has_answer && has_successor).into());
+                    // Relays stop storing a key's segments when it is revoked.
+                    let is_revoked_tail = self.has_revoked_key
+                        && self.timeline.last_header().is_none()
+                        && has_successor;
                     let is_final = self.timeline.is_rewinding()
-                        && range.reason != MissingReason::Unreachable
-                        || self.archive_miss_count >= MAX_MISS_COUNT;
+                        && (range.reason != MissingReason::Unreachable || is_revoked_tail)
+                        || self.archive_miss_count >= max_miss_count;
                     backfill.needs_retry = !is_final;
                     if let Some(head) = self.timeline.window.head().filter(|_| is_final) {
                         let sequence = (range.last_sequence + 1).min(head.position.sequence);

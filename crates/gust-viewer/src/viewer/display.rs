@@ -1,10 +1,19 @@
 //! Tracks which media is on display.
 
+use std::collections::VecDeque;
+use std::ops::Range;
+
 use gust_log::PartHeader;
 use gust_wire::Instant;
 
 use super::clock::to_millis;
 use crate::Playback;
+
+/// A longer step between capture times may be an encoder stall, during which one frame stays on
+/// display. A shorter one fits in the margin below the promised lag.
+const MAX_CONTINUOUS_STEP_MS: i64 = 300;
+/// Long steps in 5 s of buffer.
+const MAX_STEP_COUNT: usize = 16;
 
 /// The capture time of the displayed frame, as each kind of [`Playback`] defines it.
 #[derive(Debug)]
@@ -14,6 +23,8 @@ pub(super) struct Display {
     released_ms: Option<i64>,
     /// `Paced`: the monotonic time of display minus the capture time.
     delay_ms: i64,
+    /// `Paced`: the buffered steps between capture times that exceed `MAX_CONTINUOUS_STEP_MS`.
+    long_steps: VecDeque<Range<i64>>,
     /// `Reported`: the capture time that the application reported.
     reported_ms: Option<i64>,
 }
@@ -24,6 +35,7 @@ impl Display {
             playback,
             released_ms: None,
             delay_ms: 0,
+            long_steps: VecDeque::new(),
             reported_ms: None,
         }
     }
@@ -31,7 +43,17 @@ impl Display {
     pub fn handle_release(&mut self, now: Instant, header: &PartHeader) {
         let capture_ms = header.capture_time_ms as i64;
         self.delay_ms = to_millis(now) - capture_ms + self.get_queueing_ms(now, header);
-        self.released_ms = Some(capture_ms);
+        let previous_ms = self.released_ms.replace(capture_ms).unwrap_or(capture_ms);
+        let displayed_ms = to_millis(now) - self.delay_ms;
+        self.long_steps.retain(|step| step.end > displayed_ms);
+        if capture_ms - previous_ms > MAX_CONTINUOUS_STEP_MS && capture_ms > displayed_ms {
+            // Only capture times far ahead of the clock fill the queue. Merging overstates the lag.
+            let merged = (self.long_steps.len() >= MAX_STEP_COUNT)
+                .then(|| self.long_steps.pop_back())
+                .flatten();
+            self.long_steps
+                .push_back(merged.map_or(previous_ms, |step| step.start)..capture_ms);
+        }
     }
 
     pub fn handle_report(&mut self, capture_time_ms: u64) {
@@ -41,6 +63,7 @@ impl Display {
     /// Records that the player's buffer is empty.
     pub fn clear_buffer(&mut self) {
         self.released_ms = None;
+        self.long_steps.clear();
     }
 
     /// Returns how long `header` would wait in a paced player's buffer if it were released now.
@@ -56,7 +79,11 @@ impl Display {
         let released_ms = self.released_ms?;
         let displayed_ms = match self.playback {
             Playback::Lossless => released_ms,
-            Playback::Paced => to_millis(now) - self.delay_ms,
+            Playback::Paced => {
+                let due_ms = to_millis(now) - self.delay_ms;
+                let step = self.long_steps.iter().find(|step| step.contains(&due_ms));
+                step.map_or(due_ms, |step| step.start)
+            }
             Playback::Reported => self.reported_ms?,
         };
         Some(displayed_ms.min(released_ms))

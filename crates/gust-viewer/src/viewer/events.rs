@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use gust_log::{ControlRecord, Rejection, RelayId};
+use gust_wire::Instant;
 
 use crate::{Gap, GapReason, Play, ViewerEvent, ViewerState};
 
@@ -11,14 +12,17 @@ const IDLE_CAPACITY: usize = 4;
 
 #[derive(Debug, Default)]
 pub(super) struct EventQueue {
-    events: VecDeque<ViewerEvent>,
+    /// Each event with the time at which it was queued.
+    events: VecDeque<(Instant, ViewerEvent)>,
+    /// The time of the viewer's latest input.
+    pub now: Instant,
     /// While set, events that are ordered with the media stay queued and the others overtake them.
     pub is_paused: bool,
 }
 
 impl EventQueue {
     pub fn push(&mut self, event: ViewerEvent) {
-        self.events.push_back(event);
+        self.events.push_back((self.now, event));
     }
 
     pub fn push_rejection(&mut self, relay: Option<RelayId>, reason: Rejection) {
@@ -33,23 +37,25 @@ impl EventQueue {
     }
 
     pub fn pop(&mut self) -> Option<ViewerEvent> {
-        if self.is_paused {
-            let index = self
-                .events
-                .iter()
-                .position(|event| !is_media_event(event))?;
-            return self.events.remove(index);
+        let Some(index) = self
+            .events
+            .iter()
+            .position(|(_, event)| !self.is_paused || !is_media_event(event))
+        else {
+            self.events
+                .shrink_to(IDLE_CAPACITY.max(self.events.len() * 2));
+            return None;
+        };
+        let (queued_at, mut event) = self.events.remove(index)?;
+        if let ViewerEvent::Play(play) = &mut event {
+            play.lag_ms += (self.now - queued_at).as_millis() as u64;
         }
-        let event = self.events.pop_front();
-        if event.is_none() {
-            self.events.shrink_to(IDLE_CAPACITY);
-        }
-        event
+        Some(event)
     }
 
     /// Returns the oldest part that the application has not read.
     pub fn find_unread_play(&self) -> Option<&Play> {
-        self.events.iter().find_map(|event| match event {
+        self.events.iter().find_map(|(_, event)| match event {
             ViewerEvent::Play(play) => Some(play),
             _ => None,
         })
@@ -57,7 +63,7 @@ impl EventQueue {
 
     /// Replaces each unread part of a key below `floor` by a gap.
     pub fn remove_revoked(&mut self, floor: u64) {
-        for event in &mut self.events {
+        for (_, event) in &mut self.events {
             if let ViewerEvent::Play(Play { part, .. }) = event
                 && part.header.serial() < floor
             {
@@ -69,7 +75,7 @@ impl EventQueue {
 
     /// Drops the unread media of a session that has ended.
     pub fn remove_media(&mut self) {
-        self.events.retain(|event| !is_media_event(event));
+        self.events.retain(|(_, event)| !is_media_event(event));
     }
 }
 

@@ -25,6 +25,10 @@ pub(super) struct Link {
     pub is_connected: bool,
     /// The link served an earlier session.
     pub has_switched: bool,
+    /// The user supplied this relay.
+    pub is_bootstrap: bool,
+    /// The relay has delivered a part that was needed.
+    pub has_served: bool,
     /// When the relay was dialled, or last sent a message.
     pub active_at: Instant,
     /// When the link is closed unless the relay connects or sends a message.
@@ -44,17 +48,23 @@ pub(super) struct Feed {
     pub has_answered: bool,
     /// The relay accepted the newest request for media.
     pub is_carrier: bool,
+    /// The relay holds payloads. Another must first fetch them from upstream.
+    pub is_warm: bool,
     /// Why the relay declined the newest request for media.
     pub refusal: Option<ReferralReason>,
     /// The highest position that the relay has announced, or the default if none.
     pub head: Position,
     pub head_at: Instant,
+    /// The highest position of a part from this relay.
+    pub highest_part: Position,
     /// Low bits of the first sequence of the broadcast of `head`. Another broadcast resets `head`.
     broadcast_start: u32,
     /// Smoothed delay of this relay's messages after the first copy of each header.
     pub lateness_ms: u16,
     /// Parts that the relay failed to deliver in time as the source.
     pub failure_count: u8,
+    /// The relay has too few viewers of this channel, and asked them to move.
+    pub is_leaving: bool,
     /// The relay has been sent the current revocation state.
     pub is_informed: bool,
     pub next_challenge_at: Instant,
@@ -84,6 +94,8 @@ impl Link {
             origin,
             is_connected: false,
             has_switched: false,
+            is_bootstrap: false,
+            has_served: false,
             active_at: now,
             deadline: Some(now + timeout),
             round_trip_ms: 0,

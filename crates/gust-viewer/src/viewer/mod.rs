@@ -9,6 +9,7 @@ mod clock;
 mod display;
 mod events;
 mod link;
+mod pace;
 mod pool;
 mod receive;
 mod repair;
@@ -22,7 +23,7 @@ mod window;
 
 use std::collections::BTreeMap;
 
-use gust_log::{ChannelControl, ChannelId, Hash, Rejection};
+use gust_log::{ChannelControl, ChannelId, ControlRecord, Hash, Rejection};
 use gust_wire::{
     CloseReason, Command, Input, Instant, LiveMessage, Message, Node, Now, SessionMessage,
 };
@@ -87,6 +88,16 @@ impl Viewer {
             .insert(Session::new(now, control, timeline, start));
         session.subscribe_open_links(now, &mut self.pool, previous_source.filter(|_| is_raid));
         self.advance_session(now, Urgency::Maintain);
+    }
+
+    /// Verifies and keeps a record that an earlier run saved. Call it before watching its channel.
+    pub fn restore_record(&mut self, record: &ControlRecord) -> Result<(), Rejection> {
+        let channel = record.channel().ok_or(Rejection::WrongChannel)?;
+        self.controls
+            .entry(channel)
+            .or_insert_with(|| Box::new(ChannelControl::new(channel)))
+            .apply_record(record)
+            .map(drop)
     }
 
     /// Ends the session and closes every connection. Revocation state is kept.

@@ -12,7 +12,7 @@ use super::link::{AddressKey, Link};
 use crate::ViewerConfig;
 
 /// Most connections beyond the control links, reached only while delivery is failing.
-const MAX_EXTRA_LINK_COUNT: usize = 7;
+const MAX_EXTRA_LINK_COUNT: usize = 11;
 /// A short timeout notices soon that a partition has healed.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 /// The timeout for one dial in four, so that very slow paths connect too.
@@ -29,6 +29,7 @@ const BAN_DURATION: Duration = Duration::from_secs(600);
 const DISCOVERY_INTERVAL: Duration = Duration::from_millis(500);
 /// Limits on remembered relays. The oldest entry makes room.
 const MAX_DISCOVERED_COUNT: usize = 8;
+const MAX_FORMER_SOURCE_COUNT: usize = 6;
 const MAX_BACKOFF_COUNT: usize = 64;
 
 /// The open links, and the relays that can replace them.
@@ -42,6 +43,8 @@ pub(super) struct Pool {
     bootstrap_dial_count: usize,
     /// Unverified entries from the relays' random samples.
     discovered: Vec<Advertisement>,
+    /// Disconnected relays that once delivered parts, the oldest first.
+    former_sources: Vec<Advertisement>,
     /// The link that was asked for a sample, and the number of entries requested.
     discovery: Option<(ConnectionId, usize)>,
     next_discovery_at: Instant,
@@ -63,6 +66,7 @@ impl Pool {
             rng,
             bootstrap_dial_count: 0,
             discovered: Vec::new(),
+            former_sources: Vec::new(),
             discovery: None,
             next_discovery_at: Instant::default(),
             backoffs: Vec::new(),
@@ -188,10 +192,17 @@ impl Pool {
             let contact = self.config.bootstrap[index].clone();
             let is_available = self.is_available(now, &contact);
             if is_available {
-                self.open_link(now, contact, None);
+                self.open_link(now, contact, None).is_bootstrap = true;
             }
             is_available
         })
+    }
+
+    /// Dials the relays that once delivered parts: the bootstrap relays may all be malicious.
+    pub fn dial_former_sources(&mut self, now: Now) {
+        for relay in self.former_sources.clone() {
+            self.dial_relay(now, &relay, None);
+        }
     }
 
     /// Verifies and dials `relay`: as a control link, or for media if it has an `origin`.
@@ -213,7 +224,8 @@ impl Pool {
             && !relay.certificate.is_expired(now.unix_ms)
             && relay.verify(&self.config.authorities).is_ok();
         if is_usable {
-            self.open_link(now.instant, contact, origin);
+            self.open_link(now.instant, contact, origin).has_served =
+                self.former_sources.contains(relay);
         }
         is_usable
     }
@@ -228,7 +240,12 @@ impl Pool {
                 .all(|&(key, until)| key != address || until <= now)
     }
 
-    fn open_link(&mut self, now: Instant, contact: Contact, origin: Option<ConnectionId>) {
+    fn open_link(
+        &mut self,
+        now: Instant,
+        contact: Contact,
+        origin: Option<ConnectionId>,
+    ) -> &mut Link {
         let address = AddressKey::new(&contact.address);
         let connection = self.outbox.connect(contact);
         let is_long = self.rng.u8(..4) == 0;
@@ -240,7 +257,7 @@ impl Pool {
         let origin = origin.unwrap_or(connection);
         self.links.reserve_exact(1);
         self.links
-            .push(Link::new(now, connection, address, origin, timeout));
+            .push_mut(Link::new(now, connection, address, origin, timeout))
     }
 
     /// Asks a random control link for a sample. Returns whether an answer is expected soon.
@@ -316,6 +333,7 @@ impl Pool {
         } else {
             REDIAL_DELAY
         };
+        self.links[index].has_served = false;
         self.close_link(now, index, duration);
     }
 
@@ -325,6 +343,15 @@ impl Pool {
         self.outbox.close(link.connection);
         self.discovery
             .take_if(|(asked, _)| *asked == link.connection);
+        if let Some(relay) = link.advertisement.filter(|_| link.has_served) {
+            self.former_sources
+                .retain(|former| former.id() != relay.id());
+            if self.former_sources.len() == MAX_FORMER_SOURCE_COUNT {
+                // The oldest ones stay, since colluders could otherwise displace them all.
+                self.former_sources.remove(MAX_FORMER_SOURCE_COUNT / 2);
+            }
+            self.former_sources.push(relay);
+        }
         self.backoffs.retain(|&(_, until)| until > now);
         if self.backoffs.len() == MAX_BACKOFF_COUNT {
             self.backoffs.remove(0);

@@ -15,6 +15,8 @@ use crate::ViewerEvent;
 
 /// A raid notice further than this many sequences from the head is a replay.
 const MAX_RAID_DISTANCE: u64 = 10;
+/// A relay forwards a repaired part this many sequences late without being reported for a replay.
+const MAX_REORDER_SEQUENCES: u64 = 2;
 
 impl Session {
     /// Handles a message from the link at `index`. After an error that link is still open.
@@ -51,6 +53,7 @@ impl Session {
             }
             LiveMessage::Subscribed { mode, head, .. } => {
                 link.feed.has_answered = true;
+                link.feed.is_warm = head.is_some();
                 link.feed.is_carrier |= mode > SubscriptionMode::Control;
                 self.wake_at = now.instant;
                 if let Some(header) = head {
@@ -70,6 +73,10 @@ impl Session {
                 return Ok(Urgency::Maintain);
             }
 
+            LiveMessage::Regroup { relays, .. } if link.is_media() && !pool.config.is_pinned => {
+                link.feed.is_leaving = true;
+                self.search.add_candidates(link, relays);
+            }
             LiveMessage::Freshness {
                 nonce,
                 path,
@@ -140,6 +147,7 @@ impl Session {
         events: &mut EventQueue,
     ) -> Result<(), Rejection> {
         let part = self.verifier.verify_part(part)?;
+        self.supply.record_overlap(now, pool, index, &part.header);
         let result = self.accept_header(now, index, &part.to_verified_header(), pool, events);
         if result == Err(Rejection::Replayed)
             && pool.links[index].is_source()
@@ -163,13 +171,19 @@ impl Session {
             self.wake_at = now.instant;
         }
         let link = &pool.links[index];
-        if link.is_source() && position >= frontier && (frontier.is_some() || !self.has_records) {
-            self.supply.record_progress(now.instant, link, &part.header);
+        if link.is_source()
+            && position >= frontier
+            && (frontier.is_some() || !self.has_records)
+            && let Some(slot) = self.timeline.window.get_slot(part.header.position)
+        {
+            self.supply
+                .record_progress(now.instant, link, slot, &self.timeline);
         }
         if let Some(relay) = link.advertisement.clone().filter(|_| position >= missing) {
             self.timeline
                 .window
                 .insert_part(Delivery { part, relay }, position == missing);
+            pool.links[index].has_served = true;
         }
         Ok(())
     }
@@ -210,7 +224,19 @@ impl Session {
         })?;
         if self.timeline.is_forgotten(header.position) {
             self.forward_old_header(now.instant, index, header, pool);
-            return Err(Rejection::Replayed);
+            // An honest relay can trail the source, but does not go far back in its own order.
+            let feed = &mut pool.links[index].feed;
+            let reference = if feed.has_head() {
+                Some(feed.head)
+            } else {
+                self.timeline.next_position()
+            };
+            if reference.is_some_and(|reference| {
+                header.position.sequence + MAX_REORDER_SEQUENCES < reference.sequence
+            }) {
+                return Err(Rejection::Replayed);
+            }
+            return Ok(());
         }
         let seen_at = self.timeline.window.insert_header(now.instant, header);
         let link = &mut pool.links[index];
@@ -380,6 +406,7 @@ fn get_channel(message: &LiveMessage) -> Option<gust_log::ChannelId> {
         | LiveMessage::Witness(header) => Some(header.channel),
         LiveMessage::Subscribed { channel, .. }
         | LiveMessage::Referral { channel, .. }
+        | LiveMessage::Regroup { channel, .. }
         | LiveMessage::Unavailable { channel, .. } => Some(*channel),
         LiveMessage::Freshness { statement, .. } => Some(statement.channel),
         LiveMessage::Raid(notice) => Some(notice.channel),

@@ -1,5 +1,6 @@
 //! Finds relays that carry the channel, and drops those that are no longer needed.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use gust_log::Advertisement;
@@ -12,6 +13,9 @@ use super::timeline::Timeline;
 
 /// One source and one standby.
 const MEDIA_LINK_TARGET: usize = 2;
+/// A join that has no part in this period keeps `HEDGE_LINK_TARGET` requests outstanding.
+const HEDGE_PERIOD: Range<Duration> = Duration::from_millis(400)..Duration::from_secs(8);
+const HEDGE_LINK_TARGET: usize = 4;
 /// Relays taken from one referral, so that one referrer cannot crowd out the others.
 const MAX_CANDIDATES_PER_REFERRAL: usize = 5;
 const MAX_CANDIDATE_COUNT: usize = 24;
@@ -162,6 +166,9 @@ impl Round<'_> {
         let usable_count = self
             .pool
             .count_links(|link| link.is_media() && !self.is_poor(link));
+        if self.is_join_late() {
+            return self.hedge_join();
+        }
         if usable_count >= MEDIA_LINK_TARGET
             || self.pool.count_links(Link::is_media) > MEDIA_LINK_TARGET + 1
         {
@@ -186,6 +193,27 @@ impl Round<'_> {
             });
     }
 
+    /// Returns whether no part has arrived by the time that one normally has.
+    fn is_join_late(&self) -> bool {
+        let elapsed = self.now.instant - self.timeline.started_at();
+        self.timeline.next_position().is_none()
+            && !self.timeline.window.has_parts()
+            && !self.timeline.is_rewinding()
+            && HEDGE_PERIOD.contains(&elapsed)
+            && !self.candidates.is_empty()
+    }
+
+    /// Dials several candidates at once, since each serial attempt costs three round trips.
+    fn hedge_join(&mut self) {
+        while self.pool.count_links(|link| {
+            link.is_media()
+                && !self.is_poor(link)
+                && (link.feed.has_head() || !self.has_had_trial(link))
+        }) < HEDGE_LINK_TARGET
+            && (self.dial_candidate(true) || self.dial_candidate(false))
+        {}
+    }
+
     fn try_another_relay(&mut self) {
         let _ = self.ask_control_link(RETRY_INTERVAL, false, |link| link.feed.is_carrier)
             || self.dial_candidate(true)
@@ -197,9 +225,10 @@ impl Round<'_> {
     fn insist_on_control_links(&mut self) {
         while self.ask_control_link(RETRY_INTERVAL, true, |_| true) {}
         // The user's own relays are the only ones that no relay chose.
-        if self.pool.config.bootstrap.len() <= self.pool.control_link_target() {
+        if self.pool.config.bootstrap.len() <= self.pool.control_link_target() * 2 {
             while self.pool.dial_bootstrap(self.now.instant) {}
         }
+        self.pool.dial_former_sources(self.now);
     }
 
     fn widen_search(&mut self, attempt_count: u8) {
@@ -211,15 +240,18 @@ impl Round<'_> {
         }
     }
 
-    /// Makes room if `limit` links match `predicate`. The newest control link goes, so that the
-    /// relays which the user supplied stay.
+    /// Makes room if `limit` links match `predicate`. Relays that the user supplied or that have
+    /// delivered parts stay while there is room: the stall may be the whole channel's.
     fn close_oldest_link(&mut self, limit: usize, predicate: impl Fn(&Link) -> bool) {
         if self.pool.count_links(&predicate) < limit {
             return;
         }
-        let closable = self
-            .pool
-            .filter_links(|link| predicate(link) && !link.is_source() && self.has_had_trial(link));
+        let closable = self.pool.filter_links(|link| {
+            predicate(link)
+                && !link.is_source()
+                && self.has_had_trial(link)
+                && (self.pool.is_full() || !link.has_served && !link.is_bootstrap)
+        });
         let chosen =
             closable.reduce(|first, second| if first.1.is_control() { second } else { first });
         if let Some((index, _)) = chosen {
@@ -324,6 +356,7 @@ impl Round<'_> {
     fn is_poor(&self, link: &Link) -> bool {
         link.is_standby()
             && (link.feed.failure_count > 0
+                || link.feed.is_leaving
                 || self.has_had_trial(link) && self.get_lateness(link) > MAX_STANDBY_LATENESS)
     }
 
@@ -334,7 +367,7 @@ impl Round<'_> {
             .timeline
             .find_edge(self.now.instant)
             .filter(|head| head.position > feed.head);
-        let part_duration = Duration::from_millis(self.timeline.part_ms() as u64);
+        let part_duration = Duration::from_millis(self.timeline.pace.part_ms() as u64);
         let silence =
             head.map(|head| head.seen_at - (feed.head_at.max(feed.requested_at) + part_duration));
         Duration::from_millis(feed.lateness_ms.into()).max(silence.unwrap_or_default())

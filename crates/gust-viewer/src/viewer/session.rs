@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use gust_log::{ChannelControl, ChannelId, ChannelVerifier, VerifiedHeader};
-use gust_wire::{Instant, LiveMessage, Now};
+use gust_wire::{Instant, LiveMessage, Now, ReferralReason};
 
 use super::backfill::Backfill;
 use super::events::EventQueue;
@@ -63,6 +63,7 @@ pub(super) struct Session {
     pub backfill: Option<Box<Backfill>>,
     /// Fetches that found the next segment missing.
     pub archive_miss_count: u8,
+    pub next_backfill_at: Instant,
     pub start: StartAt,
     pub state: ViewerState,
     pub wake_at: Instant,
@@ -97,6 +98,7 @@ impl Session {
             search: Search::default(),
             backfill: None,
             archive_miss_count: 0,
+            next_backfill_at: now.instant,
             start,
             state: ViewerState::Starting,
             wake_at: now.instant,
@@ -158,6 +160,7 @@ impl Session {
     ) {
         let is_maintenance_due = urgency == Urgency::Maintain || now.instant >= self.wake_at;
         self.timeline.clock.observe_time(now);
+        events.now = now.instant;
         if is_maintenance_due {
             pool.maintain_links(now);
             self.has_records = self.has_records || self.have_records_arrived(now.instant, pool);
@@ -170,6 +173,7 @@ impl Session {
         let live_deadline = self.update_state(now, events);
         let deadlines = [
             live_deadline,
+            self.get_drain_deadline(now.instant, events),
             self.repair.get_deadline(now.instant, &self.timeline),
             self.get_failover_deadline(now, pool),
         ];
@@ -194,6 +198,16 @@ impl Session {
     }
 
     fn have_records_arrived(&self, now: Instant, pool: &Pool) -> bool {
+        // Relays that cannot catch up still serve their archive, and the fetch brings their records.
+        let is_unsynchronized =
+            |link: &Link| link.feed.refusal == Some(ReferralReason::Unsynchronized);
+        if self.timeline.is_rewinding()
+            && now - self.timeline.started_at() >= RECORDS_TIMEOUT * 2
+            && pool.links.iter().any(is_unsynchronized)
+            && pool.links.iter().all(|link| !link.feed.has_answered)
+        {
+            return true;
+        }
         let answer_count = pool.count_links(|link| link.is_control() && link.feed.has_answered);
         let has_majority = answer_count * 2 > pool.control_link_target();
         let timeout = if has_majority {
@@ -255,21 +269,21 @@ impl Session {
 
     fn needs_source(&self, now: Now, is_paused: bool) -> bool {
         let is_full = is_paused && self.timeline.window.held_bytes() >= MAX_PAUSED_BYTES;
-        !(self.is_query || is_full || self.is_far_behind(now))
+        !(self.is_query || is_full || self.is_far_behind(now) || self.timeline.is_feed_useless(now))
     }
 
     /// Returns when the source will be overdue. A part that was announced just now needs no
     /// timer: the next header arrives before its deadline.
     fn get_failover_deadline(&self, now: Now, pool: &Pool) -> Option<Instant> {
-        let announced_at = self.timeline.find_awaited(now)?.seen_at;
-        if announced_at == now.instant
-            && self.timeline.part_ms() < FAILOVER_TIMEOUT.as_millis() as i64
+        let slot = self.timeline.find_unpushed(now)?;
+        if slot.seen_at == now.instant
+            && self.timeline.pace.part_ms() < FAILOVER_TIMEOUT.as_millis() as i64
         {
             return None;
         }
         Some(
             self.supply
-                .get_deadline(pool, &pool.links[pool.find_source()?], announced_at),
+                .get_deadline(pool, &pool.links[pool.find_source()?], slot, &self.timeline),
         )
     }
 
@@ -296,7 +310,7 @@ impl Session {
             let waiting_from = timeline
                 .last_header()
                 .map_or(slot.seen_at, |_| self.released_at);
-            (now.instant - waiting_from).as_millis() as i64 - timeline.part_ms()
+            (now.instant - waiting_from).as_millis() as i64 - timeline.pace.part_ms()
         });
         match header_delay_ms.max(part_delay_ms) {
             _ if head.flags.is_end && awaited.is_none() => Health::Healthy,
@@ -323,7 +337,7 @@ impl Session {
             .get_upper_bound_ms(head.seen_at, broadcast)
             .is_some_and(|bound_ms| {
                 bound_ms - (head.header.capture_time_ms as i64)
-                    < LOOSE_PROOF_MS + self.timeline.part_ms()
+                    < LOOSE_PROOF_MS + self.timeline.pace.part_ms()
             });
         if is_tight {
             self.proven_at = now.instant;

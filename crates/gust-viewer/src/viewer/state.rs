@@ -9,7 +9,7 @@ use gust_wire::{Instant, Now, ReferralReason};
 use super::events::EventQueue;
 use super::pool::Pool;
 use super::session::Session;
-use crate::{ViewerEvent, ViewerState, ViewerWarning};
+use crate::{Play, Playback, ViewerEvent, ViewerState, ViewerWarning};
 
 /// `Live` ends at this proven lag. The rest of the promised 5 s covers a late timer.
 const MAX_LIVE_LAG_MS: i64 = 4800;
@@ -28,7 +28,7 @@ impl Session {
         let live_lag_ms = self
             .get_proven_lag_ms(now, events)
             .filter(|&lag_ms| lag_ms < limit_ms);
-        let state = self.compute_state(now.instant, live_lag_ms.is_some());
+        let state = self.compute_state(now.instant, live_lag_ms.is_some(), events);
         if std::mem::replace(&mut self.state, state) != state {
             events.push(ViewerEvent::State(state));
         }
@@ -41,15 +41,12 @@ impl Session {
         Some(now.instant + Duration::from_millis((MAX_LIVE_LAG_MS - lag_ms) as u64))
     }
 
-    fn compute_state(&self, now: Instant, is_live: bool) -> ViewerState {
+    fn compute_state(&self, now: Instant, is_live: bool, events: &EventQueue) -> ViewerState {
         let timeline = &self.timeline;
         let last = timeline.last_header();
-        let head = timeline.window.head();
-        let has_ended = last.is_some_and(|last| {
-            last.flags.is_end
-                && head.is_none_or(|head| head.position <= last.position)
-                && self.backfill.is_none()
-        });
+        let has_ended = timeline.has_reached_end()
+            && self.backfill.is_none()
+            && self.find_unread_play(events).is_none();
         let is_starting =
             self.state == ViewerState::Starting && now - timeline.started_at() < PROGRESS_TIMEOUT;
         if self.control.is_compromised() {
@@ -89,13 +86,24 @@ impl Session {
 
     fn get_displayed_ms(&self, now: Instant, events: &EventQueue) -> Option<i64> {
         let displayed_ms = self.timeline.display.get_capture_time_ms(now)?;
-        let unread = events
-            .is_paused
-            .then(|| events.find_unread_play())
-            .flatten();
+        let unread = self.find_unread_play(events);
         Some(unread.map_or(displayed_ms, |play| {
             displayed_ms.min(play.part.header.capture_time_ms as i64)
         }))
+    }
+
+    /// Returns the oldest released part that a file, a pipe or a paused player has not taken.
+    fn find_unread_play<'a>(&self, events: &'a EventQueue) -> Option<&'a Play> {
+        let is_counted = events.is_paused || self.timeline.playback() == Playback::Lossless;
+        is_counted.then(|| events.find_unread_play()).flatten()
+    }
+
+    /// Reading the queued parts can change the state, but passes no time to the viewer.
+    pub fn get_drain_deadline(&self, now: Instant, events: &EventQueue) -> Option<Instant> {
+        let may_change =
+            self.state != ViewerState::Live || self.timeline.last_header()?.flags.is_end;
+        (may_change && !events.is_paused && self.find_unread_play(events).is_some())
+            .then(|| now + Duration::from_millis(1))
     }
 
     pub fn update_warning(&mut self, now: Now, pool: &Pool, events: &mut EventQueue) {

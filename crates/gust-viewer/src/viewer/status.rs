@@ -6,8 +6,11 @@ use gust_log::{ChannelId, ConflictProof, VerifiedHeader};
 use gust_wire::{Command, Input, Instant, Node, Now};
 
 use super::Viewer;
+use super::session::Session;
 use crate::{StartAt, ViewerConfig, ViewerEvent, ViewerWarning};
 
+/// Time for any relay to send the control records. It exceeds that for an unreachable network.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(8);
 /// A channel is offline if no fresh header arrives this long after its control records. That
 /// leaves time to insist, and for a relay to fetch the channel.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(2);
@@ -86,7 +89,19 @@ impl StatusQuery {
                 ViewerEvent::Warning(warning) => Some(Err(warning)),
                 _ => None,
             });
-        if let Some(result) = warning.or_else(|| self.compute_status(now).map(Ok)) {
+        let is_overdue = |session: &&Session| {
+            !session.has_records && now.instant - session.timeline.started_at() >= ANSWER_TIMEOUT
+        };
+        let timeout = self
+            .viewer
+            .session
+            .as_ref()
+            .filter(is_overdue)
+            .map(|_| Err(ViewerWarning::Unanswered));
+        if let Some(result) = warning
+            .or(timeout)
+            .or_else(|| self.compute_status(now).map(Ok))
+        {
             self.result = Some(result);
             self.viewer.leave();
         }

@@ -8,6 +8,7 @@ use gust_wire::{Instant, LiveMessage, Now, Start, Subscription, SubscriptionMode
 use super::link::Link;
 use super::pool::Pool;
 use super::timeline::Timeline;
+use super::window::Slot;
 
 /// Time for the source to deliver a part after any relay has announced it.
 pub(super) const FAILOVER_TIMEOUT: Duration = Duration::from_millis(300);
@@ -15,8 +16,12 @@ pub(super) const FAILOVER_TIMEOUT: Duration = Duration::from_millis(300);
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(1300);
 /// The timeout for a source that is silent or has announced nothing, and so has nothing in flight.
 const UNANSWERED_TIMEOUT: Duration = Duration::from_millis(80);
-/// Extra time for a source that is still delivering earlier parts, as after a large keyframe.
-const BURST_ALLOWANCE: Duration = Duration::from_millis(400);
+/// A replaced source can delay the judgement of its successor for at most this long.
+const MAX_OVERLAP: Duration = Duration::from_secs(2);
+/// Time for a relay that holds only headers to fetch the first part.
+const COLD_START_DELAY: Duration = Duration::from_millis(400);
+/// Time allowed beyond a part's transfer time, for jitter and one retransmission.
+const TRANSFER_SLACK: Duration = Duration::from_millis(120);
 /// If every candidate has failed before, the viewer's own link may be the bottleneck. Each round
 /// of failures then doubles the timeout, up to this many times.
 const MAX_TIMEOUT_DOUBLINGS: u8 = 2;
@@ -25,7 +30,7 @@ const FAILURE_MEMORY: Duration = Duration::from_secs(10);
 /// A source that is on average this much later than a standby is replaced. It bounds what a relay
 /// gains by delivering just inside the failover timeout.
 const MAX_LATENESS_MS: u16 = 150;
-/// Interval before the first such replacement. Each one doubles it, since headers always arrive
+/// Interval before the first such replacement. Each one quadruples it, since headers always arrive
 /// earlier than parts on a slow link.
 const MIN_SWAP_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -35,15 +40,18 @@ pub(super) struct Supply {
     channel: ChannelId,
     /// Where the source was asked to start.
     pub first_position: Option<Position>,
-    /// Time that the source has earned by delivering a backlog faster than real time.
-    credit: Duration,
-    /// Capture time of the newest part from the source.
-    newest_capture_ms: Option<u64>,
+    /// When the source would have finished its last part at the slowest acceptable rate, or when it
+    /// did if that was earlier. `None` before its first part.
+    paced_at: Option<Instant>,
     /// When the source last delivered the part that was needed next.
     progressed_at: Instant,
+    /// When a part last arrived from a replaced source.
+    overlapped_at: Instant,
     /// The source has skipped or replayed a part.
     has_source_failed: bool,
     swap_count: u8,
+    /// Sources in a row that were replaced while still delivering.
+    slow_source_count: u8,
 }
 
 impl Supply {
@@ -51,11 +59,12 @@ impl Supply {
         Self {
             channel,
             first_position: None,
-            credit: Duration::ZERO,
-            newest_capture_ms: None,
+            paced_at: None,
             progressed_at: Instant::default(),
+            overlapped_at: Instant::default(),
             has_source_failed: false,
             swap_count: 0,
+            slow_source_count: 0,
         }
     }
 
@@ -82,13 +91,13 @@ impl Supply {
         };
         if request.mode == SubscriptionMode::Push {
             self.first_position = timeline.get_frontier(now);
-            self.credit = Duration::ZERO;
+            self.paced_at = None;
             self.has_source_failed = false;
-            self.newest_capture_ms = None;
         }
         if request.mode == SubscriptionMode::Control {
             link.feed.head = Position::default();
             link.feed.lateness_ms = 0;
+            link.feed.is_carrier &= !std::mem::take(&mut link.feed.is_leaving);
         }
         if link.feed.mode.replace(request.mode).is_none() {
             link.feed.first_request_at = now;
@@ -106,37 +115,76 @@ impl Supply {
         self.has_source_failed |= link.is_source();
     }
 
-    /// Credits the source for the media up to `header`. A source that is not clearly faster than
-    /// real time runs out of credit, and none can save credit for later.
-    pub fn record_progress(&mut self, now: Instant, source: &Link, header: &PartHeader) {
-        let previous_ms = self.newest_capture_ms.unwrap_or(header.capture_time_ms);
-        let media_ms = header.capture_time_ms.saturating_sub(previous_ms).min(1000);
-        self.newest_capture_ms = Some(previous_ms.max(header.capture_time_ms));
+    /// Records that the source delivered the part of `slot`. A source that is faster than the mean
+    /// rate never times out, however large a burst is; a slower one soon does.
+    pub fn record_progress(
+        &mut self,
+        now: Instant,
+        source: &Link,
+        slot: &Slot,
+        timeline: &Timeline,
+    ) {
+        let finish_at = self.get_transfer_start(source, slot)
+            + timeline.pace.get_transfer_time(slot.header.length);
+        self.paced_at = Some(finish_at.min(now));
         self.progressed_at = now;
-        self.credit = (self.credit + Duration::from_millis(media_ms * 3 / 4))
-            .min(now - source.feed.requested_at);
     }
 
-    /// Returns when the source fails unless it delivers the part announced at `announced_at`.
-    pub fn get_deadline(&self, pool: &Pool, source: &Link, announced_at: Instant) -> Instant {
+    /// Extends the source's deadline by a part that a replaced source had already queued. On a slow
+    /// link those parts delay the new source, and each failover would otherwise cause the next.
+    pub fn record_overlap(&mut self, now: Now, pool: &mut Pool, index: usize, header: &PartHeader) {
+        let link = &mut pool.links[index];
+        let is_queued = link.has_served
+            && !link.is_source()
+            && now.instant - link.feed.requested_at < MAX_OVERLAP
+            && header.position > link.feed.highest_part;
+        link.feed.highest_part = link.feed.highest_part.max(header.position);
+        if is_queued {
+            self.overlapped_at = now.instant;
+        }
+    }
+
+    fn get_transfer_start(&self, source: &Link, slot: &Slot) -> Instant {
+        // One round trip for the request, and two for TCP slow start.
+        let upstream_delay = if source.feed.is_warm {
+            Duration::ZERO
+        } else {
+            COLD_START_DELAY
+        };
+        let ready_at = source.feed.requested_at + source.round_trip() * 3 + upstream_delay;
+        slot.seen_at
+            .max(ready_at)
+            .max(self.overlapped_at)
+            .max(self.paced_at.unwrap_or_default())
+    }
+
+    /// Returns when the source fails unless it delivers the part of `slot`.
+    pub fn get_deadline(
+        &self,
+        pool: &Pool,
+        source: &Link,
+        slot: &Slot,
+        timeline: &Timeline,
+    ) -> Instant {
+        let announced_at = slot.seen_at;
         let requested_at = source.feed.requested_at;
         let is_silent =
             source.deadline.is_some() || announced_at - source.active_at > SILENCE_TIMEOUT;
         if is_silent || !source.feed.has_head() {
-            return announced_at.max(requested_at + source.round_trip()) + UNANSWERED_TIMEOUT;
+            let deadline =
+                announced_at.max(requested_at + source.round_trip()) + UNANSWERED_TIMEOUT;
+            return deadline.max(self.overlapped_at + FAILOVER_TIMEOUT);
         }
-        // One round trip for the request, and two for TCP slow start.
-        let ready_at = requested_at + source.round_trip() * 3 + self.credit;
-        let waiting_from = self
-            .progressed_at
-            .clamp(announced_at, announced_at + BURST_ALLOWANCE);
         let candidates = pool.filter_links(|link| {
             link.is_source() || link.is_standby() && link.feed.head_at >= announced_at
         });
         let failure_count = candidates
             .map(|(_, link)| link.feed.failure_count)
             .fold(MAX_TIMEOUT_DOUBLINGS, u8::min);
-        waiting_from.max(ready_at) + FAILOVER_TIMEOUT * (1 << failure_count)
+        let timeout = FAILOVER_TIMEOUT
+            .max(timeline.pace.get_transfer_time(slot.header.length) + TRANSFER_SLACK);
+        self.get_transfer_start(source, slot)
+            + timeout * (1 << failure_count.max(self.slow_source_count.saturating_sub(1)))
     }
 
     /// Appoints a source if there is none, and replaces one that is overdue or steadily late.
@@ -154,12 +202,21 @@ impl Supply {
         let feed = &mut pool.links[index].feed;
         if now.instant - feed.requested_at > FAILURE_MEMORY {
             feed.failure_count = 0;
+            self.slow_source_count = 0;
+            if feed.lateness_ms < MAX_LATENESS_MS / 2 {
+                self.swap_count = 0;
+            }
         }
         let source = &pool.links[index];
         match awaited {
-            Some(slot) if self.get_deadline(pool, source, slot.seen_at) <= now.instant => {
+            Some(slot) if self.get_deadline(pool, source, slot, timeline) <= now.instant => {
                 self.fail_over(now.instant, pool, index, slot.position, timeline);
             }
+            // A swap would download the queued parts twice.
+            Some(slot)
+                if now.instant - slot.seen_at > FAILOVER_TIMEOUT
+                    && self.swap_count > 0
+                    && !self.has_source_failed => {}
             _ => self.replace_slow_source(now.instant, pool, index, timeline),
         }
     }
@@ -181,6 +238,9 @@ impl Supply {
         }
         feed.failure_count = feed.failure_count.saturating_add(feed.has_head().into());
 
+        if now - self.progressed_at < SILENCE_TIMEOUT && self.paced_at.is_some() {
+            self.slow_source_count = (self.slow_source_count + 1).min(MAX_TIMEOUT_DOUBLINGS + 2);
+        }
         if standby.is_some() {
             self.subscribe_link(now, pool, index, Request::HEADERS, timeline);
         }
@@ -204,15 +264,26 @@ impl Supply {
             return;
         };
         let other = &pool.links[standby].feed;
-        let is_slow = feed.lateness_ms > other.lateness_ms + MAX_LATENESS_MS
+        // Distance alone is no reason: every viewer would move to the near relays and fill them.
+        let distance = pool.links[index]
+            .round_trip()
+            .saturating_sub(pool.links[standby].round_trip());
+        let is_slow = feed.lateness_ms
+            > other.lateness_ms + MAX_LATENESS_MS + distance.as_millis() as u16
             && other.failure_count == 0
-            && now - feed.requested_at > MIN_SWAP_INTERVAL * (1 << self.swap_count);
+            && now - feed.requested_at > MIN_SWAP_INTERVAL * 4u32.pow(self.swap_count.into());
+        let is_regrouping = feed.is_leaving
+            && !other.is_leaving
+            && other.failure_count == 0
+            && other.lateness_ms <= feed.lateness_ms + MAX_LATENESS_MS
+            && now - feed.requested_at > MIN_SWAP_INTERVAL;
         if is_slow
+            || is_regrouping
             || other.has_head()
                 && other.failure_count < feed.failure_count
                 && self.has_source_failed
         {
-            self.swap_count = (self.swap_count + u8::from(is_slow)).min(8);
+            self.swap_count = (self.swap_count + u8::from(is_slow)).min(3);
             self.subscribe_link(now, pool, index, Request::HEADERS, timeline);
             self.subscribe_link(now, pool, standby, Request::PUSH, timeline);
         }
@@ -254,8 +325,10 @@ fn find_best_standby(pool: &Pool, position: Position) -> Option<usize> {
     .min_by_key(|(_, link)| {
         let lateness = Duration::from_millis(link.feed.lateness_ms.into());
         (
-            link.feed.failure_count,
             !link.feed.has_head(),
+            link.feed.failure_count,
+            !link.feed.is_warm,
+            link.feed.is_leaving,
             lateness + link.round_trip(),
         )
     })

@@ -10,6 +10,7 @@ use gust_wire::{Instant, Now};
 use super::clock::PublisherClock;
 use super::display::Display;
 use super::events::EventQueue;
+use super::pace::{DEFAULT_PART_MS, Pace};
 use super::state::RESUME_LIVE_LAG_MS;
 use super::window::{Slot, Window};
 use crate::{Gap, GapReason, Play, Playback, StartAt, ViewerEvent};
@@ -34,8 +35,6 @@ const BROKEN_LINK_TIMEOUT: Duration = Duration::from_secs(2);
 /// After a revocation, the viewer waits this many sequences for the new key to pass the revoked
 /// one's position. Beyond that it goes back.
 const MAX_WAIT_SEQUENCES: u64 = 5;
-/// Part duration assumed until two parts have been released.
-const DEFAULT_PART_MS: i64 = 200;
 
 /// The playback position, and the data that decides how it advances.
 #[derive(Debug)]
@@ -43,6 +42,7 @@ pub(super) struct Timeline {
     pub window: Window,
     pub clock: PublisherClock,
     pub display: Display,
+    pub pace: Pace,
     playback: Playback,
     started_at: Instant,
     /// The position to release next, or `None` while seeking an entry point at the live edge.
@@ -56,7 +56,6 @@ pub(super) struct Timeline {
     /// The serial before the newest key change, and the capture time of that change.
     key_change: Option<(u64, i64)>,
     is_rewinding: bool,
-    part_ms: i64,
 }
 
 impl Timeline {
@@ -77,7 +76,7 @@ impl Timeline {
             last: None,
             key_change: None,
             is_rewinding: start != StartAt::Live,
-            part_ms: DEFAULT_PART_MS,
+            pace: Pace::default(),
         }
     }
 
@@ -111,7 +110,8 @@ impl Timeline {
         let is_buffer_stale = !self.is_rewinding
             && header.flags.is_keyframe
             && queueing_ms >= MIN_SKIP_GAIN_MS
-            && lag_ms + queueing_ms >= RESUME_LIVE_LAG_MS;
+            && lag_ms + queueing_ms + (self.pace.part_ms() - DEFAULT_PART_MS).max(0)
+                >= RESUME_LIVE_LAG_MS;
         if is_buffer_stale || skipped_from.is_some() || header.is_broadcast_start() {
             self.restart_display(events);
         }
@@ -147,10 +147,8 @@ impl Timeline {
 
     fn advance_past(&mut self, header: VerifiedHeader) {
         if let Some(last) = &self.last {
-            let interval_ms = header.capture_time_ms as i64 - last.capture_time_ms as i64;
             if last.next_position() == header.position {
-                // A decaying maximum, since large parts are split into short ones.
-                self.part_ms = interval_ms.clamp(self.part_ms - self.part_ms / 64, 1000);
+                self.pace.record_step(last, &header);
             }
             if last.serial() != header.serial() {
                 self.key_change = Some((last.serial(), header.capture_time_ms as i64));
@@ -208,12 +206,8 @@ impl Timeline {
     fn iter_entries(&self, now: Now) -> impl Iterator<Item = (Position, &Slot)> {
         let slots = self
             .window
-            .iter_from(Position::default())
-            .filter(move |slot| {
-                !self.is_rewinding
-                    && self.is_fresh(now, &slot.header)
-                    && !self.had_ended_before_session(now, &slot.header)
-            });
+            .iter_from(self.get_first_eligible(now))
+            .filter(move |slot| !self.is_rewinding && self.is_fresh(now, &slot.header));
         let newest_ms = slots.clone().map(|slot| slot.header.capture_time_ms).max();
         slots
             .filter(move |slot| Some(slot.header.capture_time_ms + MAX_ENTRY_AGE_MS) >= newest_ms)
@@ -242,13 +236,17 @@ impl Timeline {
         }
     }
 
-    fn had_ended_before_session(&self, now: Now, header: &PartHeader) -> bool {
-        self.window.head().is_some_and(|head| {
-            let session_ms = (now.instant - self.started_at).as_millis() as i64;
-            head.header.flags.is_end
-                && head.header.broadcast == header.broadcast
-                && self.clock.estimate_age_ms(now, &head.header) > session_ms
-        })
+    /// Returns the position after the newest broadcast that had ended before the session began.
+    fn get_first_eligible(&self, now: Now) -> Position {
+        let session_ms = (now.instant - self.started_at).as_millis() as i64;
+        let mut headers = self
+            .window
+            .iter_from(Position::default())
+            .map(|slot| &slot.header);
+        let end = headers.rfind(|header| {
+            header.flags.is_end && self.clock.estimate_age_ms(now, header) > session_ms
+        });
+        end.map(|end| end.next_position()).unwrap_or_default()
     }
 
     /// Returns the start of the broadcast of `following` if the playing one has no part left.
@@ -425,7 +423,7 @@ impl Timeline {
     /// Returns how long ago the successor of `head` was due to be signed: two part durations
     /// after the capture of `head` began.
     pub fn get_header_delay_ms(&self, now: Now, head: &PartHeader) -> i64 {
-        self.clock.estimate_age_ms(now, head) - 2 * self.part_ms
+        self.clock.estimate_age_ms(now, head) - 2 * self.pace.part_ms()
     }
 
     pub fn is_fresh(&self, now: Now, header: &PartHeader) -> bool {
@@ -438,9 +436,39 @@ impl Timeline {
         bound_ms.unwrap_or(now.unix_ms as i64)
     }
 
+    /// Returns whether the newest header was stale when it arrived, and its part would only be
+    /// skipped. Downloading such a feed keeps an overloaded network overloaded.
+    pub fn is_feed_useless(&self, now: Now) -> bool {
+        let is_needed = self.is_lossless() && self.next.is_some();
+        self.find_edge(now.instant)
+            .filter(|_| !is_needed)
+            .is_some_and(|edge| {
+                let held_ms = (now.instant - edge.seen_at).as_millis() as i64;
+                let is_clock_known = now.instant - self.started_at >= BROADCAST_TIMEOUT
+                    || !self.clock.needs_proof(now.instant, edge.header.broadcast);
+                is_clock_known
+                    && self.clock.estimate_age_ms(now, &edge.header) - held_ms > SKIP_AGE_MS
+            })
+    }
+
     /// Returns whether late parts are fetched from the archive instead of skipped.
     pub fn is_lossless(&self) -> bool {
         self.playback == Playback::Lossless || self.is_rewinding
+    }
+
+    /// Returns whether an end marker was released and no later header is known.
+    pub fn has_reached_end(&self) -> bool {
+        self.last.as_ref().is_some_and(|last| {
+            last.flags.is_end
+                && self
+                    .window
+                    .head()
+                    .is_none_or(|head| head.position <= last.position)
+        })
+    }
+
+    pub fn playback(&self) -> Playback {
+        self.playback
     }
 
     pub fn is_rewinding(&self) -> bool {
@@ -457,10 +485,6 @@ impl Timeline {
 
     pub fn last_header(&self) -> Option<&VerifiedHeader> {
         self.last.as_ref()
-    }
-
-    pub fn part_ms(&self) -> i64 {
-        self.part_ms
     }
 
     pub fn started_at(&self) -> Instant {

@@ -145,6 +145,82 @@ fn only_reachable_relay_is_kept_although_its_first_head_was_old() {
 }
 
 #[test]
+fn regroup_moves_the_viewer_without_a_gap() {
+    let mut harness = Harness::start_live(|_| {});
+    harness.send_from(
+        0,
+        LiveMessage::Regroup {
+            channel: get_channel(),
+            relays: Vec::new(),
+        },
+    );
+    harness.run_for(5000);
+    assert_uninterrupted(&harness);
+    assert!(
+        harness
+            .list_subscribed(SubscriptionMode::Control)
+            .contains(&0)
+    );
+    assert_eq!(harness.list_subscribed(SubscriptionMode::Headers).len(), 1);
+}
+
+#[test]
+fn broadcast_that_ended_just_before_the_join_is_not_played_when_the_next_begins() {
+    let mut harness = Harness::new(5, |_| {});
+    harness.set_parts(
+        &[
+            append_end(create_parts(1, 19..=19, 0)),
+            create_parts(2, 21..=30, 0),
+        ]
+        .concat(),
+    );
+    harness.watch_for(3000);
+    assert_eq!(
+        harness.list_plays()[0].1.part.header.position,
+        Position::new(BASE + 21, 0)
+    );
+}
+
+#[test]
+fn trailing_standby_is_not_reported_for_replays() {
+    let mut harness = Harness::start_live(|_| {});
+    let standby = harness.list_subscribed(SubscriptionMode::Headers)[0];
+    harness.relays[standby].latency_ms = 1700;
+    harness.run_for(8000);
+    assert!(!harness.has_rejection(gust_log::Rejection::Replayed));
+}
+
+#[test]
+fn former_source_is_redialled_when_every_other_relay_is_malicious() {
+    let mut harness = Harness::new(6, |config| config.playback = Playback::Paced);
+    let honest = harness.relays[5].advertisement.clone();
+    for relay in &mut harness.relays[..5] {
+        (relay.referrals, relay.sample, relay.feed_delay_ms) =
+            (Some(vec![honest.clone()]), Vec::new(), 8000);
+    }
+    harness.watch_for(3000);
+    for relay in &mut harness.relays[..5] {
+        relay.referrals = None;
+    }
+    harness.kill_relay(5);
+    harness.run_for(20_000);
+    harness.relays[5].is_frozen = false;
+    harness.run_for(5000);
+    assert_eq!(harness.viewer.state(), ViewerState::Live);
+}
+
+#[test]
+fn stale_feed_is_not_downloaded() {
+    let mut harness = Harness::new(5, |_| {});
+    harness
+        .relays
+        .iter_mut()
+        .for_each(|relay| relay.feed_delay_ms = 8000);
+    harness.watch_for(3000);
+    assert_eq!(harness.list_subscribed(SubscriptionMode::Push), [0; 0]);
+}
+
+#[test]
 fn lure_does_not_capture_the_viewer() {
     let mut harness = Harness::new(12, |_| {});
     let roster: Vec<_> = harness

@@ -1,10 +1,10 @@
 //! `Live` under delayed feeds, withheld proofs and wrong clocks.
 
-use gust_log::Rejection;
+use gust_log::{LogWriter, PartDraft, PartFlags, Rejection};
 use gust_viewer::{Playback, ViewerEvent, ViewerState, ViewerWarning};
 use gust_wire::{LiveMessage, Message};
 
-use crate::harness::{BASE, Harness, JOIN_MS};
+use crate::harness::{BASE, Harness, JOIN_MS, create_key};
 
 /// The viewer's clock error at the join, and its step in mid-session.
 const CLOCK_CASES: [(i64, i64); 8] = [
@@ -117,6 +117,55 @@ fn media_without_a_proof_plays_but_is_stalled_within_five_seconds() {
             ViewerState::Live
         };
         assert_eq!(harness.viewer.state(), expected);
+    }
+}
+
+#[test]
+fn frame_before_a_buffered_encoder_stall_keeps_ageing() {
+    let mut harness = Harness::new(5, |config| config.playback = Playback::Paced);
+    let parts = harness.relays[0].parts.clone();
+    let (mut writer, key) = (
+        LogWriter::new(parts[0].header.broadcast, None),
+        create_key(1),
+    );
+    // The last keyframe is at second 18, and capture stops from second 25 to second 28.
+    let drafts = parts.iter().map(|part| {
+        let second = part.header.position.sequence - BASE;
+        PartDraft {
+            flags: PartFlags {
+                is_keyframe: part.header.flags.is_keyframe && second <= 18,
+                ..part.header.flags
+            },
+            capture_time_ms: part.header.capture_time_ms + if second >= 25 { 3000 } else { 0 },
+            ..PartDraft::default()
+        }
+    });
+    let parts: Vec<_> = drafts
+        .map(|draft| writer.append_part(&key, draft).unwrap())
+        .collect();
+    harness.set_parts(&parts);
+    harness.watch_for(4000);
+    assert_eq!(harness.viewer.state(), ViewerState::Live);
+    harness.run_for(5800);
+    assert_eq!(harness.viewer.state(), ViewerState::Stalled);
+    harness.run_for(1000);
+    assert_eq!(harness.viewer.state(), ViewerState::Live);
+}
+
+#[test]
+fn backlog_that_is_read_slowly_is_not_live_and_keeps_ageing() {
+    let mut harness = Harness::start_live(|_| {});
+    harness.viewer.set_paused(harness.now(), true);
+    harness.run_for(10_000);
+    for _ in 0..10 {
+        harness.viewer.set_paused(harness.now(), false);
+        assert_eq!(harness.viewer.state(), ViewerState::Stalled);
+        let Some(ViewerEvent::Play(play)) = harness.viewer.poll_event() else {
+            panic!("expected a part")
+        };
+        assert!(play.lag_ms >= harness.get_true_time_ms() - play.part.header.capture_time_ms);
+        harness.viewer.set_paused(harness.now(), true);
+        harness.run_for(500);
     }
 }
 
