@@ -11,6 +11,7 @@
 //! worker encrypts it from the same buffer. A lightly loaded server starts no worker thread.
 
 mod address_limit;
+mod entry;
 mod main_loop;
 mod metrics;
 mod pool;

@@ -4,7 +4,7 @@
 //! cannot starve delivery and a large fan-out cannot delay a control message for long.
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::BinaryHeap;
 use std::io::{self, Read, Write};
 use std::net::{IpAddr, Shutdown};
 use std::sync::Arc;
@@ -17,8 +17,9 @@ use mio::{Events, Interest, Poll, Registry, Token};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
+use super::entry::{Entry, ReadState, RunQueues};
 use super::metrics::TransportMetrics;
-use super::rate_limit::{EgressLimiter, MessageLimiter};
+use super::rate_limit::EgressLimiter;
 use crate::transport::{
     Buffers, Connection, HANDSHAKE_TIMEOUT, LINGER_TIMEOUT, OutgoingFrame, PRIORITIES, PushOutcome,
     TransportError,
@@ -85,71 +86,6 @@ pub(super) struct Worker {
     events: Vec<(ConnectionId, WorkerEvent)>,
     egress: Option<Arc<EgressLimiter>>,
     metrics: TransportMetrics,
-}
-
-struct Entry {
-    id: ConnectionId,
-    /// `None` while the TCP connection is being dialled.
-    stream: Option<TcpStream>,
-    connection: Box<Connection>,
-    /// When the handshake or the close times out.
-    deadline: Option<Instant>,
-    read_state: ReadState,
-    /// The peer has closed: a short read does not mean that the end of the stream was seen.
-    has_hangup: bool,
-    message_limiter: MessageLimiter,
-    /// This connection's share of the queue budget.
-    charged_bytes: usize,
-    is_writable: bool,
-    /// The write queue that holds this entry. Its slot in any other queue is stale.
-    write_priority: Option<Priority>,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum ReadState {
-    Idle,
-    Scheduled,
-    PausedUntil(Instant),
-}
-
-/// Slots with work to do, each served round-robin.
-#[derive(Default)]
-struct RunQueues {
-    reads: VecDeque<usize>,
-    handshakes: VecDeque<usize>,
-    writes: [VecDeque<usize>; PRIORITIES.len()],
-}
-
-impl RunQueues {
-    fn schedule_read(&mut self, slot: usize, entry: &mut Entry) {
-        if entry.read_state == ReadState::Idle {
-            entry.read_state = ReadState::Scheduled;
-            let is_established = entry.connection.is_established();
-            let queue = if is_established {
-                &mut self.reads
-            } else {
-                &mut self.handshakes
-            };
-            queue.push_back(slot);
-        }
-    }
-
-    fn schedule_write(&mut self, slot: usize, entry: &mut Entry) {
-        let priority = entry
-            .connection
-            .pending_priority()
-            .filter(|_| entry.is_writable);
-        if let Some(changed) = priority.filter(|_| priority != entry.write_priority) {
-            self.writes[changed as usize].push_back(slot);
-        }
-        entry.write_priority = priority;
-    }
-
-    fn next_write_priority(&self) -> Option<Priority> {
-        PRIORITIES
-            .into_iter()
-            .find(|&priority| !self.writes[priority as usize].is_empty())
-    }
 }
 
 impl Worker {
@@ -271,18 +207,7 @@ impl Worker {
     }
 
     fn add_entry(&mut self, id: ConnectionId, connection: Box<Connection>) {
-        let slot = self.entries.insert(Entry {
-            id,
-            stream: None,
-            connection,
-            deadline: None,
-            read_state: ReadState::Idle,
-            has_hangup: false,
-            message_limiter: MessageLimiter::new(Instant::now()),
-            charged_bytes: 0,
-            is_writable: false,
-            write_priority: None,
-        });
+        let slot = self.entries.insert(Entry::new(id, connection));
         self.slots.insert(id, slot);
         self.set_deadline(slot, HANDSHAKE_TIMEOUT);
     }
