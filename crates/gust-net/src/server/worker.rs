@@ -363,10 +363,10 @@ impl Worker {
                 .map(|message| (entry.id, WorkerEvent::Message(message))),
         );
 
-        if result.is_err()
-            && let Some(alert) = connection.take_alert()
+        if let Err(error) = &result
+            && let Some(alert) = connection.take_alert(error)
         {
-            // The alert tells the peer why its handshake failed. The connection ends either way.
+            // The connection ends whether or not the alert is written.
             let _ = stream.write(&alert);
         }
         let transfer = result?;

@@ -157,10 +157,13 @@ impl Connection {
         self.queue.count_exclusive_bytes()
     }
 
-    /// Returns the alert record of a failed TLS handshake, if there is one.
-    pub fn take_alert(&mut self) -> Option<Vec<u8>> {
+    /// Returns the alert record that tells the peer of a read's `error`, if one can be sent now.
+    pub fn take_alert(&mut self, error: &TransportError) -> Option<Vec<u8>> {
         match &mut self.encryption {
             Encryption::Handshaking(handshake) => handshake.take_alert(),
+            Encryption::Established(records) if self.unwritten.is_empty() => {
+                records.seal_alert(error)
+            }
             _ => None,
         }
     }

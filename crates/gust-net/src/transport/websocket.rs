@@ -4,6 +4,7 @@
 //! browsers are served from the same shared buffers as native viewers.
 
 use aws_lc_rs::digest;
+use data_encoding::BASE64;
 use gust_wire::PROTOCOL_NAME;
 
 use super::TransportError;
@@ -58,6 +59,8 @@ pub struct WebSocketDecoder {
     ping_payload: Option<Vec<u8>>,
     forwarded_for: Option<std::net::IpAddr>,
     is_upgraded: bool,
+    /// Whether a fragmented message is incomplete.
+    expects_continuation: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -165,6 +168,12 @@ impl WebSocketDecoder {
         let Some((fragment, header_length)) = parse_header(&self.buffer)? else {
             return Ok(input.len());
         };
+        if matches!(fragment.opcode, BINARY | CONTINUATION) {
+            if self.expects_continuation != (fragment.opcode == CONTINUATION) {
+                return Err(TransportError::WebSocket("fragments are out of order"));
+            }
+            self.expects_continuation = self.buffer[0] & FINAL == 0;
+        }
         self.buffer.clear();
         self.continue_fragment(fragment);
         Ok(header_length - previous_length)
@@ -220,14 +229,20 @@ fn build_upgrade_response(request: &httparse::Request<'_, '_>) -> Option<Vec<u8>
         && has_value("sec-websocket-version", "13");
     let key = list_header_values(request, "sec-websocket-key")
         .next()
-        .filter(|_| is_upgrade)?;
+        .filter(|key| {
+            is_upgrade
+                && BASE64
+                    .decode(key.as_bytes())
+                    .is_ok_and(|nonce| nonce.len() == 16)
+        })?;
     let hash = digest::digest(
         &digest::SHA1_FOR_LEGACY_USE_ONLY,
         &[key.as_bytes(), ACCEPT_GUID].concat(),
     );
-    let protocol_header = match list_header_values(request, "sec-websocket-protocol").next() {
+    let list_protocols = || list_header_values(request, "sec-websocket-protocol");
+    let protocol_header = match list_protocols().next() {
         None => String::new(),
-        Some(_) if has_value("sec-websocket-protocol", PROTOCOL_NAME) => {
+        Some(_) if list_protocols().any(|name| name == PROTOCOL_NAME) => {
             format!("Sec-WebSocket-Protocol: {PROTOCOL_NAME}\r\n")
         }
         Some(_) => return None,
@@ -235,7 +250,7 @@ fn build_upgrade_response(request: &httparse::Request<'_, '_>) -> Option<Vec<u8>
     let response = format!(
         "HTTP/1.1 101 Switching Protocols\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n\
          {protocol_header}Sec-WebSocket-Accept: {}\r\n\r\n",
-        data_encoding::BASE64.encode(hash.as_ref())
+        BASE64.encode(hash.as_ref())
     );
     Some(response.into_bytes())
 }

@@ -82,6 +82,13 @@ impl Handshake {
         let completed = self
             .side
             .take_if(|side| !side.common_state().is_handshaking());
+        // An ACME validation consists of the handshake alone (RFC 8737 section 4).
+        let protocol = completed
+            .as_ref()
+            .and_then(|side| side.common_state().alpn_protocol());
+        if protocol == Some(b"acme-tls/1") {
+            return Err(TransportError::ClosedByPeer);
+        }
         Ok(completed.map(Side::extract_keys).transpose()?)
     }
 

@@ -9,7 +9,7 @@ use rustls::client::ClientConnectionData;
 use rustls::crypto::cipher::{self, Iv};
 use rustls::kernel::KernelConnection;
 use rustls::server::ServerConnectionData;
-use rustls::{ConnectionTrafficSecrets, ExtractedSecrets};
+use rustls::{AlertDescription, ConnectionTrafficSecrets, ExtractedSecrets};
 
 use crate::transport::TransportError;
 
@@ -21,6 +21,9 @@ const MAX_CIPHERTEXT_LENGTH: usize = MAX_PLAINTEXT_LENGTH + 256;
 /// Records sealed under one key. RFC 8446 section 5.5 allows AES-GCM 2^24.5.
 const RECORDS_PER_KEY: u64 = 1 << 23;
 
+/// Consecutive records without application data. They cost CPU but escape the message rate limit.
+const MAX_EMPTY_RECORDS: u8 = 32;
+
 const ALERT: u8 = 21;
 const HANDSHAKE: u8 = 22;
 const APPLICATION_DATA: u8 = 23;
@@ -29,6 +32,7 @@ const APPLICATION_DATA: u8 = 23;
 const KEY_UPDATE_HEADER: [u8; 4] = [24, 0, 0, 1];
 const CLOSE_NOTIFY: u8 = 0;
 const ALERT_LEVEL_WARNING: u8 = 1;
+const ALERT_LEVEL_FATAL: u8 = 2;
 
 /// Returns the length, header included, of the record that starts `bytes`, if it is complete.
 pub(crate) fn measure_record(bytes: &[u8]) -> Result<Option<usize>, TransportError> {
@@ -36,10 +40,13 @@ pub(crate) fn measure_record(bytes: &[u8]) -> Result<Option<usize>, TransportErr
         return Ok(None);
     };
     let body_length = usize::from(u16::from_be_bytes([high, low]));
-    if major_version != 3 || body_length > MAX_CIPHERTEXT_LENGTH {
+    if major_version != 3 {
         return Err(TransportError::InvalidRecord(
             "the header is not a TLS record header",
         ));
+    }
+    if body_length > MAX_CIPHERTEXT_LENGTH {
+        return Err(rustls::Error::PeerSentOversizedRecord.into());
     }
     Ok(Some(HEADER_LENGTH + body_length).filter(|&length| length <= bytes.len()))
 }
@@ -53,6 +60,7 @@ pub(crate) struct RecordLayer {
     key_update_sequence: u64,
     /// Bytes received of a `KeyUpdate` message, which a peer may fragment.
     key_update_offset: usize,
+    empty_record_count: u8,
 }
 
 impl RecordLayer {
@@ -66,6 +74,7 @@ impl RecordLayer {
             schedule: Box::new(schedule),
             key_update_sequence: RECORDS_PER_KEY,
             key_update_offset: 0,
+            empty_record_count: 0,
         })
     }
 
@@ -86,14 +95,42 @@ impl RecordLayer {
             .seal(ALERT, &[ALERT_LEVEL_WARNING, CLOSE_NOTIFY], output)
     }
 
+    /// Returns the fatal alert record that reports `error`, if it is a fault in the peer's records.
+    pub fn seal_alert(&mut self, error: &TransportError) -> Option<Vec<u8>> {
+        let description = match error {
+            TransportError::Tls(rustls::Error::DecryptError) => AlertDescription::BadRecordMac,
+            TransportError::Tls(rustls::Error::PeerSentOversizedRecord) => {
+                AlertDescription::RecordOverflow
+            }
+            TransportError::InvalidRecord(_) => AlertDescription::UnexpectedMessage,
+            _ => return None,
+        };
+        let mut record = Vec::new();
+        self.send_key
+            .seal(ALERT, &[ALERT_LEVEL_FATAL, description.into()], &mut record)
+            .ok()?;
+        Some(record)
+    }
+
     /// Decrypts one complete `record` in place and returns its application data, possibly empty.
     pub fn open<'a>(&mut self, record: &'a mut [u8]) -> Result<&'a mut [u8], TransportError> {
+        if self.empty_record_count >= MAX_EMPTY_RECORDS {
+            return Err(TransportError::InvalidRecord(
+                "32 consecutive records without application data",
+            ));
+        }
+        self.empty_record_count += 1;
         match self.receive_key.open(record)? {
             (HANDSHAKE, content) if !content.is_empty() => {
                 self.handle_key_update(content)?;
                 Ok(&mut [])
             }
-            (APPLICATION_DATA, content) if self.key_update_offset == 0 => Ok(content),
+            (APPLICATION_DATA, content) if self.key_update_offset == 0 => {
+                if !content.is_empty() {
+                    self.empty_record_count = 0;
+                }
+                Ok(content)
+            }
             (ALERT, [_, CLOSE_NOTIFY]) => Err(TransportError::ClosedByPeer),
             (ALERT, [_, description]) => {
                 Err(rustls::Error::AlertReceived((*description).into()).into())
@@ -203,6 +240,11 @@ impl TrafficKey {
 
     /// Returns the inner content type and the content, without padding.
     fn open<'a>(&mut self, record: &'a mut [u8]) -> Result<(u8, &'a mut [u8]), TransportError> {
+        if record[0] != APPLICATION_DATA {
+            return Err(TransportError::InvalidRecord(
+                "unencrypted record after the handshake",
+            ));
+        }
         let (header, ciphertext) = record.split_at_mut(HEADER_LENGTH);
         let nonce = self.take_nonce();
         let plaintext = self
@@ -285,7 +327,25 @@ mod tests {
             server.receive_key.sequence = 0;
         }
         assert_eq!(server.open(&mut record.clone()).unwrap(), b"frame");
-        assert!(server.open(&mut record).is_err());
+        let error = server.open(&mut record).unwrap_err();
+        let alert = client
+            .open(&mut server.seal_alert(&error).unwrap())
+            .unwrap_err();
+        assert!(alert.to_string().contains("BadRecordMac"));
+    }
+
+    #[test]
+    fn run_of_key_updates_without_data_is_rejected() {
+        let [mut client, mut server] = create_pair();
+        let mut output = Vec::new();
+        for update_count in [20, 20, 40] {
+            (0..update_count).for_each(|_| client.update_send_key(&mut output).unwrap());
+            client.seal(b"frame", &mut output).unwrap();
+        }
+        let failed_index = split_records(&output)
+            .iter_mut()
+            .position(|record| server.open(record).is_err());
+        assert_eq!(failed_index, Some(21 + 21 + 32));
     }
 
     #[test]
