@@ -1,8 +1,12 @@
 //! The part of the roster that a publisher knows.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use gust_log::{Advertisement, ChannelId, PublicKey, RankKey, Rejection, compute_storage_order};
+use gust_log::{
+    Advertisement, ChannelId, ControlRecord, Denial, PublicKey, RankKey, Rejection, Signed,
+    compute_storage_order,
+};
 use gust_wire::MAX_RELAYS_PER_MESSAGE;
 use smallvec::SmallVec;
 
@@ -19,6 +23,7 @@ pub(crate) struct Directory {
     authorities: Arc<[PublicKey]>,
     order: Vec<Advertisement>,
     sample: Vec<Advertisement>,
+    denials: BTreeMap<PublicKey, Signed<Denial>>,
 }
 
 impl Directory {
@@ -28,6 +33,7 @@ impl Directory {
             authorities,
             order: Vec::new(),
             sample: Vec::new(),
+            denials: BTreeMap::new(),
         }
     }
 
@@ -77,7 +83,24 @@ impl Directory {
         Ok(())
     }
 
-    /// Returns the entries of `relays` that are newer than those in `known`.
+    /// Verifies and stores a deny-list entry. Returns whether it newly expels its subject.
+    pub fn apply_denial(&mut self, denial: &Signed<Denial>) -> Result<bool, Rejection> {
+        if self
+            .denials
+            .get(&denial.subject)
+            .is_some_and(|known| known.serial >= denial.serial)
+        {
+            return Ok(false);
+        }
+        ControlRecord::Denial(denial.clone()).verify(&self.authorities)?;
+        self.denials.insert(denial.subject, denial.clone());
+        for relays in [&mut self.order, &mut self.sample] {
+            relays.retain(|relay| !denial.is_denied || relay.id() != denial.subject.into());
+        }
+        Ok(denial.is_denied)
+    }
+
+    /// Returns the entries of `relays` that are not denied and are newer than those in `known`.
     fn verify_new(
         &self,
         mut relays: Vec<Advertisement>,
@@ -85,9 +108,12 @@ impl Directory {
     ) -> Result<Vec<Advertisement>, Rejection> {
         relays.truncate(MAX_RELAYS_PER_MESSAGE);
         relays.retain(|relay| {
-            !known
-                .iter()
-                .any(|entry| entry.id() == relay.id() && entry.serial >= relay.serial)
+            self.denials
+                .get(&relay.id().into())
+                .is_none_or(|denial| !denial.is_denied)
+                && !known
+                    .iter()
+                    .any(|entry| entry.id() == relay.id() && entry.serial >= relay.serial)
         });
         relays
             .iter()

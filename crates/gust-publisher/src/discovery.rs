@@ -233,6 +233,7 @@ impl Discovery {
     ) {
         let connection = outbox.connect(contact.clone());
         outbox.send_control(connection, ControlMessage::GetChannel(self.channel));
+        outbox.send_control(connection, ControlMessage::GetRelayDenials);
         // The storage order is requested last, because its answer ends the lookup.
         let order_query = RelayQuery::StorageOrder {
             channel: self.channel,

@@ -5,6 +5,7 @@
 //! `docs/publishing.md` describes their behaviour and limits.
 
 mod clock;
+mod clock_query;
 mod config;
 mod directory;
 mod discovery;
@@ -15,6 +16,7 @@ mod publisher;
 mod raid;
 mod submit;
 
+pub use clock_query::ClockQuery;
 pub use config::{
     Chunk, ChunkError, Credentials, DEFAULT_KEY_LIFETIME, DEFAULT_MAX_SPOOL_BYTES,
     MAX_BYTES_PER_SECOND, MAX_KEY_LIFETIME, PublisherConfig, SegmentHint,

@@ -9,7 +9,7 @@ mod watch;
 pub use fetch::Fetch;
 pub use publish::Publication;
 pub use state_directory::{OpenError, get_channel_directory};
-pub use submit::{DeliveryError, send_raid_notice, submit_record};
+pub use submit::{DeliveryError, query_network_time, send_raid_notice, submit_record};
 pub use watch::{StatusError, Watcher, query_status};
 
 fn generate_seed() -> std::io::Result<[u8; 32]> {

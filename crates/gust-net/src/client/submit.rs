@@ -3,8 +3,8 @@
 use std::io;
 use std::time::Duration;
 
-use gust_log::{ControlRecord, Delegated, RaidNotice};
-use gust_publisher::{RaidSender, SubmitError, SubmitProgress, Submitter};
+use gust_log::{ChannelId, ControlRecord, Delegated, RaidNotice};
+use gust_publisher::{ClockQuery, RaidSender, SubmitError, SubmitProgress, Submitter};
 use gust_wire::{Network, Node};
 
 use super::generate_seed;
@@ -14,6 +14,8 @@ use crate::{Driver, DriverOptions};
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Time in which three domains must store a record. It outlasts the restart of a relay.
 const SUBMIT_TIMEOUT: Duration = Duration::from_secs(30);
+/// Longest that a clock check delays a revocation.
+const CLOCK_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// Why a record or notice was not delivered.
 #[derive(Debug, thiserror::Error)]
@@ -77,6 +79,24 @@ pub async fn send_raid_notice(
     match driver.node().delivered_count() {
         0 => Err(explain_unreachable(&driver)),
         count => Ok(count),
+    }
+}
+
+/// Returns the Unix time in milliseconds as checked against relays, or `None` if too few agree.
+pub async fn query_network_time(network: &Network, channel: ChannelId) -> io::Result<Option<u64>> {
+    let options = DriverOptions::default();
+    let start = options.clock.now();
+    let mut driver = Driver::new(
+        ClockQuery::new(start, network, channel, generate_short_seed()?),
+        options,
+    );
+    loop {
+        driver.step().await;
+        let now = driver.now();
+        let unix_ms = driver.node().find_unix_ms(now);
+        if unix_ms.is_some() || now.instant - start.instant >= CLOCK_TIMEOUT {
+            return Ok(unix_ms);
+        }
     }
 }
 

@@ -226,6 +226,13 @@ impl Homes {
         }
     }
 
+    /// Closes the link to an expelled relay, so that its receipts no longer count.
+    pub fn remove_relay(&mut self, relay: RelayId, outbox: &mut Outbox) {
+        for home in self.links.extract_if(.., |home| home.relay.id() == relay) {
+            outbox.close(home.connection);
+        }
+    }
+
     pub fn close_links(&mut self, outbox: &mut Outbox) {
         self.links
             .drain(..)

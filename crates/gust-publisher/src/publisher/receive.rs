@@ -170,6 +170,12 @@ impl Publisher {
     }
 
     fn apply_record(&mut self, now: Instant, record: &ControlRecord) -> Result<(), Rejection> {
+        if let ControlRecord::Denial(denial) = record
+            && self.discovery.directory.apply_denial(denial)?
+        {
+            self.homes
+                .remove_relay(denial.subject.into(), &mut self.output.outbox);
+        }
         if record.channel() != Some(self.channel()) || !self.control.apply_record(record)? {
             return Ok(());
         }

@@ -23,8 +23,9 @@ use gust_log::{
     SecretKey, Signed,
 };
 use gust_wire::{
-    Admission, ConnectionId, ControlMessage, Input, Instant, MAX_RELAYS_PER_MESSAGE, Message,
-    Network, Now, Outbox, Priority, RelayQuery, SessionMessage, TokenBucket,
+    Admission, ConnectionId, ControlMessage, Input, Instant, MAX_RECORDS_PER_MESSAGE,
+    MAX_RELAYS_PER_MESSAGE, Message, Network, Now, Outbox, Priority, RelayQuery, SessionMessage,
+    TokenBucket,
 };
 use rustc_hash::FxHashMap;
 
@@ -164,9 +165,10 @@ impl ControlPlane {
         self.overlay.links.contains_key(&connection)
     }
 
-    /// Returns whether the network carries `channel`.
+    /// Returns whether the network lets this relay carry `channel`.
     pub fn is_admitted(&self, channel: ChannelId) -> bool {
         !self.records.is_denied(channel)
+            && !self.records.is_denied(self.advertisement.id())
             && (self.network.admission == Admission::Open || self.records.is_granted(channel))
     }
 
@@ -369,6 +371,16 @@ impl ControlPlane {
             } => {
                 self.receive_records(now, outbox, connection, &records, Arrival::Reconciled);
                 self.handle_channel_answer(now, connection, channel, is_synchronized);
+            }
+            ControlMessage::GetRelayDenials => {
+                // Beyond one message, a publisher's repeated requests each get another sample.
+                let denials = self.rng.choose_multiple(
+                    self.records.iter_relay_denials().cloned(),
+                    MAX_RECORDS_PER_MESSAGE,
+                );
+                if !denials.is_empty() {
+                    outbox.send_control(connection, ControlMessage::Records(denials));
+                }
             }
             ControlMessage::JoinOverlay(relay) => self.handle_join(now, outbox, connection, relay),
             ControlMessage::Digest(digest) => self.handle_digest(now, outbox, connection, digest),

@@ -1,5 +1,6 @@
 //! The network-wide state that every relay holds.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use gust_log::{ChannelId, ControlRecord, PublicKey, RecordKey, RecordKind};
@@ -13,6 +14,8 @@ use super::tree::RecordTree;
 pub struct RecordSet {
     pub(super) tree: RecordTree,
     roster: Arc<Roster>,
+    /// Relays that have a deny-list entry, lifted ones included.
+    listed_relays: BTreeSet<PublicKey>,
     record_count: usize,
     /// The time at which certificate expiry was last evaluated.
     expiry_time_ms: u64,
@@ -95,6 +98,12 @@ impl RecordSet {
         matches!(self.get_register(subject, RecordKind::Denial), Some(ControlRecord::Denial(denial)) if denial.is_denied)
     }
 
+    pub(super) fn iter_relay_denials(&self) -> impl Iterator<Item = &ControlRecord> {
+        self.listed_relays
+            .iter()
+            .filter_map(|&relay| self.get_register(relay, RecordKind::Denial))
+    }
+
     pub(super) fn collect_registers(
         &self,
         channel: ChannelId,
@@ -145,6 +154,9 @@ impl RecordSet {
         else {
             return;
         };
+        if self.get_register(subject, RecordKind::Denial).is_some() {
+            self.listed_relays.insert(subject);
+        }
         if self.is_denied(subject) || relay.certificate.is_expired(self.expiry_time_ms) {
             Arc::make_mut(&mut self.roster).remove(relay.id());
         } else {

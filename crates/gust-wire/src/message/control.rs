@@ -36,6 +36,8 @@ pub enum ControlMessage {
     Query { session: u32, query: RecordQuery },
     /// Answers `Query`, in request order.
     Answer { session: u32, answer: RecordAnswer },
+    /// Requests the deny-list entries of relays. Answered by `Records` if there are any.
+    GetRelayDenials,
 }
 
 /// A truncated BLAKE3 hash of a subtree of the record set.

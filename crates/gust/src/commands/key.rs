@@ -97,7 +97,7 @@ pub fn parse_key_lifetime(text: &str) -> anyhow::Result<Duration> {
 fn run_delegate(args: DelegateArgs) -> anyhow::Result<()> {
     let identity = args.identity.read_identity()?;
     let channel = identity.public_key().into();
-    let serial = compute_next_serial(channel);
+    let serial = compute_next_serial(channel, get_unix_ms());
     let sequence = get_unix_ms() / 1000;
     let last_sequence = sequence + args.valid_for.as_secs();
     // The range starts early in case this machine's clock is fast.
@@ -132,8 +132,15 @@ async fn run_revoke(args: RevokeArgs) -> anyhow::Result<()> {
         );
         return submit_revocation(&identity, &network, delegation.serial + 1).await;
     }
-    // The first floor goes out at once. The status shows afterwards whether it was high enough.
-    let floor = compute_next_serial(channel);
+    // A slow clock would miss keys, and a fast one would revoke keys that are not yet issued.
+    let unix_ms = gust_net::client::query_network_time(&network, channel)
+        .await?
+        .unwrap_or_else(|| {
+            tracing::warn!("too few relays answered to check this machine's clock");
+            get_unix_ms()
+        });
+    // The status shows afterwards whether the floor was high enough.
+    let floor = compute_next_serial(channel, unix_ms);
     record_serial(channel, floor);
     let (result, status) = tokio::join!(
         submit_revocation(&identity, &network, floor),
@@ -187,9 +194,9 @@ fn get_serial_path(channel: ChannelId) -> anyhow::Result<PathBuf> {
 }
 
 /// Returns a value above every serial issued so far, as far as this machine knows.
-fn compute_next_serial(channel: ChannelId) -> u64 {
+fn compute_next_serial(channel: ChannelId, unix_ms: u64) -> u64 {
     let file = get_serial_path(channel).and_then(|path| Ok(SerialFile::read_file(&path)?));
-    get_unix_ms()
+    unix_ms
         .max(file.map_or(0, |file| file.highest_serial))
         .saturating_add(1)
 }

@@ -144,3 +144,26 @@ fn commands_never_overwrite_a_key_and_name_a_wrong_file() {
     }
     assert_eq!(std::fs::read(directory.join("authority.key")).unwrap(), key);
 }
+
+#[test]
+fn the_receipts_of_a_denied_relay_stop_counting() {
+    let cluster = Cluster::start(6, 6);
+    let publisher = cluster.spawn_publisher("publisher", &["--synthetic"]);
+    let relay = publisher.wait_for_events("saved", 1)["receipts"][0]["relay"].take();
+    let deny = format!(
+        "network deny {} --authority cluster-authority.key --network network.toml",
+        relay.as_str().unwrap()
+    );
+    assert_success(run_line(&cluster.path("."), &deny));
+    let first_index = publisher.read_events("saved").len() + 3;
+    publisher.wait_for_events("saved", first_index + 12);
+    for saved in &publisher.read_events("saved")[first_index..] {
+        assert!(
+            saved["receipts"]
+                .as_array()
+                .unwrap()
+                .iter()
+                .all(|receipt| receipt["relay"] != relay)
+        );
+    }
+}
