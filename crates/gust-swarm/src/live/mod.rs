@@ -189,7 +189,19 @@ impl Live {
 
     /// Applies a record that improved the record set.
     pub fn handle_record(&mut self, context: &mut Context, record: &ControlRecord) {
-        let id = ChannelId::from(record.key().subject);
+        match record {
+            ControlRecord::Denial(denial)
+                if denial.subject == context.control.advertisement().id().into() =>
+            {
+                for id in self.channels.keys().copied().collect::<Vec<_>>() {
+                    self.apply_record(context, id, record);
+                }
+            }
+            _ => self.apply_record(context, record.key().subject.into(), record),
+        }
+    }
+
+    fn apply_record(&mut self, context: &mut Context, id: ChannelId, record: &ControlRecord) {
         if !self.channels.contains_key(&id) {
             return;
         }
