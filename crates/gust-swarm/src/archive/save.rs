@@ -243,9 +243,9 @@ impl Archive {
         for part in &parts {
             self.compare_header(&part.header);
         }
-        // Repair continues after a revocation, because saved segments stay fetchable as evidence.
-        let is_revoked =
-            origin != Origin::Repair && id.serial < context.control.records().floor(channel);
+        // Saved segments, and parts that were live before the revocation, are kept as evidence.
+        let is_revoked = matches!(origin, Origin::Upload(_))
+            && id.serial < context.control.records().floor(channel);
         let has_capacity = has_variant_capacity(
             id,
             self.list_variants(channel, id.sequence)

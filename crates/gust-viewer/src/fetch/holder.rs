@@ -31,6 +31,8 @@ pub(super) struct Holder {
     pub downloads: BTreeMap<u32, SegmentDownload>,
     /// Requests that the relay refused, or that another relay had to answer for it.
     pub fault_count: usize,
+    /// Whole segments whose `Sent` has yet to arrive. Any other `Sent` proves withheld parts.
+    pub expected_sent_count: usize,
     progressed_at: Instant,
 }
 
@@ -74,6 +76,7 @@ impl Holder {
             repaired_claims: BTreeSet::new(),
             downloads: BTreeMap::new(),
             fault_count: 0,
+            expected_sent_count: 0,
             progressed_at: Instant::default(),
         }
     }

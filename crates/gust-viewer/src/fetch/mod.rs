@@ -30,6 +30,9 @@ pub use types::{FetchConfig, FetchItem, FetchedSegment, MissingRange, MissingRea
 const TICK_INTERVAL: Duration = Duration::from_millis(250);
 /// A tick this late means that the client itself was not reading, so no relay is blamed.
 const MAX_TICK_LATENESS: Duration = Duration::from_secs(1);
+/// How long a fetch waits for the segments that were being published when it started: one
+/// second of media, and the 3 s after which a relay stores a segment that was cut short.
+const LIVE_EDGE_TIMEOUT: Duration = Duration::from_secs(4);
 /// Faults after which a relay's remaining claims are discarded.
 const MAX_FAULT_COUNT: usize = 8;
 
@@ -48,6 +51,7 @@ pub struct RangeFetcher {
     /// The last header of the last released segment, and when it was released.
     previous: Option<SignedHeader>,
     released_at: Instant,
+    started_at: Now,
     rejections: VecDeque<(Option<RelayId>, Rejection)>,
     next_request: u32,
     next_tick_at: Option<Instant>,
@@ -66,6 +70,7 @@ impl RangeFetcher {
             needs_rescan: false,
             previous: None,
             released_at: now.instant,
+            started_at: now,
             rejections: VecDeque::new(),
             next_request: 0,
             next_tick_at: None,
@@ -146,7 +151,13 @@ impl RangeFetcher {
                 connection,
                 message: Message::Archive(ArchiveMessage::Sent { token }),
             } => {
-                return outbox.send_control(connection, ArchiveMessage::Received { token });
+                if let Some(count) = holder.expected_sent_count.checked_sub(1) {
+                    holder.expected_sent_count = count;
+                    return outbox.send_control(connection, ArchiveMessage::Received { token });
+                }
+                Err(Rejection::Malformed(
+                    "the segment ended before its last part",
+                ))
             }
             Input::Message { message, .. } => self.handle_message(now.instant, index, message),
             Input::Connected { peer, .. } => {
@@ -207,11 +218,12 @@ impl RangeFetcher {
             holder.disconnect(outbox, HolderState::Failed);
         }
         self.advance(now.instant, outbox);
-        let is_waiting = self
-            .search
-            .holders
-            .iter()
-            .any(|holder| holder.deadline().is_some());
+        let is_waiting = self.is_awaiting_publisher(now.instant)
+            || self
+                .search
+                .holders
+                .iter()
+                .any(|holder| holder.deadline().is_some());
         self.next_tick_at =
             is_waiting.then(|| self.next_tick_at.unwrap_or(now.instant + TICK_INTERVAL));
     }
@@ -273,6 +285,7 @@ impl RangeFetcher {
         holder.record_progress(now);
         let Some(parts) = parts else { return Ok(false) };
         holder.downloads.remove(&request);
+        holder.expected_sent_count += 1;
         self.control.apply_record(&ControlRecord::Delegation(
             parts[0].header.delegation.clone(),
         ))?;

@@ -182,15 +182,22 @@ impl Search {
             .unwrap_or(0)
     }
 
-    /// Counts the domains, and the relays, that claim to have received `id` from a publisher.
+    /// Counts the domains, and the homes, that claim to have received `id` from a publisher.
     pub fn count_votes(&self, id: SegmentId) -> (usize, usize) {
         let voters = self.holders.iter().filter(|holder| {
             holder.claims.binary_search(&id).is_ok() && !holder.repaired_claims.contains(&id)
         });
-        let domains: Vec<_> = voters
-            .filter_map(|holder| Some(&holder.relay.as_ref()?.certificate.domain))
+        let voters: Vec<_> = voters.filter_map(|holder| holder.relay.as_ref()).collect();
+        let domains: BTreeSet<_> = voters
+            .iter()
+            .map(|relay| &relay.certificate.domain)
             .collect();
-        (domains.iter().collect::<BTreeSet<_>>().len(), domains.len())
+        let homes = self
+            .order
+            .iter()
+            .take(HOME_COUNT)
+            .filter(|home| voters.iter().any(|voter| voter.id() == home.id()));
+        (domains.len(), homes.count())
     }
 
     /// Returns the lowest claimed sequence from `sequence` on.

@@ -9,7 +9,7 @@ use gust_wire::{ArchiveMessage, Instant, Outbox, SegmentDownload, SegmentId};
 
 use super::holder::Holder;
 use super::missing::Evidence;
-use super::{FetchItem, FetchedSegment, RangeFetcher};
+use super::{FetchItem, FetchedSegment, LIVE_EDGE_TIMEOUT, RangeFetcher, TICK_INTERVAL};
 
 /// The next segment is also requested from a further holder each time that it takes this long.
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
@@ -37,7 +37,9 @@ impl RangeFetcher {
         let remaining = self.get_remaining();
         self.search.send_requests(now, outbox, &remaining);
         self.fill_window(now, outbox);
-        if self.has_final_segment(self.cursor) || self.is_awaiting_download() {
+        let is_awaiting_download = self.is_awaiting_download();
+        let is_overdue = now >= self.released_at + SEARCH_DELAY + HEDGE_DELAY;
+        if self.has_final_segment(self.cursor) || (is_awaiting_download && !is_overdue) {
             return;
         }
         if !self.search.is_wide
@@ -46,7 +48,10 @@ impl RangeFetcher {
             self.search.is_wide = true;
             self.search.send_requests(now, outbox, &remaining);
         }
-        if self.needs_new_search() {
+        let is_poll_due = self.is_awaiting_publisher(now)
+            && self.search.is_wide
+            && now >= self.search.started_at + 2 * TICK_INTERVAL;
+        if !is_awaiting_download && (is_poll_due || self.needs_new_search()) {
             self.search.restart(now, outbox, &remaining);
         }
     }
@@ -65,6 +70,7 @@ impl RangeFetcher {
                 && search.is_settled()
                 && !self.is_awaiting_download()
                 && !self.needs_new_search()
+                && !self.is_awaiting_publisher(now)
         };
         if self.is_finished() || !is_decided {
             return None;
@@ -93,6 +99,16 @@ impl RangeFetcher {
         self.cursor += 1;
         self.released_at = now;
         Some(FetchItem::Segment(segment))
+    }
+
+    /// Returns whether the segment at the cursor may be absent only because it is not yet stored.
+    pub(super) fn is_awaiting_publisher(&self, now: Instant) -> bool {
+        let age_seconds = (self.started_at.unix_ms / 1000).checked_sub(self.cursor);
+        !self.is_finished()
+            && now < self.started_at.instant + LIVE_EDGE_TIMEOUT
+            && age_seconds.is_some_and(|age| age <= LIVE_EDGE_TIMEOUT.as_secs())
+            && self.get_segments(self.cursor).is_empty()
+            && !self.collect_evidence().is_outside_broadcast(self.cursor)
     }
 
     pub(super) fn get_remaining(&self) -> RangeInclusive<u64> {

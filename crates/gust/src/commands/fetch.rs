@@ -203,6 +203,12 @@ impl Summary {
                 "warning: the channel is compromised; the recording includes the conflict proof"
             );
         }
+        if let Some(proof) = control.proof() {
+            eprintln!(
+                "warning: the channel forked, at sequence {} and possibly others; --rival selects the other branch",
+                proof.first.position.sequence
+            );
+        }
         if let Some(sequence) = self.broken_sequence {
             bail!(VerificationError(format!(
                 "sequence {sequence} does not link to the preceding segment: the channel forked there"

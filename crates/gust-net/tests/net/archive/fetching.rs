@@ -71,6 +71,7 @@ fn altered_and_replayed_parts_are_fetched_elsewhere() {
 #[test]
 fn silent_and_withholding_holders_are_bypassed() {
     assert_tolerated(|_| None);
+    assert_tolerated(|message| matches!(message, ArchiveMessage::Listing(_)).then_some(message));
     assert_tolerated(|message| {
         (!matches!(message, ArchiveMessage::Data { .. })).then_some(message)
     });
@@ -92,7 +93,11 @@ fn slow_copy_of_a_downloaded_revoked_segment_is_not_awaited() {
         network.store_parts(&[0, 1, 2], &parts);
         network.revoke_keys(2);
         network.hosts[slow_index].message_filter = Box::new(|message| {
-            (!matches!(message, ArchiveMessage::Data { .. })).then_some(message)
+            (!matches!(
+                message,
+                ArchiveMessage::Data { .. } | ArchiveMessage::Sent { .. }
+            ))
+            .then_some(message)
         });
         let start = network.now.instant;
         assert_eq!(collect_parts(&network.fetch_range(START..=START)), parts);

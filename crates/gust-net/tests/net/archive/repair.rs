@@ -206,7 +206,7 @@ fn data_is_findable_as_soon_as_the_roster_has_doubled() {
 #[test]
 fn both_branches_of_a_fork_are_repaired_and_the_saved_one_is_fetched() {
     for (rival_serial, floor) in [(1, 1), (2, 1), (1, 3), (2, 3)] {
-        let (mut network, order, parts) = start_with_stream(8, 4);
+        let (mut network, order, parts) = start_with_stream(8, 3);
         let rival = sign_stream(rival_serial, SEQUENCES, 1);
         network.store_parts(&order[7..], &rival);
         network.revoke_keys(floor);

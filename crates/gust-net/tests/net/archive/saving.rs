@@ -103,6 +103,17 @@ fn segment_cut_short_is_saved_and_later_completed() {
 }
 
 #[test]
+fn fetch_waits_for_the_segment_that_a_revocation_cuts_short() {
+    let mut network = VirtualNetwork::start(3);
+    let sequences = START + 4..=START + 4;
+    let parts = sign_stream(1, sequences.clone(), 0);
+    publish_parts(&mut network, 0, &parts[..3]);
+    network.revoke_keys(2);
+    assert!(network.find_holders(sequences.clone()).is_empty());
+    assert_eq!(collect_parts(&network.fetch_range(sequences)), parts[..3]);
+}
+
+#[test]
 fn full_or_failing_disk_refuses_and_evicts_nothing() {
     let mut network = VirtualNetwork::start(2);
     let parts = sign_stream(1, START..=START + 1, 0);

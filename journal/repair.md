@@ -1,0 +1,33 @@
+# Repair and forks in the archive
+
+## Problem
+
+Five copies must be rebuilt with no publisher while a fifth of the relays acknowledge and discard.
+
+## Choice
+
+Each holder offers its inventory to the others, and the receiver pulls. A coordinator or a ring would send
+fewer messages, but one liar in that position stops repair. Pushing would send a segment once per holder;
+with pulling, one copy of 100 segments becomes five in exactly 400 transfers (simulated). A sampled audit
+replaces the download of a part, which would cost 50 KB per pair of holders and round.
+
+## Wrong guesses
+
+- **Trusting reported progress.** A relay that counted down from a million missing segments counted as a
+  copy for ever. The count is now bounded by the offer.
+- **A 3 s timeout for offers.** After a CPU-starved run on real processes, relays kept sending seven times
+  what storage needed. Slow relays being replaced by substitutes is a likely cause, so the timeout is now
+  8 s, and no round waits for a relay that is already silent. The gain was not measured.
+- **Choosing a fork's branch by hash.** About 5% of simulated fault scenarios returned a thief's branch.
+  Counting holders does not help, because repair copies both branches. Listings now mark repaired copies,
+  and only the others vote. That left 4 of 400 scenarios, all with a thief who held the streamer's own key.
+  In one, more relays listed the thief's branch than the streamer's. A client cannot decide that case, so it
+  warns, and `--rival` selects the other branch.
+- **Waiting for every download of a revoked segment.** A dripping holder delayed a simulated fetch to 11.5 s
+  although the segment had arrived after 1.3 s. Only downloads that could improve the result are awaited.
+
+## Result (simulated)
+
+`scenarios/storage-loss.toml` passes with seeds 1 to 3. The share of saved segments that a fetch did not
+return was 0.124%, 0 and 0.124%. In the case that was examined, honest holders were running, but all five
+bootstrap relays of the client were down or malicious.
