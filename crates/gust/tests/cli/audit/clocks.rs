@@ -1,23 +1,28 @@
-//! Viewers with wrong wall clocks, through Debian's libfaketime.
+//! Clients with wrong wall clocks, through Debian's libfaketime.
 
 use super::record::*;
 use super::*;
 
-fn start_skewed_viewer(cluster: &Cluster, name: &str, options: &str, offset_s: i64) -> ChildGuard {
+/// Creates `gust LINE` with a wall clock that is `offset_s` ahead.
+fn create_skewed_command(cluster: &Cluster, line: &str, offset_s: i64) -> Command {
     let library = format!(
         "/usr/lib/{}-linux-gnu/faketime/libfaketimeMT.so.1",
         std::env::consts::ARCH
     );
     assert!(Path::new(&library).exists(), "{library} is not installed");
-    let files = format!("--network network.toml --output {name}.out --events {name}.jsonl");
-    let line = format!("watch {} {files} {options}", cluster.channel);
-    let child = create_command_in(&cluster.path(""), &split_arguments(&line))
+    let mut command = create_command_in(&cluster.path(""), &split_arguments(line));
+    command
         .env("LD_PRELOAD", library)
         .env("FAKETIME", format!("{offset_s:+}"))
-        .env("FAKETIME_DONT_FAKE_MONOTONIC", "1")
-        .stderr(Stdio::null())
-        .spawn();
-    ChildGuard(child.unwrap())
+        .env("FAKETIME_DONT_FAKE_MONOTONIC", "1");
+    command
+}
+
+fn start_skewed_viewer(cluster: &Cluster, name: &str, options: &str, offset_s: i64) -> ChildGuard {
+    let files = format!("--network network.toml --output {name}.out --events {name}.jsonl");
+    let line = format!("watch {} {files} {options}", cluster.channel);
+    let mut command = create_skewed_command(cluster, &line, offset_s);
+    ChildGuard(command.stderr(Stdio::null()).spawn().unwrap())
 }
 
 /// Reads a record and converts its wall-clock readings to the true clock. Until a freshness proof
@@ -64,5 +69,24 @@ fn with_a_wrong_clock_an_honest_feed_is_live_and_a_delayed_feed_never_is() {
             states.contains(&"stalled") && !states.contains(&"live"),
             "{states:?}"
         );
+    }
+}
+
+#[test]
+#[ignore = "needs libfaketime"]
+fn a_revocation_from_a_wrong_clock_kills_the_live_key_and_no_later_key() {
+    for offset_s in [-3600, 86_400] {
+        let cluster = Cluster::start(6, 3);
+        delegate_key(&cluster, "leaked.key");
+        let mut leaked = Broadcast::start(&cluster, "leaked", "--session-key leaked.key", 20);
+        leaked.process.wait_for_events("saved", 1);
+        let line = format!("key revoke {IDENTITY} --network network.toml");
+        let mut command = create_skewed_command(&cluster, &line, offset_s);
+        command.env("XDG_STATE_HOME", cluster.path("revoker-state"));
+        assert_success(command.output().unwrap());
+        assert_eq!(leaked.process.wait_for_exit(), Some(1));
+        delegate_key(&cluster, "new.key");
+        Broadcast::start(&cluster, "restored", "--session-key new.key", 2)
+            .check_saved(&cluster, &cluster.channel);
     }
 }

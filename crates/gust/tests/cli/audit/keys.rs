@@ -88,3 +88,27 @@ fn an_unwatched_fork_marks_every_relay_and_late_viewers_until_a_revocation() {
             .check_output(&restored.input);
     }
 }
+
+#[test]
+fn a_denied_relay_no_longer_counts_towards_saved() {
+    let cluster = Cluster::start(8, 4);
+    let mut broadcast = Broadcast::start(&cluster, "publisher", IDENTITY, 18);
+    let relay = broadcast.process.wait_for_events("saved", 1)["receipts"][0]["relay"].take();
+    let options = "--network network.toml --authority cluster-authority.key";
+    run_gust(
+        &cluster,
+        &format!("network deny {} {options}", relay.as_str().unwrap()),
+    );
+    std::thread::sleep(SPREAD_TIMEOUT);
+    let earlier_count = broadcast.process.read_events("saved").len();
+    broadcast.check_saved(&cluster, &cluster.channel);
+    let later_events = broadcast
+        .process
+        .read_events("saved")
+        .split_off(earlier_count);
+    assert!(!later_events.is_empty());
+    for event in later_events {
+        let mut receipts = event["receipts"].as_array().unwrap().iter();
+        assert!(receipts.all(|receipt| receipt["relay"] != relay), "{event}");
+    }
+}
