@@ -166,6 +166,7 @@ impl Channel {
                 } else {
                     NEW_VIEWER_PERCENT
                 }) && !is_reserved
+                    && !(is_lone && context.repair_budget.is_spent(context.now.instant))
             }
         };
         has_capacity.then_some(()).ok_or(ReferralReason::Full)

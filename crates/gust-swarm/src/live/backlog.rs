@@ -7,12 +7,11 @@ use gust_log::{Position, VerifiedPart};
 use gust_wire::{Instant, LiveMessage, Priority, SessionMessage, Start, SubscriptionMode};
 
 use super::feed::Carrier;
+use super::repair::REQUEST_LIFETIME;
 use super::subscribers::Peer;
 
 /// A link whose queue and round trip exceed this is congested.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(800);
-/// How long a request waits for parts that the relay is still fetching.
-const MAX_WAIT: Duration = Duration::from_secs(1);
 /// Waiting requests of one channel. Beyond it a requester asks again.
 const MAX_WAITING_COUNT: usize = 256;
 
@@ -32,9 +31,22 @@ impl Carrier<'_> {
             (Start::Keyframe, Some(head)) => head.keyframe.unwrap_or(head.position),
             (Start::Keyframe, None) => return self.fetch_payloads(None),
         };
-        if self.feed.window.is_evicted(first) {
+        let keyframe = self.feed.window.head().and_then(|head| head.keyframe);
+        let skipped_to = keyframe
+            .filter(|&keyframe| first < keyframe && self.context.repair_budget.is_spent(self.now));
+        if let Some(oldest) = skipped_to {
+            self.context.outbox.send_control(
+                peer.connection,
+                LiveMessage::Unavailable {
+                    channel: self.channel,
+                    position: first,
+                    oldest: Some(oldest),
+                },
+            );
+        } else if self.feed.window.is_evicted(first) {
             self.send_unavailable(peer, first);
         }
+        let first = skipped_to.unwrap_or(first);
         self.send_parts(peer, first, Position::new(u64::MAX, 0));
         self.fetch_payloads(Some(first));
     }
@@ -46,12 +58,15 @@ impl Carrier<'_> {
             .get(first)
             .is_none_or(|slot| slot.part.is_none())
         {
-            self.send_unavailable(peer, first);
+            // A relay takes `Unavailable` as final, so it is not told of a part that may still come.
+            if peer.relay.is_none() || self.feed.window.is_evicted(first) {
+                self.send_unavailable(peer, first);
+            }
             if self.feed.waiting_requests.len() < MAX_WAITING_COUNT {
                 self.feed.waiting_requests.push(WaitingRequest {
                     peer,
                     positions: first..=last,
-                    expires_at: self.now + MAX_WAIT,
+                    expires_at: self.now + REQUEST_LIFETIME,
                 });
             }
         }

@@ -151,6 +151,9 @@ impl Carrier<'_> {
         if head.is_none_or(|head| head.position < header.position) {
             self.feed.health.record_head(self.context.now, head, header);
         }
+        if self.feed.fetching_since.is_some() {
+            self.context.repair_budget.record_announcement();
+        }
         self.feed
             .window
             .insert_header(self.now, index, header.clone());

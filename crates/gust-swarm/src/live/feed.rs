@@ -7,11 +7,11 @@ use gust_wire::{ConnectionId, Instant};
 
 use super::backlog::WaitingRequest;
 use super::backoff::Backoff;
-use super::failover::Source;
 use super::freshness::Challenges;
 use super::health::Health;
 use super::ingest::Publisher;
 use super::placement::Placement;
+use super::source::Source;
 use super::subscribers::{Group, Subscribers};
 use super::topology::Search;
 use super::upstream::Upstream;
@@ -108,6 +108,12 @@ impl Feed {
     /// Returns whether a publisher has delivered a current header.
     pub fn has_publisher(&self) -> bool {
         self.publishers.iter().any(Publisher::has_standing)
+    }
+
+    pub fn get_upstream(&self, connection: ConnectionId) -> Option<&Upstream> {
+        self.upstreams
+            .iter()
+            .find(|upstream| upstream.connection == connection)
     }
 
     pub fn find_upstream(&mut self, connection: ConnectionId) -> Option<&mut Upstream> {

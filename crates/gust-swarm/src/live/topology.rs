@@ -7,10 +7,10 @@ use gust_log::{Advertisement, HOME_COUNT, RelayId};
 use gust_wire::{ConnectionId, Instant};
 
 use super::admission::compute_swarm_width;
-use super::failover::Source;
 use super::feed::Carrier;
 use super::load::{convert_mbit, get_rate};
 use super::placement::{get_tier, get_tier_ranks};
+use super::source::Source;
 use super::subscribers::Role;
 use super::upstream::{Upstream, UpstreamKind};
 
@@ -97,8 +97,11 @@ impl Carrier<'_> {
             }
             return;
         }
-        // More upstreams cannot help a channel whose viewers have stopped playing.
-        if self.context.control.records().is_compromised(self.channel) {
+        // More upstreams cannot help a channel whose viewers have stopped playing, or a congested relay
+        // that still receives headers.
+        let is_congested = self.context.repair_budget.is_spent(self.now)
+            && self.now - self.feed.health.advanced_at < TRIAL_DURATION;
+        if is_congested || self.context.control.records().is_compromised(self.channel) {
             return;
         }
         if self.now >= self.feed.search.next_attempt_at() {
@@ -452,7 +455,7 @@ impl Carrier<'_> {
         if feed.source.connection == Some(connection) {
             feed.source = Source::default();
         }
-        feed.window.expire_requests(now, connection);
+
         context
             .links
             .remove_channel(now, &mut context.outbox, connection, self.channel);

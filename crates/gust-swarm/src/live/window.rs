@@ -7,6 +7,8 @@ use std::time::Duration;
 use gust_log::{Continuity, Position, VerifiedHeader, VerifiedPart, is_conflict};
 use gust_wire::{ConnectionId, Instant};
 
+use super::repair::REQUEST_LIFETIME;
+
 /// Twice the time that a viewer may lag, so that every failover finds its position in memory.
 const MIN_RETENTION: Duration = Duration::from_secs(10);
 /// Limit on holding parts for the newest keyframe. OBS's default interval is 8.3 s.
@@ -15,8 +17,6 @@ const MAX_RETENTION: Duration = Duration::from_secs(30);
 const MAX_SLOT_COUNT: usize = 2560;
 /// Parts this many sequences behind the head are no longer live, and are left to the archive.
 const REPAIR_SEQUENCES: u64 = 5;
-/// Requests for one range before it is left to the archive.
-const MAX_REPAIR_ATTEMPTS: u8 = 7;
 /// Shortest span of media from which a rate is computed.
 const MIN_RATE_SPAN_MS: u64 = 600;
 
@@ -28,15 +28,15 @@ pub(super) struct Slot {
     pub part: Option<VerifiedPart>,
     pub seen_at: Instant,
     /// The last request for this part or for the hole before it.
-    pub request: Option<Request>,
+    pub request: Option<Box<Request>>,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Debug)]
 pub(super) struct Request {
     pub supplier: ConnectionId,
     pub sent_at: Instant,
-    pub deadline: Instant,
-    pub attempt_count: u8,
+    /// Every supplier that was asked, and when.
+    history: Vec<(ConnectionId, Instant)>,
 }
 
 #[derive(Debug, Default)]
@@ -212,12 +212,6 @@ impl Window {
     /// Returns what is missing of the slot at `index` and of the hole before it.
     pub fn find_missing(&self, index: usize) -> Option<RangeInclusive<Position>> {
         let slot = &self.slots[index];
-        if slot
-            .request
-            .is_some_and(|request| request.attempt_count >= MAX_REPAIR_ATTEMPTS)
-        {
-            return None;
-        }
         let last = if slot.part.is_some() {
             slot.header.previous?.position
         } else {
@@ -242,19 +236,23 @@ impl Window {
         (first <= last).then_some(first..=last)
     }
 
-    pub fn set_request(&mut self, index: usize, request: Request) {
-        self.slots[index].request = Some(request);
+    pub fn record_request(&mut self, now: Instant, index: usize, supplier: ConnectionId) {
+        let request = &mut self.slots[index].request;
+        let mut history = request
+            .take()
+            .map(|request| request.history)
+            .unwrap_or_default();
+        history.push((supplier, now));
+        *request = Some(Box::new(Request {
+            supplier,
+            sent_at: now,
+            history,
+        }));
     }
 
-    /// Makes the outstanding requests to `supplier` due.
-    pub fn expire_requests(&mut self, now: Instant, supplier: ConnectionId) {
-        let requests = self
-            .slots
-            .range_mut(self.settled_count..)
-            .filter_map(|slot| slot.request.as_mut());
-        for request in requests.filter(|request| request.supplier == supplier) {
-            request.deadline = now;
-        }
+    pub fn count_slots_from(&self, first: Position) -> usize {
+        let (Ok(index) | Err(index)) = self.find_index(first);
+        self.slots.len() - index
     }
 
     /// Evicts the slots that are past their retention or exceed `byte_limit`.
@@ -330,5 +328,13 @@ impl Slot {
         self.part
             .as_ref()
             .map_or(0, |part| part.payload.len() as u64)
+    }
+}
+
+impl Request {
+    pub fn has_asked(&self, now: Instant, connection: ConnectionId) -> bool {
+        self.history
+            .iter()
+            .any(|&(supplier, sent_at)| supplier == connection && now - sent_at < REQUEST_LIFETIME)
     }
 }

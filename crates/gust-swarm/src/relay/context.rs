@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 use super::{ChannelPolicy, RelaySettings, RelayStats};
 use crate::archive::{Archive, ArchiveContext, ArchiveSettings, Recovered};
 use crate::control::{ControlConfig, ControlPlane, RecordSet};
-use crate::live::{Links, Load, PeerLoads, Reports};
+use crate::live::{Links, Load, PeerLoads, RepairBudget, Reports};
 
 #[derive(Debug)]
 pub(crate) struct Context {
@@ -18,6 +18,7 @@ pub(crate) struct Context {
     pub archive: Archive,
     pub links: Links,
     pub reports: Reports,
+    pub repair_budget: RepairBudget,
     pub load: Load,
     /// When the unanswered `Ping` behind the backlog on each relay's connection was queued.
     pub queue_probes: FxHashMap<ConnectionId, Instant>,
@@ -73,6 +74,7 @@ impl Context {
             archive,
             links: Links::default(),
             reports: Reports::default(),
+            repair_budget: RepairBudget::default(),
             load: Load::new(bandwidth_mbit, cache_bytes),
             queue_probes: FxHashMap::default(),
             peer_loads: PeerLoads::default(),

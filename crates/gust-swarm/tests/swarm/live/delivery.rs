@@ -207,7 +207,7 @@ fn congestion_on_every_link_does_not_multiply_the_traffic() {
     network.stream_for(&mut encoder, 40);
     let stats = network.relays[11].stats();
     assert!(
-        stats.parts_total >= 190 && stats.duplicate_bytes_total < stats.payload_bytes_total,
+        stats.parts_total >= 190 && stats.duplicate_bytes_total < stats.payload_bytes_total / 2,
         "{stats:?}"
     );
 }
