@@ -51,12 +51,21 @@ Small parts are announced only if they have not spread after 200 ms. That cut he
 
 Pacing every spare copy broke three outage tests, which expect five receipts soon after the heal. Only segments that live delivery saved are paced.
 
+What remained were uploads of the three segments that pass before a substitute in a third domain is attached. A substitute now fetches them from the swarm, and gets no offer for 1.5 s.
+
+| Seeds 6, 9, 11, 12 | Parts uploaded for storage | Streamer growth |
+|---|---|---|
+| Before | 15, 35, 30, 45 | 1.26, 1.28, 1.45, 1.88 |
+| After | 5, 5, 0, 10 | 1.18, 1.22, 1.27, 1.52 |
+
+On real processes, `leak-partition.toml` saved segments signed after the heal in 10.1 to 10.9 s, behind 20 s of backlog. The last nine segments are now offered newest first.
+
 ## Open
 
 With 20 Mbit/s streams on relays of 200 to 600 Mbit/s, that variant was 94.5% to 99.4% live across these versions, and once collapsed to 22% with about ten homes per channel. Each substitute pulls a full copy of the stream, so replacing homes that are merely overloaded adds load. Closing surplus substitutes at once, together with a relay change that stopped probes from pulling payloads, ended the collapse on that seed. The feedback itself remains, bounded by 12 homes.
 
 A 32 kbit/s stream on a link of 192 kbit/s still collapses on two of four seeds (45% and 48% live) when two homes crash in a raid. The homes' repeated requests and forwarded headers fill the publisher's downlink. At 80 kbit/s on 480 kbit/s, four of four seeds passed.
 
-Homes whose own links are degraded request parts that have already spread, which costs copies and failovers: `unequal.toml` gave a streamer growth of 1.84, 1.10, 1.35 and 1.65 on seeds 6 to 9. Ignoring requests for parts that three homes had held for a second gave 1.32, 1.10, 1.29 and 1.54, but it starved the one honest home among four withholders, so it was not kept. The rule needs to judge the requester's own link instead.
+Seed 12 of `unequal.toml` still exceeds the growth bound of 1.5: two of its homes are malicious and two more are degraded, and the push tries each of them in turn.
 
 After a one-way partition of 7 s on 250 ms paths with 1% loss, the oldest segments were saved in up to 12 s (random seed 5034). Offers wait behind live delivery and its failovers.

@@ -1,5 +1,7 @@
 //! Handles what relays send to a publisher.
 
+use std::time::Duration;
+
 use gust_log::{ControlRecord, FreshnessStatement, HOME_COUNT, Hash, Rejection, SignedHeader};
 use gust_wire::{
     ArchiveMessage, CloseReason, ConnectionId, ControlMessage, IngestMessage, Input, Instant,
@@ -11,6 +13,9 @@ use super::probe::MAX_HEADER_AGE;
 use super::startup::Startup;
 use super::{Phase, Publisher};
 use crate::{PublisherEvent, PublisherWarning};
+
+/// Time for a substitute to fetch the recent segments from other relays.
+const TAKEOVER_DURATION: Duration = Duration::from_millis(1500);
 
 impl Publisher {
     pub(super) fn route_input(&mut self, now: Now, input: Input) {
@@ -75,7 +80,10 @@ impl Publisher {
             }
             Message::Session(SessionMessage::Draining) => home.is_draining = true,
             Message::Ingest(IngestMessage::Accepted { head, .. }) => {
-                home.accepted_at.get_or_insert(now.instant);
+                let accepted_at = *home.accepted_at.get_or_insert(now.instant);
+                if home.rank >= HOME_COUNT {
+                    home.next_offer_at = accepted_at + TAKEOVER_DURATION;
+                }
                 head.map_or(Ok(()), |head| self.inspect_header(now, head))?;
             }
             Message::Ingest(IngestMessage::Refused { reason, .. }) => {

@@ -9,6 +9,8 @@ use super::feed::Carrier;
 
 /// Publisher links of one channel: an encoder, its restarts and its rivals.
 const MAX_PUBLISHER_COUNT: usize = 8;
+/// Segments that a publisher needs to notice a missing receipt and dial a substitute.
+const TAKEOVER_SEGMENT_COUNT: u64 = 3;
 /// A part that had to be requested from the publisher marks the feed as degraded for this long.
 const DEPENDENCE_DURATION: Duration = Duration::from_millis(600);
 /// Such parts in a row before a home looks for the substitute that receives the push.
@@ -149,10 +151,28 @@ impl Carrier<'_> {
             self.demote_source();
         }
         if !had_standing {
-            self.fetch_payloads(Some(header.position));
+            self.take_over_storage(header);
             self.attach_upstreams();
             self.resend_challenges(sender);
         }
+    }
+
+    /// A substitute also saves the segments that passed while the publisher noticed the failure of
+    /// a home. They come from the swarm, so the publisher need not upload them again.
+    fn take_over_storage(&mut self, header: &VerifiedHeader) {
+        if self.placement.is_home() {
+            return self.fetch_payloads(Some(header.position));
+        }
+        let sequence = header
+            .position
+            .sequence
+            .saturating_sub(TAKEOVER_SEGMENT_COUNT);
+        let start = Position::new(sequence.max(header.broadcast.first_sequence), 0);
+        let (archive, mut context) = self.context.borrow_archive();
+        for part in self.feed.window.parts_from(start) {
+            archive.handle_live_part(&mut context, part);
+        }
+        self.fetch_payloads(Some(start));
     }
 
     /// Returns whether parts keep arriving only because this relay asks the publisher for them.

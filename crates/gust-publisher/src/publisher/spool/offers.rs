@@ -16,6 +16,8 @@ const MAX_OFFER_COUNT: usize = 2;
 /// Further copies of segments that live delivery saved add at most a fifth to the upload, since
 /// they fall due when homes fail under load. The relays repair such segments too.
 const SPARE_OFFER_INTERVAL: Duration = Duration::from_secs(5);
+/// Segments that can still be saved within 10 s.
+const RECENT_SEGMENT_COUNT: u64 = 9;
 /// Time for a receipt after an offer, in addition to its transfer at the next constant's rate.
 const OFFER_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_OFFER_BYTES_PER_MS: u64 = 250;
@@ -35,15 +37,25 @@ pub(super) struct Offer {
 }
 
 impl Spool {
-    /// Starts offers, first those that add a domain to an unsaved segment, oldest first.
+    /// Starts offers, first those that add a domain to an unsaved segment. Recent segments go
+    /// newest first, so that an outage's backlog does not delay those signed after it.
     pub fn start_offers(&mut self, now: Instant, homes: &Homes, output: &mut Output) {
         // Only a fifth receipt frees space, so a filling spool completes its oldest segments first.
         let has_space = self.byte_count <= self.max_bytes / 2;
+        let newest_sequence = self
+            .segments
+            .keys()
+            .next_back()
+            .copied()
+            .unwrap_or_default();
+        let recent_sequence =
+            newest_sequence.saturating_sub(if has_space { RECENT_SEGMENT_COUNT } else { 0 });
         for needs_domain in [has_space, !has_space] {
             // Fourth and fifth copies are not urgent.
             let is_spare = has_space && !needs_domain;
             let max_count = if is_spare { 1 } else { MAX_OFFER_COUNT };
-            for (&sequence, segment) in &self.segments {
+            let recent = self.segments.range(recent_sequence..).rev();
+            for (&sequence, segment) in recent.chain(self.segments.range(..recent_sequence)) {
                 if !segment.is_overdue || now < segment.retry_at || needs_domain && segment.is_saved
                 {
                     continue;
