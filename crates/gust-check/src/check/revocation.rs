@@ -39,6 +39,12 @@ fn check_revocation(
             .for_each(|time| holders.add_node(node, time));
     }
     let reach = holders.compute_reach(context.topology);
+    if reach.iter().all(|reach| reach.is_empty()) {
+        summary.void_reasons.push(format!(
+            "the owner of channel {} could reach no honest relay to revoke",
+            context.channel.rank
+        ));
+    }
 
     for node in nodes {
         let reach = &reach[node.site as usize];

@@ -8,7 +8,7 @@ use super::{Context, format_time};
 use crate::channel_log::SegmentLog;
 use crate::interval::IntervalSet;
 use crate::topology::SAVE_DOMAIN_COUNT;
-use crate::{CrashMode, Digest, Fetch, Position, Property, RelayIndex, SECOND, Time};
+use crate::{Author, CrashMode, Digest, Fetch, Position, Property, RelayIndex, SECOND, Sign, Time};
 
 /// Saved segments survive the loss of this many relays at once.
 const TOLERATED_LOSS_COUNT: usize = 2;
@@ -134,11 +134,24 @@ fn check_fetch(context: &Context, end_time: Time, fetch: &Fetch, summary: &mut S
         return;
     };
     let window = start_time..start_time + context.convert_bound(context.setup.criteria.fetch_max_s);
-    let is_exact = fetch
-        .result
-        .iter()
-        .chain(&fetch.rival_result)
-        .any(|payloads| is_saved_content(context, sequence, segment, payloads));
+    let saved_header = find_saved_header(context, sequence, segment);
+    let contains_sign = |payloads: Option<&Vec<Digest>>, predicate: &dyn Fn(&Sign) -> bool| {
+        payloads.is_some_and(|payloads| {
+            list_matching_chains(context, sequence, payloads)
+                .into_iter()
+                .flatten()
+                .any(predicate)
+        })
+    };
+    // A segment that a crash cut short may come back with further parts of the same chain.
+    let is_saved = |sign: &Sign| saved_header.is_none_or(|header| sign.part.header == header);
+    let payloads = fetch.result.as_ref().ok();
+    // A cold client cannot always tell which of two signed branches was saved.
+    let is_ambiguous = !contains_sign(payloads, &is_saved)
+        && contains_sign(payloads, &|sign| sign.author != Author::Streamer)
+        && contains_sign(fetch.rival_result.as_ref(), &is_saved);
+    let is_exact = is_ambiguous || contains_sign(payloads, &is_saved);
+    summary.add_count(Counter::AmbiguousFetches, is_ambiguous.into());
     summary.add_count(Counter::Checks(Property::P4), 1);
     summary
         .fetch
@@ -171,35 +184,35 @@ fn check_fetch(context: &Context, end_time: Time, fetch: &Fetch, summary: &mut S
     }
 }
 
-/// Returns whether `payloads` are the saved parts. A segment that a crash cut short may come back
-/// with further signed parts of the same chain.
-fn is_saved_content(
-    context: &Context,
+/// Returns the signed chains, last part first, whose payloads in `sequence` are `payloads`.
+fn list_matching_chains<'a>(
+    context: &Context<'a>,
     sequence: u64,
-    segment: &SegmentLog,
     payloads: &[Digest],
-) -> bool {
+) -> Vec<Vec<&'a Sign>> {
     let channel = context.channel;
     let Some(part) = (payloads.len() as u32).checked_sub(1) else {
-        return false;
+        return Vec::new();
     };
     let last_position = Position { sequence, part };
-    let saved_header = find_saved_header(context, sequence, segment);
+    let collect_chain = |(_, last): &(Time, Sign)| -> Vec<_> {
+        channel
+            .iter_chain(last.part.header)
+            .take(payloads.len())
+            .map(|index| &channel.signs[index].1)
+            .collect()
+    };
     channel
         .get_signs_between(last_position, last_position)
         .iter()
-        .any(|(_, last)| {
-            let chain = || {
-                channel
-                    .iter_chain(last.part.header)
-                    .take(payloads.len())
-                    .map(|index| channel.signs[index].1.part)
-            };
-            chain()
-                .map(|part| part.payload)
-                .eq(payloads.iter().rev().copied())
-                && saved_header.is_none_or(|header| chain().any(|part| part.header == header))
+        .map(collect_chain)
+        .filter(|chain| {
+            chain
+                .iter()
+                .map(|sign| &sign.part.payload)
+                .eq(payloads.iter().rev())
         })
+        .collect()
 }
 
 /// Returns whether an honest acker was reachable, or three of them suffered only tolerated losses.

@@ -74,6 +74,7 @@ pub enum Counter {
     SlowJoins,
     SlowSaves,
     LostSegments,
+    AmbiguousFetches,
 }
 
 #[derive(Default)]

@@ -174,6 +174,7 @@ fn build_figures(setup: &Setup, faults: &[(Time, Fault)], summary: &Summary) -> 
             save_count,
         ),
         fetch_count,
+        rival_fetch_count: summary.get_count(Counter::AmbiguousFetches),
         fetch_p99_ms: summary.fetch.get_quantile_ms(0.99),
         saved_lost_share: compute_ratio(summary.get_count(Counter::LostSegments), fetch_count),
         played_bytes,

@@ -77,6 +77,7 @@ pub struct Figures {
     pub save_p99_ms: Option<f64>,
     pub saved_share: Option<f64>,
     pub fetch_count: u64,
+    pub rival_fetch_count: u64,
     pub fetch_p99_ms: Option<f64>,
     pub saved_lost_share: Option<f64>,
     pub played_bytes: u64,

@@ -260,13 +260,14 @@ fn revocation_deadline_runs_from_a_relays_return() {
 }
 
 #[test]
-fn revocation_has_no_deadline_if_the_revoker_knows_only_malicious_relays() {
+fn run_is_void_if_the_revoker_knows_only_malicious_relays() {
     let mut run = build_revocation();
     run.records
         .retain(|(_, record)| !matches!(record, Record::Learn { .. }));
     run.assert_violates(P6, "learned it never");
     run.add_fault(1, None, FaultKind::Malicious { relays: vec![0] });
-    run.assert_passes();
+    run.assert_holds(P6);
+    assert_eq!(run.check_history().get_verdict(), "void");
     deliver_revocation(&mut run, 1, 21);
     run.assert_violates(P6, "learned it never");
 }

@@ -153,3 +153,26 @@ fn loss_to_a_liar_and_two_crashes_is_counted_but_allowed() {
     destroy_relays(&mut run, 10, &[0, 1]);
     assert_eq!(run.assert_passes().figures.saved_lost_share, Some(1.0));
 }
+
+#[test]
+fn second_fetch_counts_only_after_a_signed_rival_branch() {
+    let build_run = |result| {
+        let mut run = build_fetch(56, result);
+        if let Some((_, Record::Fetch(fetch))) = run.records.last_mut() {
+            fetch.rival_result = Some(list_payloads());
+        }
+        run.add_record(3 * SECOND, Record::Sign(build_rival(14)));
+        run
+    };
+    let shared_payloads = &list_payloads()[..4];
+    let rival_payloads = [shared_payloads, &[build_rival(14).part.payload]].concat();
+    assert_eq!(
+        build_run(Ok(rival_payloads))
+            .assert_passes()
+            .figures
+            .rival_fetch_count,
+        1
+    );
+    build_run(Ok(shared_payloads.to_vec())).assert_violates(P4, "returned other bytes");
+    build_run(Err("not found".into())).assert_violates(P4, "failed");
+}
