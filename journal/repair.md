@@ -31,3 +31,9 @@ replaces the download of a part, which would cost 50 KB per pair of holders and 
 `scenarios/storage-loss.toml` passes with seeds 1 to 3. The share of saved segments that a fetch did not
 return was 0.124%, 0 and 0.124%. In the case that was examined, honest holders were running, but all five
 bootstrap relays of the client were down or malicious.
+
+## Fetching through one relay
+
+A client restricted to a relay that did not hold the channel could not fetch or rewind. The relay could
+merge listings and choose holders itself, but that repeats the client's handling of liars and forks. It
+forwards requests to holders that the client names instead, at the cost of one connection per holder.

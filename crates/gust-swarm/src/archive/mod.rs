@@ -10,6 +10,7 @@ mod inventory;
 #[cfg(any(test, feature = "fixtures"))]
 mod memory_store;
 mod placement;
+mod proxy;
 mod read;
 mod repair;
 mod replicate;
@@ -78,6 +79,7 @@ pub struct Archive {
     readers: serve::Readers,
     replication: replicate::Replication,
     repairs: repair::Repairs,
+    proxy: proxy::Proxy,
     /// The relay that TLS authenticated on each accepted connection.
     accepted_peers: FxHashMap<ConnectionId, RelayId>,
     disk_requests: VecDeque<DiskRequest>,
@@ -100,6 +102,7 @@ impl Archive {
             placement: Default::default(),
             saves: Default::default(),
             reads: Default::default(),
+            proxy: Default::default(),
             readers: Default::default(),
             replication: Default::default(),
             repairs: repair::Repairs::new(settings.repair_bytes_per_second),
@@ -162,7 +165,8 @@ impl Archive {
     /// any other input.
     pub fn handle_input(&mut self, context: &mut ArchiveContext, input: Input) -> Option<Input> {
         let connection = input.connection();
-        let is_dialled = self.replication.is_dialled(connection);
+        let is_dialled =
+            self.replication.is_dialled(connection) || self.proxy.is_dialled(connection);
         match input {
             Input::Message {
                 message: Message::Archive(message),
@@ -191,6 +195,7 @@ impl Archive {
             self.repairs.remove_connection(connection);
         }
         self.saves.remove_connection(connection);
+        self.proxy.remove_connection(connection);
         self.readers.remove_connection(connection);
         self.replication.remove_connection(connection);
     }
@@ -204,6 +209,7 @@ impl Archive {
         self.next_tick_at = now + TICK_INTERVAL;
         self.flush_idle_segments(context);
         self.update_readers(context);
+        self.proxy.close_expired(context);
         self.update_replication(context);
         self.update_repairs(context);
         if now >= self.next_expiry_at {
@@ -258,6 +264,12 @@ impl Archive {
         message: ArchiveMessage,
     ) -> Result<(), Rejection> {
         match message {
+            message if self.proxy.is_dialled(connection) => {
+                self.forward_reply(context, connection, message)
+            }
+            ArchiveMessage::Proxied { relay, message } => {
+                self.forward_request(context, connection, relay, (*message).into())
+            }
             ArchiveMessage::Store { part, is_final } => {
                 self.handle_store(context, connection, part, is_final)?
             }
@@ -300,7 +312,9 @@ impl Archive {
             ArchiveMessage::Sent { token } => context
                 .outbox
                 .send_control(connection, ArchiveMessage::Received { token }),
-            ArchiveMessage::Receipt(_) | ArchiveMessage::StoreRefused { .. } => {}
+            ArchiveMessage::Receipt(_)
+            | ArchiveMessage::ProxyFailed { .. }
+            | ArchiveMessage::StoreRefused { .. } => {}
         }
         Ok(())
     }

@@ -16,6 +16,8 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
 pub(super) struct Holder {
     pub contact: Contact,
     pub connection: Option<ConnectionId>,
+    /// The connection to the relay that forwards requests, if this one may not be dialled.
+    pub proxy: Option<ConnectionId>,
     /// The relay's roster entry, once its `Welcome` has verified.
     pub relay: Option<Advertisement>,
     pub origin: Origin,
@@ -65,6 +67,7 @@ impl Holder {
         Self {
             contact,
             connection: None,
+            proxy: None,
             relay: None,
             origin,
             state: HolderState::Failed,
@@ -81,10 +84,31 @@ impl Holder {
         }
     }
 
+    pub fn with_proxy(self, proxy: ConnectionId, relay: Advertisement) -> Self {
+        Self {
+            proxy: Some(proxy),
+            relay: Some(relay),
+            ..self
+        }
+    }
+
     /// Sends `message`, dialling if necessary. Call it before recording the request as pending.
     pub fn send_request(&mut self, now: Instant, outbox: &mut Outbox, message: impl Into<Message>) {
         if self.deadline().is_none() {
             self.progressed_at = now;
+        }
+        self.send_message(outbox, message.into());
+    }
+
+    pub fn send_message(&mut self, outbox: &mut Outbox, message: Message) {
+        if let Some((proxy, relay)) = self.proxy.zip(self.contact.id) {
+            // Control records come from the proxy itself.
+            if let Message::Archive(message) = message
+                && let Ok(message) = message.try_into().map(Box::new)
+            {
+                outbox.send_control(proxy, ArchiveMessage::Proxied { relay, message });
+            }
+            return;
         }
         let connection = *self
             .connection
@@ -193,6 +217,8 @@ impl Holder {
         }
         *self = Self {
             state,
+            proxy: self.proxy,
+            relay: self.relay.take().filter(|_| self.proxy.is_some()),
             ..Self::new(self.contact.clone(), self.origin)
         };
     }

@@ -135,7 +135,7 @@ impl RangeFetcher {
 
     /// Processes input on a connection that the fetcher [owns](Self::owns).
     pub fn handle_input(&mut self, now: Now, outbox: &mut Outbox, input: Input) {
-        let Some(index) = self.find_holder(input.connection()) else {
+        let Some((index, input)) = self.route_input(input) else {
             return;
         };
         let holder = &mut self.search.holders[index];
@@ -148,12 +148,12 @@ impl RangeFetcher {
                 result => result.map(drop),
             },
             Input::Message {
-                connection,
                 message: Message::Archive(ArchiveMessage::Sent { token }),
+                ..
             } => {
                 if let Some(count) = holder.expected_sent_count.checked_sub(1) {
                     holder.expected_sent_count = count;
-                    return outbox.send_control(connection, ArchiveMessage::Received { token });
+                    return holder.send_message(outbox, ArchiveMessage::Received { token }.into());
                 }
                 Err(Rejection::Malformed(
                     "the segment ended before its last part",
@@ -311,6 +311,41 @@ impl RangeFetcher {
             holder.fault_count = holder.fault_count.saturating_sub(1);
         }
         Ok(true)
+    }
+
+    /// Returns the index of the holder that `input` concerns, and unwraps what a proxy forwarded.
+    fn route_input(&self, input: Input) -> Option<(usize, Input)> {
+        let connection = input.connection();
+        let (relay, input) = match input {
+            Input::Message {
+                message: Message::Archive(ArchiveMessage::Proxied { relay, message }),
+                ..
+            } => (
+                relay,
+                Input::Message {
+                    connection,
+                    message: Message::Archive((*message).into()),
+                },
+            ),
+            Input::Message {
+                message: Message::Archive(ArchiveMessage::ProxyFailed { relay }),
+                ..
+            } => (
+                relay,
+                Input::Closed {
+                    connection,
+                    reason: CloseReason::Disconnected,
+                },
+            ),
+            input => return Some((self.find_holder(connection)?, input)),
+        };
+        let mut holders = self.search.holders.iter();
+        let index = holders.position(|holder| {
+            holder.proxy == Some(connection)
+                && holder.contact.id == Some(relay)
+                && holder.is_usable()
+        })?;
+        Some((index, input))
     }
 
     fn find_holder(&self, connection: ConnectionId) -> Option<usize> {

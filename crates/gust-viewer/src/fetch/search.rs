@@ -8,8 +8,8 @@ use gust_log::{
     compute_storage_order,
 };
 use gust_wire::{
-    Contact, ControlMessage, Instant, MAX_LISTING_LENGTH, Outbox, RelayQuery, SegmentId,
-    SessionMessage,
+    ConnectionId, Contact, ControlMessage, Instant, MAX_LISTING_LENGTH, Outbox, RelayQuery,
+    SegmentId, SessionMessage,
 };
 
 use super::FetchConfig;
@@ -66,7 +66,12 @@ impl Search {
             < BOOTSTRAP_COUNT
             && let Some(contact) = self.unused_bootstrap.pop()
         {
-            self.add_holder(now, outbox, remaining, contact, Origin::Bootstrap);
+            self.add_holder(
+                now,
+                outbox,
+                remaining,
+                Holder::new(contact, Origin::Bootstrap),
+            );
         }
         let depth = if self.is_wide {
             WIDE_SEARCH_DEPTH
@@ -84,10 +89,13 @@ impl Search {
                 .into_iter()
                 .map(|relay| (relay, Origin::Pointer)),
         ) {
-            if let Some(contact) = Contact::from_advertisement(&relay, self.config.transport)
-                .filter(|_| !self.config.is_pinned)
-            {
-                self.add_holder(now, outbox, remaining, contact, origin);
+            if !self.config.is_pinned {
+                if let Some(contact) = Contact::from_advertisement(&relay, self.config.transport) {
+                    self.add_holder(now, outbox, remaining, Holder::new(contact, origin));
+                }
+            } else if let Some(proxy) = self.find_proxy() {
+                let holder = Holder::new(Contact::from_relay(&relay), origin);
+                self.add_holder(now, outbox, remaining, holder.with_proxy(proxy, relay));
             }
         }
         for holder in &mut self.holders {
@@ -109,7 +117,10 @@ impl Search {
     /// Asks every relay again, the failed ones included, because listings age and relays return.
     pub fn restart(&mut self, now: Instant, outbox: &mut Outbox, remaining: &RangeInclusive<u64>) {
         (self.started_at, self.first_sequence) = (now, *remaining.start());
-        for holder in &mut self.holders {
+        for index in 0..self.holders.len() {
+            let proxy = self.find_proxy();
+            let holder = &mut self.holders[index];
+            holder.proxy = holder.proxy.map(|previous| proxy.unwrap_or(previous));
             if holder.state != HolderState::Banned && !holder.is_searching() {
                 query_holder(&self.config, now, outbox, remaining, holder);
             }
@@ -209,6 +220,14 @@ impl Search {
             .min()
     }
 
+    /// Returns the connection through which a pinned fetch reaches what its relay does not hold.
+    fn find_proxy(&self) -> Option<ConnectionId> {
+        self.holders
+            .iter()
+            .find_map(|holder| holder.connection)
+            .filter(|_| self.is_wide && self.config.allows_proxy)
+    }
+
     /// Pointers are followed one hop, which bounds the relays that liars can make a client dial.
     fn take_pointers(&mut self) -> Vec<Advertisement> {
         let holders = self
@@ -226,9 +245,9 @@ impl Search {
         now: Instant,
         outbox: &mut Outbox,
         remaining: &RangeInclusive<u64>,
-        contact: Contact,
-        origin: Origin,
+        mut holder: Holder,
     ) {
+        let (contact, origin) = (&holder.contact, holder.origin);
         let is_same = |holder: &&mut Holder| {
             holder.contact.address == contact.address
                 && holder.contact.id.is_none_or(|id| Some(id) == contact.id)
@@ -239,7 +258,7 @@ impl Search {
             }
             return;
         }
-        let mut holder = Holder::new(contact, origin);
+
         query_holder(&self.config, now, outbox, remaining, &mut holder);
         self.holders.push(holder);
     }

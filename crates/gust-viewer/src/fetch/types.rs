@@ -27,6 +27,8 @@ pub struct FetchConfig {
     pub transport: Transport,
     /// Contact no relay outside `bootstrap`.
     pub is_pinned: bool,
+    /// With `is_pinned`: fetch what the relay does not hold through it, from the holders.
+    pub allows_proxy: bool,
     /// Most segments that are requested or buffered ahead of the consumer.
     pub window_segments: usize,
     /// Where the channel forked, take the branch that the fewest domains saved instead of the most.
@@ -45,6 +47,7 @@ impl FetchConfig {
             is_pinned: viewer.is_pinned,
             window_segments: DEFAULT_WINDOW_SEGMENTS,
             prefers_rival: false,
+            allows_proxy: true,
         }
     }
 }

@@ -15,8 +15,8 @@ use super::{FetchItem, FetchedSegment, LIVE_EDGE_TIMEOUT, RangeFetcher, TICK_INT
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// How long a silent relay can delay the wide search, or the first segment.
 const SEARCH_DELAY: Duration = Duration::from_secs(1);
-/// Parts in the window, which bounds it to 64 MiB however large the segments are.
-const MAX_WINDOW_PARTS: usize = 1024;
+/// Parts in the window, which bounds it to 24 MiB, so that it fits in the send queue of a proxy.
+const MAX_WINDOW_PARTS: usize = 384;
 /// A fault weighs as much as this many pending downloads when a holder is chosen.
 const FAULT_WEIGHT: usize = 16;
 

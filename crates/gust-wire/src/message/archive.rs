@@ -1,6 +1,6 @@
 //! Saving, fetching and repair of segments.
 
-use gust_log::{Advertisement, ChannelId, Hash, Part, Signed, StorageReceipt};
+use gust_log::{Advertisement, ChannelId, Hash, Part, RelayId, Signed, StorageReceipt};
 use serde::{Deserialize, Serialize};
 
 use crate::SegmentId;
@@ -55,6 +55,13 @@ pub enum ArchiveMessage {
         channel: ChannelId,
         status: ReplicaStatus,
     },
+    /// From a client: a request to forward to `relay`. From the proxy: an answer of `relay`.
+    Proxied {
+        relay: RelayId,
+        message: Box<FetchMessage>,
+    },
+    /// The pending requests for `relay` will not be answered.
+    ProxyFailed { relay: RelayId },
 }
 
 /// A relay's unverified claim of what it holds.
@@ -115,4 +122,67 @@ pub enum ReplicaStatus {
     Repairing { missing_count: u32 },
     /// It is full, failing or unsynchronized, or does not store the channel.
     Refused,
+}
+
+/// The [`ArchiveMessage`]s that a proxy forwards. It is a separate type so that messages cannot nest.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FetchMessage {
+    List {
+        channel: ChannelId,
+        first_sequence: u64,
+        last_sequence: u64,
+    },
+    Listing(Box<Listing>),
+    Get {
+        request: u32,
+        channel: ChannelId,
+        sequence: u64,
+        last_hash: Hash,
+    },
+    Data {
+        request: u32,
+        part: Part,
+    },
+    Sent {
+        token: u64,
+    },
+    Received {
+        token: u64,
+    },
+    NotHeld {
+        request: u32,
+    },
+}
+
+macro_rules! impl_fetch_conversions {
+    ($($variant:ident $fields:tt),*) => {
+        impl From<FetchMessage> for ArchiveMessage {
+            fn from(message: FetchMessage) -> Self {
+                match message {
+                    $(FetchMessage::$variant $fields => Self::$variant $fields,)*
+                }
+            }
+        }
+
+        impl TryFrom<ArchiveMessage> for FetchMessage {
+            type Error = ArchiveMessage;
+
+            fn try_from(message: ArchiveMessage) -> Result<Self, ArchiveMessage> {
+                match message {
+                    $(ArchiveMessage::$variant $fields => Ok(Self::$variant $fields),)*
+                    message => Err(message),
+                }
+            }
+        }
+    };
+}
+
+impl_fetch_conversions! {
+    List { channel, first_sequence, last_sequence },
+    Listing(listing),
+    Get { request, channel, sequence, last_hash },
+    Data { request, part },
+    Sent { token },
+    Received { token },
+    NotHeld { request }
 }

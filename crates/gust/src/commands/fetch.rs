@@ -37,9 +37,12 @@ pub struct FetchArgs {
     /// Recording to write, or - for standard output. A failed fetch leaves it unchanged
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
-    /// Contact no other relay
+    /// Contact no other relay. It forwards requests for segments that it does not hold
     #[arg(long, value_name = "ADDRESS")]
     only_relay: Option<Contact>,
+    /// Accept only segments on the disk of --only-relay
+    #[arg(long, requires = "only_relay")]
+    no_proxy: bool,
     /// Where the channel forked, take the branch that the fewest domains saved instead of the most
     #[arg(long)]
     rival: bool,
@@ -69,6 +72,7 @@ pub async fn run_fetch(args: FetchArgs) -> anyhow::Result<()> {
     let mut fetch = Fetch::start(
         FetchConfig {
             prefers_rival: args.rival,
+            allows_proxy: !args.no_proxy,
             ..FetchConfig::new(&config, link.channel, args.from..=args.to)
         },
         Default::default(),

@@ -188,7 +188,7 @@ fn saved_segments_survive_two_lost_ackers_and_two_more_holders_30_seconds_later(
             &cluster,
             &streams[0].channel,
             &sequences,
-            &["--only-relay", &cluster.relays[index].address],
+            &["--only-relay", &cluster.relays[index].address, "--no-proxy"],
         )
         .status
         .success()
@@ -233,7 +233,7 @@ fn corrupt_record_is_not_served_and_is_repaired() {
     let file = fs::File::options().write(true).open(path).unwrap();
     std::os::unix::fs::FileExt::write_all_at(&file, b"corruption", 300).unwrap();
 
-    let only_relay = ["--only-relay", &cluster.relays[0].address];
+    let only_relay = ["--only-relay", &cluster.relays[0].address, "--no-proxy"];
     // This succeeds only if an audit has already found the record, and repair has replaced it.
     run_fetch(&cluster, &cluster.channel, &sequences, &only_relay);
     assert_eq!(read_metric(&cluster, 0, "corrupt_segments_total"), Some(1));
@@ -282,12 +282,38 @@ fn full_relay_issues_no_receipt_evicts_nothing_and_keeps_relaying() {
     );
     assert!(viewer.read_stdout().ends_with(&new_payload[1..]));
     assert_eq!(read_metric(&cluster, 0, "receipts_total"), Some(0));
-    assert!(fetch_payload(&cluster, &cluster.channel, &old_sequences, &only_relay) == old_payload);
+    assert!(
+        fetch_payload(
+            &cluster,
+            &cluster.channel,
+            &old_sequences,
+            &[&only_relay[..], &["--no-proxy"]].concat()
+        ) == old_payload
+    );
     let both_broadcasts = *old_sequences.start()..=u64::MAX;
     assert!(
         fetch_payload(&cluster, &cluster.channel, &both_broadcasts, &[])
             == [old_payload, new_payload].concat()
     );
+}
+
+#[test]
+fn any_single_relay_supplies_a_fetch_and_a_rewind() {
+    let cluster = Cluster::start(9, 3);
+    let payload = generate_bytes(1, 600_000);
+    let sequences = publish_payload(&cluster, "publisher", &payload);
+    for (index, relay) in cluster.relays.iter().enumerate() {
+        let arguments = [
+            "--only-relay",
+            &relay.address,
+            "--from",
+            &sequences.start().to_string(),
+        ];
+        assert!(fetch_payload(&cluster, &cluster.channel, &sequences, &arguments[..2]) == payload);
+        let mut viewer = cluster.spawn_viewer(&format!("viewer-{index}"), &arguments);
+        assert_eq!(viewer.wait_for_exit(), Some(0));
+        assert!(viewer.read_stdout() == payload);
+    }
 }
 
 #[test]

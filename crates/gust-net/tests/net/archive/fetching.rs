@@ -4,10 +4,10 @@ use std::ops::RangeInclusive;
 
 use gust_log::{Hash, MAX_SEQUENCE, Payload};
 use gust_viewer::fetch::MissingReason::{Expired, NeverPublished, Unreachable};
-use gust_viewer::fetch::{FetchItem, MissingRange, MissingReason};
-use gust_wire::{ArchiveMessage, MAX_PENDING_GETS, Message, SegmentId};
+use gust_viewer::fetch::{FetchConfig, FetchItem, MissingRange, MissingReason};
+use gust_wire::{ArchiveMessage, FetchMessage, MAX_PENDING_GETS, Message, SegmentId};
 
-use super::network::{START, VirtualNetwork, collect_parts, sign_stream};
+use super::network::{START, VirtualNetwork, collect_parts, get_channel, sign_stream};
 
 const SEQUENCES: RangeInclusive<u64> = START - 99..=START;
 
@@ -24,23 +24,28 @@ fn retain_missing(mut items: Vec<FetchItem>) -> Vec<FetchItem> {
     items
 }
 
-/// Asserts an exact fetch while four of the five holders apply `filter`, for each honest one.
+/// Asserts an exact fetch while four of the five holders apply `filter`, for each honest one,
+/// directly and through a proxy.
 #[track_caller]
 fn assert_tolerated(
     filter: impl FnMut(ArchiveMessage) -> Option<ArchiveMessage> + Clone + 'static,
 ) {
     let parts = sign_stream(1, SEQUENCES, 0);
-    for honest_rank in 0..5 {
+    for (honest_rank, is_pinned) in (0..5).flat_map(|rank| [(rank, false), (rank, true)]) {
         let mut network = VirtualNetwork::start(8);
         let order = network.get_order();
         network.store_parts(&order[..5], &parts);
         for rank in (0..5).filter(|&rank| rank != honest_rank) {
             network.hosts[order[rank]].message_filter = Box::new(filter.clone());
         }
+        network.start_fetch(FetchConfig {
+            is_pinned,
+            ..network.configure_fetch(order[7], SEQUENCES)
+        });
         assert_eq!(
-            collect_parts(&network.fetch_range(SEQUENCES)),
+            collect_parts(&network.finish_fetch()),
             parts,
-            "honest rank {honest_rank}"
+            "honest rank {honest_rank}, is_pinned {is_pinned}"
         );
     }
 }
@@ -215,6 +220,31 @@ fn each_absent_range_gets_its_own_reason() {
             [create_missing(SEQUENCES, Unreachable)]
         );
     }
+}
+
+#[test]
+fn proxy_limits_tunnels_and_dials_only_the_roster() {
+    let mut network = VirtualNetwork::start(40);
+    let list = FetchMessage::List {
+        channel: get_channel(),
+        first_sequence: 0,
+        last_sequence: 1,
+    };
+    let relays = [gust_log::RelayId([7; 32])]
+        .into_iter()
+        .chain(network.hosts.iter().map(|host| host.advertisement.id()));
+    let requests: Vec<_> = relays
+        .map(|relay| ArchiveMessage::Proxied {
+            relay,
+            message: Box::new(list.clone()),
+        })
+        .collect();
+    let replies = network.send_messages(0, requests);
+    let failed_count = replies
+        .iter()
+        .filter(|reply| matches!(reply, Message::Archive(ArchiveMessage::ProxyFailed { .. })))
+        .count();
+    assert_eq!((replies.len(), failed_count), (41, 5));
 }
 
 #[test]

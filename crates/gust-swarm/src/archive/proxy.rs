@@ -1,0 +1,257 @@
+//! Tunnels through which a client that reaches only this relay fetches from the holders.
+//!
+//! The client chooses the holders and verifies their answers. The relay dials only roster members
+//! and forwards only fetch messages.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use gust_log::RelayId;
+use gust_wire::{
+    ArchiveMessage, ConnectionId, Contact, FetchMessage, Instant, MAX_PENDING_GETS, Outbox,
+    Priority, TokenBucket, measure_frame,
+};
+
+use super::{Archive, ArchiveContext, ArchiveEvent, MIB};
+
+/// The 20 ranks of a wide search, and the pointers of one listing.
+const MAX_TUNNELS_PER_CLIENT: usize = 36;
+/// Each tunnel is an outbound connection.
+const MAX_TUNNELS: usize = 256;
+/// Tunnels opened a second, which bounds the handshakes that clients can cause.
+const DIAL_RATE: u64 = 256;
+/// Unacknowledged bytes over all tunnels above which the client with the most is disconnected.
+const MAX_UNACKNOWLEDGED_BYTES: u64 = 128 * MIB;
+/// A tunnel whose client sends nothing for this long is closed.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// The client's connection and the holder.
+type TunnelKey = (ConnectionId, RelayId);
+
+#[derive(Debug)]
+pub(super) struct Proxy {
+    tunnels: BTreeMap<TunnelKey, Tunnel>,
+    keys: BTreeMap<ConnectionId, TunnelKey>,
+    unacknowledged_bytes: u64,
+    dial_budget: TokenBucket,
+}
+
+#[derive(Debug)]
+struct Tunnel {
+    upstream: ConnectionId,
+    closes_at: Instant,
+    pending_request_count: usize,
+    forwarded_bytes: u64,
+    acknowledged_bytes: u64,
+    checkpoints: VecDeque<Checkpoint>,
+}
+
+/// A forwarded `Sent`. It gets a new token, since the holder could reveal its own to the client.
+#[derive(Debug)]
+struct Checkpoint {
+    token: u64,
+    upstream_token: u64,
+    forwarded_bytes: u64,
+}
+
+impl Default for Proxy {
+    fn default() -> Self {
+        Self {
+            tunnels: BTreeMap::new(),
+            keys: BTreeMap::new(),
+            unacknowledged_bytes: 0,
+            dial_budget: TokenBucket::new(DIAL_RATE, DIAL_RATE),
+        }
+    }
+}
+
+impl Proxy {
+    pub fn is_dialled(&self, connection: ConnectionId) -> bool {
+        self.keys.contains_key(&connection)
+    }
+
+    /// Marks the tunnels that use `connection` for [`Self::close_expired`].
+    pub fn remove_connection(&mut self, connection: ConnectionId) {
+        let keys = self
+            .keys
+            .get(&connection)
+            .map_or(get_client_keys(connection), |&key| key..=key);
+        self.tunnels
+            .range_mut(keys)
+            .for_each(|(_, tunnel)| tunnel.closes_at = Instant::default());
+    }
+
+    pub fn close_expired(&mut self, context: &mut ArchiveContext) {
+        let expired = self
+            .tunnels
+            .iter()
+            .filter(|(_, tunnel)| context.now.instant >= tunnel.closes_at);
+        for key in expired.map(|(&key, _)| key).collect::<Vec<_>>() {
+            self.close_tunnel(context.outbox, key);
+        }
+    }
+
+    fn get_or_dial(&mut self, context: &mut ArchiveContext, key: TunnelKey) -> Option<&mut Tunnel> {
+        if self
+            .tunnels
+            .get(&key)
+            .is_none_or(|tunnel| context.now.instant >= tunnel.closes_at)
+        {
+            let holder = context.control.records().roster().get(key.1)?;
+            self.close_expired(context);
+            if self.tunnels.len() >= MAX_TUNNELS {
+                let (&idle_key, _) = self.tunnels.iter().find(|(_, tunnel)| tunnel.is_idle())?;
+                self.close_tunnel(context.outbox, idle_key);
+            }
+            if self.tunnels.range(get_client_keys(key.0)).count() >= MAX_TUNNELS_PER_CLIENT
+                || !self.dial_budget.try_acquire(context.now.instant, 1)
+            {
+                return None;
+            }
+            let upstream = context.outbox.connect(Contact::from_relay(holder));
+            self.keys.insert(upstream, key);
+            let closes_at = context.now.instant + IDLE_TIMEOUT;
+            self.tunnels.insert(
+                key,
+                Tunnel {
+                    upstream,
+                    closes_at,
+                    pending_request_count: 0,
+                    forwarded_bytes: 0,
+                    acknowledged_bytes: 0,
+                    checkpoints: VecDeque::new(),
+                },
+            );
+        }
+        self.tunnels.get_mut(&key)
+    }
+
+    /// An idle tunnel closes without notice, and the client's next request reopens it.
+    fn close_tunnel(&mut self, outbox: &mut Outbox, key @ (client, relay): TunnelKey) {
+        let Some(tunnel) = self.tunnels.remove(&key) else {
+            return;
+        };
+        self.keys.remove(&tunnel.upstream);
+        self.unacknowledged_bytes -= tunnel.unacknowledged_bytes();
+        outbox.close(tunnel.upstream);
+        if !tunnel.is_idle() {
+            outbox.send(
+                client,
+                ArchiveMessage::ProxyFailed { relay },
+                Priority::Bulk,
+            );
+        }
+    }
+
+    fn acknowledge_segment(&mut self, context: &mut ArchiveContext, key: TunnelKey, token: u64) {
+        if let Some(tunnel) = self.tunnels.get_mut(&key)
+            && let Some(checkpoint) = tunnel
+                .checkpoints
+                .pop_front_if(|checkpoint| checkpoint.token == token)
+        {
+            self.unacknowledged_bytes -= checkpoint.forwarded_bytes - tunnel.acknowledged_bytes;
+            tunnel.acknowledged_bytes = checkpoint.forwarded_bytes;
+            context.outbox.send_control(
+                tunnel.upstream,
+                ArchiveMessage::Received {
+                    token: checkpoint.upstream_token,
+                },
+            );
+        }
+    }
+}
+
+impl Tunnel {
+    fn is_idle(&self) -> bool {
+        self.pending_request_count == 0 && self.checkpoints.is_empty()
+    }
+
+    fn unacknowledged_bytes(&self) -> u64 {
+        self.forwarded_bytes - self.acknowledged_bytes
+    }
+}
+
+impl Archive {
+    pub(super) fn forward_request(
+        &mut self,
+        context: &mut ArchiveContext,
+        client: ConnectionId,
+        relay: RelayId,
+        message: ArchiveMessage,
+    ) {
+        let channel = match message {
+            ArchiveMessage::List { channel, .. } | ArchiveMessage::Get { channel, .. } => channel,
+            ArchiveMessage::Received { token } => {
+                return self
+                    .proxy
+                    .acknowledge_segment(context, (client, relay), token);
+            }
+            _ => return,
+        };
+        if self.is_permitted(context.control, channel)
+            && let Some(tunnel) = self.proxy.get_or_dial(context, (client, relay))
+            && tunnel.pending_request_count < MAX_PENDING_GETS
+        {
+            tunnel.pending_request_count += 1;
+            tunnel.closes_at = context.now.instant + IDLE_TIMEOUT;
+            context.outbox.send_control(tunnel.upstream, message);
+        } else {
+            context
+                .outbox
+                .send_control(client, ArchiveMessage::ProxyFailed { relay });
+        }
+    }
+
+    pub(super) fn forward_reply(
+        &mut self,
+        context: &mut ArchiveContext,
+        upstream: ConnectionId,
+        message: ArchiveMessage,
+    ) {
+        let proxy = &mut self.proxy;
+        let (Some(&key @ (client, relay)), Ok(mut message)) =
+            (proxy.keys.get(&upstream), FetchMessage::try_from(message))
+        else {
+            return;
+        };
+        let Some(tunnel) = proxy
+            .tunnels
+            .get_mut(&key)
+            .filter(|tunnel| tunnel.pending_request_count > 0)
+        else {
+            return;
+        };
+        tunnel.pending_request_count -= usize::from(!matches!(message, FetchMessage::Data { .. }));
+        if let FetchMessage::Sent { token } = &mut message {
+            let upstream_token = std::mem::replace(token, self.rng.u64(..));
+            tunnel.checkpoints.push_back(Checkpoint {
+                token: *token,
+                upstream_token,
+                forwarded_bytes: tunnel.forwarded_bytes,
+            });
+        }
+        let message = ArchiveMessage::Proxied {
+            relay,
+            message: Box::new(message),
+        }
+        .into();
+        let length = measure_frame(&message) as u64;
+        tunnel.forwarded_bytes += length;
+        proxy.unacknowledged_bytes += length;
+        context.outbox.send(client, message, Priority::Bulk);
+        if proxy.unacknowledged_bytes > MAX_UNACKNOWLEDGED_BYTES
+            && let Some((&key, _)) = proxy
+                .tunnels
+                .iter()
+                .max_by_key(|(_, tunnel)| tunnel.unacknowledged_bytes())
+        {
+            proxy.close_tunnel(context.outbox, key);
+            self.events.push_back(ArchiveEvent::Unresponsive(key.0));
+        }
+    }
+}
+
+fn get_client_keys(client: ConnectionId) -> RangeInclusive<TunnelKey> {
+    (client, RelayId([0; 32]))..=(client, RelayId([u8::MAX; 32]))
+}
