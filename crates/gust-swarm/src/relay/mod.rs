@@ -8,7 +8,7 @@ mod stats;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use gust_log::{Advertisement, ControlRecord, Rejection};
+use gust_log::{Advertisement, ControlRecord, Rejection, RelayId};
 use gust_wire::{
     CloseReason, Command, ConnectionId, Input, Instant, Message, Node, Now, Priority,
     SessionMessage, Welcome,
@@ -319,6 +319,16 @@ impl Relay {
         }
     }
 
+    fn expel_relay(&mut self, relay: RelayId) {
+        let connections = self
+            .sessions
+            .relay_connections()
+            .filter(|&connection| self.sessions.get_key(connection) == Some(relay));
+        for connection in connections.collect::<Vec<_>>() {
+            self.close_connection(connection, LinkFailure::Misbehaviour);
+        }
+    }
+
     fn close_connection(&mut self, connection: ConnectionId, failure: LinkFailure) {
         if self.sessions.contains(connection) {
             self.context.outbox.close(connection);
@@ -370,6 +380,11 @@ impl Relay {
         match event {
             ControlEvent::RecordAccepted(record) => {
                 self.live.handle_record(&mut self.context, &record);
+                if let ControlRecord::Denial(denial) = &record
+                    && denial.is_denied
+                {
+                    self.expel_relay(denial.subject.into());
+                }
                 self.events.push_back(RelayEvent::RecordAccepted(record));
             }
             ControlEvent::Synchronized | ControlEvent::ChannelSynchronized(_) => {
