@@ -40,7 +40,7 @@ pub use notice::{RaidNotice, StorageReceipt};
 pub use part::{Part, Payload};
 pub use placement::{
     HOME_COUNT, MAX_RANK_WEIGHT_MBIT, RankKey, SAVED_DOMAIN_COUNT, compute_rank_order,
-    compute_storage_order,
+    compute_storage_order, count_domains,
 };
 pub use rejection::Rejection;
 pub use signed::{FORMAT_VERSION, Record, Signed};

@@ -1,5 +1,9 @@
 //! Weighted rendezvous hashing: the order of relays for each channel.
 
+use std::sync::Arc;
+
+use smallvec::SmallVec;
+
 use crate::{ChannelId, Hash, RelayCertificate};
 
 /// Relays that store a channel and root its swarm.
@@ -67,6 +71,14 @@ pub fn compute_storage_order(channel: ChannelId, relays: &[RankKey], count: usiz
     }
     order.truncate(count);
     order
+}
+
+/// Returns the number of distinct failure domains in `domains`.
+pub fn count_domains<'a>(domains: impl Iterator<Item = &'a Arc<str>>) -> usize {
+    let mut domains: SmallVec<[_; 16]> = domains.collect();
+    domains.sort_unstable();
+    domains.dedup();
+    domains.len()
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

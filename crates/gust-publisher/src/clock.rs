@@ -3,10 +3,8 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use gust_log::{CLOCK_TOLERANCE_SECONDS, RelayId};
+use gust_log::{CLOCK_TOLERANCE_SECONDS, RelayId, count_domains};
 use gust_wire::{Instant, Now, Welcome};
-
-use crate::directory::count_domains;
 
 /// A clock within this distance of a relay's agrees with it. Every start waits this long, so it is
 /// far below the viewers' tolerance, yet ten times the usual error under NTP.

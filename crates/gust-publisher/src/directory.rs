@@ -5,10 +5,9 @@ use std::sync::Arc;
 
 use gust_log::{
     Advertisement, ChannelId, ControlRecord, Denial, PublicKey, RankKey, Rejection, Signed,
-    compute_storage_order,
+    compute_storage_order, count_domains,
 };
 use gust_wire::MAX_RELAYS_PER_MESSAGE;
-use smallvec::SmallVec;
 
 /// Entries kept of the storage order.
 pub(crate) const MAX_ORDER_LENGTH: usize = MAX_RELAYS_PER_MESSAGE;
@@ -127,12 +126,4 @@ fn merge_relays(known: &mut Vec<Advertisement>, relays: Vec<Advertisement>) {
         known.retain(|entry| entry.id() != relay.id());
         known.push(relay);
     }
-}
-
-/// Returns the number of distinct values in `domains`.
-pub(crate) fn count_domains<'a>(domains: impl Iterator<Item = &'a Arc<str>>) -> usize {
-    let mut domains: SmallVec<[_; 16]> = domains.collect();
-    domains.sort_unstable();
-    domains.dedup();
-    domains.len()
 }

@@ -4,13 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use gust_log::{Advertisement, ControlRecord, PublicKey, Rejection, RelayId, SAVED_DOMAIN_COUNT};
+use gust_log::{
+    Advertisement, ControlRecord, PublicKey, Rejection, RelayId, SAVED_DOMAIN_COUNT, count_domains,
+};
 use gust_wire::{
     Command, ConnectionId, Contact, ControlMessage, Input, Instant, MAX_RELAYS_PER_MESSAGE,
     Message, Network, Node, Now, Outbox, RelayQuery, SessionMessage, SubmitRefusal,
 };
 
-use crate::directory::count_domains;
 use crate::discovery::select_tls_contacts;
 
 /// Relays that should hold the record. A malicious relay may acknowledge and drop it; with a fifth

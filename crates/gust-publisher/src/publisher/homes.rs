@@ -4,11 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use gust_log::{Advertisement, ChannelId, HOME_COUNT, RelayId, SAVED_DOMAIN_COUNT};
+use gust_log::{Advertisement, ChannelId, HOME_COUNT, RelayId, SAVED_DOMAIN_COUNT, count_domains};
 use gust_wire::{ConnectionId, Contact, IngestMessage, Instant, Outbox, TokenBucket};
 use smallvec::SmallVec;
 
-use crate::directory::count_domains;
 use crate::discovery::REQUEST_TIMEOUT;
 
 /// Most accepted links. Each costs one header per part.

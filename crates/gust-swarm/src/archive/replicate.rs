@@ -6,7 +6,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gust_log::{Advertisement, ChannelId, HOME_COUNT, Hash, RelayId, SAVED_DOMAIN_COUNT};
+use gust_log::{
+    Advertisement, ChannelId, HOME_COUNT, Hash, RelayId, SAVED_DOMAIN_COUNT, count_domains,
+};
 use gust_wire::{
     ArchiveMessage, Audit, ConnectionId, Contact, Instant, Offer, ReplicaStatus, SessionMessage,
 };
@@ -256,7 +258,9 @@ impl Archive {
         for order_length in [SHORT_ORDER_LENGTH, MAX_ORDER_LENGTH] {
             let order = self.placement.get_order(roster, channel, order_length);
             targets = choose_targets(order.iter().filter(|relay| is_available(relay)));
-            if targets.len() == HOME_COUNT && count_domains(&targets) >= SAVED_DOMAIN_COUNT {
+            if targets.len() == HOME_COUNT
+                && count_domains(targets.iter().map(|relay| relay.domain())) >= SAVED_DOMAIN_COUNT
+            {
                 break;
             }
         }
@@ -383,7 +387,9 @@ fn choose_targets<'a>(candidates: impl Iterator<Item = &'a Advertisement>) -> Ve
     let (mut targets, mut fallbacks) = (Vec::new(), Vec::new());
     for candidate in candidates {
         targets.push(candidate.clone());
-        if targets.len() - count_domains(&targets) > HOME_COUNT - SAVED_DOMAIN_COUNT {
+        if targets.len() - count_domains(targets.iter().map(|relay| relay.domain()))
+            > HOME_COUNT - SAVED_DOMAIN_COUNT
+        {
             fallbacks.extend(targets.pop());
         }
         if targets.len() == HOME_COUNT {
@@ -393,13 +399,4 @@ fn choose_targets<'a>(candidates: impl Iterator<Item = &'a Advertisement>) -> Ve
     targets.append(&mut fallbacks);
     targets.truncate(HOME_COUNT);
     targets
-}
-
-fn count_domains(relays: &[Advertisement]) -> usize {
-    let is_first_in_domain = |&index: &usize| {
-        relays[..index]
-            .iter()
-            .all(|other| other.certificate.domain != relays[index].certificate.domain)
-    };
-    (0..relays.len()).filter(is_first_in_domain).count()
 }

@@ -1,11 +1,11 @@
 //! Discovery of holders: bootstrap relays, then the homes, then further ranks and pointers.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use gust_log::{
     Advertisement, HOME_COUNT, RankKey, Rejection, RelayId, SAVED_DOMAIN_COUNT,
-    compute_storage_order,
+    compute_storage_order, count_domains,
 };
 use gust_wire::{
     ConnectionId, Contact, ControlMessage, Instant, MAX_LISTING_LENGTH, Outbox, RelayQuery,
@@ -199,16 +199,13 @@ impl Search {
             holder.claims.binary_search(&id).is_ok() && !holder.repaired_claims.contains(&id)
         });
         let voters: Vec<_> = voters.filter_map(|holder| holder.relay.as_ref()).collect();
-        let domains: BTreeSet<_> = voters
-            .iter()
-            .map(|relay| &relay.certificate.domain)
-            .collect();
+        let domain_count = count_domains(voters.iter().map(|relay| relay.domain()));
         let homes = self
             .order
             .iter()
             .take(HOME_COUNT)
             .filter(|home| voters.iter().any(|voter| voter.id() == home.id()));
-        (domains.len(), homes.count())
+        (domain_count, homes.count())
     }
 
     /// Returns the lowest claimed sequence from `sequence` on.

@@ -5,13 +5,14 @@ mod offers;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gust_log::{ChannelId, Link, Part, Rejection, SAVED_DOMAIN_COUNT, Signed, StorageReceipt};
+use gust_log::{
+    ChannelId, Link, Part, Rejection, SAVED_DOMAIN_COUNT, Signed, StorageReceipt, count_domains,
+};
 use gust_wire::Instant;
 
 use self::offers::Offer;
 use super::homes::{Home, Homes};
 use super::output::Output;
-use crate::directory::count_domains;
 use crate::{
     AbandonReason, DiskRequest, PublisherEvent, PublisherWarning, Receipt, SpooledSegment,
 };

@@ -2,11 +2,10 @@
 
 use std::time::Duration;
 
-use gust_log::{HOME_COUNT, SAVED_DOMAIN_COUNT};
+use gust_log::{HOME_COUNT, SAVED_DOMAIN_COUNT, count_domains};
 use gust_wire::{ArchiveMessage, ConnectionId, Instant, Priority};
 
 use super::{Segment, Spool};
-use crate::directory::count_domains;
 use crate::publisher::homes::{Home, Homes};
 use crate::publisher::output::Output;
 use crate::{AbandonReason, DiskRequest, DiskResponse};
