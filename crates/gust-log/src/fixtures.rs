@@ -3,8 +3,8 @@
 use std::ops::RangeInclusive;
 
 use crate::{
-    Advertisement, BroadcastId, Delegation, Hash, LogWriter, Part, PartDraft, PartFlags, Payload,
-    RelayAdvertisement, RelayCertificate, SecretKey, SessionKey, Signed,
+    Advertisement, BroadcastId, Hash, LogWriter, Part, PartDraft, PartFlags, Payload,
+    RelayAdvertisement, RelayCertificate, SecretKey, SessionKey, Signed, delegate_key,
 };
 
 /// Derives a key from `label` and `index`.
@@ -19,18 +19,7 @@ pub fn create_session_key(
     sequences: RangeInclusive<u64>,
 ) -> SessionKey {
     let secret_key = derive_key(&identity.public_key().to_string(), serial);
-    let delegation = Delegation {
-        channel: identity.public_key().into(),
-        session_key: secret_key.public_key(),
-        serial,
-        first_sequence: *sequences.start(),
-        last_sequence: *sequences.end(),
-        revocation_floor: 0,
-    };
-    SessionKey {
-        secret_key,
-        delegation: Signed::sign(delegation, identity),
-    }
+    delegate_key(identity, secret_key, sequences, serial, 0)
 }
 
 /// Signs a broadcast of five short parts per sequence, with a keyframe at each part 0. Different

@@ -18,6 +18,7 @@ mod notice;
 mod part;
 mod placement;
 mod rejection;
+mod session_key;
 mod signed;
 mod verifier;
 mod writer;
@@ -43,9 +44,10 @@ pub use placement::{
     compute_storage_order, count_domains,
 };
 pub use rejection::Rejection;
+pub use session_key::{SessionKey, delegate_key};
 pub use signed::{FORMAT_VERSION, Record, Signed};
 pub use verifier::{ChannelVerifier, VerifiedHeader, VerifiedPart};
-pub use writer::{LogWriter, PartDraft, SessionKey};
+pub use writer::{LogWriter, PartDraft};
 
 /// Largest wall-clock error that key expiry tolerates, in seconds.
 pub const CLOCK_TOLERANCE_SECONDS: u64 = 60;

@@ -1,32 +1,10 @@
 //! Signing of a hash-chained broadcast.
 
-use serde::{Deserialize, Serialize};
-
 use crate::rejection::ensure;
 use crate::{
-    BroadcastId, Delegated, Delegation, Link, MAX_INIT_LENGTH, Part, PartFlags, PartHeader,
-    Payload, Position, Rejection, SecretKey, SessionRecord, Signed,
+    BroadcastId, Link, MAX_INIT_LENGTH, Part, PartFlags, PartHeader, Payload, Position, Rejection,
+    SessionKey, SessionRecord, Signed,
 };
-
-/// A session key with its delegation.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct SessionKey {
-    /// The private key.
-    pub secret_key: SecretKey,
-    /// The delegation that authorizes it.
-    pub delegation: Signed<Delegation>,
-}
-
-impl SessionKey {
-    /// Signs `content` and attaches the delegation.
-    pub fn sign_record<T: SessionRecord>(&self, content: T) -> Delegated<T> {
-        Delegated {
-            record: Signed::sign(content, &self.secret_key),
-            delegation: self.delegation.clone(),
-        }
-    }
-}
 
 /// The input for one part.
 #[derive(Clone, Debug, Default)]

@@ -1,34 +1,10 @@
 //! Issue and rotation of session keys.
 
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use gust_log::{Delegation, SecretKey, SessionKey, Signed};
+use gust_log::{Delegation, SecretKey, SessionKey, Signed, delegate_key};
 
 use crate::{Credentials, MAX_KEY_LIFETIME, PublishError};
-
-/// Authorizes `secret_key` to sign `sequences` of the channel of `identity`. `serial` must be at
-/// least `revocation_floor`.
-pub fn delegate_key(
-    identity: &SecretKey,
-    secret_key: SecretKey,
-    sequences: RangeInclusive<u64>,
-    serial: u64,
-    revocation_floor: u64,
-) -> SessionKey {
-    let delegation = Delegation {
-        channel: identity.public_key().into(),
-        session_key: secret_key.public_key(),
-        serial,
-        first_sequence: *sequences.start(),
-        last_sequence: *sequences.end(),
-        revocation_floor,
-    };
-    SessionKey {
-        secret_key,
-        delegation: Signed::sign(delegation, identity),
-    }
-}
 
 /// A publisher's keys. Automatic session keys exist only here, and are erased when replaced.
 #[derive(Debug)]

@@ -28,7 +28,6 @@ pub use event::{
     AbandonReason, PublishError, PublisherEvent, PublisherPhase, PublisherStatus, PublisherWarning,
     Receipt,
 };
-pub use keys::delegate_key;
 pub use publisher::Publisher;
 pub use raid::RaidSender;
 pub use submit::{SubmitError, SubmitProgress, Submitter};

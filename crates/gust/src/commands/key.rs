@@ -5,10 +5,12 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::ensure;
 use clap::{Args, Subcommand};
-use gust_log::{CLOCK_TOLERANCE_SECONDS, ChannelId, ControlRecord, Revocation, SecretKey, Signed};
+use gust_log::{
+    CLOCK_TOLERANCE_SECONDS, ChannelId, ControlRecord, Revocation, SecretKey, Signed, delegate_key,
+};
 use gust_net::client::{get_channel_directory, query_status};
 use gust_net::files::{TomlFile, generate_secret_key};
-use gust_publisher::{MAX_KEY_LIFETIME, delegate_key};
+use gust_publisher::MAX_KEY_LIFETIME;
 use gust_viewer::{ChannelStatus, ViewerConfig};
 use gust_wire::Network;
 use serde::{Deserialize, Serialize};

@@ -2,11 +2,11 @@
 
 use anyhow::{Context, ensure};
 use clap::Args;
-use gust_log::{RaidNotice, SessionKey, VerifiedHeader};
+use gust_log::{RaidNotice, SessionKey, VerifiedHeader, delegate_key};
 use gust_net::DriverOptions;
 use gust_net::client::{query_status, send_raid_notice};
 use gust_net::files::generate_secret_key;
-use gust_publisher::{Credentials, PublishError, delegate_key};
+use gust_publisher::{Credentials, PublishError};
 use gust_viewer::{ChannelState, ViewerConfig};
 
 use crate::credentials::CredentialOptions;
