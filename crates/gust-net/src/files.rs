@@ -14,6 +14,8 @@ use gust_wire::{NETWORK_FILE_VERSION, Network};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::random::generate_seed;
+
 /// Largest file that is read. A network file that lists 6,000 relays takes 600 KB.
 const MAX_FILE_LENGTH: u64 = 4 << 20;
 
@@ -204,7 +206,5 @@ impl TomlFile for Signed<RelayCertificate> {
 
 /// Generates a key from the operating system's random source.
 pub fn generate_secret_key() -> io::Result<SecretKey> {
-    let mut seed = [0; 32];
-    getrandom::fill(&mut seed).map_err(io::Error::other)?;
-    Ok(SecretKey::from_seed(seed))
+    generate_seed().map(SecretKey::from_seed)
 }

@@ -7,6 +7,7 @@ pub mod client;
 mod clock;
 mod driver;
 pub mod files;
+mod random;
 pub mod relay;
 pub mod server;
 mod transport;

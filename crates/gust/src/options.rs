@@ -2,12 +2,12 @@
 
 use std::path::PathBuf;
 use std::str::FromStr;
-use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::Context;
 use clap::Args;
 use gust_log::ChannelId;
 use gust_net::files::TomlFile;
+use gust_net::{Clock, SystemClock};
 use gust_wire::{LinkError, Network, ShareLink, Transport};
 
 use crate::exit::UsageError;
@@ -133,8 +133,5 @@ pub fn get_state_home() -> anyhow::Result<PathBuf> {
 
 /// Returns the wall clock in Unix milliseconds.
 pub fn get_unix_ms() -> u64 {
-    SystemTime::now()
-        .duration_since(UNIX_EPOCH)
-        .unwrap_or_default()
-        .as_millis() as u64
+    SystemClock.now().unix_ms
 }

@@ -8,6 +8,7 @@ use gust_viewer::fetch::{FetchConfig, FetchItem, Fetcher};
 use gust_wire::{ArchiveMessage, Command, Input, Instant, Message, Node, Now};
 use tokio::task::JoinHandle;
 
+use crate::random::generate_short_seed;
 use crate::{ConnectionFailure, Driver, DriverOptions};
 
 /// Batches of input being verified at once. Reading pauses at this limit.
@@ -48,7 +49,7 @@ struct DeferredInput {
 impl Fetch {
     /// Starts a fetch. Fails only if the system's random source does.
     pub fn start(config: FetchConfig, options: DriverOptions) -> io::Result<Self> {
-        let seed = getrandom::u64().map_err(io::Error::other)?;
+        let seed = generate_short_seed()?;
         Ok(Self {
             verifier: ChannelVerifier::new(config.channel),
             batches: VecDeque::new(),

@@ -1,6 +1,6 @@
 //! The asynchronous client library. `docs/client-library.md` introduces it.
 
-pub mod fetch;
+mod fetch;
 mod publish;
 mod state_directory;
 mod submit;
@@ -11,9 +11,3 @@ pub use publish::Publication;
 pub use state_directory::{OpenError, get_channel_directory};
 pub use submit::{DeliveryError, query_network_time, send_raid_notice, submit_record};
 pub use watch::{StatusError, Watcher, query_status};
-
-fn generate_seed() -> std::io::Result<[u8; 32]> {
-    let mut seed = [0; 32];
-    getrandom::fill(&mut seed).map_err(std::io::Error::other)?;
-    Ok(seed)
-}

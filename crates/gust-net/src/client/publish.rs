@@ -9,8 +9,8 @@ use gust_publisher::{
 use gust_wire::Now;
 use tokio::sync::mpsc;
 
-use super::generate_seed;
 use super::state_directory::{OpenError, StateDirectory};
+use crate::random::generate_seed;
 use crate::{ConnectionFailure, Driver, DriverOptions};
 
 /// Disk requests outstanding before input is paused: at most 256 MiB of parts.

@@ -7,7 +7,7 @@ use gust_log::{ChannelId, ControlRecord, Delegated, RaidNotice};
 use gust_publisher::{ClockQuery, RaidSender, SubmitError, SubmitProgress, Submitter};
 use gust_wire::{Network, Node};
 
-use super::generate_seed;
+use crate::random::generate_short_seed;
 use crate::{Driver, DriverOptions};
 
 /// Time in which some relay must answer.
@@ -106,8 +106,4 @@ fn explain_unreachable(driver: &Driver<impl Node>) -> DeliveryError {
             .last_failure()
             .map_or("a timeout".into(), ToString::to_string),
     )
-}
-
-fn generate_short_seed() -> io::Result<u64> {
-    Ok(u64::from_le_bytes(generate_seed()?.as_chunks().0[0]))
 }

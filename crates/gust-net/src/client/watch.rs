@@ -8,7 +8,7 @@ use gust_viewer::{
     ViewerWarning,
 };
 
-use super::generate_seed;
+use crate::random::generate_seed;
 use crate::{ConnectionFailure, Driver, DriverOptions};
 
 /// Watches one channel at a time, and yields its verified parts in order.

@@ -30,6 +30,7 @@ pub use identity::RelayIdentity;
 pub use init::initialize_relay;
 
 use crate::files::FileError;
+use crate::random::generate_short_seed;
 use crate::server::{Listener, Server, ServerOptions};
 use crate::transport::socket::bind_listener;
 
@@ -320,9 +321,7 @@ fn build_settings(
         browser_url: addresses.browser_url.clone(),
     };
     let advertisement = Signed::sign(advertisement, &key);
-    let seed = getrandom::u64()
-        .map_err(io::Error::other)
-        .map_err(RelayError::wrap_io("cannot generate a seed"))?;
+    let seed = generate_short_seed().map_err(RelayError::wrap_io("cannot generate a seed"))?;
     let mut settings = RelaySettings::new(key, advertisement, network, seed);
     settings.bandwidth_mbit = config
         .limits
