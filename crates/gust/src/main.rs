@@ -1,5 +1,6 @@
 //! The `gust` command.
 
+mod authority;
 mod commands;
 mod credentials;
 mod events;

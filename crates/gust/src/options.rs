@@ -2,13 +2,16 @@
 
 use std::path::PathBuf;
 use std::str::FromStr;
+use std::time::Duration;
 
 use anyhow::Context;
 use clap::Args;
 use gust_log::ChannelId;
 use gust_net::files::TomlFile;
 use gust_net::{Clock, SystemClock};
-use gust_wire::{LinkError, Network, ShareLink, Transport};
+use gust_publisher::MAX_KEY_LIFETIME;
+use gust_viewer::ViewerConfig;
+use gust_wire::{Contact, LinkError, Network, ShareLink, Transport};
 
 use crate::exit::UsageError;
 
@@ -55,6 +58,34 @@ impl ChannelOptions {
                 channel: *channel,
                 network: self.network.read_network()?,
             }),
+        }
+    }
+}
+
+/// The channel, and the relays through which it is reached.
+#[derive(Args, Debug)]
+pub struct ViewerOptions {
+    #[command(flatten)]
+    pub channel: ChannelOptions,
+    /// Contact no other relay
+    #[arg(long, value_name = "ADDRESS")]
+    pub only_relay: Option<Contact>,
+}
+
+impl ViewerOptions {
+    /// Returns the link and the viewer settings that the options select.
+    pub fn resolve_config(&self) -> anyhow::Result<(ShareLink, ViewerConfig)> {
+        let link = self.channel.resolve_link()?;
+        let config = ViewerConfig::new(&link.network);
+        match &self.only_relay {
+            None => Ok((link, config)),
+            Some(relay) if relay.transport() == Transport::Tls => {
+                Ok((link, config.with_only_relay(relay.clone())))
+            }
+            Some(relay) => Err(UsageError(format!(
+                "--only-relay expects HOST:PORT, not the browser URL {relay}"
+            ))
+            .into()),
         }
     }
 }
@@ -134,4 +165,14 @@ pub fn get_state_home() -> anyhow::Result<PathBuf> {
 /// Returns the wall clock in Unix milliseconds.
 pub fn get_unix_ms() -> u64 {
     SystemClock.now().unix_ms
+}
+
+/// Parses a duration between 1 s and 24 h.
+pub fn parse_key_lifetime(text: &str) -> anyhow::Result<Duration> {
+    let lifetime = humantime::parse_duration(text)?;
+    anyhow::ensure!(
+        (Duration::from_secs(1)..=MAX_KEY_LIFETIME).contains(&lifetime),
+        "a key lasts between 1s and 24h"
+    );
+    Ok(lifetime)
 }

@@ -10,7 +10,6 @@ use gust_log::{
 };
 use gust_net::client::{get_channel_directory, query_status};
 use gust_net::files::{TomlFile, generate_secret_key};
-use gust_publisher::MAX_KEY_LIFETIME;
 use gust_viewer::{ChannelStatus, ViewerConfig};
 use gust_wire::Network;
 use serde::{Deserialize, Serialize};
@@ -18,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::credentials::{
     IdentityOption, create_identity_file, read_session_key, write_session_key,
 };
-use crate::options::{NetworkOption, get_state_home, get_unix_ms};
+use crate::options::{NetworkOption, get_state_home, get_unix_ms, parse_key_lifetime};
 
 #[derive(Subcommand)]
 pub enum KeyCommand {
@@ -84,16 +83,6 @@ pub async fn run_command(command: KeyCommand) -> anyhow::Result<()> {
         KeyCommand::Delegate(args) => run_delegate(args),
         KeyCommand::Revoke(args) => run_revoke(args).await,
     }
-}
-
-/// Parses a duration between 1 s and 24 h.
-pub fn parse_key_lifetime(text: &str) -> anyhow::Result<Duration> {
-    let lifetime = humantime::parse_duration(text)?;
-    ensure!(
-        (Duration::from_secs(1)..=MAX_KEY_LIFETIME).contains(&lifetime),
-        "a key lasts between 1s and 24h"
-    );
-    Ok(lifetime)
 }
 
 fn run_delegate(args: DelegateArgs) -> anyhow::Result<()> {

@@ -5,16 +5,14 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
-use gust_log::{
-    ChannelGrant, ChannelId, ControlRecord, Denial, Hash, PublicKey, RelayCertificate, RelayId,
-    SecretKey, Signed,
-};
-use gust_net::files::{TomlFile, generate_secret_key};
+use gust_log::{ChannelId, ControlRecord, PublicKey, RelayCertificate, RelayId, Signed};
+use gust_net::files::TomlFile;
 use gust_wire::{Admission, Contact, Network};
 use serde::{Deserialize, Serialize};
 
+use crate::authority::Authority;
 use crate::exit::UsageError;
-use crate::options::{NetworkOption, get_unix_ms, resolve_config_path};
+use crate::options::{NetworkOption, resolve_config_path};
 
 const AUTHORITY_FILE_NAME: &str = "authority.key";
 
@@ -100,18 +98,6 @@ struct AuthorityOption {
     authority: Option<PathBuf>,
 }
 
-/// A network authority's private key.
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Authority {
-    secret_key: SecretKey,
-}
-
-impl TomlFile for Authority {
-    const FORMAT: &'static str = "gust-authority-key";
-    const IS_SECRET: bool = true;
-}
-
 #[derive(Serialize, Deserialize)]
 struct RecordFile(ControlRecord);
 
@@ -157,33 +143,13 @@ pub async fn run_network(command: NetworkCommand) -> anyhow::Result<()> {
         }
         NetworkCommand::Certify(options) => certify_relay(options),
         NetworkCommand::Grant { channel, issue } => {
-            issue_record(issue, |key| {
-                ControlRecord::Grant(Signed::sign(
-                    ChannelGrant {
-                        authority: key.public_key(),
-                        channel,
-                    },
-                    key,
-                ))
-            })
-            .await
+            issue_record(issue, |authority| authority.sign_grant(channel)).await
         }
         NetworkCommand::Deny {
             subject,
             undo,
             issue,
-        } => {
-            issue_record(issue, |key| {
-                let denial = Denial {
-                    authority: key.public_key(),
-                    subject,
-                    serial: get_unix_ms(),
-                    is_denied: !undo,
-                };
-                ControlRecord::Denial(Signed::sign(denial, key))
-            })
-            .await
-        }
+        } => issue_record(issue, |authority| authority.sign_denial(subject, !undo)).await,
         NetworkCommand::Submit { file, network } => {
             send_record(RecordFile::read_file(&file)?.0, &network).await
         }
@@ -218,9 +184,9 @@ fn certify_relay(options: CertifyOptions) -> anyhow::Result<()> {
 
 async fn issue_record(
     options: IssueOptions,
-    sign_record: impl FnOnce(&SecretKey) -> ControlRecord,
+    sign_record: impl FnOnce(&Authority) -> ControlRecord,
 ) -> anyhow::Result<()> {
-    let record = sign_record(&options.authority.read_authority()?.secret_key);
+    let record = sign_record(&options.authority.read_authority()?);
     match options.output {
         Some(path) => Ok(RecordFile(record).create_file(&path)?),
         None => send_record(record, &options.network).await,
@@ -250,42 +216,5 @@ impl AuthorityOption {
             AUTHORITY_FILE_NAME,
             "--authority FILE",
         )?)?)
-    }
-}
-
-impl Authority {
-    /// Generates a new authority key.
-    pub fn generate() -> std::io::Result<Self> {
-        generate_secret_key().map(|secret_key| Self { secret_key })
-    }
-
-    /// Returns the key that `network.toml` lists.
-    pub fn public_key(&self) -> PublicKey {
-        self.secret_key.public_key()
-    }
-
-    /// Signs a certificate. The rank salt is a keyed hash of the relay ID, so it is unpredictable
-    /// to the operator and the same at every renewal, with no state to keep.
-    pub fn sign_certificate(
-        &self,
-        relay: RelayId,
-        domain: &str,
-        weight_mbit: u32,
-        lifetime: Duration,
-    ) -> Signed<RelayCertificate> {
-        let hash =
-            Hash::compute(&[&b"gust/rank-salt"[..], &self.secret_key.to_seed(), &relay.0].concat());
-        let certificate = RelayCertificate {
-            authority: self.public_key(),
-            relay,
-            domain: domain.into(),
-            weight_mbit,
-            // TOML integers are signed.
-            rank_salt: u64::from_le_bytes(hash.0.as_chunks::<8>().0[0]) >> 1,
-            expires_at_seconds: (get_unix_ms() / 1000)
-                .saturating_add(lifetime.as_secs())
-                .min(gust_log::MAX_SEQUENCE),
-        };
-        Signed::sign(certificate, &self.secret_key)
     }
 }

@@ -7,7 +7,7 @@ use clap::Args;
 use gust_net::client::query_status;
 use serde_json::json;
 
-use super::watch::ViewerOptions;
+use crate::options::ViewerOptions;
 
 #[derive(Args, Debug)]
 pub struct StatusArgs {

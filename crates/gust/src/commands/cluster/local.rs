@@ -16,7 +16,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::process::Child;
 
-use crate::commands::network::Authority;
+use crate::authority::Authority;
 use crate::listener::reserve_port;
 use crate::process::create_child_command;
 

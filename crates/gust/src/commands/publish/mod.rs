@@ -20,10 +20,9 @@ use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use self::report::Reporter;
 use self::source::Source;
-use super::key::parse_key_lifetime;
 use crate::credentials::CredentialOptions;
 use crate::events::EventWriter;
-use crate::options::{NetworkOption, create_share_link, get_state_home};
+use crate::options::{NetworkOption, create_share_link, get_state_home, parse_key_lifetime};
 use crate::shutdown::ShutdownSignal;
 
 /// Time in which a first home must accept the channel.

@@ -11,15 +11,13 @@ use anyhow::Context;
 use clap::Args;
 use gust_log::MAX_SEQUENCE;
 use gust_net::client::Watcher;
-use gust_viewer::{StartAt, ViewerConfig, ViewerEvent, ViewerState};
-use gust_wire::{Contact, ShareLink, Transport};
+use gust_viewer::{StartAt, ViewerEvent, ViewerState};
 
 use self::hls::HlsOutput;
 use self::output::{Output, WriteOutcome};
 use self::report::Reporter;
-use crate::exit::UsageError;
 use crate::listener::EPHEMERAL_ADDRESS;
-use crate::options::ChannelOptions;
+use crate::options::ViewerOptions;
 use crate::shutdown::ShutdownSignal;
 
 #[derive(Args, Debug)]
@@ -46,33 +44,6 @@ pub struct WatchArgs {
     #[arg(long, value_name = "ADDRESS", num_args = 0..=1, default_missing_value = EPHEMERAL_ADDRESS)]
     #[arg(conflicts_with_all = ["output", "events", "from", "ignore_raids", "hls"])]
     web: Option<String>,
-}
-
-/// The channel, and the relays through which it is reached.
-#[derive(Args, Debug)]
-pub struct ViewerOptions {
-    #[command(flatten)]
-    channel: ChannelOptions,
-    /// Contact no other relay
-    #[arg(long, value_name = "ADDRESS")]
-    only_relay: Option<Contact>,
-}
-
-impl ViewerOptions {
-    pub fn resolve_config(&self) -> anyhow::Result<(ShareLink, ViewerConfig)> {
-        let link = self.channel.resolve_link()?;
-        let config = ViewerConfig::new(&link.network);
-        match &self.only_relay {
-            None => Ok((link, config)),
-            Some(relay) if relay.transport() == Transport::Tls => {
-                Ok((link, config.with_only_relay(relay.clone())))
-            }
-            Some(relay) => Err(UsageError(format!(
-                "--only-relay expects HOST:PORT, not the browser URL {relay}"
-            ))
-            .into()),
-        }
-    }
 }
 
 pub async fn run_watch(args: WatchArgs) -> anyhow::Result<()> {

@@ -1,0 +1,81 @@
+//! A network authority's key, and the records that it signs.
+
+use std::time::Duration;
+
+use gust_log::{
+    ChannelGrant, ChannelId, ControlRecord, Denial, Hash, PublicKey, RelayCertificate, RelayId,
+    SecretKey, Signed,
+};
+use gust_net::files::{TomlFile, generate_secret_key};
+use serde::{Deserialize, Serialize};
+
+use crate::options::get_unix_ms;
+
+/// A network authority's private key.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Authority {
+    secret_key: SecretKey,
+}
+
+impl TomlFile for Authority {
+    const FORMAT: &'static str = "gust-authority-key";
+    const IS_SECRET: bool = true;
+}
+
+impl Authority {
+    /// Generates a new authority key.
+    pub fn generate() -> std::io::Result<Self> {
+        generate_secret_key().map(|secret_key| Self { secret_key })
+    }
+
+    /// Returns the key that `network.toml` lists.
+    pub fn public_key(&self) -> PublicKey {
+        self.secret_key.public_key()
+    }
+
+    /// Signs a certificate. The rank salt is a keyed hash of the relay ID, so it is unpredictable
+    /// to the operator and the same at every renewal, with no state to keep.
+    pub fn sign_certificate(
+        &self,
+        relay: RelayId,
+        domain: &str,
+        weight_mbit: u32,
+        lifetime: Duration,
+    ) -> Signed<RelayCertificate> {
+        let hash =
+            Hash::compute(&[&b"gust/rank-salt"[..], &self.secret_key.to_seed(), &relay.0].concat());
+        let certificate = RelayCertificate {
+            authority: self.public_key(),
+            relay,
+            domain: domain.into(),
+            weight_mbit,
+            // TOML integers are signed.
+            rank_salt: u64::from_le_bytes(hash.0.as_chunks::<8>().0[0]) >> 1,
+            expires_at_seconds: (get_unix_ms() / 1000)
+                .saturating_add(lifetime.as_secs())
+                .min(gust_log::MAX_SEQUENCE),
+        };
+        Signed::sign(certificate, &self.secret_key)
+    }
+
+    /// Signs the record that admits `channel`.
+    pub fn sign_grant(&self, channel: ChannelId) -> ControlRecord {
+        let grant = ChannelGrant {
+            authority: self.public_key(),
+            channel,
+        };
+        ControlRecord::Grant(Signed::sign(grant, &self.secret_key))
+    }
+
+    /// Signs the record that expels `subject`, or readmits it if `is_denied` is false.
+    pub fn sign_denial(&self, subject: PublicKey, is_denied: bool) -> ControlRecord {
+        let denial = Denial {
+            authority: self.public_key(),
+            subject,
+            serial: get_unix_ms(),
+            is_denied,
+        };
+        ControlRecord::Denial(Signed::sign(denial, &self.secret_key))
+    }
+}
