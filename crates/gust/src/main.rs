@@ -31,7 +31,7 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     /// Run relays, a publisher and a viewer on this machine
-    Demo(commands::demo::DemoOptions),
+    Demo(commands::demo::DemoArgs),
     /// Create, delegate and revoke a channel's keys
     #[command(subcommand)]
     Key(commands::key::KeyCommand),
@@ -79,17 +79,17 @@ async fn main() {
 
 async fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
-        Command::Key(command) => commands::key::run_command(command).await,
+        Command::Key(command) => commands::key::run_key_command(command).await,
         Command::Publish(args) => commands::publish::run_publish(args).await,
         Command::Raid(args) => commands::raid::run_raid(args).await,
         Command::Watch(args) => commands::watch::run_watch(args).await,
         Command::Status(args) => commands::status::run_status(args).await,
         Command::Fetch(args) => commands::fetch::run_fetch(args).await,
         Command::Verify(args) => commands::verify::run_verify(args).await,
-        Command::Relay(command) => commands::relay::run_command(command).await,
-        Command::Demo(options) => commands::demo::run_demo(options).await,
-        Command::Network(command) => commands::network::run_network(command).await,
-        Command::Cluster(command) => commands::cluster::run_cluster(command).await,
+        Command::Relay(command) => commands::relay::run_relay_command(command).await,
+        Command::Demo(args) => commands::demo::run_demo(args).await,
+        Command::Network(command) => commands::network::run_network_command(command).await,
+        Command::Cluster(command) => commands::cluster::run_cluster_command(command).await,
         Command::Completions { shell } => {
             clap_complete::generate(shell, &mut Cli::command(), "gust", &mut std::io::stdout());
             Ok(())

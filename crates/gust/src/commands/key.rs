@@ -71,7 +71,7 @@ impl TomlFile for SerialFile {
     const FORMAT: &'static str = "gust-key-serial";
 }
 
-pub async fn run_command(command: KeyCommand) -> anyhow::Result<()> {
+pub async fn run_key_command(command: KeyCommand) -> anyhow::Result<()> {
     match command {
         KeyCommand::Generate { output } => {
             let identity = generate_secret_key()?;

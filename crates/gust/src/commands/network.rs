@@ -32,7 +32,7 @@ pub enum NetworkCommand {
         open: bool,
     },
     /// Certify a relay and its failure domain, or renew its certificate. Works offline
-    Certify(CertifyOptions),
+    Certify(CertifyArgs),
     /// Admit a channel
     Grant {
         /// Channel ID
@@ -61,17 +61,17 @@ pub enum NetworkCommand {
 }
 
 #[derive(Args)]
-pub struct CertifyOptions {
+pub struct CertifyArgs {
     /// Relay ID, as printed by `gust relay init`
     relay: RelayId,
     /// Failure domain. Give one name to all relays that can fail together, such as one operator's
     #[arg(long)]
     domain: String,
     /// Capacity in Mbit/s. Values above 1,000 rank like 1,000
-    #[arg(long, default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(long, default_value_t = 1000, value_name = "MBIT", value_parser = clap::value_parser!(u32).range(1..))]
     weight_mbit: u32,
     /// Lifetime of the certificate
-    #[arg(long, default_value = "365d", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "365d", value_name = "DURATION", value_parser = humantime::parse_duration)]
     valid_for: Duration,
     /// Where to write the certificate
     #[arg(long, value_name = "FILE")]
@@ -105,7 +105,7 @@ impl TomlFile for RecordFile {
     const FORMAT: &'static str = "gust-control-record";
 }
 
-pub async fn run_network(command: NetworkCommand) -> anyhow::Result<()> {
+pub async fn run_network_command(command: NetworkCommand) -> anyhow::Result<()> {
     match command {
         NetworkCommand::Init {
             directory,
@@ -141,7 +141,7 @@ pub async fn run_network(command: NetworkCommand) -> anyhow::Result<()> {
             );
             Ok(())
         }
-        NetworkCommand::Certify(options) => certify_relay(options),
+        NetworkCommand::Certify(args) => certify_relay(args),
         NetworkCommand::Grant { channel, issue } => {
             issue_record(issue, |authority| authority.sign_grant(channel)).await
         }
@@ -156,28 +156,24 @@ pub async fn run_network(command: NetworkCommand) -> anyhow::Result<()> {
     }
 }
 
-fn certify_relay(options: CertifyOptions) -> anyhow::Result<()> {
-    let authority = options.authority.read_authority()?;
+fn certify_relay(args: CertifyArgs) -> anyhow::Result<()> {
+    let authority = args.authority.read_authority()?;
     // "Acme" and "acme " must not count as two of the three domains that save a segment.
-    let domain = options.domain.trim().to_lowercase();
-    let certificate = authority.sign_certificate(
-        options.relay,
-        &domain,
-        options.weight_mbit,
-        options.valid_for,
-    );
+    let domain = args.domain.trim().to_lowercase();
+    let certificate =
+        authority.sign_certificate(args.relay, &domain, args.weight_mbit, args.valid_for);
     certificate
         .verify(&[authority.public_key()])
         .map_err(|error| UsageError(format!("invalid --domain: {error}")))?;
     // A renewal replaces the old certificate. Any other file, such as a key, is never overwritten.
-    match Signed::<RelayCertificate>::read_file(&options.output) {
-        Ok(_) => certificate.write_file(&options.output)?,
-        Err(_) => certificate.create_file(&options.output)?,
+    match Signed::<RelayCertificate>::read_file(&args.output) {
+        Ok(_) => certificate.write_file(&args.output)?,
+        Err(_) => certificate.create_file(&args.output)?,
     }
     eprintln!(
         "Certified relay {} in domain {domain:?}. Send {} to its operator.",
-        options.relay,
-        options.output.display()
+        args.relay,
+        args.output.display()
     );
     Ok(())
 }

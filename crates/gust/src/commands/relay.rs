@@ -53,7 +53,7 @@ pub struct InitOptions {
     data_directory: Option<PathBuf>,
 }
 
-pub async fn run_command(command: RelayCommand) -> anyhow::Result<()> {
+pub async fn run_relay_command(command: RelayCommand) -> anyhow::Result<()> {
     match command {
         RelayCommand::Init(options) => create_relay_files(options),
         RelayCommand::Run(file) => run_relay(&RelayConfig::load(&file.config)?).await,

@@ -12,16 +12,16 @@ pub use local::LocalCluster;
 #[derive(Subcommand)]
 pub enum ClusterCommand {
     /// Start relays on loopback, and stop them on SIGINT or SIGTERM
-    Up(UpOptions),
+    Up(UpArgs),
 }
 
 #[derive(Args)]
-pub struct UpOptions {
+pub struct UpArgs {
     /// Number of relay processes
-    #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u16).range(1..=1000))]
+    #[arg(long, default_value_t = 6, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=1000))]
     relays: u16,
     /// Number of failure domains
-    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..))]
+    #[arg(long, default_value_t = 3, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..))]
     domains: u16,
     /// Where to write network.toml, cluster.json and each relay's files. Keys and saved segments
     /// from an earlier run are kept
@@ -29,18 +29,15 @@ pub struct UpOptions {
     directory: PathBuf,
 }
 
-pub async fn run_cluster(ClusterCommand::Up(options): ClusterCommand) -> anyhow::Result<()> {
+pub async fn run_cluster_command(ClusterCommand::Up(args): ClusterCommand) -> anyhow::Result<()> {
     let mut shutdown = ShutdownSignal::new()?;
-    let mut cluster = LocalCluster::spawn(
-        &options.directory,
-        options.relays.into(),
-        options.domains.into(),
-    )?;
+    let mut cluster =
+        LocalCluster::spawn(&args.directory, args.relays.into(), args.domains.into())?;
     let serve_cluster = async {
         cluster.wait_until_ready().await?;
         eprintln!(
             "{} relays are ready. Use --network {}",
-            options.relays,
+            args.relays,
             cluster.network_path().display()
         );
         cluster.reap_relays().await

@@ -33,13 +33,13 @@ const UNATTENDED_DURATION: Duration = Duration::from_secs(20);
 const END_TIMEOUT: Duration = Duration::from_secs(15);
 
 #[derive(Args)]
-pub struct DemoOptions {
+pub struct DemoArgs {
     /// How long to stream [default: until Ctrl-C in a terminal, otherwise 20s]
     #[arg(long, value_parser = humantime::parse_duration)]
     duration: Option<Duration>,
 }
 
-pub async fn run_demo(options: DemoOptions) -> anyhow::Result<()> {
+pub async fn run_demo(args: DemoArgs) -> anyhow::Result<()> {
     let default_duration = if std::io::stderr().is_terminal() {
         Duration::MAX
     } else {
@@ -52,7 +52,7 @@ pub async fn run_demo(options: DemoOptions) -> anyhow::Result<()> {
     let result = run_broadcast(
         &mut cluster,
         directory.path(),
-        options.duration.unwrap_or(default_duration),
+        args.duration.unwrap_or(default_duration),
         &mut shutdown,
     )
     .await;
