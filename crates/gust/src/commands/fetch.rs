@@ -8,16 +8,14 @@ use anyhow::{Context, anyhow, bail};
 use clap::Args;
 use gust_log::{ChannelControl, MAX_SEQUENCE, VerifiedPart};
 use gust_net::client::Fetch;
-use gust_viewer::ViewerConfig;
 use gust_viewer::fetch::{
     FetchConfig, FetchItem, FetchedSegment, MissingRange, MissingReason, RecordingWriter,
 };
-use gust_wire::Contact;
 use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
 use tokio::sync::mpsc;
 
 use crate::exit::{UsageError, VerificationError};
-use crate::options::ChannelOptions;
+use crate::options::ViewerOptions;
 use crate::shutdown::ShutdownSignal;
 use crate::staged_output::StagedOutput;
 
@@ -27,7 +25,7 @@ const WRITE_QUEUE_LENGTH: usize = 16;
 #[derive(Args, Debug)]
 pub struct FetchArgs {
     #[command(flatten)]
-    channel: ChannelOptions,
+    viewer: ViewerOptions,
     /// First sequence. A sequence is the Unix time of a segment, in seconds
     #[arg(long, value_name = "SEQUENCE", value_parser = clap::value_parser!(u64).range(..=MAX_SEQUENCE))]
     from: u64,
@@ -37,10 +35,7 @@ pub struct FetchArgs {
     /// Recording to write, or - for standard output. A failed fetch leaves it unchanged
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
-    /// Contact no other relay. It forwards requests for segments that it does not hold
-    #[arg(long, value_name = "ADDRESS")]
-    only_relay: Option<Contact>,
-    /// Accept only segments on the disk of --only-relay
+    /// Accept only segments on the disk of --only-relay, which otherwise forwards requests for the rest
     #[arg(long, requires = "only_relay")]
     no_proxy: bool,
     /// Where the channel forked, take the branch that the fewest domains saved instead of the most
@@ -64,11 +59,7 @@ pub async fn run_fetch(args: FetchArgs) -> anyhow::Result<()> {
             args.from, args.to
         )));
     }
-    let link = args.channel.resolve_link()?;
-    let config = args.only_relay.into_iter().fold(
-        ViewerConfig::new(&link.network),
-        ViewerConfig::with_only_relay,
-    );
+    let (link, config) = args.viewer.resolve_config()?;
     let mut fetch = Fetch::start(
         FetchConfig {
             prefers_rival: args.rival,
