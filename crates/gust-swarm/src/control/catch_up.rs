@@ -5,10 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gust_log::{ChannelId, SAVED_DOMAIN_COUNT};
-use gust_wire::{ConnectionId, Instant};
+use gust_wire::{ConnectionId, ControlMessage, Instant, Now, Outbox};
 
 use super::overlay::Overlay;
+use super::{ControlEvent, ControlPlane};
 
+/// A tick that is this late means that the process was paused and may have missed records.
+const PAUSE_THRESHOLD: Duration = Duration::from_secs(1);
 /// Wait for the remaining neighbours once three domains have answered. A relay that withholds
 /// records answers first, so the first answers alone never suffice.
 const SHORT_GRACE: Duration = Duration::from_secs(1);
@@ -20,7 +23,7 @@ const MAX_PROGRESS_EXTENSION: Duration = Duration::from_secs(60);
 /// time, which exceeds a dial timeout.
 const ISOLATION_TIMEOUT: Duration = Duration::from_millis(2500);
 /// Most channels fetched ahead of the whole set. Further ones wait for it.
-pub(super) const MAX_REQUESTED_CHANNELS: usize = 4096;
+const MAX_REQUESTED_CHANNELS: usize = 4096;
 
 /// The state of an unsynchronized relay.
 #[derive(Debug)]
@@ -40,6 +43,103 @@ pub(super) struct Quorum {
     domains: BTreeSet<Arc<str>>,
     has_synchronized_peer: bool,
     grace_started_at: Option<Instant>,
+}
+
+impl ControlPlane {
+    /// Returns whether the relay has caught up since it last started or resumed.
+    pub fn is_synchronized(&self, now: Now) -> bool {
+        self.catch_up.is_none() && !self.was_paused(now)
+    }
+
+    /// Returns whether the relay has caught up on `channel`.
+    pub fn is_channel_synchronized(&self, now: Now, channel: ChannelId) -> bool {
+        self.catch_up
+            .as_ref()
+            .is_none_or(|catch_up| catch_up.synchronized_channels.contains(&channel))
+            && !self.was_paused(now)
+    }
+
+    /// Fetches the records of `channel` ahead of the rest, if the relay is catching up.
+    pub fn request_channel(&mut self, now: Now, outbox: &mut Outbox, channel: ChannelId) {
+        self.detect_pause(now, outbox);
+        if let Some(catch_up) = &mut self.catch_up
+            && catch_up.requested_channels.len() + catch_up.synchronized_channels.len()
+                < MAX_REQUESTED_CHANNELS
+            && !catch_up.synchronized_channels.contains(&channel)
+            && !catch_up.requested_channels.contains_key(&channel)
+        {
+            catch_up
+                .requested_channels
+                .insert(channel, Quorum::default());
+            self.broadcast_message(outbox, ControlMessage::GetChannel(channel));
+        }
+    }
+
+    fn was_paused(&self, now: Now) -> bool {
+        now.instant >= self.next_tick_at + PAUSE_THRESHOLD
+    }
+
+    pub(super) fn detect_pause(&mut self, now: Now, outbox: &mut Outbox) {
+        if self.was_paused(now) {
+            self.next_tick_at = now.instant;
+            // The neighbours were not silent: their messages are still in the socket buffers.
+            for link in self.overlay.links.values_mut() {
+                link.last_heard_at = now.instant;
+            }
+            self.begin_catch_up(now, outbox);
+        }
+    }
+
+    /// Only answers to queries sent from now on count, since buffered ones may predate a record.
+    pub(super) fn begin_catch_up(&mut self, now: Now, outbox: &mut Outbox) {
+        let was_isolated = std::mem::take(&mut self.is_isolated)
+            || self
+                .catch_up
+                .as_ref()
+                .is_some_and(|catch_up| catch_up.was_isolated);
+        self.catch_up = Some(CatchUp::new(now.instant, was_isolated));
+        self.overlay.reset_backoff();
+        for connection in self.overlay.established_connections().collect::<Vec<_>>() {
+            self.begin_reconciliation(now, outbox, connection);
+        }
+        self.update_catch_up(now, outbox);
+    }
+
+    /// Dials first, so that the quorum waits for neighbours that a grown roster has revealed.
+    pub(super) fn update_catch_up(&mut self, now: Now, outbox: &mut Outbox) {
+        self.overlay.maintain_links(
+            now.instant,
+            outbox,
+            &self.advertisement,
+            self.records.roster(),
+        );
+        let Some(catch_up) = &self.catch_up else {
+            return;
+        };
+        self.is_isolated = catch_up.is_still_isolated(now.instant, &self.overlay);
+        if self.is_isolated
+            || self.is_only_relay()
+            || catch_up.whole_set.is_reached(now.instant, &self.overlay)
+        {
+            self.catch_up = None;
+            self.events.push_back(ControlEvent::Synchronized);
+        } else {
+            self.complete_channels(now);
+        }
+    }
+
+    pub(super) fn complete_channels(&mut self, now: Now) {
+        let Some(catch_up) = &mut self.catch_up else {
+            return;
+        };
+        for (channel, _) in catch_up.requested_channels.extract_if(.., |_, quorum| {
+            quorum.is_reached(now.instant, &self.overlay)
+        }) {
+            catch_up.synchronized_channels.insert(channel);
+            self.events
+                .push_back(ControlEvent::ChannelSynchronized(channel));
+        }
+    }
 }
 
 impl CatchUp {
