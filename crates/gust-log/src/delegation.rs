@@ -10,7 +10,7 @@ use crate::{
 };
 
 /// Most sequences in one delegation: 24 hours, plus the clock tolerance at both ends.
-pub const MAX_DELEGATION_SEQUENCES: u64 = 24 * 3600 + 2 * CLOCK_TOLERANCE_SECONDS;
+const MAX_DELEGATION_SEQUENCES: u64 = 24 * 3600 + 2 * CLOCK_TOLERANCE_SECONDS;
 
 /// Authorizes a session key to sign a range of sequences. Signed by the identity key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -25,7 +25,7 @@ mod writer;
 
 pub use conflict::{ConflictProof, PROOF_FILE_MAGIC, is_conflict};
 pub use control::{ChannelControl, ControlRecord, RecordKey, RecordKind, Revocation};
-pub use delegation::{Delegated, Delegation, MAX_DELEGATION_SEQUENCES, SessionRecord};
+pub use delegation::{Delegated, Delegation, SessionRecord};
 pub use freshness::{FreshnessStatement, MAX_PATH_LENGTH, NonceTree, PathStep, compute_root};
 pub use hash::Hash;
 pub use header::{
@@ -34,8 +34,7 @@ pub use header::{
 };
 pub use keys::{ChannelId, KeyParseError, PublicKey, RelayId, SecretKey};
 pub use membership::{
-    Advertisement, ChannelGrant, Denial, MAX_ADDRESS_LENGTH, MAX_DOMAIN_LENGTH, RelayAdvertisement,
-    RelayCertificate,
+    Advertisement, ChannelGrant, Denial, MAX_ADDRESS_LENGTH, RelayAdvertisement, RelayCertificate,
 };
 pub use notice::{RaidNotice, StorageReceipt};
 pub use part::{Part, Payload};

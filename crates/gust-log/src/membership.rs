@@ -8,7 +8,7 @@ use crate::rejection::ensure;
 use crate::{ChannelId, PublicKey, Record, Rejection, RelayId, Signed};
 
 /// Longest failure-domain name, in bytes.
-pub const MAX_DOMAIN_LENGTH: usize = 64;
+const MAX_DOMAIN_LENGTH: usize = 64;
 /// Longest address or URL, in bytes: a DNS name of 253 bytes with scheme, port and a short path.
 pub const MAX_ADDRESS_LENGTH: usize = 320;
 

@@ -6,4 +6,4 @@ mod segments;
 
 pub use control::{CONTROL_FILE_NAME, ControlStorageBackend, ControlStore, ControlStoreError};
 pub use file_system::{FileSystem, OsFileSystem, WritableFile};
-pub use segments::{SEGMENT_FORMAT_VERSION, SegmentStore, SegmentStoreError, StoreOptions};
+pub use segments::{SegmentStore, SegmentStoreError, StoreOptions};

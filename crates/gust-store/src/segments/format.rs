@@ -6,7 +6,7 @@ use gust_swarm::archive::{Location, StoredSegment};
 use gust_wire::SegmentId;
 
 /// Version of the segment, index and clock files.
-pub const SEGMENT_FORMAT_VERSION: u32 = 1;
+pub(super) const SEGMENT_FORMAT_VERSION: u32 = 1;
 /// Magic, version and checksum.
 pub(super) const FILE_HEADER_LENGTH: usize = 16;
 pub(super) const RECORD_HEADER_LENGTH: usize = 111;

@@ -15,7 +15,7 @@ use gust_swarm::archive::{DiskRequest, DiskResponse, Location, Recovered};
 
 use crate::{FileSystem, OsFileSystem};
 use directory::Directory;
-pub use format::SEGMENT_FORMAT_VERSION;
+use format::SEGMENT_FORMAT_VERSION;
 use writer::Writer;
 
 /// Enough concurrent reads of whole segments to saturate an SSD.

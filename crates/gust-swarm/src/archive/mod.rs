@@ -30,8 +30,7 @@ use crate::control::ControlPlane;
 pub use disk::{DiskError, DiskRequest, DiskResponse, Location, Recovered, StoredSegment};
 #[cfg(any(test, feature = "fixtures"))]
 pub use memory_store::MemoryStore;
-pub use settings::DEFAULT_RETENTION;
-pub use settings::{ArchiveSettings, ArchiveStats};
+pub use settings::{ArchiveSettings, ArchiveStats, DEFAULT_RETENTION};
 
 const MIB: u64 = 1 << 20;
 /// Resolution of the archive's timeouts, the shortest of which is 3 s, and of repair pacing.

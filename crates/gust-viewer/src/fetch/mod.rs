@@ -20,9 +20,7 @@ use gust_wire::{
 };
 
 use holder::HolderState;
-pub use recording::{
-    RECORDING_MAGIC, RECORDING_VERSION, RecordingError, RecordingReader, RecordingWriter,
-};
+pub use recording::{RecordingError, RecordingReader, RecordingWriter};
 use search::Search;
 pub use types::{FetchConfig, FetchItem, FetchedSegment, MissingRange, MissingReason};
 
@@ -79,11 +77,6 @@ impl RangeFetcher {
         fetcher
     }
 
-    /// Returns whether the fetcher opened `connection`.
-    pub fn owns(&self, connection: ConnectionId) -> bool {
-        self.find_holder(connection).is_some()
-    }
-
     /// Returns whether every sequence of the range has been released.
     pub fn is_finished(&self) -> bool {
         self.cursor > self.last_sequence
@@ -133,7 +126,7 @@ impl RangeFetcher {
         }
     }
 
-    /// Processes input on a connection that the fetcher [owns](Self::owns).
+    /// Processes input on a connection that the fetcher opened, and ignores any other.
     pub fn handle_input(&mut self, now: Now, outbox: &mut Outbox, input: Input) {
         let Some((index, input)) = self.route_input(input) else {
             return;

@@ -12,9 +12,9 @@ use serde::{Deserialize, Serialize};
 use super::window::is_link_broken;
 
 /// The first bytes of a recording. The version follows.
-pub const RECORDING_MAGIC: &[u8; 8] = b"GUSTRECD";
+const RECORDING_MAGIC: &[u8; 8] = b"GUSTRECD";
 /// Version of the recording format.
-pub const RECORDING_VERSION: u8 = 1;
+const RECORDING_VERSION: u8 = 1;
 
 #[derive(Serialize, Deserialize)]
 enum Entry {
