@@ -8,6 +8,7 @@ use gust_net::client::query_status;
 use serde_json::json;
 
 use crate::options::ViewerOptions;
+use crate::output_file::check_not_key_file;
 
 #[derive(Args, Debug)]
 pub struct StatusArgs {
@@ -22,6 +23,9 @@ pub struct StatusArgs {
 }
 
 pub async fn run_status(args: StatusArgs) -> anyhow::Result<()> {
+    if let Some(path) = &args.proof_output {
+        check_not_key_file(path).with_context(|| format!("cannot write {}", path.display()))?;
+    }
     let (link, config) = args.viewer.resolve_config()?;
     let status = query_status(config, link.channel).await?;
     let head_sequence = status.head.as_ref().map(|head| head.position.sequence);

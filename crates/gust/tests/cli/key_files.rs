@@ -62,6 +62,34 @@ fn key_files_are_private_and_an_identity_is_never_overwritten() {
 }
 
 #[test]
+fn no_output_option_overwrites_a_key() {
+    let directory = TempDir::new().unwrap();
+    let channel = assert_success(run_gust(&directory, "key generate --output identity.key"));
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    assert_success(run_gust(
+        &directory,
+        &format!("network init --bootstrap {address}"),
+    ));
+    let read_identity = || fs::read(directory.path().join("identity.key")).unwrap();
+    let expected = read_identity();
+    for prefix in [
+        format!("status {channel} --proof-output"),
+        format!("watch {channel} --output"),
+        format!("watch {channel} --events"),
+        format!("fetch {channel} --from 1 --to 2 --output"),
+        "publish --identity identity.key --synthetic --events".into(),
+    ] {
+        let output = run_gust(
+            &directory,
+            &format!("{prefix} identity.key --network network.toml"),
+        );
+        assert_failure(output, 1, "holds a private key");
+        assert_eq!(read_identity(), expected);
+    }
+}
+
+#[test]
 fn a_key_file_saved_on_windows_is_read() {
     let directory = create_keys();
     let path = directory.path().join("identity.key");
