@@ -44,14 +44,7 @@ fn check_catch_up(absence: Absence) {
     }
     // Long enough for every neighbour to close its link, so that no flood is left in a socket.
     std::thread::sleep(std::time::Duration::from_secs(4));
-    assert_success(cluster.run(&[
-        "key",
-        "revoke",
-        "--identity",
-        "identity.key",
-        "--network",
-        "network.toml",
-    ]));
+    assert_success(cluster.run(REVOKE));
     match absence {
         Absence::EmptyDisk => fs::remove_dir_all(data_directory).unwrap(),
         Absence::CorruptDisk => fs::write(
@@ -100,14 +93,7 @@ fn a_relay_with_a_corrupt_control_database_catches_up() {
 #[test]
 fn a_revocation_survives_killing_every_relay() {
     let mut cluster = Cluster::start(3, 3);
-    assert_success(cluster.run(&[
-        "key",
-        "revoke",
-        "--identity",
-        "identity.key",
-        "--network",
-        "network.toml",
-    ]));
+    assert_success(cluster.run(REVOKE));
     (0..3).for_each(|index| cluster.kill_relay(index));
     (0..3).for_each(|index| cluster.restart_relay(index));
     (0..3).for_each(|index| cluster.wait_until_ready(index));

@@ -15,6 +15,15 @@ use tempfile::TempDir;
 
 /// Bounds waits that no promise bounds, generously enough for a busy two-core machine.
 pub const TIMEOUT: Duration = Duration::from_secs(60);
+/// Revokes every key of a [`Cluster`]'s channel.
+pub const REVOKE: &[&str] = &[
+    "key",
+    "revoke",
+    "--identity",
+    "identity.key",
+    "--network",
+    "network.toml",
+];
 
 pub fn create_command(arguments: &[&str]) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_gust"));

@@ -17,14 +17,6 @@ use serde_json::Value;
 use crate::harness::*;
 
 const SYNTHETIC: &[&str] = &["--synthetic", "--bitrate", "200k"];
-const REVOKE: &[&str] = &[
-    "key",
-    "revoke",
-    "--identity",
-    "identity.key",
-    "--network",
-    "network.toml",
-];
 
 fn list_sequences(process: &Process, event_name: &str) -> BTreeSet<u64> {
     let events = process.read_events(event_name);

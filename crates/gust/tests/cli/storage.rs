@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 use serde_json::Value;
 
 use crate::harness::{
-    Cluster, Process, Signal, TIMEOUT, assert_failure, assert_success, generate_bytes, wait_until,
+    Cluster, Process, REVOKE, Signal, TIMEOUT, assert_failure, assert_success, generate_bytes,
+    wait_until,
 };
 
 fn get_sequence(event: &Value) -> u64 {
@@ -349,14 +350,7 @@ fn altered_and_revoked_recordings_yield_no_payload() {
         "another channel",
     );
 
-    assert_success(cluster.run(&[
-        "key",
-        "revoke",
-        "--identity",
-        "identity.key",
-        "--network",
-        "network.toml",
-    ]));
+    assert_success(cluster.run(REVOKE));
     assert_failure(
         run_verify(&cluster, channel, &["--network", "network.toml"]),
         3,

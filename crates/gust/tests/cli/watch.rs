@@ -6,7 +6,7 @@ use std::process::Stdio;
 use serde_json::Value;
 
 use crate::harness::{
-    Cluster, Signal, assert_failure, assert_success, create_command_in, generate_bytes,
+    Cluster, REVOKE, Signal, assert_failure, assert_success, create_command_in, generate_bytes,
 };
 
 fn query_status(cluster: &Cluster) -> Value {
@@ -109,14 +109,7 @@ fn status_follows_the_channel() {
     assert!(status["head_sequence"].as_u64() >= saved["sequence"].as_u64());
     drop(publisher);
     assert_eq!(query_status(&cluster)["state"], "offline");
-    assert_success(cluster.run(&[
-        "key",
-        "revoke",
-        "--identity",
-        "identity.key",
-        "--network",
-        "network.toml",
-    ]));
+    assert_success(cluster.run(REVOKE));
     assert!(query_status(&cluster)["revocation_floor"].as_u64() > Some(0));
 }
 
