@@ -7,7 +7,7 @@ Five copies must be rebuilt with no publisher while a fifth of the relays acknow
 ## Choice
 
 Each holder offers its inventory to the others, and the receiver pulls. A coordinator or a ring would send
-fewer messages, but one liar in that position stops repair. Pushing would send a segment once per holder;
+fewer messages, but one malicious relay in that position stops repair. Pushing would send a segment once per holder;
 with pulling, one copy of 100 segments becomes five in exactly 400 transfers (simulated). A sampled audit
 replaces the download of a part, which would cost 50 KB per pair of holders and round.
 
@@ -35,5 +35,5 @@ bootstrap relays of the client were down or malicious.
 ## Fetching through one relay
 
 A client restricted to a relay that did not hold the channel could not fetch or rewind. The relay could
-merge listings and choose holders itself, but that repeats the client's handling of liars and forks. It
+merge listings and choose holders itself, but that repeats the client's handling of malicious relays and forks. It
 forwards requests to holders that the client names instead, at the cost of one connection per holder.

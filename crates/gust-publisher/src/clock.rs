@@ -102,7 +102,7 @@ impl ClockCheck {
 
     /// Returns whether at least half of the relays agree with `clock`, in several domains if
     /// several answered.
-    pub fn confirms(&self, clock: BroadcastClock) -> bool {
+    pub fn confirms_clock(&self, clock: BroadcastClock) -> bool {
         let domain_count = count_domains(self.samples.iter().map(|sample| &sample.domain));
         let relay_count = self.samples.len().div_ceil(2).max(1);
         self.has_agreement(clock, relay_count, domain_count)

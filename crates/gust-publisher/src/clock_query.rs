@@ -36,7 +36,7 @@ impl ClockQuery {
             ..
         } = &self.discovery;
         Some(BroadcastClock::from_wall_clock(now))
-            .filter(|&clock| clock_check.confirms(clock))
+            .filter(|&clock| clock_check.confirms_clock(clock))
             .or_else(|| clock_check.find_consensus(directory.domain_count()))
             .filter(|_| self.discovery.is_complete())
             .map(|clock| clock.to_unix_ms(now.instant))

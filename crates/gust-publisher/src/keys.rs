@@ -35,7 +35,7 @@ impl KeyRing {
         }
     }
 
-    pub fn current(&self) -> Option<&SessionKey> {
+    pub fn current_key(&self) -> Option<&SessionKey> {
         self.current.as_ref()
     }
 
@@ -77,7 +77,8 @@ impl KeyRing {
         let is_valid = |key: &SessionKey| {
             key.delegation.covers_sequence(sequence) && key.delegation.serial >= floor
         };
-        if !std::mem::take(&mut self.is_rotation_requested) && self.current().is_some_and(is_valid)
+        if !std::mem::take(&mut self.is_rotation_requested)
+            && self.current_key().is_some_and(is_valid)
         {
             return Ok(None);
         }

@@ -44,7 +44,12 @@ impl Disk {
     }
 
     pub fn load_relay(&mut self, settings: RelaySettings, now: Now) -> Relay {
-        Relay::new(settings, self.records.clone(), self.segments.recover(), now)
+        Relay::new(
+            settings,
+            self.records.clone(),
+            self.segments.recover_index(),
+            now,
+        )
     }
 
     pub fn set_full(&mut self, is_full: bool) {

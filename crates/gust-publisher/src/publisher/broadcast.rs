@@ -169,7 +169,7 @@ impl Publisher {
     }
 
     fn append_part(&mut self, now: Instant, draft: PartDraft) {
-        let (Phase::Live(broadcast), Some(key)) = (&mut self.phase, self.keys.current()) else {
+        let (Phase::Live(broadcast), Some(key)) = (&mut self.phase, self.keys.current_key()) else {
             unreachable!("parts are signed only in a broadcast, after its key is selected");
         };
         let part = broadcast

@@ -169,7 +169,7 @@ impl Publisher {
 
     /// Returns the key of the newest signed part.
     pub fn session_key(&self) -> Option<&SessionKey> {
-        self.keys.current()
+        self.keys.current_key()
     }
 
     /// Returns a snapshot for status displays.

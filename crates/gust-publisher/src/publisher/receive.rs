@@ -262,7 +262,7 @@ impl Publisher {
         else {
             return;
         };
-        let (Some(head), Some(key)) = (&self.head, self.keys.current()) else {
+        let (Some(head), Some(key)) = (&self.head, self.keys.current_key()) else {
             return;
         };
         if self.control.is_revoked(head.serial()) {

@@ -159,7 +159,7 @@ impl Startup {
         output: &mut Output,
     ) -> Option<BroadcastClock> {
         let local_clock = BroadcastClock::from_wall_clock(now);
-        if discovery.clock_check.confirms(local_clock) {
+        if discovery.clock_check.confirms_clock(local_clock) {
             return Some(local_clock);
         }
         if connected_for < CORRECTION_DELAY {

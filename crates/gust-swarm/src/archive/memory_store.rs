@@ -110,7 +110,7 @@ impl MemoryStore {
     }
 
     /// Returns the durable state, as a restarted relay finds it.
-    pub fn recover(&self) -> Recovered {
+    pub fn recover_index(&self) -> Recovered {
         let records = self.records.range(..self.synced_count()).enumerate();
         let segments = records.filter_map(|(index, record)| {
             let header = &record.parts.last()?.header;
@@ -132,7 +132,7 @@ impl MemoryStore {
     }
 
     /// Returns whether a segment of `channel` with `sequence` is durable.
-    pub fn holds(&self, channel: ChannelId, sequence: u64) -> bool {
+    pub fn has_segment(&self, channel: ChannelId, sequence: u64) -> bool {
         self.records
             .range(..self.synced_count())
             .filter_map(|record| record.parts.first())

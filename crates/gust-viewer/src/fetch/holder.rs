@@ -150,7 +150,7 @@ impl Holder {
         claims.sort_unstable();
         claims.dedup();
         self.claims = claims.into();
-        // A short page is final, or a liar could prolong the search for ever.
+        // A short page is final, or a malicious relay could prolong the search for ever.
         let is_truncated = listing.is_truncated
             && self.get_claims_from(first_sequence).count() >= MAX_LISTING_LENGTH / 2;
         self.state = match self.claims.back() {

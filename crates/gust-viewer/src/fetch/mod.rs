@@ -210,7 +210,7 @@ impl RangeFetcher {
         {
             holder.disconnect(outbox, HolderState::Failed);
         }
-        self.advance(now.instant, outbox);
+        self.advance_window(now.instant, outbox);
         let is_waiting = self.is_awaiting_publisher(now.instant)
             || self
                 .search

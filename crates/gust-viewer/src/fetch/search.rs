@@ -225,7 +225,7 @@ impl Search {
             .filter(|_| self.is_wide && self.config.allows_proxy)
     }
 
-    /// Pointers are followed one hop, which bounds the relays that liars can make a client dial.
+    /// Pointers are followed one hop, which bounds the dials that a malicious relay can cause.
     fn take_pointers(&mut self) -> Vec<Advertisement> {
         let holders = self
             .holders

@@ -30,7 +30,7 @@ pub(super) struct Slot {
 
 impl RangeFetcher {
     /// Sends every request that the current state calls for.
-    pub(super) fn advance(&mut self, now: Instant, outbox: &mut Outbox) {
+    pub(super) fn advance_window(&mut self, now: Instant, outbox: &mut Outbox) {
         if self.is_finished() {
             return;
         }
@@ -60,7 +60,7 @@ impl RangeFetcher {
     pub(super) fn take_item(&mut self, now: Instant) -> Option<FetchItem> {
         let search = &self.search;
         let is_decided = if self.has_final_segment(self.cursor) {
-            // The first answer may be a liar's, with a thief's segment and without the revocation.
+            // A malicious relay may answer first, with a revoked segment and no revocation.
             let has_enough_answers = search.count_synchronized() >= SAVED_DOMAIN_COUNT
                 || self.previous.is_some()
                 || now >= search.started_at + SEARCH_DELAY;

@@ -1,4 +1,4 @@
-//! The fetcher against liars, slow holders, back-pressure and absent ranges.
+//! The fetcher against malicious relays, slow holders, back-pressure and absent ranges.
 
 use std::ops::RangeInclusive;
 

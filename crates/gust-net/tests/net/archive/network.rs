@@ -143,7 +143,7 @@ impl VirtualNetwork {
         self.hosts[index].relay = Some(Relay::new(
             settings,
             self.records.clone(),
-            host.disk.recover(),
+            host.disk.recover_index(),
             self.now,
         ));
     }
@@ -176,7 +176,7 @@ impl VirtualNetwork {
             host.relay.is_some()
                 && sequences
                     .clone()
-                    .all(|sequence| host.disk.holds(get_channel(), sequence))
+                    .all(|sequence| host.disk.has_segment(get_channel(), sequence))
         };
         self.get_order()
             .into_iter()

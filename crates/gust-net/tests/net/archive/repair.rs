@@ -1,4 +1,4 @@
-//! Five copies without a publisher: losses, liars, corruption and roster changes.
+//! Five copies without a publisher: losses, malicious relays, corruption and roster changes.
 
 use std::ops::RangeInclusive;
 

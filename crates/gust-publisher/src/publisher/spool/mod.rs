@@ -287,12 +287,14 @@ impl Spool {
                     && segment.is_overdue
                     && (self.offers.is_empty() || segment.failure_count > 0)
             });
-            let victim = saved.or_else(|| {
+            let candidate = saved.or_else(|| {
                 self.segments
                     .iter()
                     .find(|(_, segment)| is_settled && is_stranded(segment))
             });
-            let Some((&sequence, _)) = victim else { return };
+            let Some((&sequence, _)) = candidate else {
+                return;
+            };
             self.abandon_segment(sequence, AbandonReason::SpoolFull, output);
         }
     }

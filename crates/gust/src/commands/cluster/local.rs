@@ -66,7 +66,7 @@ impl LocalCluster {
         let authority = load_authority(&directory)?;
         let mut relays = (0..relay_count)
             .map(|index| {
-                LocalRelay::provision(
+                LocalRelay::create_files(
                     &directory.join(format!("relay-{index}")),
                     format!("d{}", index % domain_count),
                     &authority,
@@ -154,7 +154,11 @@ impl LocalCluster {
 const RELAY_NETWORK_FILE_NAME: &str = "relay-network.toml";
 
 impl LocalRelay {
-    fn provision(directory: &Path, domain: String, authority: &Authority) -> anyhow::Result<Self> {
+    fn create_files(
+        directory: &Path,
+        domain: String,
+        authority: &Authority,
+    ) -> anyhow::Result<Self> {
         let reservations = [reserve_port()?, reserve_port()?, reserve_port()?];
         let browser_address = reservations[2].local_addr()?;
         let mut config = RelayConfig {
