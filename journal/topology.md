@@ -67,6 +67,17 @@ What each step showed:
   p99 went from 2,294 to 2,376 ms. Likely causes: each refusal costs a viewer three round trips, and
   a large relay that is dead or malicious keeps its share of referrals.
 
+## Shrinking after a raid
+
+A relay leaves a channel when its last viewer does, but a few long sessions keep almost every relay
+in. Relays outside the swarm therefore advise their viewers to regroup. Simulated: 100 relays, one
+channel, 3,000 raiders whose sessions have a long tail, seed 1.
+
+| Relays that carry the channel | At 3,010 viewers | At 522 | At 274 | Overhead | Latency p99 |
+|---|---|---|---|---|---|
+| Without the advice | 100 | 96 | 89 | 1.119 | 383 ms |
+| With it | 100 | 56 | 19 | 1.096 | 383 ms |
+
 ## The failover timeout
 
 Simulated, seeds 1 / 3 / 4, latency p99 in ms:

@@ -6,7 +6,7 @@ use gust_log::{ChannelId, ChannelVerifier, Position, VerifiedHeader};
 use gust_wire::{ConnectionId, Instant};
 
 use super::backlog::WaitingRequest;
-use super::backoff::Backoff;
+use super::congestion::Backoff;
 use super::freshness::Challenges;
 use super::health::Health;
 use super::ingest::Publisher;

@@ -11,6 +11,8 @@ use rustc_hash::FxHashMap;
 const PING_INTERVAL: Duration = Duration::from_secs(1);
 /// Time for a handshake or a `Pong`: several round trips on the longest path.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
+/// Two round trips on the longest path. The link stays open, but is not counted on.
+const UNRESPONSIVE_TIMEOUT: Duration = Duration::from_millis(550);
 /// An unused link stays open this long, since reusing it saves two round trips.
 const UNUSED_TIMEOUT: Duration = Duration::from_secs(10);
 /// Shortest interval between dials of one relay. It bounds recovery after a partition heals.
@@ -86,6 +88,14 @@ impl Links {
 
     pub(super) fn round_trip_to(&self, relay: RelayId) -> Option<Duration> {
         self.round_trip(*self.connections.get(&relay)?)
+    }
+
+    /// Returns whether a dial or probe has gone unanswered for longer than any path takes.
+    pub(super) fn is_unresponsive(&self, now: Instant, connection: ConnectionId) -> bool {
+        self.links
+            .get(&connection)
+            .and_then(|link| link.probed_at)
+            .is_some_and(|probed_at| now - probed_at >= UNRESPONSIVE_TIMEOUT)
     }
 
     pub(super) fn is_suspected(&self, relay: RelayId) -> bool {

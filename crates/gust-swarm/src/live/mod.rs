@@ -2,8 +2,8 @@
 
 mod admission;
 mod backlog;
-mod backoff;
 mod channel;
+mod congestion;
 mod deferred;
 mod delivery;
 mod dispatch;
@@ -39,8 +39,8 @@ use smallvec::SmallVec;
 
 use crate::ChannelStats;
 use crate::relay::Context;
-pub(crate) use backoff::RepairBudget;
 use channel::Channel;
+pub(crate) use congestion::RepairBudget;
 use deferred::Deferred;
 use feed::Carrier;
 pub(crate) use links::{LinkFailure, Links};

@@ -21,7 +21,9 @@ const MIN_UPSTREAM_COUNT: usize = 2;
 /// Most parents and detours of a starved feed. All six are malicious 0.006% of the time.
 const MAX_ACTIVE_UPSTREAM_COUNT: usize = 6;
 /// Depth of the storage order that is searched for a publisher's substitutes.
-const MAX_SUBSTITUTE_DEPTH: usize = 30;
+const MAX_SUBSTITUTE_DEPTH: usize = 64;
+/// The search is this many times faster if most upstreams are unreachable, as most candidates then are.
+const CUT_OFF_STEP_FACTOR: usize = 3;
 /// Interval between the first attempts of a search.
 const SEARCH_INTERVAL: Duration = Duration::from_millis(400);
 /// The interval doubles after this many attempts, since the channel may simply be offline.
@@ -202,6 +204,7 @@ impl Carrier<'_> {
         {
             self.remove_upstream(worst);
         }
+        let upstream_count = self.feed.upstreams.len();
         if tier >= 2 && !self.is_root() {
             for parent_tier in [tier - attempt_count.min(2) as usize, tier - 1] {
                 if self.count_active_upstreams() < MAX_ACTIVE_UPSTREAM_COUNT {
@@ -210,10 +213,18 @@ impl Carrier<'_> {
             }
         } else {
             self.add_homes();
-            self.add_substitutes();
+        }
+        let unresponsive = self.feed.upstreams.iter().filter(|upstream| {
+            self.context
+                .links
+                .is_unresponsive(self.now, upstream.connection)
+        });
+        let is_cut_off = unresponsive.count() * 2 >= upstream_count;
+        if is_cut_off || tier < 2 || self.is_root() {
+            self.add_substitutes(is_cut_off);
         }
         let is_answering = |upstream: &Upstream| {
-            upstream.kind != UpstreamKind::Passive && upstream.answered_at.is_some()
+            upstream.kind != UpstreamKind::Passive && self.is_answering(upstream)
         };
         if attempt_count > 2
             && !self.is_root()
@@ -300,15 +311,22 @@ impl Carrier<'_> {
 
     /// Walks the storage order as the publisher does past homes that it cannot use. The walk is
     /// short while the homes answer, since the channel is then most likely offline.
-    fn add_substitutes(&mut self) {
-        let answered_count = self
-            .feed
-            .upstreams
-            .iter()
-            .filter(|upstream| upstream.answered_at.is_some())
-            .count();
-        let step_count = self.feed.search.attempt_count as usize - usize::from(!self.is_root());
-        if step_count == 0 || answered_count >= 2 * HOME_COUNT - 1 {
+    fn add_substitutes(&mut self, is_cut_off: bool) {
+        let step_count = self.feed.search.attempt_count as usize;
+        let step_count = if is_cut_off {
+            step_count * CUT_OFF_STEP_FACTOR
+        } else {
+            step_count - usize::from(!self.is_root())
+        };
+        if step_count == 0
+            || self
+                .feed
+                .upstreams
+                .iter()
+                .filter(|upstream| self.is_answering(upstream))
+                .count()
+                >= 2 * HOME_COUNT - 1
+        {
             return;
         }
         let depth = (HOME_COUNT * (1 + step_count)).min(MAX_SUBSTITUTE_DEPTH);
@@ -459,6 +477,14 @@ impl Carrier<'_> {
         context
             .links
             .remove_channel(now, &mut context.outbox, connection, self.channel);
+    }
+
+    fn is_answering(&self, upstream: &Upstream) -> bool {
+        upstream.answered_at.is_some()
+            && !self
+                .context
+                .links
+                .is_unresponsive(self.now, upstream.connection)
     }
 
     fn count_active_upstreams(&self) -> usize {

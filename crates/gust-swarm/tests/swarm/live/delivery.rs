@@ -236,3 +236,24 @@ fn cold_relay_soon_gets_past_homes_that_only_accept() {
         network.assert_received(viewer, &encoder.parts[10..]);
     }
 }
+
+#[test]
+fn relay_on_the_small_side_of_a_partition_finds_a_distant_substitute_within_two_seconds() {
+    let mut network = TestNetwork::new(40);
+    let order = network.relays[0]
+        .records()
+        .roster()
+        .storage_order(network.channel, 40);
+    let get_depth = |rank: &usize| {
+        order
+            .iter()
+            .position(|relay| relay == network.relays[*rank].advertisement())
+    };
+    let mut ranks = [36, 37, 38, 39];
+    ranks.sort_by_key(get_depth);
+    network.is_reachable = |from, to| (from < 36) == (to < 36);
+    let viewer = network.add_viewer(ranks[0]);
+    let mut encoder = network.add_encoder([ranks[3]], 0);
+    network.stream_for(&mut encoder, 2);
+    network.assert_received(viewer, &encoder.parts);
+}
