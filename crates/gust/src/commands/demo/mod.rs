@@ -105,13 +105,16 @@ async fn run_broadcast(
 }
 
 async fn print_instructions(link: &ShareLink, is_video: bool) -> anyhow::Result<()> {
+    // Under `cargo run`, `gust` is not on the PATH.
+    let program = std::env::args_os().next().unwrap_or("gust".into());
+    let program = program.display();
     if is_video {
         let url = spawn_player_server(EPHEMERAL_ADDRESS, link, None).await?;
-        eprintln!("Watch from another terminal with:\n  gust watch '{link}' | mpv -\n");
+        eprintln!("Watch from another terminal with:\n  {program} watch '{link}' | mpv -\n");
         eprintln!("Or open the player in a browser: {url}\n");
     } else {
         eprintln!("Streaming synthetic bytes. Install ffmpeg with libx264 to get a test picture.");
-        eprintln!("Watch from another terminal with:\n  gust watch '{link}'\n");
+        eprintln!("Watch from another terminal with:\n  {program} watch '{link}'\n");
     }
     Ok(())
 }
