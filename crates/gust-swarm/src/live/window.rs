@@ -15,6 +15,8 @@ const MIN_RETENTION: Duration = Duration::from_secs(10);
 const MAX_RETENTION: Duration = Duration::from_secs(30);
 /// Ten seconds at the highest part rate.
 const MAX_SLOT_COUNT: usize = 2560;
+/// 50 s of headers, about 200 KB. Older ones are compared by the homes.
+const MAX_EVICTED_COUNT: usize = 256;
 /// Parts this many sequences behind the head are no longer live, and are left to the archive.
 const REPAIR_SEQUENCES: u64 = 5;
 /// Shortest span of media from which a rate is computed.
@@ -42,8 +44,8 @@ pub(super) struct Request {
 #[derive(Debug, Default)]
 pub(super) struct Window {
     slots: VecDeque<Slot>,
-    /// The highest evicted header. Nothing at or below it is accepted again.
-    evicted: Option<VerifiedHeader>,
+    /// Headers of evicted parts, for comparison. Nothing at or below the last is accepted again.
+    evicted: VecDeque<VerifiedHeader>,
     /// The highest header whose part has been held.
     latest: Option<VerifiedHeader>,
     /// The lowest position that a subscriber has asked for.
@@ -61,7 +63,7 @@ impl Window {
         self.slots
             .back()
             .map(|slot| &slot.header)
-            .or(self.evicted.as_ref())
+            .or(self.evicted.back())
     }
 
     /// Returns the highest header whose part has been held.
@@ -96,7 +98,7 @@ impl Window {
 
     pub fn is_evicted(&self, position: Position) -> bool {
         self.evicted
-            .as_ref()
+            .back()
             .is_some_and(|evicted| position <= evicted.position)
     }
 
@@ -124,7 +126,19 @@ impl Window {
         self.header_before(index)
             .into_iter()
             .chain(next)
+            .chain(self.get_evicted_around(header.position))
             .find(|held| is_conflict(held, header))
+    }
+
+    /// Returns the evicted headers just before and at or just after `position`.
+    pub fn get_evicted_around(&self, position: Position) -> impl Iterator<Item = &VerifiedHeader> {
+        let index = if self.is_evicted(position) {
+            self.evicted
+                .partition_point(|header| header.position < position)
+        } else {
+            self.evicted.len()
+        };
+        self.evicted.range(index.saturating_sub(1)..).take(2)
     }
 
     /// Returns the position whose header differs from the one that an adjacent backlink names.
@@ -273,7 +287,11 @@ impl Window {
             }
             self.payload_bytes -= slot.payload_length();
             self.settled_count = self.settled_count.saturating_sub(1);
-            self.evicted = self.slots.pop_front().map(|slot| slot.header);
+            if self.evicted.len() == MAX_EVICTED_COUNT {
+                self.evicted.pop_front();
+            }
+            self.evicted
+                .extend(self.slots.pop_front().map(|slot| slot.header));
         }
     }
 
@@ -281,7 +299,7 @@ impl Window {
     /// those of the new key.
     pub fn remove_revoked(&mut self, floor: u64) {
         self.slots.retain(|slot| slot.header.serial() >= floor);
-        self.evicted.take_if(|header| header.serial() < floor);
+        self.evicted.retain(|header| header.serial() >= floor);
         if self
             .latest
             .take_if(|header| header.serial() < floor)
@@ -318,7 +336,7 @@ impl Window {
     fn header_before(&self, index: usize) -> Option<&VerifiedHeader> {
         match index.checked_sub(1) {
             Some(index) => Some(&self.slots[index].header),
-            None => self.evicted.as_ref(),
+            None => self.evicted.back(),
         }
     }
 }

@@ -116,7 +116,13 @@ impl Carrier<'_> {
 
     /// Keeps `header` for comparison, and schedules its report.
     pub fn hold_witness(&mut self, sender: ConnectionId, header: VerifiedHeader) {
-        if self.feed.witnessed.headers().any(|held| *held == header) {
+        if self
+            .feed
+            .witnessed
+            .headers()
+            .chain(self.feed.window.get_evicted_around(header.position))
+            .any(|held| *held == header)
+        {
             return;
         }
         // A child relay has already waited, and waiting on every tier would take too long.
@@ -275,7 +281,7 @@ impl Carrier<'_> {
             self.feed
                 .witnessed
                 .headers()
-                .chain(self.feed.window.head())
+                .chain(self.feed.window.get_evicted_around(position))
                 .find(|header| header.position == position)
         })
     }

@@ -173,3 +173,22 @@ fn resumed_relay_serves_nothing_from_a_key_revoked_meanwhile() {
     ));
     assert_eq!(network.get_referral(viewer), None);
 }
+
+#[test]
+fn old_rival_is_found_in_memory_without_the_homes_and_later_in_their_archive() {
+    let cases: [(u64, Reachability, usize); 2] = [
+        (40, |from, to| (from < 5) == (to < 5), 7),
+        (80, |_, _| true, 12),
+    ];
+    for (age_seconds, is_reachable, expected_count) in cases {
+        let mut network = TestNetwork::new(12);
+        let viewer = network.add_viewer(11);
+        let rival = network.add_encoder([], 1).sign_part(network.now);
+        let mut encoder = network.add_encoder(0..5, 0);
+        network.stream_for(&mut encoder, age_seconds);
+        network.is_reachable = is_reachable;
+        network.send_message(viewer, LiveMessage::Witness(rival.header));
+        network.stream_for(&mut encoder, 1);
+        assert_eq!(network.count_compromised(), expected_count);
+    }
+}
