@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use gust_check::ChannelRank;
-use gust_log::{Delegation, Part, SessionKey, Signed};
+use gust_log::{Part, SessionKey, delegate_key};
 use gust_wire::Now;
 
 use super::streamer::describe_delegation;
@@ -163,16 +163,11 @@ fn delegate_second_key(
     recorder: &Recorder,
 ) -> SessionKey {
     let plan = &recorder.environment.plan;
-    let secret_key = derive_key(plan, Party::EventClient(event));
-    let delegation = Delegation {
-        session_key: secret_key.public_key(),
-        serial: export.head.serial() + 1,
-        first_sequence: export.first_sequence,
-        last_sequence: export.first_sequence + u64::from(segments),
-        ..export.head.delegation.content().clone()
-    };
-    SessionKey {
-        secret_key,
-        delegation: Signed::sign(delegation, &derive_key(plan, Party::Streamer(channel))),
-    }
+    delegate_key(
+        &derive_key(plan, Party::Streamer(channel)),
+        derive_key(plan, Party::EventClient(event)),
+        export.first_sequence..=export.first_sequence + u64::from(segments),
+        export.head.serial() + 1,
+        export.head.delegation.revocation_floor,
+    )
 }

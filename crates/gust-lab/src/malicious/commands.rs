@@ -4,19 +4,24 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use gust_log::{Part, PartHeader, Payload, SessionKey, SignedHeader};
+use gust_log::{ChannelId, Part, PartHeader, Payload, SessionKey, SignedHeader};
 use gust_net::client::query_status;
 use gust_net::files::TomlFile;
 use gust_net::relay::{RelayConfig, RelayEnvironment, RelayIdentity, RunningRelay};
 use gust_net::{Driver, DriverOptions};
-use gust_viewer::ViewerConfig;
+use gust_viewer::{ChannelState, ViewerConfig};
 use gust_wire::{Contact, Network};
+use rand::prelude::*;
 
 use super::{AttackSettings, IngestLinks, MaliciousRelay};
 use crate::scenario::Behaviour;
+use crate::workload::SeededRng;
 
 /// How long one relay gets to accept the rival part.
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(5);
+/// A proof normally spreads within a second.
+const PROOF_TIMEOUT: Duration = Duration::from_secs(3);
+const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The options of `gust-lab relay`.
 #[derive(Debug, clap::Args)]
@@ -72,7 +77,8 @@ pub async fn run_relay(options: RelayOptions) -> anyhow::Result<()> {
     Ok(relay.wait_for_exit().await?)
 }
 
-/// Signs a rival to the channel's newest part, and hands it to the first relay that accepts it.
+/// Signs a rival to the channel's newest part, and hands it to one relay. That relay may be
+/// malicious, so another one gets it if no proof appears.
 #[tokio::main(flavor = "current_thread")]
 pub async fn run_equivocate(options: EquivocateOptions) -> anyhow::Result<()> {
     let network = Network::read_file(&options.network)?;
@@ -81,23 +87,39 @@ pub async fn run_equivocate(options: EquivocateOptions) -> anyhow::Result<()> {
     let head = status
         .head
         .context("the channel has no current segment; start `gust publish` first")?;
+    ensure!(
+        key.delegation.serial >= status.revocation_floor,
+        "the session key is revoked"
+    );
     let rival = sign_rival(&key, &head)?;
-    for contact in network.bootstrap {
-        if tokio::time::timeout(
-            DELIVERY_TIMEOUT,
-            deliver_part(contact.clone(), rival.clone()),
-        )
-        .await
-            == Ok(true)
+    let mut contacts = network.bootstrap.clone();
+    contacts.shuffle(&mut SeededRng::from_seed(head.hash().0));
+    for contact in contacts {
+        let delivery = deliver_part(contact.clone(), rival.clone());
+        if tokio::time::timeout(DELIVERY_TIMEOUT, delivery).await != Ok(true) {
+            continue;
+        }
+        eprintln!(
+            "Signed a rival to part {} and handed it to {}.",
+            head.position, contact.address
+        );
+        if tokio::time::timeout(PROOF_TIMEOUT, wait_for_proof(&network, head.channel))
+            .await
+            .is_ok()
         {
-            eprintln!(
-                "Signed a rival to part {} and handed it to {}.",
-                head.position, contact.address
-            );
             return Ok(());
         }
     }
-    bail!("no bootstrap relay accepted the rival part")
+    bail!("no bootstrap relay turned the rival part into a conflict proof")
+}
+
+async fn wait_for_proof(network: &Network, channel: ChannelId) {
+    while !query_status(ViewerConfig::new(network), channel)
+        .await
+        .is_ok_and(|status| status.state == ChannelState::Compromised)
+    {
+        tokio::time::sleep(STATUS_INTERVAL).await;
+    }
 }
 
 fn sign_rival(key: &SessionKey, head: &SignedHeader) -> anyhow::Result<Part> {
