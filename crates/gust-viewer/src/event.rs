@@ -109,7 +109,7 @@ pub enum ViewerWarning {
     #[error("no relay sent the channel's revocation state; the relays may still be catching up")]
     Unanswered,
     #[error(
-        "the stream's signed time differs from this machine's clock by {offset_seconds} s; check the clock"
+        "the network's time differs from this machine's clock by {offset_seconds} s; check the clock"
     )]
     ClockOffset { offset_seconds: i64 },
 }

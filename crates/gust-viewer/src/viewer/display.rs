@@ -7,6 +7,7 @@ use gust_log::PartHeader;
 use gust_wire::Instant;
 
 use super::clock::to_millis;
+use super::pace::MAX_PART_MS;
 use crate::Playback;
 
 /// A longer step between capture times may be an encoder stall, during which one frame stays on
@@ -47,12 +48,15 @@ impl Display {
         let displayed_ms = to_millis(now) - self.delay_ms;
         self.long_steps.retain(|step| step.end > displayed_ms);
         if capture_ms - previous_ms > MAX_CONTINUOUS_STEP_MS && capture_ms > displayed_ms {
+            // A player needs a moment to resume after a stall.
+            let is_stall = capture_ms - previous_ms > MAX_PART_MS + MAX_CONTINUOUS_STEP_MS;
+            let resumed_ms = capture_ms + if is_stall { MAX_CONTINUOUS_STEP_MS } else { 0 };
             // Only capture times far ahead of the clock fill the queue. Merging overstates the lag.
             let merged = (self.long_steps.len() >= MAX_STEP_COUNT)
                 .then(|| self.long_steps.pop_back())
                 .flatten();
             self.long_steps
-                .push_back(merged.map_or(previous_ms, |step| step.start)..capture_ms);
+                .push_back(merged.map_or(previous_ms, |step| step.start)..resumed_ms);
         }
     }
 

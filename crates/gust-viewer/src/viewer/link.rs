@@ -46,6 +46,8 @@ pub(super) struct Feed {
     pub requested_at: Instant,
     /// The relay has sent the channel's control records.
     pub has_answered: bool,
+    /// When the newest `Subscribed` arrived.
+    pub answered_at: Instant,
     /// The relay accepted the newest request for media.
     pub is_carrier: bool,
     /// The relay holds payloads. Another must first fetch them from upstream.
@@ -57,6 +59,8 @@ pub(super) struct Feed {
     pub head_at: Instant,
     /// The highest position of a part from this relay.
     pub highest_part: Position,
+    /// Old parts that arrived after the relay was replaced as the source.
+    pub queued_part_count: u8,
     /// Low bits of the first sequence of the broadcast of `head`. Another broadcast resets `head`.
     broadcast_start: u32,
     /// Smoothed delay of this relay's messages after the first copy of each header.

@@ -7,7 +7,7 @@ use gust_log::PartHeader;
 /// The publisher's default, assumed until two parts have been released.
 pub(super) const DEFAULT_PART_MS: i64 = 200;
 /// A segment lasts one second.
-const MAX_PART_MS: i64 = 1000;
+pub(super) const MAX_PART_MS: i64 = 1000;
 /// The mean rate covers between half of this and all of it, which spans a keyframe interval.
 const RATE_SPAN_MS: u32 = 20_000;
 

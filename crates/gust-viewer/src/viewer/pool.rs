@@ -21,6 +21,8 @@ const LONG_CONNECT_TIMEOUT: Duration = Duration::from_secs(6);
 const REPLY_TIMEOUT: Duration = Duration::from_secs(4);
 /// An idle link is pinged at this interval, which also keeps NAT mappings open.
 const PING_INTERVAL: Duration = Duration::from_secs(20);
+/// The same on a compromised channel, where no missing media reveals that the links are dead.
+const URGENT_PING_INTERVAL: Duration = Duration::from_secs(2);
 /// Delay before a relay whose connection failed is dialled again.
 pub(super) const REDIAL_DELAY: Duration = Duration::from_millis(500);
 /// How long a relay is avoided after it sent an invalid message.
@@ -149,20 +151,30 @@ impl Pool {
     }
 
     /// Closes unresponsive links, pings idle ones and replaces lost control links.
-    pub fn maintain_links(&mut self, now: Now) {
+    pub fn maintain_links(&mut self, now: Now, is_awaiting_record: bool) {
+        let ping_interval = if is_awaiting_record {
+            URGENT_PING_INTERVAL
+        } else {
+            PING_INTERVAL
+        };
         for index in (0..self.links.len()).rev() {
             let link = &self.links[index];
             match link.deadline {
                 Some(deadline) if deadline <= now.instant => {
                     self.close_link(now.instant, index, Duration::ZERO)
                 }
-                None if now.instant - link.active_at >= PING_INTERVAL => {
+                None if now.instant - link.active_at >= ping_interval => {
                     self.outbox
                         .send_control(link.connection, SessionMessage::Ping);
                     self.expect_reply(now.instant, index);
                 }
                 _ => {}
             }
+        }
+        if is_awaiting_record
+            && self.count_links(|link| link.is_connected) < self.control_link_target()
+        {
+            self.dial_former_sources(now);
         }
         while self.count_links(Link::is_control) < self.control_link_target()
             && self.add_control_link(now)

@@ -1,5 +1,7 @@
 //! Verifies the messages of a session's relays.
 
+use std::time::Duration;
+
 use gust_log::{
     Advertisement, ConflictProof, ControlRecord, Delegated, FreshnessStatement, Hash, Part,
     PathStep, Position, RaidNotice, Rejection, SignedHeader, VerifiedHeader,
@@ -15,6 +17,8 @@ use crate::ViewerEvent;
 
 /// A raid notice further than this many sequences from the head is a replay.
 const MAX_RAID_DISTANCE: u64 = 10;
+/// `Subscribed` overtakes queued media, so old parts that follow it this soon are no replay.
+const REQUEST_OVERTAKE_DURATION: Duration = Duration::from_millis(250);
 /// A relay forwards a repaired part this many sequences late without being reported for a replay.
 const MAX_REORDER_SEQUENCES: u64 = 2;
 
@@ -53,6 +57,7 @@ impl Session {
             }
             LiveMessage::Subscribed { mode, head, .. } => {
                 link.feed.has_answered = true;
+                link.feed.answered_at = now.instant;
                 link.feed.is_warm = head.is_some();
                 link.feed.is_carrier |= mode > SubscriptionMode::Control;
                 self.wake_at = now.instant;
@@ -147,7 +152,8 @@ impl Session {
         events: &mut EventQueue,
     ) -> Result<(), Rejection> {
         let part = self.verifier.verify_part(part)?;
-        self.supply.record_overlap(now, pool, index, &part.header);
+        self.supply
+            .record_overlap(now, pool, index, &part.header, &self.timeline);
         let result = self.accept_header(now, index, &part.to_verified_header(), pool, events);
         if result == Err(Rejection::Replayed)
             && pool.links[index].is_source()
@@ -231,9 +237,11 @@ impl Session {
             } else {
                 self.timeline.next_position()
             };
-            if reference.is_some_and(|reference| {
-                header.position.sequence + MAX_REORDER_SEQUENCES < reference.sequence
-            }) {
+            if feed.answered_at + REQUEST_OVERTAKE_DURATION < now.instant
+                && reference.is_some_and(|reference| {
+                    header.position.sequence + MAX_REORDER_SEQUENCES < reference.sequence
+                })
+            {
                 return Err(Rejection::Replayed);
             }
             return Ok(());
@@ -352,7 +360,10 @@ impl Session {
     ) -> Result<(), Rejection> {
         let channel = self.channel();
         let clock = &mut self.timeline.clock;
-        let challenged_at = clock.get_nonce_time(nonce).ok_or(Rejection::Replayed)?;
+        // An honest relay may still answer a nonce of the previous session, or from before a suspend.
+        let Some(challenged_at) = clock.get_nonce_time(nonce) else {
+            return Ok(());
+        };
         if !clock.is_improvement(now.instant, challenged_at, statement) {
             return Ok(());
         }

@@ -144,7 +144,13 @@ impl Session {
             is_control && pool.links.iter().any(|link| link.feed.refusal.is_some());
         let request = match pool.find_source() {
             None if !is_likely_refused && self.needs_source(now, false) => Request::PUSH,
-            Some(_) if is_control && self.state == ViewerState::Live => Request::CONTROL,
+            Some(_)
+                if is_control
+                    && self.state == ViewerState::Live
+                    && self.judge_health(now) == Health::Healthy =>
+            {
+                Request::CONTROL
+            }
             _ => Request::HEADERS,
         };
         self.supply
@@ -162,7 +168,7 @@ impl Session {
         self.timeline.clock.observe_time(now);
         events.now = now.instant;
         if is_maintenance_due {
-            pool.maintain_links(now);
+            pool.maintain_links(now, self.control.is_compromised());
             self.has_records = self.has_records || self.have_records_arrived(now.instant, pool);
             self.update_state(now, events);
         }
@@ -247,6 +253,7 @@ impl Session {
         self.search
             .maintain_links(now, health, pool, &mut self.supply, &self.timeline);
         self.show_head(now.instant, pool);
+
         self.update_warning(now, pool, events);
         let is_settled = health == Health::Healthy && self.state == ViewerState::Live;
         self.wake_at = now.instant

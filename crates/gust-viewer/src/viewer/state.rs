@@ -55,7 +55,8 @@ impl Session {
             ViewerState::Ended
         } else if is_live {
             ViewerState::Live
-        } else if timeline.is_rewinding()
+        } else if (timeline.is_rewinding()
+            || self.state == ViewerState::Rewind && timeline.has_reached_end())
             && last.is_some()
             && now - self.released_at < PROGRESS_TIMEOUT
         {
@@ -126,9 +127,10 @@ impl Session {
     /// Reports the clock if it explains why the header at `sequence` was refused and nothing plays.
     pub fn report_clock_offset(&mut self, now: Now, sequence: u64, events: &mut EventQueue) {
         let offset_seconds = sequence as i64 - (now.unix_ms / 1000) as i64;
-        if offset_seconds.unsigned_abs() > CLOCK_TOLERANCE_SECONDS
-            && self.state == ViewerState::Stalled
-        {
+        if offset_seconds.unsigned_abs() <= CLOCK_TOLERANCE_SECONDS {
+            return;
+        }
+        if self.state == ViewerState::Stalled {
             self.report_warning(ViewerWarning::ClockOffset { offset_seconds }, events);
         }
     }

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use gust_log::{ChannelId, ConflictProof, VerifiedHeader};
-use gust_wire::{Command, Input, Instant, Node, Now};
+use gust_log::{CLOCK_TOLERANCE_SECONDS, ChannelId, ConflictProof, VerifiedHeader};
+use gust_wire::{Command, Input, Instant, Message, Node, Now, SessionMessage};
 
 use super::Viewer;
 use super::session::Session;
@@ -25,6 +25,8 @@ const MAX_HEAD_AGE_MS: i64 = 5000;
 pub struct StatusQuery {
     viewer: Viewer,
     records_at: Option<Instant>,
+    /// The smallest offset of a relay's wall clock from this machine's.
+    clock_offset_seconds: Option<i64>,
     result: Option<Result<ChannelStatus, ViewerWarning>>,
 }
 
@@ -74,6 +76,7 @@ impl StatusQuery {
         Self {
             viewer,
             records_at: None,
+            clock_offset_seconds: None,
             result: None,
         }
     }
@@ -98,12 +101,25 @@ impl StatusQuery {
             .as_ref()
             .filter(is_overdue)
             .map(|_| Err(ViewerWarning::Unanswered));
-        if let Some(result) = warning
-            .or(timeout)
-            .or_else(|| self.compute_status(now).map(Ok))
-        {
+        if let Some(result) = warning.or(timeout).or_else(|| {
+            self.compute_status(now)
+                .map(|status| self.check_clock(status))
+        }) {
             self.result = Some(result);
             self.viewer.leave();
+        }
+    }
+
+    /// With a clock that disagrees with every relay's, a live channel would look offline.
+    fn check_clock(&self, status: ChannelStatus) -> Result<ChannelStatus, ViewerWarning> {
+        match self.clock_offset_seconds {
+            Some(offset_seconds)
+                if status.state == ChannelState::Offline
+                    && offset_seconds.unsigned_abs() > CLOCK_TOLERANCE_SECONDS =>
+            {
+                Err(ViewerWarning::ClockOffset { offset_seconds })
+            }
+            _ => Ok(status),
         }
     }
 
@@ -147,6 +163,18 @@ impl StatusQuery {
 
 impl Node for StatusQuery {
     fn handle_input(&mut self, now: Now, input: Input) {
+        if let Input::Message {
+            message: Message::Session(SessionMessage::Welcome(welcome)),
+            ..
+        } = &input
+        {
+            let offset_seconds = (welcome.unix_ms / 1000) as i64 - (now.unix_ms / 1000) as i64;
+            let offsets = self
+                .clock_offset_seconds
+                .into_iter()
+                .chain([offset_seconds]);
+            self.clock_offset_seconds = offsets.min_by_key(|offset| offset.unsigned_abs());
+        }
         self.viewer.handle_input(now, input);
         self.update_result(now);
     }

@@ -6,7 +6,7 @@ use gust_log::{ChannelId, PartHeader, Position};
 use gust_wire::{Instant, LiveMessage, Now, Start, Subscription, SubscriptionMode, Transport};
 
 use super::link::Link;
-use super::pool::Pool;
+use super::pool::{Pool, REDIAL_DELAY};
 use super::timeline::Timeline;
 use super::window::Slot;
 
@@ -20,11 +20,18 @@ const UNANSWERED_TIMEOUT: Duration = Duration::from_millis(80);
 const MAX_OVERLAP: Duration = Duration::from_secs(2);
 /// Time for a relay that holds only headers to fetch the first part.
 const COLD_START_DELAY: Duration = Duration::from_millis(400);
+/// A replaced source that sends this many more parts, this far behind the edge, is disconnected.
+/// Nothing else cancels its queue.
+const MAX_QUEUED_PART_COUNT: u8 = 2;
+const MAX_QUEUED_MS: u64 = 800;
+/// With fewer fast arrivals among the last 32 parts, the viewer's own link counts as slow.
+const MIN_FAST_ARRIVAL_COUNT: u32 = 4;
 /// Time allowed beyond a part's transfer time, for jitter and one retransmission.
 const TRANSFER_SLACK: Duration = Duration::from_millis(120);
 /// If every candidate has failed before, the viewer's own link may be the bottleneck. Each round
 /// of failures then doubles the timeout, up to this many times.
 const MAX_TIMEOUT_DOUBLINGS: u8 = 2;
+const MAX_CONGESTION_COUNT: u8 = 4;
 /// A source's failures are forgotten once it has served this long.
 const FAILURE_MEMORY: Duration = Duration::from_secs(10);
 /// A source that is on average this much later than a standby is replaced. It bounds what a relay
@@ -43,15 +50,20 @@ pub(super) struct Supply {
     /// When the source would have finished its last part at the slowest acceptable rate, or when it
     /// did if that was earlier. `None` before its first part.
     paced_at: Option<Instant>,
-    /// When the source last delivered the part that was needed next.
-    progressed_at: Instant,
+
     /// When a part last arrived from a replaced source.
     overlapped_at: Instant,
     /// The source has skipped or replayed a part.
     has_source_failed: bool,
     swap_count: u8,
-    /// Sources in a row that were replaced while still delivering.
-    slow_source_count: u8,
+    /// When any relay last sent a part.
+    received_at: Instant,
+    /// One bit for each recent part, set if it arrived at over twice the stream's rate.
+    fast_arrivals: u32,
+    /// Parts that the source has delivered.
+    delivered_count: u8,
+    /// Recent failovers while parts were arriving. Each adds one timeout to the next source's start.
+    congestion_count: u8,
 }
 
 impl Supply {
@@ -60,11 +72,14 @@ impl Supply {
             channel,
             first_position: None,
             paced_at: None,
-            progressed_at: Instant::default(),
+
             overlapped_at: Instant::default(),
             has_source_failed: false,
             swap_count: 0,
-            slow_source_count: 0,
+            received_at: Instant::default(),
+            fast_arrivals: 0,
+            delivered_count: 0,
+            congestion_count: 0,
         }
     }
 
@@ -92,6 +107,7 @@ impl Supply {
         if request.mode == SubscriptionMode::Push {
             self.first_position = timeline.get_frontier(now);
             self.paced_at = None;
+            self.delivered_count = 0;
             self.has_source_failed = false;
         }
         if request.mode == SubscriptionMode::Control {
@@ -104,6 +120,7 @@ impl Supply {
         }
         link.feed.requested_at = now;
         link.feed.refusal = None;
+        link.feed.queued_part_count = 0;
         pool.outbox
             .send_control(link.connection, LiveMessage::Subscribe(subscription));
         pool.expect_reply(now, index);
@@ -126,22 +143,48 @@ impl Supply {
     ) {
         let finish_at = self.get_transfer_start(source, slot)
             + timeline.pace.get_transfer_time(slot.header.length);
+        self.delivered_count = self.delivered_count.saturating_add(1);
         self.paced_at = Some(finish_at.min(now));
-        self.progressed_at = now;
     }
 
     /// Extends the source's deadline by a part that a replaced source had already queued. On a slow
     /// link those parts delay the new source, and each failover would otherwise cause the next.
-    pub fn record_overlap(&mut self, now: Now, pool: &mut Pool, index: usize, header: &PartHeader) {
+    pub fn record_overlap(
+        &mut self,
+        now: Now,
+        pool: &mut Pool,
+        index: usize,
+        header: &PartHeader,
+        timeline: &Timeline,
+    ) {
+        let transfer_time = timeline.pace.get_transfer_time(header.length);
+        let is_fast =
+            now.instant - std::mem::replace(&mut self.received_at, now.instant) < transfer_time / 2;
+        self.fast_arrivals = self.fast_arrivals << 1 | u32::from(is_fast);
         let link = &mut pool.links[index];
-        let is_queued = link.has_served
-            && !link.is_source()
-            && now.instant - link.feed.requested_at < MAX_OVERLAP
-            && header.position > link.feed.highest_part;
+        let is_new = header.position > link.feed.highest_part;
         link.feed.highest_part = link.feed.highest_part.max(header.position);
-        if is_queued {
+        if link.is_source() || now.instant < link.feed.next_repair_at {
+            return;
+        }
+        if is_new && now.instant - link.feed.requested_at < MAX_OVERLAP {
             self.overlapped_at = now.instant;
         }
+        let edge = timeline.find_edge(now.instant);
+        if edge.is_some_and(|edge| {
+            edge.header.capture_time_ms >= header.capture_time_ms + MAX_QUEUED_MS
+        }) {
+            link.feed.queued_part_count = link.feed.queued_part_count.saturating_add(1);
+        }
+    }
+
+    fn get_congestion_delay(&self) -> Duration {
+        FAILOVER_TIMEOUT * self.congestion_count.saturating_sub(1).into()
+    }
+
+    /// Returns whether the viewer's own link seems to be the bottleneck: even backlogs arrive slowly.
+    fn is_link_slow(&self) -> bool {
+        self.fast_arrivals.count_ones() < MIN_FAST_ARRIVAL_COUNT
     }
 
     fn get_transfer_start(&self, source: &Link, slot: &Slot) -> Instant {
@@ -151,7 +194,10 @@ impl Supply {
         } else {
             COLD_START_DELAY
         };
-        let ready_at = source.feed.requested_at + source.round_trip() * 3 + upstream_delay;
+        let ready_at = source.feed.requested_at
+            + source.round_trip() * 3
+            + upstream_delay
+            + self.get_congestion_delay();
         slot.seen_at
             .max(ready_at)
             .max(self.overlapped_at)
@@ -171,8 +217,9 @@ impl Supply {
         let is_silent =
             source.deadline.is_some() || announced_at - source.active_at > SILENCE_TIMEOUT;
         if is_silent || !source.feed.has_head() {
-            let deadline =
-                announced_at.max(requested_at + source.round_trip()) + UNANSWERED_TIMEOUT;
+            let deadline = announced_at
+                .max(requested_at + source.round_trip() + self.get_congestion_delay())
+                + UNANSWERED_TIMEOUT;
             return deadline.max(self.overlapped_at + FAILOVER_TIMEOUT);
         }
         let candidates = pool.filter_links(|link| {
@@ -183,12 +230,16 @@ impl Supply {
             .fold(MAX_TIMEOUT_DOUBLINGS, u8::min);
         let timeout = FAILOVER_TIMEOUT
             .max(timeline.pace.get_transfer_time(slot.header.length) + TRANSFER_SLACK);
-        self.get_transfer_start(source, slot)
-            + timeout * (1 << failure_count.max(self.slow_source_count.saturating_sub(1)))
+        self.get_transfer_start(source, slot) + timeout * (1 << failure_count)
     }
 
     /// Appoints a source if there is none, and replaces one that is overdue or steadily late.
     pub fn maintain_source(&mut self, now: Now, pool: &mut Pool, timeline: &Timeline) {
+        if let Some(index) = pool.links.iter().position(|link| {
+            link.feed.queued_part_count >= MAX_QUEUED_PART_COUNT && self.is_link_slow()
+        }) {
+            pool.close_link(now.instant, index, REDIAL_DELAY);
+        }
         let awaited = timeline.find_unpushed(now);
         let Some(index) = pool.find_source() else {
             let position = awaited.map_or(Position::default(), |slot| slot.position);
@@ -202,7 +253,8 @@ impl Supply {
         let feed = &mut pool.links[index].feed;
         if now.instant - feed.requested_at > FAILURE_MEMORY {
             feed.failure_count = 0;
-            self.slow_source_count = 0;
+            self.congestion_count = 0;
+
             if feed.lateness_ms < MAX_LATENESS_MS / 2 {
                 self.swap_count = 0;
             }
@@ -210,7 +262,7 @@ impl Supply {
         let source = &pool.links[index];
         match awaited {
             Some(slot) if self.get_deadline(pool, source, slot, timeline) <= now.instant => {
-                self.fail_over(now.instant, pool, index, slot.position, timeline);
+                self.fail_over(now.instant, pool, index, slot, timeline);
             }
             // A swap would download the queued parts twice.
             Some(slot)
@@ -226,10 +278,10 @@ impl Supply {
         now: Instant,
         pool: &mut Pool,
         index: usize,
-        position: Position,
+        slot: &Slot,
         timeline: &Timeline,
     ) {
-        let standby = find_best_standby(pool, position);
+        let standby = find_best_standby(pool, slot.position);
         let feed = &mut pool.links[index].feed;
 
         if standby.is_none() && (!feed.has_head() || now - feed.requested_at < FAILOVER_TIMEOUT * 3)
@@ -238,13 +290,23 @@ impl Supply {
         }
         feed.failure_count = feed.failure_count.saturating_add(feed.has_head().into());
 
-        if now - self.progressed_at < SILENCE_TIMEOUT && self.paced_at.is_some() {
-            self.slow_source_count = (self.slow_source_count + 1).min(MAX_TIMEOUT_DOUBLINGS + 2);
-        }
-        if standby.is_some() {
-            self.subscribe_link(now, pool, index, Request::HEADERS, timeline);
+        let edge_ms = timeline
+            .find_edge(now)
+            .map_or(0, |edge| edge.header.capture_time_ms);
+        let has_long_queue = self.is_link_slow()
+            && self.delivered_count > MAX_QUEUED_PART_COUNT
+            && edge_ms >= slot.header.capture_time_ms + MAX_QUEUED_MS;
+        if self.is_link_slow()
+            && (self.delivered_count > 1 || now - self.overlapped_at < SILENCE_TIMEOUT)
+        {
+            self.congestion_count = (self.congestion_count + 1).min(MAX_CONGESTION_COUNT);
         }
         self.subscribe_link(now, pool, standby.unwrap_or(index), Request::PUSH, timeline);
+        match standby {
+            Some(_) if has_long_queue => pool.close_link(now, index, REDIAL_DELAY),
+            Some(_) => self.subscribe_link(now, pool, index, Request::HEADERS, timeline),
+            None => {}
+        }
     }
 
     fn replace_slow_source(

@@ -98,6 +98,37 @@ fn joiner_plays_nothing_if_only_its_most_distant_relay_reports_the_revocation() 
 }
 
 #[test]
+fn restored_revocation_applies_to_the_first_session() {
+    let mut harness = Harness::new(5, |_| {});
+    harness
+        .viewer
+        .restore_record(&create_revocation(2))
+        .unwrap();
+    harness.watch_for(6000);
+    assert_no_play_after_revocation(&harness, 2);
+}
+
+#[test]
+fn compromised_viewer_replaces_dead_links_to_learn_of_the_revocation() {
+    let mut harness = Harness::new(6, |_| {});
+    let source = harness.relays[5].advertisement.clone();
+    for relay in &mut harness.relays[..5] {
+        relay.referrals = Some(vec![source.clone()]);
+    }
+    harness.watch_for(3000);
+    let [first, second] = [0, 1].map(|variant| create_parts(1, 0..=0, variant)[0].header.clone());
+    harness.publish_record(0, ControlRecord::Conflict(ConflictProof { first, second }));
+    harness.run_for(100);
+    harness.kill_relay(5);
+    for (index, relay) in harness.relays.iter_mut().enumerate() {
+        relay.is_frozen = index < 5;
+    }
+    harness.publish_record(5, create_revocation(2));
+    harness.run_for(8000);
+    assert_no_play_after_revocation(&harness, 2);
+}
+
+#[test]
 fn false_records_change_nothing() {
     let mut harness = Harness::start_live(|_| {});
     let revocation = Signed::sign(
