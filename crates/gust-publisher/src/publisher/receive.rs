@@ -114,11 +114,27 @@ impl Publisher {
             Message::Archive(ArchiveMessage::StoreRefused { sequence, .. }) => {
                 self.spool.handle_refusal(now.instant, home, sequence)
             }
-            Message::Live(LiveMessage::GetParts {
+            Message::Live(message) => self.handle_home_request(now, connection, message)?,
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn handle_home_request(
+        &mut self,
+        now: Now,
+        connection: ConnectionId,
+        message: LiveMessage,
+    ) -> Result<(), Rejection> {
+        let Some(home) = self.homes.get_mut(connection) else {
+            return Ok(());
+        };
+        match message {
+            LiveMessage::GetParts {
                 channel,
                 first,
                 last,
-            }) => {
+            } => {
                 self.delivery
                     .handle_request(now.instant, home, first..=last);
                 if self.delivery.find_header(first).is_none() {
@@ -133,21 +149,17 @@ impl Publisher {
                     );
                 }
             }
-            Message::Live(LiveMessage::GetHeader { position, .. })
-                if home.admit_query(now.instant) =>
-            {
+            LiveMessage::GetHeader { position, .. } if home.admit_query(now.instant) => {
                 if let Some(header) = self.delivery.find_header(position) {
                     self.output
                         .outbox
                         .send_control(connection, LiveMessage::Witness(header.clone()));
                 }
             }
-            Message::Live(LiveMessage::Challenge { nonce, .. })
-                if home.admit_query(now.instant) =>
-            {
+            LiveMessage::Challenge { nonce, .. } if home.admit_query(now.instant) => {
                 self.answer_challenge(now.instant, connection, nonce);
             }
-            Message::Live(LiveMessage::Witness(header)) => self.inspect_header(now, header)?,
+            LiveMessage::Witness(header) => self.inspect_header(now, header)?,
             _ => {}
         }
         Ok(())

@@ -1,7 +1,8 @@
 //! Live delivery: payloads to one home, headers to the others, and failover between them.
 
+mod requests;
+
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use gust_log::{HOME_COUNT, Link, MAX_PART_LENGTH, Part, Position, RelayId, SignedHeader};
@@ -10,7 +11,6 @@ use smallvec::SmallVec;
 
 use super::homes::{ACKNOWLEDGEMENT_TIMEOUT, Home, Homes};
 use super::push_home::{PushHome, is_answering};
-use crate::disk::measure_part;
 
 /// Older parts can no longer play live. They reach the relays from the spool instead.
 const PART_LIFETIME: Duration = Duration::from_secs(5);
@@ -235,56 +235,6 @@ impl Delivery {
         }
     }
 
-    /// Queues the parts in `range` for `home`, at most once each.
-    pub fn handle_request(
-        &mut self,
-        now: Instant,
-        home: &mut Home,
-        range: RangeInclusive<Position>,
-    ) {
-        let push_connection = self
-            .push_home
-            .as_ref()
-            .map(|push_home| push_home.connection);
-        let owes_acknowledgement = self.entries.iter().any(|entry| {
-            entry.recipients.contains(&home.connection) && !entry.holders.contains(&home.connection)
-        });
-        // A slow home misses parts whoever pushes them, and further copies only fill its link.
-        // Of the parts that have spread it gets one at a time, to show that it has recovered.
-        let is_slow = self.slow_homes.contains_key(&home.relay.id());
-        let mut has_trial = owes_acknowledgement
-            || self
-                .entries
-                .iter()
-                .any(|entry| entry.requesters.contains(&home.connection));
-        let mut is_complaint = false;
-        for entry in &mut self.entries {
-            if range.contains(&entry.part.header.position)
-                && !entry.has_reached(home.connection)
-                && !entry.requesters.contains(&home.connection)
-                && (!is_slow
-                    || entry.holders.len() <= HOME_COUNT / 2
-                    || !std::mem::replace(&mut has_trial, true))
-            {
-                entry.requesters.push(home.connection);
-                // A home cannot acknowledge a part that is still being uploaded.
-                home.awaiting_since
-                    .take_if(|_| entry.held_since.is_none() && !owes_acknowledgement);
-                // A home that has just joined is not yet subscribed to the others.
-                is_complaint |= entry.push.is_some_and(|push| {
-                    Some(push.connection) == push_connection
-                        && push
-                            .acknowledged_at
-                            .is_some_and(|instant| now - instant >= COPY_INTERVAL)
-                        && home.accepted_at <= Some(entry.signed_at)
-                });
-            }
-        }
-        if let Some(push_home) = self.push_home.as_mut().filter(|_| is_complaint && !is_slow) {
-            push_home.record_complaint(now, home);
-        }
-    }
-
     /// Sends whatever is due. Returns the push home if it changed.
     pub fn send_parts(
         &mut self,
@@ -426,55 +376,6 @@ impl Delivery {
                 entry.send_headers(now, homes, outbox);
             }
             is_queued = entry.holders.is_empty();
-        }
-    }
-
-    /// Copies are clocked by their acknowledgements, with at most 200 ms of the stream in flight,
-    /// so that they take only what the uplink has to spare. Recent parts go first.
-    fn serve_requests(&mut self, now: Instant, homes: &Homes, outbox: &mut Outbox) {
-        if self.entries.iter().all(|entry| entry.requesters.is_empty()) {
-            return;
-        }
-        let count_bytes = |predicate: &dyn Fn(&Entry) -> bool| -> usize {
-            self.entries
-                .iter()
-                .filter(|entry| predicate(entry))
-                .map(|entry| measure_part(&entry.part) as usize)
-                .sum()
-        };
-        let window_bytes =
-            count_bytes(&|entry| !self.is_behind() && now - entry.signed_at < COPY_INTERVAL);
-        let mut in_flight_bytes = count_bytes(&|entry| {
-            entry.copy.is_some_and(|copy| {
-                now - copy.sent_at < COPY_TIMEOUT && !entry.holders.contains(&copy.connection)
-            })
-        });
-        let old_count = self.entries.partition_point(|entry| !entry.is_recent(now));
-        for index in (old_count..self.entries.len()).chain(0..old_count) {
-            let entry = &mut self.entries[index];
-            let Some(held_since) = entry.held_since else {
-                continue;
-            };
-            let spreading_since = entry.copy.map_or(held_since, |copy| {
-                copy.acknowledged_at.unwrap_or(copy.sent_at + COPY_INTERVAL)
-            });
-            let requesters = entry
-                .requesters
-                .iter()
-                .filter_map(|&connection| homes.get(connection));
-            if in_flight_bytes <= window_bytes
-                && now - spreading_since >= COPY_INTERVAL
-                && let Some(&Home { connection, .. }) = requesters
-                    .min_by_key(|home| (!home.is_responsive(now), home.fault_count, home.rank))
-            {
-                in_flight_bytes += measure_part(&entry.part) as usize;
-                entry.copy = Some(Transfer {
-                    connection,
-                    sent_at: now,
-                    acknowledged_at: None,
-                });
-                entry.send_payload(connection, outbox);
-            }
         }
     }
 
