@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::process::{Child, ChildStdin, Command, Output, Stdio};
 use std::sync::{Condvar, Mutex};
@@ -345,6 +346,47 @@ impl Drop for Cluster {
         send_signal(self.supervisor.child.id(), Signal::TERM);
         let _ = self.supervisor.child.wait();
     }
+}
+
+/// Fetches `sequences` into the file `recording`.
+pub fn run_fetch(
+    cluster: &Cluster,
+    channel: &str,
+    sequences: &RangeInclusive<u64>,
+    arguments: &[&str],
+) -> Output {
+    let [from, to] = [sequences.start(), sequences.end()].map(u64::to_string);
+    let command = [
+        "fetch",
+        channel,
+        "--network",
+        "network.toml",
+        "--from",
+        &from,
+        "--to",
+        &to,
+        "--output",
+        "recording",
+    ];
+    cluster.run(&[&command, arguments].concat())
+}
+
+/// Verifies the file `recording`, and extracts it into the file `payload`.
+pub fn run_verify(cluster: &Cluster, channel: &str, arguments: &[&str]) -> Output {
+    cluster.run(
+        &[
+            &[
+                "verify",
+                "recording",
+                "--channel",
+                channel,
+                "--output",
+                "payload",
+            ],
+            arguments,
+        ]
+        .concat(),
+    )
 }
 
 /// Reserves cores, so that concurrent clusters do not starve each other.

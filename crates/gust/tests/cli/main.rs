@@ -1,5 +1,4 @@
 //! Tests that drive the `gust` binary and real relay processes.
-#![allow(dead_code, reason = "the harness precedes the tests that use it")]
 
 mod audit;
 mod catch_up;

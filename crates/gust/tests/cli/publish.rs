@@ -294,27 +294,9 @@ fn the_spool_carries_every_byte_through_an_outage_and_a_kill() {
     assert_eq!(published, saved);
     assert!(list_spool_files(&cluster).is_empty());
 
-    let [from, to] = [saved.first(), saved.last()].map(|sequence| sequence.unwrap().to_string());
-    assert_success(cluster.run(&[
-        "fetch",
-        &cluster.channel,
-        "--network",
-        "network.toml",
-        "--from",
-        &from,
-        "--to",
-        &to,
-        "--output",
-        "recording",
-    ]));
-    assert_success(cluster.run(&[
-        "verify",
-        "recording",
-        "--channel",
-        &cluster.channel,
-        "--output",
-        "payload",
-    ]));
+    let sequences = *saved.first().unwrap()..=*saved.last().unwrap();
+    assert_success(run_fetch(&cluster, &cluster.channel, &sequences, &[]));
+    assert_success(run_verify(&cluster, &cluster.channel, &[]));
     assert!(fs::read(cluster.path("payload")).unwrap() == input);
 }
 

@@ -3,57 +3,17 @@
 
 use std::fs;
 use std::ops::RangeInclusive;
-use std::process::Output;
 use std::time::{Duration, Instant};
 
 use serde_json::Value;
 
 use crate::harness::{
     Cluster, Process, REVOKE, Signal, TIMEOUT, assert_failure, assert_success, generate_bytes,
-    wait_until,
+    run_fetch, run_verify, wait_until,
 };
 
 fn get_sequence(event: &Value) -> u64 {
     event["sequence"].as_u64().unwrap()
-}
-
-fn run_fetch(
-    cluster: &Cluster,
-    channel: &str,
-    sequences: &RangeInclusive<u64>,
-    arguments: &[&str],
-) -> Output {
-    let [from, to] = [sequences.start(), sequences.end()].map(u64::to_string);
-    let command = [
-        "fetch",
-        channel,
-        "--network",
-        "network.toml",
-        "--from",
-        &from,
-        "--to",
-        &to,
-        "--output",
-        "recording",
-    ];
-    cluster.run(&[&command, arguments].concat())
-}
-
-fn run_verify(cluster: &Cluster, channel: &str, arguments: &[&str]) -> Output {
-    cluster.run(
-        &[
-            &[
-                "verify",
-                "recording",
-                "--channel",
-                channel,
-                "--output",
-                "payload",
-            ],
-            arguments,
-        ]
-        .concat(),
-    )
 }
 
 /// Fetches `sequences` with a cold client within the promised 10 s, and returns their payload.
