@@ -1,0 +1,52 @@
+# Design review and first use
+
+## Problem
+
+The crates were written in parallel, so one concept could exist several times and the documents could
+disagree. The review combined a clone detector, scans for unused dependencies and exports, a comparison
+of documented limits with the constants, and following the documents as a new user. The command and
+the client library were read closely; the other crates were scanned and read in part.
+
+## First use (real processes)
+
+| Path | Result | Change |
+|---|---|---|
+| Clean clone, `cargo run --release -- demo` | Ran, but printed a `gust watch` command before `gust` was installed | It prints the path by which it was started |
+| `cargo install --locked --git`, demo outside the checkout | Ran | None |
+| Debian package: install, demo, relay as the user `gust`, purge | Ran. The packaged README's links were broken | The package keeps the `docs/` layout |
+| The README's commands | Pasted together, `publish` started before `network.toml` existed. They also advised revoking for a leaked stream key, which does not help | One terminal per group; `docs/security.md` covers the stream key |
+| Three operators on loopback: certify, doctor, grant, publish, watch, fetch, verify, offline denial | The watched and fetched bytes equalled the input. The doctor fails on a network's first relay, and another port needs `--listen` | Both are documented |
+
+The systemd unit passes `systemd-analyze verify`. It was not run under systemd.
+
+## Findings
+
+| Finding | Change |
+|---|---|
+| `gust status --proof-output` lacked the check that keeps outputs from overwriting a key | Fixed; `no_output_option_overwrites_a_key` |
+| `gust fetch` had its own `--only-relay`, which took a browser URL and then reported a DNS failure | One option group for `watch`, `status` and `fetch` |
+| The publisher, repair and the fetcher each counted failure domains | `gust_log::count_domains` |
+| The fixtures repeated the publisher's key delegation | `gust_log::delegate_key` |
+| `gust-net` drew seeds in five ways, and the command had a second wall clock | One module, and `SystemClock` |
+| Commands imported options and the authority key from each other, and mixed `Args` with `Options` | Moved to `options.rs` and `authority.rs`; one naming rule |
+| Control catch-up was split over two files; publisher delivery mixed pushing with requested copies | One file for each |
+| Four unused or misplaced dependencies, six with two version declarations, five unused exports, one dead method | Removed or merged |
+| The command's tests allowed dead code, and repeated the revoke, fetch and verify commands | Shared in the harness |
+| Exit codes, `gust status` and viewer events were undocumented, and two viewer limits were stale | `docs/command-line.md`; corrected |
+| `docs/security.md` lacked limits that other pages state | Gathered by promise |
+
+Crate dependencies point one way, as `docs/architecture.md` states. The installed `gust` is built
+without the `fixtures` features and contains none of their symbols.
+
+## Kept
+
+| Apparent duplicate | Reason |
+|---|---|
+| `gust-check` repeats the viewer's states | The checker must import no product crate |
+| `FetchMessage` repeats part of `ArchiveMessage` | A shared type would let proxied messages nest without limit |
+| Five in-memory test networks | They script different peers and faults. A shared event loop would be smaller, but would change every seeded test's schedule |
+| The publisher, viewer and fetcher each discover relays | They need different things: a storage order with clock samples, a random sample, and holders |
+| `gust cluster` writes its own HTTP request | One fixed line to its own children does not justify an HTTP client |
+
+`gust-net` has its own TLS record layer and WebSocket framing, although libraries for both exist. They
+are on the relay's hot path. This review did not measure whether the gain justifies them.
