@@ -35,6 +35,7 @@ pub use header::{
 pub use keys::{ChannelId, KeyParseError, PublicKey, RelayId, SecretKey};
 pub use membership::{
     Advertisement, ChannelGrant, Denial, MAX_ADDRESS_LENGTH, RelayAdvertisement, RelayCertificate,
+    is_valid_address,
 };
 pub use notice::{RaidNotice, StorageReceipt};
 pub use part::{Part, Payload};

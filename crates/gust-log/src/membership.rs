@@ -12,6 +12,15 @@ const MAX_DOMAIN_LENGTH: usize = 64;
 /// Longest address or URL, in bytes: a DNS name of 253 bytes with scheme, port and a short path.
 pub const MAX_ADDRESS_LENGTH: usize = 320;
 
+/// Returns whether `address` fits the length limit and is printable ASCII without spaces or `@`,
+/// which separates a relay ID from its address.
+pub fn is_valid_address(address: &str) -> bool {
+    address.len() <= MAX_ADDRESS_LENGTH
+        && address
+            .bytes()
+            .all(|byte| byte.is_ascii_graphic() && byte != b'@')
+}
+
 /// Admits a relay and fixes its failure domain. Signed by an authority.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -133,8 +142,8 @@ impl Advertisement {
     pub fn verify(&self, authorities: &[PublicKey]) -> Result<(), Rejection> {
         let mut addresses = self.browser_url.iter().chain([&self.address]);
         ensure(
-            addresses.all(|address| address.len() <= MAX_ADDRESS_LENGTH),
-            Rejection::Oversized,
+            addresses.all(|address| is_valid_address(address)),
+            Rejection::Malformed("an address is too long or has an invalid character"),
         )?;
         self.certificate.verify(authorities)?;
         self.verify_signature(self.id())

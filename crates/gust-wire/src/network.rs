@@ -4,7 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
 
-use gust_log::{MAX_ADDRESS_LENGTH, PublicKey, RelayAdvertisement, RelayId};
+use gust_log::{MAX_ADDRESS_LENGTH, PublicKey, RelayAdvertisement, RelayId, is_valid_address};
 use serde::{Deserialize, Serialize};
 
 /// Version of `network.toml`.
@@ -113,10 +113,7 @@ impl FromStr for Contact {
                     .is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok()),
             ),
         };
-        if !is_valid
-            || address.len() > MAX_ADDRESS_LENGTH
-            || !address.bytes().all(|byte| byte.is_ascii_graphic())
-        {
+        if !is_valid || !is_valid_address(&address) {
             return Err(create_error());
         }
         Ok(Self {

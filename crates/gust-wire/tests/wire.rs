@@ -104,3 +104,10 @@ fn a_token_bucket_allows_its_burst_and_then_its_rate() {
     assert!(!bucket.try_acquire(start + Duration::from_millis(199), 2));
     assert!(bucket.try_acquire(start + Duration::from_millis(200), 2));
 }
+
+#[test]
+fn an_address_with_a_second_at_sign_is_rejected() {
+    let id = derive_key("relay", 0).public_key();
+    assert!(format!("{id}@host:1").parse::<Contact>().is_ok());
+    assert!(format!("{id}@user@host:1").parse::<Contact>().is_err());
+}
