@@ -171,3 +171,33 @@ fn an_unwatched_fork_that_ended_during_the_partition_is_detected() {
         wait_for_every_status(cluster, |status| status["state"] == "compromised");
     });
 }
+
+/// Remote homes store the segment in which a partition starts only as far as they received it.
+#[test]
+#[ignore = "needs root and nftables"]
+fn repeated_partitions_lose_no_part_of_the_segments_that_they_interrupt() {
+    run_in_namespace(|cluster| {
+        let mut viewers = start_remote_viewers(cluster);
+        viewers.extend((0..6).map(|index| {
+            let name = format!("unpinned-{index}");
+            let viewer = run_on_remote_side(|| start_viewer(cluster, &name, ""));
+            (name, viewer)
+        }));
+        let mut broadcast = Broadcast::start(cluster, "publisher", IDENTITY, 70);
+        wait_for_every_state(&viewers, "live", TIMEOUT);
+        for duration_ms in [7000, 8300, 9600, 16_000] {
+            sleep_seconds(4);
+            start_partition();
+            std::thread::sleep(Duration::from_millis(duration_ms));
+            heal_partition();
+            wait_for_every_state(&viewers, "live", LIVE_TIMEOUT);
+        }
+        broadcast.check_saved(cluster, &cluster.channel);
+        for (name, viewer) in &mut viewers {
+            assert_eq!(viewer.wait_for_exit(), Some(0));
+            ViewerRecord::read(cluster, name)
+                .check_safety(&[&broadcast])
+                .check_output(&broadcast.input);
+        }
+    });
+}
