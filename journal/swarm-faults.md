@@ -12,7 +12,7 @@ Each has a regression test in `crates/gust-swarm/tests/swarm/live`.
 | A relay that joined a channel with two such homes took 2.5 s to get a part | Each acceptance carried a new head and hid the silence, and idle relays were preferred as parents | Acceptances do not count as progress, and reported load plays no part in choosing a parent | `cold_relay_soon_gets_past_homes_that_only_accept` |
 | A part was lost although an honest parent had it | It was asked before it held the part, and the other attempts went to malicious ones | A request waits for the part, each supplier is asked once, and attempts are not capped | `one_honest_home_is_enough` |
 | On the small side of a partition, viewers stalled for up to 12 s | The search for substitutes advanced five entries at a time and stopped at 30, and the publisher had gone further | It advances 15 at a time, to 64, when upstreams are unreachable | `relay_on_the_small_side_of_a_partition_finds_a_distant_substitute_within_two_seconds` |
-| A rival of a 20 s old part went undetected until a partition healed | The relay had evicted the header with the part, and the homes were unreachable | Headers stay for a minute | `old_rival_is_found_in_memory_without_the_homes_and_later_in_their_archive` |
+| A rival of a 20 s old part went undetected until a partition healed | The relay had evicted the header with the part, and the homes were unreachable | 256 headers outlive their parts. That narrows the case, but the random scenario that showed it, at over 15 parts a second, still fails | `old_rival_is_found_in_memory_without_the_homes_and_later_in_their_archive` |
 | Congestion multiplied relay-to-relay traffic | Late and withheld parts look alike, so every timeout requested the part again | See below | `congestion_on_every_link_does_not_multiply_the_traffic` |
 
 ## Congestion

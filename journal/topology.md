@@ -89,3 +89,15 @@ Simulated, seeds 1 / 3 / 4, latency p99 in ms:
 
 It stays at 300 ms. A standby's TCP window is cold, so each failover costs about three round trips
 before a 64 KB part arrives, and failing over sooner mostly starts that again.
+
+## Result
+
+Simulated at `1118151`, `gusthaven-60.toml`:
+
+| Seed | Latency p99 | Worst cohort p99 | Join p99 | Live share | Overhead | Payload copies | Outages over 5 s |
+|---|---|---|---|---|---|---|---|
+| 1 | 995 ms | 1,278 ms | 1,966 ms | 99.991% | 1.104 | 1.009 | 4 |
+| 3 | 836 ms | 1,163 ms | 1,655 ms | 99.999% | 1.087 | 1.009 | 0 |
+
+Seed 1 therefore fails. The outage that was traced hit a 5 Mbit/s channel with three malicious homes.
+Its push home turned, the push moved three times in 3 s, and each move began with a cold TCP window.
