@@ -22,8 +22,7 @@ const HOLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Fetches that must find a segment missing before it becomes a gap. A publisher that was cut off
 /// may still be uploading it, and a holder may be restarting.
 const MAX_MISS_COUNT: u8 = 6;
-/// A single relay usually never stores the channel, so waiting would only delay live play.
-const MAX_PINNED_MISS_COUNT: u8 = 2;
+
 /// Shortest interval between two fetches of one range.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// Longest interval between searches for the end of a silent broadcast.
@@ -251,17 +250,21 @@ impl Session {
         let backfill = self.backfill.as_mut()?;
         while backfill.parts.is_empty() && !backfill.needs_retry {
             match backfill.fetcher.poll_item(now, &mut pool.outbox)? {
+                // Homes that were cut off hold a shortened copy of the preceding segment. A new fetch
+                // finds the complete one.
+                FetchItem::Segment(segment)
+                    if self.archive_miss_count < MAX_MISS_COUNT
+                        && skips_end_of_segment(&segment.parts, self.timeline.next_position()) =>
+                {
+                    self.archive_miss_count += 1;
+                    backfill.needs_retry = true;
+                }
                 FetchItem::Segment(segment) => {
                     backfill
                         .parts
                         .extend(segment.parts.into_iter().map(|part| (part, segment.relay)));
                 }
                 FetchItem::Missing(range) => {
-                    let max_miss_count = if pool.config.is_pinned {
-                        MAX_PINNED_MISS_COUNT
-                    } else {
-                        MAX_MISS_COUNT
-                    };
                     let has_successor = range.last_sequence < backfill.last_sequence
                         || self.timeline.find_awaited(now).is_some();
                     self.archive_miss_count = self
@@ -273,7 +276,7 @@ impl Session {
                         && has_successor;
                     let is_final = self.timeline.is_rewinding()
                         && (range.reason != MissingReason::Unreachable || is_revoked_tail)
-                        || self.archive_miss_count >= max_miss_count;
+                        || self.archive_miss_count >= MAX_MISS_COUNT;
                     backfill.needs_retry = !is_final;
                     if let Some(head) = self.timeline.window.head().filter(|_| is_final) {
                         let sequence = (range.last_sequence + 1).min(head.position.sequence);
@@ -287,4 +290,12 @@ impl Session {
             .parts
             .pop_front_if(|(part, _)| self.timeline.is_due(now.instant, &part.header))
     }
+}
+
+/// Returns whether the first of `parts` links to an unreleased part of the segment of `next`.
+fn skips_end_of_segment(parts: &[VerifiedPart], next: Option<Position>) -> bool {
+    let previous = parts.first().and_then(|part| part.header.previous);
+    previous.zip(next).is_some_and(|(link, next)| {
+        link.position.sequence == next.sequence && link.position >= next
+    })
 }

@@ -153,7 +153,7 @@ impl Session {
     ) -> Result<(), Rejection> {
         let part = self.verifier.verify_part(part)?;
         self.supply
-            .record_overlap(now, pool, index, &part.header, &self.timeline);
+            .record_arrival(now, pool, index, &part.header, &self.timeline);
         let result = self.accept_header(now, index, &part.to_verified_header(), pool, events);
         if result == Err(Rejection::Replayed)
             && pool.links[index].is_source()

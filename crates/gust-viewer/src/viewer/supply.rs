@@ -31,6 +31,7 @@ const TRANSFER_SLACK: Duration = Duration::from_millis(120);
 /// If every candidate has failed before, the viewer's own link may be the bottleneck. Each round
 /// of failures then doubles the timeout, up to this many times.
 const MAX_TIMEOUT_DOUBLINGS: u8 = 2;
+/// Limits the extra time for a new source on a slow link to three timeouts.
 const MAX_CONGESTION_COUNT: u8 = 4;
 /// A source's failures are forgotten once it has served this long.
 const FAILURE_MEMORY: Duration = Duration::from_secs(10);
@@ -147,9 +148,9 @@ impl Supply {
         self.paced_at = Some(finish_at.min(now));
     }
 
-    /// Extends the source's deadline by a part that a replaced source had already queued. On a slow
-    /// link those parts delay the new source, and each failover would otherwise cause the next.
-    pub fn record_overlap(
+    /// Records any relay's part. One that a replaced source had queued extends the new source's
+    /// deadline: on a slow link, each failover would otherwise cause the next.
+    pub fn record_arrival(
         &mut self,
         now: Now,
         pool: &mut Pool,

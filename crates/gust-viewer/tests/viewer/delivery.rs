@@ -221,6 +221,12 @@ fn stale_feed_is_not_downloaded() {
 }
 
 #[test]
+fn viewer_is_small_enough_to_simulate_by_the_million() {
+    let size = size_of::<gust_viewer::Viewer>();
+    assert!(size <= 1536, "{size} bytes");
+}
+
+#[test]
 fn lure_does_not_capture_the_viewer() {
     let mut harness = Harness::new(12, |_| {});
     let roster: Vec<_> = harness

@@ -1,5 +1,8 @@
 //! Decides which part is released next, and declares the gaps between released parts.
 
+mod entry;
+mod missing;
+
 use std::time::Duration;
 
 use gust_log::{
@@ -18,9 +21,6 @@ use crate::{Gap, GapReason, Play, Playback, StartAt, ViewerEvent};
 /// Estimated ages at which a header counts as the live edge. The negative end allows for a slow
 /// wall clock before the first proof.
 const FRESH_AGE_MS: std::ops::RangeInclusive<i64> = -5000..=4000;
-/// An entry point counts only if a header this close to the newest one names it, so that a replay
-/// cannot start the session seconds behind.
-const MAX_ENTRY_AGE_MS: u64 = 1000;
 /// A player this far behind skips to the live edge before it stops being live.
 const SKIP_AGE_MS: i64 = 4400;
 /// A skip must gain at least this much to be worth the discontinuity.
@@ -32,10 +32,6 @@ const REWIND_BUFFER_MS: i64 = 2000;
 const BROADCAST_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Time allowed for a broken backlink to become a conflict proof.
 const BROKEN_LINK_TIMEOUT: Duration = Duration::from_secs(2);
-/// After a revocation, the viewer waits this many sequences for the new key to pass the revoked
-/// one's position. Beyond that it goes back.
-const MAX_WAIT_SEQUENCES: u64 = 5;
-
 /// The playback position, and the data that decides how it advances.
 #[derive(Debug)]
 pub(super) struct Timeline {
@@ -187,68 +183,6 @@ impl Timeline {
         self.next
     }
 
-    /// Picks the first entry point whose part has arrived. A broadcast's start is awaited.
-    fn choose_entry(&mut self, now: Now) -> Option<Position> {
-        let (entry, slot) = self.iter_entries(now).next()?;
-        if entry == get_broadcast_start(&slot.header) && self.playback == Playback::Lossless {
-            self.next = Some(entry);
-            return self.next;
-        }
-        self.iter_entries(now)
-            .map(|(entry, _)| entry)
-            .find(|&entry| {
-                let slot = self.window.get_slot(entry);
-                slot.is_some_and(|slot| slot.delivery.is_some())
-            })
-    }
-
-    /// Returns the positions at which live play may begin, each with the fresh header that names it.
-    fn iter_entries(&self, now: Now) -> impl Iterator<Item = (Position, &Slot)> {
-        let slots = self
-            .window
-            .iter_from(self.get_first_eligible(now))
-            .filter(move |slot| !self.is_rewinding && self.is_fresh(now, &slot.header));
-        let newest_ms = slots.clone().map(|slot| slot.header.capture_time_ms).max();
-        slots
-            .filter(move |slot| Some(slot.header.capture_time_ms + MAX_ENTRY_AGE_MS) >= newest_ms)
-            .map(move |slot| (self.get_entry(now, &slot.header), slot))
-            .filter(|(entry, slot)| {
-                self.uncovered.is_none_or(|uncovered| {
-                    *entry >= uncovered
-                        || slot.position.sequence + MAX_WAIT_SEQUENCES < uncovered.sequence
-                })
-            })
-    }
-
-    /// Returns the start of the broadcast if the session was waiting for it, else the keyframe.
-    fn get_entry(&self, now: Now, header: &PartHeader) -> Position {
-        let start = get_broadcast_start(header);
-        let sequence_count = header.position.sequence - start.sequence;
-        let waited_seconds = (now.instant - self.started_at).as_secs();
-        let was_waiting = match self.playback {
-            Playback::Lossless => sequence_count <= waited_seconds + 1,
-            Playback::Paced | Playback::Reported => sequence_count <= waited_seconds.min(1),
-        };
-        if was_waiting && self.uncovered <= Some(start) {
-            start
-        } else {
-            get_keyframe(header)
-        }
-    }
-
-    /// Returns the position after the newest broadcast that had ended before the session began.
-    fn get_first_eligible(&self, now: Now) -> Position {
-        let session_ms = (now.instant - self.started_at).as_millis() as i64;
-        let mut headers = self
-            .window
-            .iter_from(Position::default())
-            .map(|slot| &slot.header);
-        let end = headers.rfind(|header| {
-            header.flags.is_end && self.clock.estimate_age_ms(now, header) > session_ms
-        });
-        end.map(|end| end.next_position()).unwrap_or_default()
-    }
-
     /// Returns the start of the broadcast of `following` if the playing one has no part left.
     fn find_next_broadcast(
         &self,
@@ -336,73 +270,6 @@ impl Timeline {
             self.window
                 .retain_slots(|slot| slot.position >= keyframe || now - slot.seen_at < max_age);
         }
-    }
-
-    /// Returns the earliest announcement that shows that a part which is needed next exists.
-    pub fn find_awaited(&self, now: Now) -> Option<&Slot> {
-        self.find_announcement(now, self.get_first_missing())
-    }
-
-    /// The same for the parts that the source must push.
-    pub fn find_unpushed(&self, now: Now) -> Option<&Slot> {
-        self.find_announcement(now, self.get_frontier(now.instant))
-    }
-
-    fn find_announcement(&self, now: Now, missing: Option<Position>) -> Option<&Slot> {
-        let Some(missing) = missing else {
-            let (entry, slot) = self.iter_entries(now).next()?;
-            let mut later = self.window.iter_from(entry);
-            let has_entry = |slot: &Slot| {
-                slot.delivery.is_some() && slot.position == get_keyframe(&slot.header)
-            };
-            return (!later.any(has_entry)).then_some(slot);
-        };
-        let slot = self.window.iter_from(missing).next()?;
-        let running_head = self.find_running_head(now.instant);
-        running_head
-            .is_none_or(|head| head.position >= missing)
-            .then_some(slot)
-    }
-
-    /// Returns the first position of each hole, with the slot of the part that follows it.
-    pub fn iter_holes(&self, now: Instant) -> impl Iterator<Item = (Position, &Slot)> {
-        let mut expected = self.next.unwrap_or_default();
-        self.iter_held(now).filter_map(move |slot| {
-            let first = std::mem::replace(&mut expected, slot.header.next_position());
-            (first < slot.position).then_some((first, slot))
-        })
-    }
-
-    /// Returns the position after the highest part that has arrived, where a source continues.
-    pub fn get_frontier(&self, now: Instant) -> Option<Position> {
-        let highest = self.iter_held(now).next_back();
-        highest
-            .map(|slot| slot.header.next_position())
-            .or(self.next)
-    }
-
-    /// Returns the slots with unreleased parts, up to the live edge.
-    fn iter_held(&self, now: Instant) -> impl DoubleEndedIterator<Item = &Slot> {
-        let next = self.next.filter(|_| self.window.has_parts());
-        let edge = next
-            .and_then(|_| self.find_edge(now))
-            .map(|edge| edge.position);
-        let slots = next
-            .into_iter()
-            .flat_map(|next| self.window.iter_from(next));
-        slots.filter(move |slot| slot.delivery.is_some() && Some(slot.position) <= edge)
-    }
-
-    /// Returns the first position from the next one on whose part has not arrived.
-    pub fn get_first_missing(&self) -> Option<Position> {
-        let mut position = self.next?;
-        for slot in self.window.iter_from(position) {
-            if slot.position != position || slot.delivery.is_none() {
-                break;
-            }
-            position = slot.header.next_position();
-        }
-        Some(position)
     }
 
     /// Returns whether `header` follows the last released part but belongs to another chain.

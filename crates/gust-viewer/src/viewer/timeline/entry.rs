@@ -1,0 +1,78 @@
+//! Chooses where live play begins: at a join, and after a revocation.
+
+use gust_log::{PartHeader, Position};
+use gust_wire::Now;
+
+use super::{Slot, Timeline, get_broadcast_start, get_keyframe};
+use crate::Playback;
+
+/// An entry point counts only if a header this close to the newest one names it, so that a replay
+/// cannot start the session seconds behind.
+const MAX_ENTRY_AGE_MS: u64 = 1000;
+/// After a revocation, the viewer waits this many sequences for the new key to pass the revoked
+/// one's position. Beyond that it goes back.
+const MAX_WAIT_SEQUENCES: u64 = 5;
+
+impl Timeline {
+    /// Picks the first entry point whose part has arrived. A broadcast's start is awaited.
+    pub(super) fn choose_entry(&mut self, now: Now) -> Option<Position> {
+        let (entry, slot) = self.iter_entries(now).next()?;
+        if entry == get_broadcast_start(&slot.header) && self.playback == Playback::Lossless {
+            self.next = Some(entry);
+            return self.next;
+        }
+        self.iter_entries(now)
+            .map(|(entry, _)| entry)
+            .find(|&entry| {
+                let slot = self.window.get_slot(entry);
+                slot.is_some_and(|slot| slot.delivery.is_some())
+            })
+    }
+
+    /// Returns the positions at which live play may begin, each with the fresh header that names it.
+    pub(super) fn iter_entries(&self, now: Now) -> impl Iterator<Item = (Position, &Slot)> {
+        let slots = self
+            .window
+            .iter_from(self.get_first_eligible(now))
+            .filter(move |slot| !self.is_rewinding && self.is_fresh(now, &slot.header));
+        let newest_ms = slots.clone().map(|slot| slot.header.capture_time_ms).max();
+        slots
+            .filter(move |slot| Some(slot.header.capture_time_ms + MAX_ENTRY_AGE_MS) >= newest_ms)
+            .map(move |slot| (self.get_entry(now, &slot.header), slot))
+            .filter(|(entry, slot)| {
+                self.uncovered.is_none_or(|uncovered| {
+                    *entry >= uncovered
+                        || slot.position.sequence + MAX_WAIT_SEQUENCES < uncovered.sequence
+                })
+            })
+    }
+
+    /// Returns the start of the broadcast if the session was waiting for it, else the keyframe.
+    fn get_entry(&self, now: Now, header: &PartHeader) -> Position {
+        let start = get_broadcast_start(header);
+        let sequence_count = header.position.sequence - start.sequence;
+        let waited_seconds = (now.instant - self.started_at).as_secs();
+        let was_waiting = match self.playback {
+            Playback::Lossless => sequence_count <= waited_seconds + 1,
+            Playback::Paced | Playback::Reported => sequence_count <= waited_seconds.min(1),
+        };
+        if was_waiting && self.uncovered <= Some(start) {
+            start
+        } else {
+            get_keyframe(header)
+        }
+    }
+
+    /// Returns the position after the newest broadcast that had ended before the session began.
+    fn get_first_eligible(&self, now: Now) -> Position {
+        let session_ms = (now.instant - self.started_at).as_millis() as i64;
+        let mut headers = self
+            .window
+            .iter_from(Position::default())
+            .map(|slot| &slot.header);
+        let end = headers.rfind(|header| {
+            header.flags.is_end && self.clock.estimate_age_ms(now, header) > session_ms
+        });
+        end.map(|end| end.next_position()).unwrap_or_default()
+    }
+}

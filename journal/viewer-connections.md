@@ -1,0 +1,34 @@
+# A viewer's connections: five held, or fewer plus polling
+
+**Problem.** A viewer learns of revocations and proofs only from relays, and a fifth of them may drop both. Five held connections are 1,250 mostly idle sockets per relay at the target scale. Fewer would save memory.
+
+**Options.** All three ran in the simulator on `raid.toml`, with its malicious behaviours changed to `drop_control` and `lure`, so that nothing gets those relays disconnected. Polling dialled one more bootstrap relay every second, subscribed, and closed the surplus link after its answer. Figures are simulated; cells show seeds 1 / 2 / 3. CPU is the simulator's cost model.
+
+| Control links | Proof to the last viewer, ms | Join p99, ms | Relay CPU-s per GB |
+|---|---|---|---|
+| **5 held** | 134 / 274 / 276 | 1,180 / 1,098 / 1,049 | 2.55 / 2.81 / 2.71 |
+| 3 held | 7,143 / 279 / never (P3 fails) | 1,262 / 1,196 / 1,180 | 2.49 / 2.74 / 2.64 |
+| 3 held, polling | 1,065 / 276 / 557 | 1,286 / 1,163 / 1,171 | 3.19 / 3.55 / 3.44 |
+
+Revocation took 397 to 639 ms in all three.
+
+**Choice.** Five held. They cost about 2.5% more CPU than three. Polling costs 26% more than five, and is slower. It was five lines in a scratch build and was not committed. `ViewerConfig::control_relay_count` remains.
+
+## One backlog at a join
+
+Asking all five for parts would download five backlogs. The first relay to connect is asked for parts and the others for headers, so each can take over in one round trip.
+
+The first part waits for all five to answer, for at most 1.5 s. Otherwise the nearest relay could play a revoked key before a distant, honest one reports the revocation.
+
+Referred relays are often full, dead or malicious, and each serial attempt costs three round trips. On an early `gusthaven-60.toml` that lacked capacity (simulated, one seed, so only indicative):
+
+| Four requests outstanding | Join p50, ms | Live share |
+|---|---|---|
+| Never | 811 | 91.8% |
+| **After 400 ms without a part** | 733 | 97.6% |
+| From the start | 729 | 97.6% |
+| After 400 ms, and 80 ms instead of 300 for the first part | 762 | 91.9% |
+
+## Following a raid
+
+The viewer subscribes to the target on its open connections, and insists only on its source, which has warmed the target. Real processes on loopback, 20 relays, 200 `gust watch` processes, three raids in a row, on a shared machine with a load average near 70. From a viewer's `raid` event to its first `play` of the target: p50 45 / 56 / 43 ms, p99 101 / 82 / 78 ms, against a goal of 300 ms. On a wide-area network the switch also takes one round trip to the most distant control relay; that was not measured.
