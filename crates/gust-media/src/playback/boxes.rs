@@ -7,7 +7,7 @@ use bytes::Bytes;
 use mp4_atom::{self as atom, Atom, DecodeMaybe, FourCC};
 
 /// One video and one audio track.
-const MAX_TRACK_COUNT: usize = 2;
+pub(super) const MAX_TRACK_COUNT: usize = 2;
 /// Sizes of the fields that precede the child boxes of `stsd`, `avc1` and `mp4a`.
 const STSD_FIELDS_SIZE: usize = 8;
 const VISUAL_ENTRY_FIELDS_SIZE: usize = 78;

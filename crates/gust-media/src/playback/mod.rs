@@ -16,13 +16,17 @@ use splice::Splicer;
 const MAX_FRAGMENT_SIZE: usize = 48 << 20;
 
 /// A verified part, in playback order.
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, Default)]
 pub struct PlayedPart {
     /// The part's payload.
     pub payload: Bytes,
     /// The payload starts with a keyframe.
     pub is_keyframe: bool,
-    /// The codec init. It is read only on keyframe parts; `None` keeps the previous one.
+    /// The source's timestamps restart at this part.
+    pub is_discontinuity: bool,
+    /// The payload needs a codec init, whether or not this part carries it.
+    pub needs_init: bool,
+    /// The codec init. `None` keeps the previous one.
     pub init: Option<Bytes>,
 }
 
@@ -31,6 +35,8 @@ impl From<&gust_log::VerifiedPart> for PlayedPart {
         Self {
             payload: part.payload.bytes().clone(),
             is_keyframe: part.header.flags.is_keyframe,
+            is_discontinuity: part.header.flags.is_discontinuity,
+            needs_init: part.header.init_hash.is_some(),
             init: part.init.as_ref().map(|init| init.bytes().clone()),
         }
     }
@@ -80,6 +86,9 @@ impl FragmentAssembler {
     }
 
     fn append_part(&mut self, part: PlayedPart) -> Result<Vec<Fragment>, Mp4Error> {
+        if part.is_discontinuity {
+            self.splicer.start_run();
+        }
         if part.is_keyframe && !part.payload.is_empty() {
             self.start_keyframe(part.init)?;
         }
@@ -142,20 +151,17 @@ impl FragmentAssembler {
 #[derive(Debug, Default)]
 pub struct OutputAssembler {
     assembler: FragmentAssembler,
-    is_video: bool,
+    /// The stream has a codec init that is not MP4.
+    has_foreign_init: bool,
 }
 
 impl OutputAssembler {
-    /// Adds a part and returns the buffers to write, in order. Every keyframe part of a video
-    /// stream must carry its codec init.
+    /// Adds a part and returns the buffers to write, in order. Video starts at its first keyframe.
     pub fn push_part(&mut self, part: PlayedPart) -> Vec<Bytes> {
-        if part.is_keyframe && !part.payload.is_empty() {
-            self.is_video = part
-                .init
-                .clone()
-                .is_some_and(|init| InitSegment::parse(init).is_ok());
+        if let Some(init) = part.init.clone() {
+            self.has_foreign_init = InitSegment::parse(init).is_err();
         }
-        if !self.is_video {
+        if !part.needs_init || self.has_foreign_init {
             return vec![part.payload];
         }
         let fragments = self.assembler.push_part(part).unwrap_or_else(|error| {

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use super::boxes::TrackSpan;
+use super::boxes::{MAX_TRACK_COUNT, TrackSpan};
 
 const NANOS_PER_SECOND: i128 = 1_000_000_000;
 
@@ -58,6 +58,11 @@ impl Splicer {
                 output_end_ns: convert_to_ns(start.saturating_add(span.duration), span.timescale),
             };
             self.tracks.insert(span.track_id, progress);
+        }
+        // A streamer can sign an init with new track IDs at every keyframe.
+        if self.tracks.len() > MAX_TRACK_COUNT {
+            self.tracks
+                .retain(|&id, _| spans.iter().any(|span| span.track_id == id));
         }
         let end_ns = self.get_output_end_ns().max(start_ns);
         Duration::from_nanos(start_ns as u64)..Duration::from_nanos(end_ns as u64)

@@ -41,6 +41,12 @@ pub enum SessionError {
     /// The client opened too many chunk streams.
     #[error("more than {MAX_CHUNK_STREAM_COUNT} RTMP chunk streams")]
     TooManyChunkStreams,
+    /// The client set a chunk size with which no message can complete (RTMP 1.0 section 5.4.1).
+    #[error("the RTMP chunk size is 0")]
+    ZeroChunkSize,
+    /// The client bundles media in aggregate messages, as some restreaming servers do.
+    #[error("RTMP aggregate messages are not supported; disable them in the sender")]
+    AggregateMessage,
     /// The handshake, a chunk or a control message is malformed.
     #[error("invalid RTMP: {0}")]
     Protocol(#[from] rtmp_rs::error::Error),
@@ -174,9 +180,10 @@ impl Session {
                 return self.handle_command(message.payload.get(1..).unwrap_or_default());
             }
             rtmp::MSG_SET_CHUNK_SIZE..=rtmp::MSG_WINDOW_ACK_SIZE => {
-                self.handle_control(RtmpMessage::from_chunk(&message)?);
+                self.handle_control(RtmpMessage::from_chunk(&message)?)?;
                 return Ok(None);
             }
+            rtmp::MSG_AGGREGATE => return Err(SessionError::AggregateMessage),
             _ => return Ok(None),
         };
         if !self.is_publishing {
@@ -190,8 +197,9 @@ impl Session {
         Ok(Some(SessionEvent::Tag(tag)))
     }
 
-    fn handle_control(&mut self, message: RtmpMessage) {
+    fn handle_control(&mut self, message: RtmpMessage) -> Result<(), SessionError> {
         match message {
+            RtmpMessage::SetChunkSize(0) => return Err(SessionError::ZeroChunkSize),
             RtmpMessage::SetChunkSize(size) => self.decoder.set_chunk_size(size),
             RtmpMessage::Abort { csid } => self.decoder.abort(csid),
             RtmpMessage::WindowAckSize(size) => self.window_size = Some(size),
@@ -202,6 +210,7 @@ impl Session {
             }
             _ => {}
         }
+        Ok(())
     }
 
     fn handle_command(&mut self, mut values: &[u8]) -> Result<Option<SessionEvent>, SessionError> {

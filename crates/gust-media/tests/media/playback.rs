@@ -22,7 +22,7 @@ fn a_stream_without_codec_init_passes_through() {
     let parts = [("abc", true), ("def", false)].map(|(text, is_keyframe)| PlayedPart {
         payload: text.into(),
         is_keyframe,
-        init: None,
+        ..PlayedPart::default()
     });
     assert_eq!(
         write_parts(&mut OutputAssembler::default(), &parts),
@@ -105,4 +105,28 @@ fn corrupted_parts_never_cause_a_panic() {
         }
     }
     assert!(error_count > 0);
+}
+
+#[test]
+fn output_that_starts_between_keyframes_begins_with_the_init() {
+    let parts = split_into_parts(&transmux_tags(read_tags(&encode_clip(""))));
+    let keyframe_index = 1 + parts[1..].iter().position(|part| part.is_keyframe).unwrap();
+    let write_from = |index: usize| write_parts(&mut OutputAssembler::default(), &parts[index..]);
+    let expected = write_from(keyframe_index);
+    assert_eq!(decode_frames(&expected).video.len(), 90);
+    for index in 1..keyframe_index {
+        assert!(write_from(index) == expected, "start at part {index}");
+    }
+}
+
+#[test]
+fn an_encoder_restart_with_later_timestamps_leaves_no_hole() {
+    let clips = ["-t 1", "-t 1 -output_ts_offset 100"].map(encode_clip);
+    let chunks = clips.map(|clip| transmux_tags(read_tags(&clip))).concat();
+    let mut assembler = gust_media::FragmentAssembler::default();
+    let fragments = split_into_parts(&chunks)
+        .into_iter()
+        .flat_map(|part| assembler.push_part(part).unwrap());
+    let end_time = fragments.map(|fragment| fragment.time.end).max().unwrap();
+    assert!((2000..2400).contains(&end_time.as_millis()), "{end_time:?}");
 }

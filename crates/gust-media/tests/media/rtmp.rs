@@ -2,7 +2,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use gust_media::rtmp::{IngestConfig, IngestEvent, spawn_ingest};
+use gust_media::rtmp::{IngestConfig, IngestEvent, Session, spawn_ingest};
 use gust_media::transmux::MediaChunk;
 use rtmp_rs::client::{ClientConfig, RtmpConnector};
 use tokio::net::{TcpListener, TcpStream};
@@ -173,4 +173,15 @@ async fn an_encoder_connects_despite_half_open_and_idle_sockets() {
         decode_chunks(&server.receive_stream().await.unwrap()),
         decode_frames(&clip)
     );
+}
+
+#[test]
+fn messages_that_would_silently_lose_media_are_refused() {
+    for (message_type, expected) in [(1, "chunk size is 0"), (22, "aggregate")] {
+        let mut session = Session::new(STREAM_KEY);
+        session.push_input(&[3; 1 + 2 * 1536]);
+        session.push_input(&[2, 0, 0, 0, 0, 0, 4, message_type, 0, 0, 0, 0, 0, 0, 0, 0]);
+        let message = session.poll_event().unwrap_err().to_string();
+        assert!(message.contains(expected), "{message}");
+    }
 }

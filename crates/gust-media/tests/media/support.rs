@@ -120,6 +120,8 @@ pub fn split_into_parts(chunks: &[MediaChunk]) -> Vec<PlayedPart> {
                 PlayedPart {
                     payload: chunk.data.slice_ref(payload),
                     is_keyframe,
+                    is_discontinuity: chunk.is_discontinuity && index == 0,
+                    needs_init: true,
                     init,
                 }
             })

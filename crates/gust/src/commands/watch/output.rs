@@ -62,11 +62,7 @@ impl Output {
         let Some(mut file) = self.file.clone() else {
             return;
         };
-        let buffers = self.assembler.push_part(PlayedPart {
-            payload: part.payload.bytes().clone(),
-            is_keyframe: part.header.flags.is_keyframe,
-            init: part.init.as_ref().map(|init| init.bytes().clone()),
-        });
+        let buffers = self.assembler.push_part(PlayedPart::from(part));
         let write_buffers = move || buffers.iter().try_for_each(|buffer| file.write_all(buffer));
         self.write = Some(tokio::task::spawn_blocking(write_buffers));
     }
