@@ -1,0 +1,44 @@
+//! Fragmented MP4 files, as a malicious streamer could sign them.
+#![no_main]
+
+use std::time::{Duration, Instant};
+
+use gust_fuzz::media::{encode_clip, read_tags};
+use gust_media::PlayedPart;
+use gust_media::hls::HlsGateway;
+use gust_media::transmux::Transmuxer;
+
+/// Shorter than a fragment, so that fragments span parts.
+const PART_LENGTH: usize = 150;
+
+gust_fuzz::define_target!(["-f flv", "-vn -f flv"].map(create_seed), check_input);
+
+fn check_input(input: &[u8]) -> bool {
+    let moof_offset = input
+        .windows(8)
+        .position(|header| header.ends_with(b"moof"));
+    let (init, fragments) = input.split_at(moof_offset.unwrap_or(0));
+    let mut gateway = HlsGateway::default();
+    fragments
+        .chunks(PART_LENGTH)
+        .enumerate()
+        .all(|(index, payload)| {
+            let part = PlayedPart {
+                payload: payload.to_vec().into(),
+                is_keyframe: index == 0,
+                init: Some(init.to_vec().into()),
+                ..PlayedPart::default()
+            };
+            gateway.push_part(part).is_ok()
+        })
+}
+
+fn create_seed(options: &str) -> Vec<u8> {
+    let mut transmuxer = Transmuxer::new(Duration::from_millis(100));
+    for tag in read_tags(&encode_clip(options)) {
+        transmuxer.push_tag(tag, Instant::now()).unwrap();
+    }
+    let chunks: Vec<_> = std::iter::from_fn(|| transmuxer.poll_chunk()).collect();
+    let fragments = chunks.iter().flat_map(|chunk| &chunk.data);
+    chunks[0].init.iter().chain(fragments).copied().collect()
+}
