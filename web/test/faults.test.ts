@@ -1,7 +1,8 @@
 import assert from "node:assert/strict";
 import { setTimeout as sleep } from "node:timers/promises";
+import type { PlayerState } from "../src/player";
 import { FRAME_RATE } from "./support/cluster";
-import { type Fixture, testPlayer } from "./support/fixture";
+import { describeSuite, type Fixture, testPlayer } from "./support/fixture";
 import { DelayProxy } from "./support/proxy";
 import { waitUntil } from "./support/wait";
 
@@ -9,167 +10,204 @@ import { waitUntil } from "./support/wait";
 const MAX_LIVE_LAG_MS = 5000;
 const CONTROL_TIMEOUT_MS = 10_000;
 
-testPlayer(
-  "plays on when its first relay alters payloads",
-  async ({ cluster, player, openLink }) => {
-    const [malicious, honest] = [cluster.relays[0]!, cluster.relays[1]!];
-    const isReady = () =>
-      fetch(`http://${malicious.admin_address}/readyz`).then(
-        ({ ok }) => ok,
-        () => false,
+describeSuite("faults", () => {
+  testPlayer(
+    "plays on when its first relay alters payloads",
+    async ({ cluster, player, openLink }) => {
+      const [malicious, honest] = [cluster.relays[0]!, cluster.relays[1]!];
+      const isReady = () =>
+        fetch(`http://${malicious.admin_address}/readyz`).then(
+          ({ ok }) => ok,
+          () => false,
+        );
+      process.kill(malicious.pid, "SIGKILL");
+      await waitUntil("relay exit", async () => !(await isReady()));
+      cluster.spawnProcess(`gust-lab relay --config ${malicious.config} --behaviours alter`);
+      await waitUntil("malicious relay start", isReady);
+      const { link } = await cluster.startBroadcast();
+      // The delay lets the malicious relay win the race.
+      const proxy = new DelayProxy(honest.browser_url);
+      proxy.getDelayMs = () => 300;
+      await sleep(2000);
+      await openLink(
+        `${link.split("&relay=")[0]}&relay=${malicious.browser_url}&relay=${await proxy.listen()}`,
       );
-    process.kill(malicious.pid, "SIGKILL");
-    await waitUntil("relay exit", async () => !(await isReady()));
-    cluster.spawnProcess(`gust-lab relay --config ${malicious.config} --behaviours alter`);
-    await waitUntil("malicious relay start", isReady);
-    const { link } = await cluster.startBroadcast();
-    // The delay lets the malicious relay win the race.
-    const proxy = new DelayProxy(honest.browser_url);
-    proxy.getDelayMs = () => 300;
-    await sleep(2000);
-    await openLink(
-      `${link.split("&relay=")[0]}&relay=${malicious.browser_url}&relay=${await proxy.listen()}`,
-    );
-    await player.waitForFrames({ count: 4 * FRAME_RATE });
-    assert.ok((await player.readStatus()).rejectedCount);
-    await player.assertFramesInOrder();
-  },
-);
+      await player.waitForFrames({ count: 4 * FRAME_RATE });
+      assert.ok((await player.readStatus()).rejectedCount);
+      await player.assertFramesInOrder();
+    },
+  );
 
-testPlayer(
-  "stays live when its source is killed, and when the next one is paused",
-  async ({ cluster, player, openLink }) => {
-    const sizeByUrl = new Map<string, number>();
-    player.page.on("websocket", (socket) => {
-      const url = new URL(socket.url()).origin;
-      socket.on("framereceived", ({ payload }) =>
-        sizeByUrl.set(url, (sizeByUrl.get(url) ?? 0) + payload.length),
-      );
-    });
-    await openLink((await cluster.startBroadcast()).link);
-    await player.waitForFrames();
-    const faultStartMs = Date.now();
-    for (const signal of ["SIGKILL", "SIGSTOP"]) {
-      sizeByUrl.clear();
+  testPlayer(
+    "stays live when its source is killed, and when the next one is paused",
+    async ({ cluster, player, openLink }) => {
+      const sizeByUrl = new Map<string, number>();
+      player.page.on("websocket", (socket) => {
+        const url = new URL(socket.url()).origin;
+        socket.on("framereceived", ({ payload }) =>
+          sizeByUrl.set(url, (sizeByUrl.get(url) ?? 0) + payload.length),
+        );
+      });
+      await openLink((await cluster.startBroadcast()).link);
       await player.waitForFrames();
-      const largestSize = Math.max(...sizeByUrl.values());
-      const source = cluster.relays.find(
-        (relay) => sizeByUrl.get(relay.browser_url) === largestSize,
-      )!;
-      process.kill(source.pid, signal);
-      await player.waitForFrames({ count: 6 * FRAME_RATE });
-      if (signal === "SIGSTOP") process.kill(source.pid, "SIGCONT");
-    }
-    const { states } = await player.readRecording();
-    assert.deepEqual(
-      states.filter(({ unixMs }) => unixMs > faultStartMs),
-      [],
+      const faultStartMs = Date.now();
+      for (const signal of ["SIGKILL", "SIGSTOP"]) {
+        sizeByUrl.clear();
+        await player.waitForFrames();
+        const largestSize = Math.max(...sizeByUrl.values());
+        const source = cluster.relays.find(
+          (relay) => sizeByUrl.get(relay.browser_url) === largestSize,
+        )!;
+        process.kill(source.pid, signal);
+        await player.waitForFrames({ count: 6 * FRAME_RATE });
+        if (signal === "SIGSTOP") process.kill(source.pid, "SIGCONT");
+      }
+      const { states } = await player.readRecording();
+      assert.deepEqual(
+        states.filter(({ unixMs }) => unixMs > faultStartMs),
+        [],
+      );
+      await player.assertFramesInOrder();
+    },
+  );
+
+  testPlayer(
+    "never labels a valid but delayed feed live, and returns to the edge",
+    async ({ cluster, player, openLink }) => {
+      const proxy = new DelayProxy(cluster.relays[0]!.browser_url);
+      const { link, publisher } = await cluster.startBroadcast();
+      await publisher.waitForLog(/encoder connected/);
+      const startMs = Date.now();
+      const getLagMs = (index: number, unixMs: number) =>
+        unixMs - startMs - (index * 1000) / FRAME_RATE;
+      await openLink(link, `--only-relay ${await proxy.listen()}`);
+      await player.waitForFrames();
+      // A gradual increase triggers no timeout.
+      const rampStartMs = Date.now();
+      proxy.getDelayMs = () => Math.min((Date.now() - rampStartMs) * 2, 6500);
+      await player.waitForState("stalled");
+      assert.ok(await player.page.locator("#overlay").isVisible());
+      await sleep(4000);
+      assert.equal((await player.readStatus()).state, "stalled");
+      proxy.getDelayMs = () => 0;
+      await player.waitForFrames({ count: 3 * FRAME_RATE });
+
+      const { frames, states } = await player.readRecording();
+      for (const [position, frame] of frames.slice(0, -1).entries()) {
+        if (frame.state !== "live") continue;
+        const nextStateMs = states.find(({ unixMs }) => unixMs >= frame.unixMs)?.unixMs ?? Infinity;
+        const lagMs = getLagMs(frame.index, Math.min(frames[position + 1]!.unixMs, nextStateMs));
+        assert.ok(
+          lagMs <= MAX_LIVE_LAG_MS,
+          `frame ${frame.index} was labelled live after ${lagMs} ms`,
+        );
+      }
+      await player.assertFramesInOrder();
+    },
+  );
+
+  testPlayer(
+    "grows its buffer until a jittery path causes no underruns",
+    async ({ cluster, player, openLink }) => {
+      const proxy = new DelayProxy(cluster.relays[0]!.browser_url);
+      await openLink((await cluster.startBroadcast()).link, `--only-relay ${await proxy.listen()}`);
+      await player.waitForFrames();
+      // The path blocks for 800 ms of every 2 s.
+      proxy.getDelayMs = () => Math.max(800 - (Date.now() % 2000), 0);
+      await waitUntil("8 s without an underrun", async () => {
+        const lastUnderrunMs = await player.page.evaluate(() =>
+          window.recording.underrunTimes.at(-1),
+        );
+        return lastUnderrunMs && Date.now() - lastUnderrunMs > 8000;
+      });
+      assert.ok((await player.readStatus()).targetBufferSeconds! > 0.5);
+      await player.waitForFrames();
+    },
+  );
+
+  testPlayer("shows no frame of a revoked key, and resumes with a new key", async (fixture) => {
+    const { cluster, player } = fixture;
+    const { publisher } = await playWithSessionKey(fixture);
+    const revocation = cluster.runCommand(
+      "gust key revoke --identity identity.key --network network.toml",
     );
-    await player.assertFramesInOrder();
-  },
-);
-
-testPlayer(
-  "never labels a valid but delayed feed live, and returns to the edge",
-  async ({ cluster, player, openLink }) => {
-    const proxy = new DelayProxy(cluster.relays[0]!.browser_url);
-    const { link, publisher } = await cluster.startBroadcast();
-    await publisher.waitForLog(/encoder connected/);
-    const startMs = Date.now();
-    const getLagMs = (index: number, unixMs: number) =>
-      unixMs - startMs - (index * 1000) / FRAME_RATE;
-    await openLink(link, `--only-relay ${await proxy.listen()}`);
-    await player.waitForFrames();
-    // A gradual increase triggers no timeout.
-    const rampStartMs = Date.now();
-    proxy.getDelayMs = () => Math.min((Date.now() - rampStartMs) * 2, 6500);
-    await player.waitForState("stalled");
-    assert.ok(await player.page.locator("#overlay").isVisible());
-    await sleep(4000);
-    assert.equal((await player.readStatus()).state, "stalled");
-    proxy.getDelayMs = () => 0;
-    await player.waitForFrames({ count: 3 * FRAME_RATE });
-
-    const { frames, states } = await player.readRecording();
-    for (const [position, frame] of frames.slice(0, -1).entries()) {
-      if (frame.state !== "live") continue;
-      const nextStateMs = states.find(({ unixMs }) => unixMs >= frame.unixMs)?.unixMs ?? Infinity;
-      const lagMs = getLagMs(frame.index, Math.min(frames[position + 1]!.unixMs, nextStateMs));
-      assert.ok(
-        lagMs <= MAX_LIVE_LAG_MS,
-        `frame ${frame.index} was labelled live after ${lagMs} ms`,
-      );
-    }
-    await player.assertFramesInOrder();
-  },
-);
-
-testPlayer(
-  "grows its buffer until a jittery path causes no underruns",
-  async ({ cluster, player, openLink }) => {
-    const proxy = new DelayProxy(cluster.relays[0]!.browser_url);
-    await openLink((await cluster.startBroadcast()).link, `--only-relay ${await proxy.listen()}`);
-    await player.waitForFrames();
-    // The path blocks for 800 ms of every 2 s.
-    proxy.getDelayMs = () => Math.max(800 - (Date.now() % 2000), 0);
-    await waitUntil("8 s without an underrun", async () => {
-      const lastUnderrunMs = await player.page.evaluate(() =>
-        window.recording.underrunTimes.at(-1),
-      );
-      return lastUnderrunMs && Date.now() - lastUnderrunMs > 8000;
-    });
-    assert.ok((await player.readStatus()).targetBufferSeconds! > 0.5);
-    await player.waitForFrames();
-  },
-);
-
-testPlayer("shows no frame of a revoked key, and resumes with a new key", async (fixture) => {
-  const { cluster, player } = fixture;
-  const { publisher } = await playWithSessionKey(fixture);
-  const revocation = cluster.runCommand(
-    "gust key revoke --identity identity.key --network network.toml",
-  );
-  await player.waitForState("revoked", CONTROL_TIMEOUT_MS);
-  await player.assertNoPicture();
-  await revocation;
-  await publisher.stop("SIGKILL");
-  await player.page.getByLabel("Rewind 10 seconds").click();
-  await sleep(2000);
-  await player.assertNoPicture();
-  await player.page.getByText("Back to live").click();
-  await assertRecovery(fixture, "revoked");
-});
-
-testPlayer("stops on a conflict and offers a proof that verifies offline", async (fixture) => {
-  const { cluster, player } = fixture;
-  const { channel, publisher } = await playWithSessionKey(fixture);
-  await cluster.runCommand("gust-lab equivocate --network network.toml --session-key session.key");
-  await player.waitForState("compromised", CONTROL_TIMEOUT_MS);
-  await player.assertNoPicture();
-  const download = player.page.waitForEvent("download");
-  await player.page.getByText("Download the proof").click();
-  const verifier = cluster.spawnProcess(
-    `gust verify ${await (await download).path()} --channel ${channel}`,
-  );
-  await verifier.waitForLog(/^valid conflict proof/);
-  assert.deepEqual(await verifier.exited, [0, null]);
-  await publisher.stop("SIGKILL");
-  await cluster.runCommand("gust key revoke --identity identity.key --network network.toml");
-  await assertRecovery(fixture, "compromised");
-});
-
-testPlayer(
-  "stops claiming to be live when the verifier crashes",
-  async ({ cluster, player, openLink }) => {
-    await openLink((await cluster.startBroadcast()).link);
-    await player.waitForFrames();
-    // An exception from an imported clock aborts the wasm call, as a trap does.
-    await player.page.evaluate(`performance.now = () => { throw new Error("injected fault"); }; 0`);
-    await player.waitForState("error", MAX_LIVE_LAG_MS);
+    await player.waitForState("revoked", CONTROL_TIMEOUT_MS);
     await player.assertNoPicture();
-    player.errors.length = 0;
-  },
-);
+    await revocation;
+    await publisher.stop("SIGKILL");
+    await player.page.getByLabel("Rewind 10 seconds").click();
+    await sleep(2000);
+    await player.assertNoPicture();
+    await player.page.getByText("Back to live").click();
+    await assertRecovery(fixture, "revoked");
+  });
+
+  testPlayer("stops on a conflict and offers a proof that verifies offline", async (fixture) => {
+    const { cluster, player } = fixture;
+    const { channel, publisher } = await playWithSessionKey(fixture);
+    await cluster.runCommand(
+      "gust-lab equivocate --network network.toml --session-key session.key",
+    );
+    await player.waitForState("compromised", CONTROL_TIMEOUT_MS);
+    await player.assertNoPicture();
+    const download = player.page.waitForEvent("download");
+    await player.page.getByText("Download the proof").click();
+    const verifier = cluster.spawnProcess(
+      `gust verify ${await (await download).path()} --channel ${channel}`,
+    );
+    await verifier.waitForLog(/^valid conflict proof/);
+    assert.deepEqual(await verifier.exited, [0, null]);
+    await publisher.stop("SIGKILL");
+    await cluster.runCommand("gust key revoke --identity identity.key --network network.toml");
+    await assertRecovery(fixture, "compromised");
+  });
+
+  testPlayer(
+    "stops claiming to be live when the verifier crashes",
+    async ({ cluster, player, openLink }) => {
+      await openLink((await cluster.startBroadcast()).link);
+      await player.waitForFrames();
+      // An exception from an imported clock aborts the wasm call, as a trap does.
+      await player.page.evaluate(
+        `performance.now = () => { throw new Error("injected fault"); }; 0`,
+      );
+      await player.waitForState("error", MAX_LIVE_LAG_MS);
+      await player.assertNoPicture();
+      player.errors.length = 0;
+    },
+  );
+
+  testPlayer("keeps a proof and a revocation across a reload with no relay", async (fixture) => {
+    const { cluster, player } = fixture;
+    const assertStateAfterReload = async (expected: PlayerState) => {
+      cluster.relays.forEach(({ pid }) => process.kill(pid, "SIGSTOP"));
+      try {
+        await player.page.reload();
+        await player.waitForState(expected);
+        assert.ok(
+          await player.page.evaluate(
+            () => document.querySelector("gust-player")!.status.proof?.size,
+          ),
+        );
+      } finally {
+        cluster.relays.forEach(({ pid }) => process.kill(pid, "SIGCONT"));
+      }
+    };
+    await playWithSessionKey(fixture);
+    await cluster.runCommand(
+      "gust-lab equivocate --network network.toml --session-key session.key",
+    );
+    await player.waitForState("compromised");
+    await assertStateAfterReload("compromised");
+    await cluster.runCommand("gust key revoke --identity identity.key --network network.toml");
+    await waitUntil(
+      "the revocation",
+      async () => (await player.readStatus()).state !== "compromised",
+    );
+    // Only the stored revocation can clear the stored proof.
+    await assertStateAfterReload("stalled");
+  });
+});
 
 async function playWithSessionKey({ cluster, player, openLink }: Fixture) {
   const channel = await cluster.generateIdentity();

@@ -1,173 +1,181 @@
 import assert from "node:assert/strict";
 import { setTimeout as sleep } from "node:timers/promises";
 import { FRAME_RATE } from "./support/cluster";
-import { testPlayer } from "./support/fixture";
+import { describeSuite, testPlayer } from "./support/fixture";
 import { waitUntil } from "./support/wait";
 
-testPlayer(
-  "shows the identity, plays to the signed end and loads only its own files",
-  async ({ cluster, player, openLink }) => {
-    const origins = new Set<string>();
-    player.page.on("request", (request) => origins.add(new URL(request.url()).origin));
-    const { link, publisher, encoder } = await cluster.startBroadcast({ seconds: 10 });
-    await openLink(link);
-    await player.waitForFrames();
-    assert.ok(link.startsWith(`gust://${await player.page.textContent("#channel")}?`));
-    assert.match(await player.page.innerText("#badge"), /Verified live\s+\d\.\d s delay/);
-    await encoder.exited;
-    await publisher.waitForLog(/encoder disconnected/);
-    await publisher.stop("SIGINT");
-    await player.waitForState("ended");
-    await waitUntil(
-      "the last frame",
-      async () => (await player.readLastFrame())?.index === 10 * FRAME_RATE - 1,
-    );
-    await player.assertFramesInOrder();
-    assert.deepEqual([...origins], [new URL(player.page.url()).origin]);
-  },
-);
+describeSuite("playback", () => {
+  testPlayer(
+    "shows the identity, plays to the signed end and loads only its own files",
+    async ({ cluster, player, openLink }) => {
+      const origins = new Set<string>();
+      player.page.on("request", (request) => origins.add(new URL(request.url()).origin));
+      const { link, publisher, encoder } = await cluster.startBroadcast({ seconds: 10 });
+      await openLink(link);
+      await player.waitForFrames();
+      assert.ok(link.startsWith(`gust://${await player.page.textContent("#channel")}?`));
+      assert.match(await player.page.innerText("#badge"), /Verified live\s+\d\.\d s delay/);
+      await encoder.exited;
+      await publisher.waitForLog(/encoder disconnected/);
+      await publisher.stop("SIGINT");
+      await player.waitForState("ended");
+      await waitUntil(
+        "the last frame",
+        async () => (await player.readLastFrame())?.index === 10 * FRAME_RATE - 1,
+      );
+      await player.assertFramesInOrder();
+      assert.deepEqual([...origins], [new URL(player.page.url()).origin]);
+    },
+  );
 
-testPlayer(
-  "joins at the live edge when the last keyframe is older than 5 s",
-  async ({ cluster, player, openLink }) => {
-    const { link } = await cluster.startBroadcast({ options: "-g 250" });
-    await sleep(6000);
-    await openLink(link);
-    await player.waitForFrames();
-    const { frames } = await player.readRecording();
-    assert.ok(frames[0]!.index > 4 * FRAME_RATE, `the first frame has index ${frames[0]!.index}`);
-  },
-);
+  testPlayer(
+    "joins at the live edge when the last keyframe is older than 5 s",
+    async ({ cluster, player, openLink }) => {
+      const { link } = await cluster.startBroadcast({ options: "-g 250" });
+      await sleep(6000);
+      await openLink(link);
+      await player.waitForFrames();
+      const { frames } = await player.readRecording();
+      assert.ok(frames[0]!.index > 4 * FRAME_RATE, `the first frame has index ${frames[0]!.index}`);
+    },
+  );
 
-testPlayer(
-  "follows an encoder through reconnects with other resolutions and tracks",
-  async ({ cluster, player, openLink }) => {
-    const clips = await Promise.all([
-      cluster.encodeClip({ clipId: 2, size: [320, 180] }),
-      cluster.encodeClip({ clipId: 3, options: "-vn" }),
-      cluster.encodeClip({ clipId: 4, options: "-an" }),
-    ]);
-    const broadcast = await cluster.startBroadcast();
-    const replaceEncoder = (clipFile: string, signal: NodeJS.Signals) => {
-      broadcast.encoder.child.kill(signal);
-      broadcast.encoder = cluster.startEncoder(clipFile, broadcast.rtmpUrl);
-    };
-    await openLink(broadcast.link);
-    await player.waitForFrames();
-    replaceEncoder(clips[0], "SIGSTOP");
-    assert.equal((await player.waitForFrames({ clipId: 2 })).width, 320);
-    replaceEncoder(clips[1], "SIGKILL");
-    await player.page.getByText("Audio only").waitFor();
-    await sleep(6000);
-    assert.equal((await player.readStatus()).state, "live");
-    replaceEncoder(clips[2], "SIGKILL");
-    await player.waitForFrames({ clipId: 4 });
-    await player.assertFramesInOrder();
-  },
-);
+  testPlayer(
+    "follows an encoder through reconnects with other resolutions and tracks",
+    async ({ cluster, player, openLink }) => {
+      const clips = await Promise.all([
+        cluster.encodeClip({ clipId: 2, size: [320, 180] }),
+        cluster.encodeClip({ clipId: 3, options: "-vn" }),
+        cluster.encodeClip({ clipId: 4, options: "-an" }),
+      ]);
+      const broadcast = await cluster.startBroadcast();
+      const replaceEncoder = (clipFile: string, signal: NodeJS.Signals) => {
+        broadcast.encoder.child.kill(signal);
+        broadcast.encoder = cluster.startEncoder(clipFile, broadcast.rtmpUrl);
+      };
+      await openLink(broadcast.link);
+      await player.waitForFrames();
+      replaceEncoder(clips[0], "SIGSTOP");
+      assert.equal((await player.waitForFrames({ clipId: 2 })).width, 320);
+      replaceEncoder(clips[1], "SIGKILL");
+      await player.page.getByText("Audio only").waitFor();
+      await sleep(6000);
+      assert.equal((await player.readStatus()).state, "live");
+      replaceEncoder(clips[2], "SIGKILL");
+      await player.waitForFrames({ clipId: 4 });
+      await player.assertFramesInOrder();
+    },
+  );
 
-testPlayer(
-  "reports a stall while the encoder is absent, and a gap after a publisher crash",
-  async ({ cluster, player, openLink }) => {
-    const secondClip = await cluster.encodeClip({ clipId: 2 });
-    const { link, publisher, encoder } = await cluster.startBroadcast();
-    await openLink(link);
-    await player.waitForFrames();
-    await encoder.stop("SIGKILL");
-    await player.waitForState("stalled", 6000);
-    await publisher.stop("SIGKILL");
-    cluster.startEncoder(secondClip, (await cluster.startPublisher()).rtmpUrl);
-    await player.waitForFrames({ clipId: 2 });
-    assert.match(await player.page.innerText("#gaps"), /\d gap/);
-    await player.assertFramesInOrder();
-  },
-);
+  testPlayer(
+    "reports a stall while the encoder is absent, and a gap after a publisher crash",
+    async ({ cluster, player, openLink }) => {
+      const secondClip = await cluster.encodeClip({ clipId: 2 });
+      const { link, publisher, encoder } = await cluster.startBroadcast();
+      await openLink(link);
+      await player.waitForFrames();
+      await encoder.stop("SIGKILL");
+      await player.waitForState("stalled", 6000);
+      await publisher.stop("SIGKILL");
+      cluster.startEncoder(secondClip, (await cluster.startPublisher()).rtmpUrl);
+      await player.waitForFrames({ clipId: 2 });
+      assert.match(await player.page.innerText("#gaps"), /\d gap/);
+      await player.assertFramesInOrder();
+    },
+  );
 
-testPlayer(
-  "rewinds through the archive and returns to live",
-  async ({ cluster, player, openLink }) => {
+  testPlayer(
+    "rewinds through the archive and returns to live",
+    async ({ cluster, player, openLink }) => {
+      await openLink((await cluster.startBroadcast()).link);
+      const live = await player.waitForFrames({ count: 11 * FRAME_RATE });
+      await player.page.getByLabel("Rewind 10 seconds").click();
+      const rewound = await player.waitForFrames({ state: "rewind", count: 1 });
+      assert.ok(
+        rewound.index < live.index - 6 * FRAME_RATE,
+        `rewound from ${live.index} to ${rewound.index}`,
+      );
+      const later = await player.waitForFrames({ state: "rewind", count: 4 * FRAME_RATE });
+      const rate =
+        (later.index - rewound.index) / FRAME_RATE / ((later.unixMs - rewound.unixMs) / 1000);
+      assert.ok(rate < 1.1, `playback rate ${rate}`);
+      await player.page.getByText("Back to live").click();
+      assert.ok((await player.waitForFrames({ count: 1 })).index > live.index);
+    },
+  );
+
+  testPlayer("returns to the live edge after a pause", async ({ cluster, player, openLink }) => {
     await openLink((await cluster.startBroadcast()).link);
-    const live = await player.waitForFrames({ count: 11 * FRAME_RATE });
-    await player.page.getByLabel("Rewind 10 seconds").click();
-    const rewound = await player.waitForFrames({ state: "rewind", count: 1 });
-    assert.ok(
-      rewound.index < live.index - 6 * FRAME_RATE,
-      `rewound from ${live.index} to ${rewound.index}`,
-    );
-    const later = await player.waitForFrames({ state: "rewind", count: 4 * FRAME_RATE });
-    const rate =
-      (later.index - rewound.index) / FRAME_RATE / ((later.unixMs - rewound.unixMs) / 1000);
-    assert.ok(rate < 1.1, `playback rate ${rate}`);
-    await player.page.getByText("Back to live").click();
-    assert.ok((await player.waitForFrames({ count: 1 })).index > live.index);
-  },
-);
+    // The second pause outlasts the read-ahead limit.
+    for (const seconds of [6, 20]) {
+      const before = await player.waitForFrames();
+      await player.page.click("#pause");
+      await sleep(seconds * 1000);
+      assert.equal((await player.readStatus()).state, "paused");
+      await player.page.click("#pause");
+      const after = await player.waitForFrames();
+      assert.ok(
+        after.index > before.index + (seconds - 2) * FRAME_RATE,
+        `${before.index} to ${after.index}`,
+      );
+    }
+  });
 
-testPlayer("returns to the live edge after a pause", async ({ cluster, player, openLink }) => {
-  await openLink((await cluster.startBroadcast()).link);
-  // The second pause outlasts the read-ahead limit.
-  for (const seconds of [6, 20]) {
-    const before = await player.waitForFrames();
-    await player.page.click("#pause");
-    await sleep(seconds * 1000);
-    assert.equal((await player.readStatus()).state, "paused");
-    await player.page.click("#pause");
-    const after = await player.waitForFrames();
-    assert.ok(
-      after.index > before.index + (seconds - 2) * FRAME_RATE,
-      `${before.index} to ${after.index}`,
-    );
-  }
-});
+  testPlayer(
+    "returns to the live edge after the tab was frozen",
+    async ({ cluster, player, openLink }) => {
+      await openLink((await cluster.startBroadcast()).link);
+      const before = await player.waitForFrames();
+      const devtools = await player.page.context().newCDPSession(player.page);
+      await devtools.send("Debugger.enable");
+      await devtools.send("Debugger.pause");
+      await sleep(8000);
+      await devtools.send("Debugger.resume");
+      const after = await player.waitForFrames();
+      assert.ok(after.index > before.index + 6 * FRAME_RATE, `${before.index} to ${after.index}`);
+      await player.assertFramesInOrder();
+    },
+  );
 
-testPlayer(
-  "returns to the live edge after the tab was frozen",
-  async ({ cluster, player, openLink }) => {
-    await openLink((await cluster.startBroadcast()).link);
-    const before = await player.waitForFrames();
-    const devtools = await player.page.context().newCDPSession(player.page);
-    await devtools.send("Debugger.enable");
-    await devtools.send("Debugger.pause");
-    await sleep(8000);
-    await devtools.send("Debugger.resume");
-    const after = await player.waitForFrames();
-    assert.ok(after.index > before.index + 6 * FRAME_RATE, `${before.index} to ${after.index}`);
-    await player.assertFramesInOrder();
-  },
-);
-
-testPlayer(
-  "starts at the live edge after blocked autoplay",
-  async ({ cluster, player, openLink }) => {
-    await player.page.addInitScript(`{
+  testPlayer(
+    "starts at the live edge after blocked autoplay",
+    async ({ cluster, player, openLink }) => {
+      await player.page.addInitScript(`{
     const { play } = HTMLMediaElement.prototype;
     HTMLMediaElement.prototype.play = () => Promise.reject(new DOMException("", "NotAllowedError"));
     addEventListener("click", () => (HTMLMediaElement.prototype.play = play), true);
   }`);
+      await openLink((await cluster.startBroadcast()).link);
+      await player.waitForState("paused");
+      await sleep(7000);
+      await player.page.click("#overlay");
+      assert.ok((await player.waitForFrames({ count: 1 })).index > 5 * FRAME_RATE);
+    },
+  );
+
+  testPlayer("follows a raid", async ({ cluster, player, openLink }) => {
+    const target = await cluster.generateIdentity("target.key");
+    const { rtmpUrl } = await cluster.startPublisher("--identity target.key");
+    cluster.startEncoder(await cluster.encodeClip({ clipId: 2 }), rtmpUrl);
     await openLink((await cluster.startBroadcast()).link);
-    await player.waitForState("paused");
-    await sleep(7000);
-    await player.page.click("#overlay");
-    assert.ok((await player.waitForFrames({ count: 1 })).index > 5 * FRAME_RATE);
-  },
-);
+    await player.waitForFrames();
+    await cluster.runCommand(`gust raid ${target} --network network.toml --identity identity.key`);
+    await player.waitForFrames({ clipId: 2 });
+    assert.equal(await player.page.textContent("#channel"), target);
+    assert.ok(player.page.url().includes(`#gust://${target}`));
+  });
 
-testPlayer("follows a raid", async ({ cluster, player, openLink }) => {
-  const target = await cluster.generateIdentity("target.key");
-  const { rtmpUrl } = await cluster.startPublisher("--identity target.key");
-  cluster.startEncoder(await cluster.encodeClip({ clipId: 2 }), rtmpUrl);
-  await openLink((await cluster.startBroadcast()).link);
-  await player.waitForFrames();
-  await cluster.runCommand(`gust raid ${target} --network network.toml --identity identity.key`);
-  await player.waitForFrames({ clipId: 2 });
-  assert.equal(await player.page.textContent("#channel"), target);
-  assert.ok(player.page.url().includes(`#gust://${target}`));
-});
-
-testPlayer("shows the cause of an invalid link as text", async ({ cluster, player, openLink }) => {
-  await cluster.generateIdentity();
-  await openLink((await cluster.startPublisher()).link);
-  await player.page.evaluate(() => (location.hash += "&relay=<b>invalid</b>"));
-  await player.waitForState("error");
-  assert.match(await player.page.innerText("#overlay-detail"), /relay address "<b>invalid<\/b>"/);
+  testPlayer(
+    "shows the cause of an invalid link as text",
+    async ({ cluster, player, openLink }) => {
+      await cluster.generateIdentity();
+      await openLink((await cluster.startPublisher()).link);
+      await player.page.evaluate(() => (location.hash += "&relay=<b>invalid</b>"));
+      await player.waitForState("error");
+      assert.match(
+        await player.page.innerText("#overlay-detail"),
+        /relay address "<b>invalid<\/b>"/,
+      );
+    },
+  );
 });

@@ -1,10 +1,11 @@
 //! [`gust_viewer::Viewer`] for browsers. `web/src/session.ts` does its I/O.
 
 mod output;
+mod record_store;
 
 use std::collections::VecDeque;
 
-use gust_log::VerifiedPart;
+use gust_log::{ChannelId, ControlRecord, Rejection, VerifiedPart};
 use gust_media::{FragmentAssembler, PlayedPart};
 use gust_viewer::{Playback, StartAt, Viewer, ViewerConfig, ViewerEvent};
 use gust_wire::{
@@ -57,7 +58,7 @@ impl BrowserViewer {
             ));
         }
         let mut viewer = Viewer::new(config, seed.try_into()?);
-        viewer.watch(read_clocks(), link.channel, StartAt::Live);
+        start_session(&mut viewer, link.channel, StartAt::Live)?;
         Ok(Self {
             link,
             viewer,
@@ -77,8 +78,7 @@ impl BrowserViewer {
             .retain(|output| !matches!(output, Output::Fragment { .. }));
         self.reset_media();
         let start = sequence.map_or(StartAt::Live, |sequence| StartAt::Sequence(sequence as u64));
-        self.viewer.watch(read_clocks(), self.link.channel, start);
-        Ok(())
+        Ok(start_session(&mut self.viewer, self.link.channel, start)?)
     }
 
     /// Reports that a WebSocket opened.
@@ -258,9 +258,14 @@ impl BrowserViewer {
                 self.reset_media();
                 Output::Flush
             }
-            ViewerEvent::Conflict(proof) => Output::Conflict {
-                proof: proof.to_file_bytes().into(),
-            },
+            ViewerEvent::Revocation(record) => {
+                return record_store::save_record(self.link.channel, &record);
+            }
+            ViewerEvent::Conflict(proof) => {
+                let file = proof.to_file_bytes();
+                record_store::save_record(self.link.channel, &ControlRecord::Conflict(proof));
+                Output::Conflict { proof: file.into() }
+            }
             ViewerEvent::Rejected { reason, .. } => Output::Rejected {
                 reason: reason.to_string(),
             },
@@ -299,6 +304,14 @@ impl BrowserViewer {
         }
         Ok(())
     }
+}
+
+fn start_session(viewer: &mut Viewer, channel: ChannelId, start: StartAt) -> Result<(), Rejection> {
+    for record in record_store::load_control(channel).to_records() {
+        viewer.restore_record(&record)?;
+    }
+    viewer.watch(read_clocks(), channel, start);
+    Ok(())
 }
 
 fn read_clocks() -> Now {

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { availableParallelism } from "node:os";
+import { describe, test } from "node:test";
 import { Cluster } from "./cluster";
 import { launchBrowser, PlayerPage } from "./player-page";
 
@@ -8,6 +9,15 @@ export interface Fixture {
   player: PlayerPage;
   /** Opens `gust watch LINK --web OPTIONS` in the browser. */
   openLink: (link: string, options?: string) => Promise<void>;
+}
+
+/** Cores that keep one test's browser, encoder and relays on time while another file runs too. */
+const CORES_PER_TEST = 4;
+
+/** Defines a suite whose tests run concurrently, as far as the cores allow. */
+export function describeSuite(name: string, defineTests: () => void): void {
+  const concurrency = Math.ceil(availableParallelism() / CORES_PER_TEST);
+  describe(name, { concurrency }, defineTests);
 }
 
 /** Defines a test with its own cluster and browser. A failure prints their logs. */

@@ -116,6 +116,8 @@ function installRecorder({ bitCount, indexBitCount }: typeof BARCODE): void {
     context.imageSmoothingEnabled = false;
     for (;;) {
       await new Promise((resolve) => video.requestVideoFrameCallback(resolve));
+      // The player's own callback may reveal this frame. Animation callbacks follow in the same paint.
+      await new Promise(requestAnimationFrame);
       if (video.videoWidth === 0 || !video.checkVisibility({ visibilityProperty: true })) continue;
       context.drawImage(video, 0, 4, video.videoWidth, 8, 0, 0, bitCount, 1);
       const { data } = context.getImageData(0, 0, bitCount, 1);
