@@ -315,7 +315,7 @@ fn create_relays(now: Now) -> Vec<(Relay, MemoryStore)> {
         let settings = RelaySettings::new(key, advertisement, FIXTURE.network.clone(), seed);
         let store = MemoryStore::new(u64::MAX);
         (
-            Relay::new(settings, records.clone(), store.recover(), now),
+            Relay::new(settings, records.clone(), store.recover_index(), now),
             store,
         )
     };

@@ -17,7 +17,7 @@ const CORES_PER_TEST = 4;
 /** Defines a suite whose tests run concurrently, as far as the cores allow. */
 export function describeSuite(name: string, defineTests: () => void): void {
   const concurrency = Math.ceil(availableParallelism() / CORES_PER_TEST);
-  describe(name, { concurrency }, defineTests);
+  void describe(name, { concurrency }, defineTests);
 }
 
 /** Defines a test with its own cluster and browser. A failure prints their logs. */

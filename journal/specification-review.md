@@ -1,0 +1,39 @@
+# Review against the specifications
+
+**Problem.** Gust implements parts of several protocols itself, and its tests use only the peers at
+hand: ffmpeg, Chromium and rustls. The code was therefore read a second time, beside the sources of
+rtmp-rs, mp4-atom and rustls and the clauses cited below. It was not a clause-by-clause conformance
+audit, and the MP4 boxes were not compared with the text of ISO/IEC 14496-12.
+
+## Mismatches that were fixed
+
+| Area | Finding | Effect |
+|---|---|---|
+| Fragmented MP4 | Output was recognized as video only at a keyframe | A rewind or an extracted recording that began between keyframes wrote fragments before the init |
+| Fragmented MP4 | The signed discontinuity flag was ignored; only a backward step started a new run | An encoder restart with later timestamps left a hole in the timeline |
+| Fragmented MP4 | The splicer kept an entry for every track ID that it had seen | A streamer could grow a viewer's memory without bound |
+| RTMP 5.4.1, 7.1.6 | A chunk size of 0 was accepted, and aggregate messages were skipped | Media was lost silently. Both are now refused by name |
+| fsync(2) | A newly created directory's own entry was not synced | Power loss could take a key whose creation had been reported |
+| RFC 8446 5.2 | A bad record closed the connection without an alert, and the outer type was not checked | The peer got no reason |
+| rustls | It limits consecutive key updates and empty records to 32; the record layer did not | CPU cost that the message rate limit did not see |
+| RFC 6455 4.2.1, 5.4 | The key's length and the order of fragments were not checked | Invalid clients were accepted |
+| RFC 8737 4 | An `acme-tls/1` connection was then served as a WebSocket | That protocol carries no application data |
+| Browser | Revocations and proofs lasted only as long as the page | After a reload, malicious relays could serve a revoked key. They are now in local storage |
+
+## Deviations that remain
+
+- RFC 8216 4.3.3.1: fragments are never split, so video without audio at under one frame in 2.5 s
+  yields a segment above the target duration.
+- RFC 8216 6.2.2: a revocation withdraws segments at once, on purpose.
+- RTMP 7.2.1.1: the server announces no acknowledgement window. ffmpeg does not need one.
+- rtmp-rs 0.6 omits the extended timestamp from some continuation chunks that it encodes. The server
+  sends only timestamp 0, so it is unaffected.
+
+## The log format
+
+A 50-line Python verifier, written from `docs/log-format.md` before reading the Rust code, reproduced
+the 11 record hashes and signatures, the five part results, the proof file, the nonce path and the
+rank order of `docs/log-vectors.json`. It needed one guess: whether the "SplitMix64 finalizer"
+includes the increment. A comparison with the code then showed that the page omitted three field
+limits, the rounding of scores and the construction of the nonce tree, and that no vector tested
+the strict signature rule. All were added.
