@@ -64,3 +64,8 @@ proof.
   stopped acknowledgements until a restart. The store now reopens after a failed write.
 - A corrupt database stopped the relay from starting, although its peers hold every record. It is
   now set aside (`a_relay_with_a_corrupt_control_database_catches_up`).
+- On 1,000 saturated machines a revocation reached no relay in 30 s, and one relay dialled about
+  7,000 times. By its constants, a relay whose handshakes all exceed the 2 s timeout searches at 32
+  dials a second, which adds to the load. The search now has a budget, after which it dials twice a
+  second and waits 10 s. Half of a revoker's attempts also wait 15 s instead of 5 s. Neither change
+  has been measured under that overload.

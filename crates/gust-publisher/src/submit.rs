@@ -21,8 +21,9 @@ const TARGET_RELAY_COUNT: usize = 8;
 const MAX_CANDIDATE_COUNT: usize = 256;
 /// After this long without an answer, another relay is tried as well.
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
-/// Time for a handshake and an fsync on a busy relay.
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(5);
+/// Time for a handshake and an fsync on a busy relay, alternating between candidates. The short one
+/// notices a healed partition, and the long one gets through to an overloaded relay.
+const ATTEMPT_TIMEOUTS: [Duration; 2] = [Duration::from_secs(5), Duration::from_secs(15)];
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -340,8 +341,9 @@ impl Node for Submitter {
 
     fn handle_timeout(&mut self, now: Now) {
         self.next_tick_at = now.instant + TICK_INTERVAL;
-        for candidate in &mut self.candidates {
-            if !candidate.is_pending(now.instant, ATTEMPT_TIMEOUT) {
+        for (index, candidate) in self.candidates.iter_mut().enumerate() {
+            let timeout = ATTEMPT_TIMEOUTS[index % ATTEMPT_TIMEOUTS.len()];
+            if !candidate.is_pending(now.instant, timeout) {
                 candidate.fail_attempt(now.instant, &mut self.outbox);
             }
         }

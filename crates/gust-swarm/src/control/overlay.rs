@@ -20,6 +20,12 @@ const MAX_INBOUND_COUNT: usize = 256;
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Covers a handshake and a first answer, three round trips, on a 600 ms path.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
+/// The same for a substitute once the search budget is spent: the relays may be overloaded rather
+/// than unreachable, and an abandoned handshake only adds to their load.
+const LONG_DIAL_TIMEOUT: Duration = Duration::from_secs(10);
+/// Substitutes dialled at full width, and per second after that.
+const SEARCH_BURST: u64 = 256;
+const SEARCH_RATE: u64 = 2;
 /// Shortest time between two dials of one address.
 const REDIAL_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a relay that sent an invalid record is neither dialled nor accepted.
@@ -43,6 +49,7 @@ pub(super) struct Link {
     /// The certified domain, known once the link is established.
     pub domain: Option<Arc<str>>,
     pub last_heard_at: Instant,
+    dial_timeout: Duration,
     pub reconciliation: Option<Reconciliation>,
     pub answer_budget: TokenBucket,
 }
@@ -55,6 +62,7 @@ impl Link {
             contact,
             domain: None,
             last_heard_at: now,
+            dial_timeout: DIAL_TIMEOUT,
             reconciliation: None,
             answer_budget,
         }
@@ -79,6 +87,7 @@ pub(super) struct Overlay {
     banned_at: BTreeMap<RelayId, Instant>,
     /// Failed dials since the relay last had all its outbound links.
     failure_count: usize,
+    search_budget: TokenBucket,
     /// Roster index of the next substitute.
     cursor: usize,
 }
@@ -100,6 +109,7 @@ impl Overlay {
             dialled_at: BTreeMap::new(),
             banned_at: BTreeMap::new(),
             failure_count: 0,
+            search_budget: TokenBucket::new(SEARCH_RATE, SEARCH_BURST),
             cursor: rng.u32(..) as usize,
         }
     }
@@ -122,7 +132,7 @@ impl Overlay {
                 >= if link.is_established() {
                     SILENCE_TIMEOUT
                 } else {
-                    DIAL_TIMEOUT
+                    link.dial_timeout
                 }
         };
         self.links
@@ -211,7 +221,7 @@ impl Overlay {
             .min(MAX_PENDING_DIALS)
             .saturating_sub(outbound().count() - established_count);
         for _ in 0..roster.len() + self.bootstrap.len() {
-            if dial_count == 0 {
+            if dial_count == 0 || self.search_budget.available_at(1) > now {
                 break;
             }
             self.cursor = (self.cursor + 1) % (roster.len() + self.bootstrap.len());
@@ -250,7 +260,14 @@ impl Overlay {
         let connection = outbox.connect(contact.clone());
         outbox.send_control(connection, ControlMessage::JoinOverlay(own.clone()));
         self.dialled_at.insert(contact.address.clone(), now);
-        self.links.insert(connection, Link::new(now, kind, contact));
+        let mut link = Link::new(now, kind, contact);
+        if kind == LinkKind::Substitute
+            && self.search_budget.try_acquire(now, 1)
+            && self.search_budget.available_at(OUTBOUND_COUNT as u64) > now
+        {
+            link.dial_timeout = LONG_DIAL_TIMEOUT;
+        }
+        self.links.insert(connection, link);
         true
     }
 

@@ -63,6 +63,7 @@ pub struct TestRelay {
     /// Relays on different sides lose each other's messages.
     pub side: usize,
     pub received_bytes: usize,
+    pub dial_count: usize,
     inbox: VecDeque<Input>,
     peers: BTreeMap<ConnectionId, (usize, ConnectionId)>,
 }
@@ -76,6 +77,7 @@ impl TestRelay {
             drops_records: false,
             side: 0,
             received_bytes: 0,
+            dial_count: 0,
             inbox: VecDeque::new(),
             peers: BTreeMap::new(),
         }
@@ -180,6 +182,7 @@ impl TestNetwork {
                 connection,
                 contact,
             } => {
+                self.relays[source].dial_count += 1;
                 let target = self
                     .relays
                     .iter()

@@ -69,6 +69,22 @@ fn a_small_side_of_a_partition_finds_itself_and_rejoins() {
 }
 
 #[test]
+fn a_relay_whose_dials_all_time_out_slows_down_and_still_rejoins() {
+    let mut network = TestNetwork::start(80);
+    network.relays[1].side = 1;
+    network.run_for(Duration::from_secs(20));
+    network.relays[1].dial_count = 0;
+    network.submit_record(0, create_revocation(0, 5));
+    network.run_for(Duration::from_secs(10));
+    let dial_count = network.relays[1].dial_count;
+    assert!(dial_count <= 70, "{dial_count} dials in 10 s");
+    network.relays[1].side = 0;
+    assert!(
+        network.run_until(|network| is_revoked_everywhere(network, 5)) <= Duration::from_secs(3)
+    );
+}
+
+#[test]
 fn two_complete_overlays_merge_after_a_partition() {
     let mut network = TestNetwork::start(60);
     network.relays[30..]
