@@ -9,7 +9,6 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tempfile::TempDir;
 use tokio::runtime::{self, Runtime};
@@ -69,14 +68,7 @@ pub(super) struct Harness {
 impl Harness {
     /// Reserves the last `core_count` cores for servers.
     pub fn new(options: &CompareOptions, core_count: usize) -> anyhow::Result<Self> {
-        let maximum = getrlimit(Resource::Nofile).maximum;
-        setrlimit(
-            Resource::Nofile,
-            Rlimit {
-                current: maximum,
-                maximum,
-            },
-        )?;
+        gust_net::relay::raise_connection_limit();
         let allowed = sched_getaffinity(None)?;
         let (mut server_cores, mut client_cores) = (CpuSet::new(), allowed);
         for core in (0..CpuSet::MAX_CPU)

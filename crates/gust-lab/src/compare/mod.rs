@@ -19,6 +19,7 @@ use std::time::Duration;
 use anyhow::Context;
 use clap::{Args, ValueEnum, value_parser};
 use serde::Serialize;
+use tokio::signal::unix::{SignalKind, signal};
 
 use harness::{Harness, Sample};
 use report::Report;
@@ -100,7 +101,7 @@ pub fn run_comparison(options: &CompareOptions) -> anyhow::Result<()> {
             let harness = Harness::new(options, case.core_count())?;
             let sample = harness
                 .create_runtime()?
-                .block_on(measure_case(case, options, &harness));
+                .block_on(abort_on_signal(measure_case(case, options, &harness)));
             report.add_sample(case, sample.with_context(|| format!("case {case} failed"))?);
         }
     }
@@ -131,6 +132,18 @@ fn select_cases(options: &CompareOptions) -> anyhow::Result<Vec<Case>> {
         .copied()
         .filter(can_run)
         .collect())
+}
+
+/// Turns SIGINT and SIGTERM into an error, so that the harness stops its servers.
+async fn abort_on_signal(
+    run: impl Future<Output = anyhow::Result<Sample>>,
+) -> anyhow::Result<Sample> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    tokio::select! {
+        sample = run => sample,
+        _ = tokio::signal::ctrl_c() => anyhow::bail!("interrupted"),
+        _ = terminate.recv() => anyhow::bail!("terminated"),
+    }
 }
 
 async fn measure_case(

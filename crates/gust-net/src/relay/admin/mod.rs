@@ -25,6 +25,7 @@ const QUERY_TIMEOUT: Duration = Duration::from_secs(5);
 /// The relay's state at one instant.
 struct Snapshot {
     advertisement: Advertisement,
+    unix_ms: u64,
     is_ready: bool,
     stats: RelayStats,
     archive: ArchiveStats,
@@ -36,6 +37,7 @@ impl Snapshot {
     fn capture(relay: &Relay, now: Now, transport: TransportMetrics) -> Self {
         Self {
             advertisement: relay.advertisement().clone(),
+            unix_ms: now.unix_ms,
             is_ready: relay.is_ready(now),
             stats: relay.stats(),
             archive: relay.archive_stats(),

@@ -1,7 +1,7 @@
 //! The status page. `maud` escapes every interpolated value.
 
 use std::cmp::Reverse;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use gust_swarm::ChannelStats;
 use maud::{DOCTYPE, Markup, PreEscaped, html};
@@ -82,7 +82,7 @@ fn render_metric_table(snapshot: &Snapshot) -> Markup {
                 @for (reason, value) in metric.samples {
                     tr {
                         td { (metric.help) @if let Some(reason) = reason { ": " code { (reason) } } }
-                        td { (format_value(metric.name, value)) }
+                        td { (format_value(metric.name, value, snapshot.unix_ms)) }
                     }
                 }
             }
@@ -91,9 +91,9 @@ fn render_metric_table(snapshot: &Snapshot) -> Markup {
 }
 
 /// Formats `value` in the unit that the metric's `name` implies.
-fn format_value(name: &str, value: u64) -> String {
+fn format_value(name: &str, value: u64, unix_ms: u64) -> String {
     if name.ends_with("_timestamp_seconds") {
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let now = Duration::from_millis(unix_ms);
         let remaining = Duration::from_secs(value).checked_sub(now);
         remaining.map_or("expired".into(), |remaining| {
             format!("in {} days", remaining.as_secs() / 86_400)

@@ -1,0 +1,74 @@
+# Relay I/O: write loops, records sealed from shared buffers
+
+## Problem
+
+A relay writes the same 50 KB part to every viewer five times a second, so its cost is the cost of that write. A raid also needs all cores for one channel, and control records must not wait behind media.
+
+All figures are from real processes on loopback, with `gust-lab compare`, unless marked simulated. Cost is server CPU-seconds per GB delivered. Lists are alternating runs, in order.
+
+## Options
+
+32-vCPU AMD EPYC VM shared with other work, 3,000 viewers, one server core:
+
+| Design | Cost | Resident MB |
+|---|---|---|
+| A tokio task and a `tokio-rustls` stream per connection; no protocol (commit b0ba162) | 0.71, 0.65, 0.74 | 50 |
+| One blocking rustls write loop; no protocol | none, 0.66, 0.68 | 42 |
+| **Event loop per core, own record layer; the whole relay** | none, 0.63, 0.61 | 26 |
+
+The first invocation for the last two rows failed and its message was not kept. Six further runs did not fail. The suspected cause is 250 concurrent joins against the write loop's listen backlog of 128; the harness now uses 120.
+
+We chose the event loops. The CPU gain is about a tenth, near this machine's noise. The stronger reasons are half the memory, and one place that orders all writes by priority and applies the egress cap. The price is a record layer of our own. rustls still performs the handshake and derives every key; tests run the layer against rustls with all three cipher suites and key updates.
+
+- **The node shares a thread with the first 256 connections and all outgoing ones.** A small relay then has no cross-thread wake-up. Workers start as connections grow.
+- **Time slices** of 0.5 ms for reads, 0.5 ms for handshakes and 1.5 ms for writes keep joins and fan-out from starving each other.
+- **A message for one connection is encoded when it is written**, so the backlogs of many joiners share the cache's payloads.
+
+These three were reasoned, not measured against alternatives.
+
+## Against the peers
+
+A 32-vCPU AMD EPYC VM that ran nothing else, on a host with other tenants; commit c083e98; 1,000 viewers (moq-relay: 200). Every case delivered at least 99% of its load.
+
+| System | Cost | Median | Viewers per core (extrapolated) | Cost relative to Gust |
+|---|---|---|---|---|
+| Gust | 0.88, 0.87, 0.81 | 0.87 | 4,600 | 1 |
+| rustls write loop | 0.86, 1.02, 0.99 | 0.99 | 4,100 | 1.13 |
+| nginx 1.31.1, 200 ms parts | 2.16, 2.59, 3.35 | 2.59 | 1,500 | 2.96 |
+| nginx 1.31.1, whole segments | 1.24, 1.48, 1.54 | 1.48 | 2,700 | 1.70 |
+| moq-relay 0.17.10 | 5.45, 4.69, 7.06 | 5.45 | 730 | 6.2 |
+
+An earlier commit on the shared VM, as median (range) of three: Gust 0.52 (0.50-0.55), write loop 0.62 (0.62-0.65), nginx with parts 2.00 (1.88-2.20) and with segments 1.02 (1.00-1.27). Those ratios are 1.19, 3.8 and 1.95. We expected the quiet VM to be the cheaper one. A likely cause, not verified, is that the sender pays to wake idle client cores.
+
+The goal of 3 times nginx with parts is met on one machine and just missed on the other. The goal of twice nginx with whole segments is missed on both.
+
+| Gust, quiet VM | Runs | Goal |
+|---|---|---|
+| Cost with standby and control connections, five storing relays | 1.12, 1.03, 1.14 | |
+| Cost with 100 skewed channels, all ingested and stored | 1.51, 1.31, 1.34 | |
+| Resident MB in that case | 153, 152, 152 | 250 |
+| Cost with 100 ms parts | 1.05, 1.05, 0.93 | |
+| Cost with 1,000 ms of media at once, which is still four parts of at most 64 KiB | 0.86, 0.82, 1.09 | |
+| Resident KB per idle connection, kernel memory excluded | 3.3, 3.3, 3.3 | 32 |
+| Resident MB without viewers | 13, 13, 13 | 30 |
+| Cold joins per CPU-second, 230 KB of backlog each | 2,806, 3,460, 2,351 | 2,000 |
+| GB/s of one saturated core | 1.33, 1.43, 1.70 | |
+| GB/s of eight, one channel | 9.59, 7.45, 10.60 | |
+| Ratio of the two | 7.2, 5.2, 6.2 | 6 |
+
+## What remains
+
+`perf` on the shared VM, 1,000 viewers: 63% of samples are in `sendto`, of which 27 points are the receiver's TCP processing; 20% are AES-GCM; all other user code is 13%. Removing all of our own code would therefore cut the cost by about an eighth. The rest needs fewer writes, or zero-copy sending and TLS offload, which loopback cannot show.
+
+| Attempt | Before | After | Outcome |
+|---|---|---|---|
+| Cubic in place of BBR | 0.45, 0.59, 0.62 | 0.61, 0.63, 0.62 | BBR kept |
+| Send a viewer's standby one header per segment, not per part (all connections) | 1.02, 1.07, 1.20 | 0.73, 0.82, 0.87 | Not adopted |
+
+The standby's five small writes a second are the largest avoidable cost. Without them a viewer learns later that its source is behind. Simulated `raid.toml`, seeds 1 and 2: p99 rose from 864 to 901 ms and from 963 to 979 ms; the worst cohort went from 1,303 to 1,262 ms and from 1,442 to 1,516 ms. Latency is the main figure, and a relay at its target share of 250 viewers uses under a tenth of a core (extrapolated), so the headers stay. The change was a scratch build: a filter on `is_last` in `announce_header`.
+
+## Mistakes
+
+- **Queues bounded only in bytes.** After a simulated overload every connection held up to 1 MiB of stale parts, which had to drain before anything fresh. A live queue is now also dropped when its oldest frame has waited 3 s (relays: 4 s) and it is not catching up.
+- **Limits only per connection.** Many stalled readers could each hold a full queue. Each worker now has a total, and closes the longest queues.
+- **A worker blocked on its full event channel**, which would suspend its fan-out whenever the node was busy. It now stops only reading.
