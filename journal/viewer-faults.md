@@ -44,6 +44,7 @@ With every relay capped below the demand for 15 s, the network never recovered. 
 | Simulator | `Live` outlasted 5 s while the frame before an encoder stall was on display | The buffer model tracks steps in capture time. One generated scenario with a thief still showed 19 ms; its cause is not confirmed, and a margin of 300 ms after a stall removed it |
 | Simulator | A viewer with only malicious bootstrap relays never returned to honest ones that it had used | Six former sources are remembered and redialled |
 | Simulator | On a compromised channel no media is expected, so dead links went unnoticed and a revocation took 11 s | Those links are pinged every 2 s |
+| Simulator | Two relays that only claimed a fresh head were promoted in turn, ahead of honest ones that were 1 s behind | A failed relay must send a header or part before it is a candidate again |
 | Real processes | A backlog that a slow pipe was draining was reported `live`, with the lag at which it had been queued | Unread parts count, and age in the queue |
 | Real processes | A viewer started just after an end played the ended broadcast once the next began | Play starts above an end that predates the session |
 | Real processes | A rewind never exited after the end marker, and `gust status` hung on unsynchronized relays | Both have an end condition |

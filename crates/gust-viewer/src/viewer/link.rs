@@ -67,6 +67,9 @@ pub(super) struct Feed {
     pub lateness_ms: u16,
     /// Parts that the relay failed to deliver in time as the source.
     pub failure_count: u8,
+    /// The relay failed as the source, and has sent no header or part since. The head in its
+    /// `Subscribed` costs it nothing, and does not make it a candidate again.
+    pub is_suspended: bool,
     /// The relay has too few viewers of this channel, and asked them to move.
     pub is_leaving: bool,
     /// The relay has been sent the current revocation state.

@@ -48,6 +48,7 @@ impl Session {
         } else {
             Urgency::Maintain
         };
+        link.feed.is_suspended &= !matches!(message, LiveMessage::Part(_) | LiveMessage::Header(_));
         match message {
             LiveMessage::Part(part) => self.handle_part(now, index, part, pool, events)?,
             LiveMessage::Header(header) => self.handle_header(now, index, header, pool, events)?,

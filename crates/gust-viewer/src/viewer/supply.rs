@@ -26,6 +26,8 @@ const MAX_QUEUED_PART_COUNT: u8 = 2;
 const MAX_QUEUED_MS: u64 = 800;
 /// With fewer fast arrivals among the last 32 parts, the viewer's own link counts as slow.
 const MIN_FAST_ARRIVAL_COUNT: u32 = 4;
+/// A failed relay that stays silent is retried after this long, since the broadcast may have ended.
+const SUSPENSION_DURATION: Duration = Duration::from_secs(4);
 /// Time allowed beyond a part's transfer time, for jitter and one retransmission.
 const TRANSFER_SLACK: Duration = Duration::from_millis(120);
 /// If every candidate has failed before, the viewer's own link may be the bottleneck. Each round
@@ -244,8 +246,9 @@ impl Supply {
         let awaited = timeline.find_unpushed(now);
         let Some(index) = pool.find_source() else {
             let position = awaited.map_or(Position::default(), |slot| slot.position);
-            let standby = find_best_standby(pool, position);
-            if let Some(standby) = standby.or_else(|| find_best_standby(pool, Position::default()))
+            let standby = find_best_standby(now.instant, pool, position);
+            if let Some(standby) =
+                standby.or_else(|| find_best_standby(now.instant, pool, Position::default()))
             {
                 self.subscribe_link(now.instant, pool, standby, Request::PUSH, timeline);
             }
@@ -282,7 +285,7 @@ impl Supply {
         slot: &Slot,
         timeline: &Timeline,
     ) {
-        let standby = find_best_standby(pool, slot.position);
+        let standby = find_best_standby(now, pool, slot.position);
         let feed = &mut pool.links[index].feed;
 
         if standby.is_none() && (!feed.has_head() || now - feed.requested_at < FAILOVER_TIMEOUT * 3)
@@ -291,6 +294,7 @@ impl Supply {
         }
         feed.failure_count = feed.failure_count.saturating_add(feed.has_head().into());
 
+        feed.is_suspended = true;
         let edge_ms = timeline
             .find_edge(now)
             .map_or(0, |edge| edge.header.capture_time_ms);
@@ -319,6 +323,7 @@ impl Supply {
     ) {
         let feed = &pool.links[index].feed;
         let Some(standby) = find_best_standby(
+            now,
             pool,
             timeline
                 .last_header()
@@ -381,9 +386,14 @@ impl Request {
 }
 
 /// Returns the standby that is most likely to deliver `position` soon.
-fn find_best_standby(pool: &Pool, position: Position) -> Option<usize> {
+fn find_best_standby(now: Instant, pool: &Pool, position: Position) -> Option<usize> {
     pool.filter_links(|link| {
-        link.is_standby() && link.feed.is_carrier && link.feed.head >= position
+        link.is_standby()
+            && link.feed.is_carrier
+            && (!link.feed.is_suspended
+                || position == Position::default()
+                || now - link.feed.requested_at >= SUSPENSION_DURATION)
+            && link.feed.head >= position
     })
     .min_by_key(|(_, link)| {
         let lateness = Duration::from_millis(link.feed.lateness_ms.into());

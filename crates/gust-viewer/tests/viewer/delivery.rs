@@ -227,6 +227,20 @@ fn viewer_is_small_enough_to_simulate_by_the_million() {
 }
 
 #[test]
+fn relays_that_only_claim_a_head_are_not_promoted_in_turn() {
+    let mut harness = Harness::start_live(|_| {});
+    for relay in &mut harness.relays[..4] {
+        relay.filter = Some(Box::new(|message| match message {
+            Message::Live(LiveMessage::Part(_) | LiveMessage::Header(_)) => Vec::new(),
+            message => vec![(0, message)],
+        }));
+    }
+    harness.relays[4].feed_delay_ms = 3500;
+    harness.run_for(8000);
+    assert_uninterrupted(&harness);
+}
+
+#[test]
 fn lure_does_not_capture_the_viewer() {
     let mut harness = Harness::new(12, |_| {});
     let roster: Vec<_> = harness
