@@ -22,8 +22,9 @@ const SIGMA: RangeInclusive<f64> = 0.0..=5.0;
 const VIEWER_COUNT: RangeInclusive<f64> = 0.0..=2e7;
 const CHANNEL_COUNT: RangeInclusive<f64> = 1.0..=1e6;
 const RELAY_COUNT: RangeInclusive<f64> = 1.0..=1e5;
-/// The checker keeps sets of sites in 64 bits.
-const SITE_COUNT: RangeInclusive<f64> = 1.0..=64.0;
+const SESSION_COUNT: RangeInclusive<f64> = 0.0..=1e8;
+/// Sites and link classes are indexed by one byte, and each is a cohort of the report.
+const CLASS_COUNT: RangeInclusive<f64> = 1.0..=64.0;
 
 impl Scenario {
     /// Checks every range and every reference to a site, group, domain, channel or event.
@@ -53,7 +54,7 @@ impl Scenario {
     fn validate_network(&self) -> Validation {
         let network = &self.network;
         let site_count = network.sites.len();
-        check_range("network.sites (length)", site_count as f64, SITE_COUNT)?;
+        check_range("network.sites (length)", site_count as f64, CLASS_COUNT)?;
         for (index, site) in network.sites.iter().enumerate() {
             require(
                 !network.sites[..index].contains(site),
@@ -134,6 +135,18 @@ impl Scenario {
             self.network.sites.len(),
         )?;
         check_range("viewers.stay_median_s", viewers.stay_median_s, 0.1..=1e9)?;
+        let session_count =
+            f64::from(viewers.count) * (1.0 + self.duration_s / viewers.stay_median_s);
+        check_range(
+            "viewers (estimated session count)",
+            session_count.round(),
+            SESSION_COUNT,
+        )?;
+        check_range(
+            "viewers.link_mbit_s (length)",
+            viewers.link_mbit_s.len() as f64,
+            CLASS_COUNT,
+        )?;
         check_range("viewers.stay_sigma", viewers.stay_sigma, SIGMA)?;
         check_range("viewers.switch_share", viewers.switch_share, SHARE)?;
         check_range("viewers.rewind_share", viewers.rewind_share, SHARE)?;

@@ -32,6 +32,11 @@ fn byte_order_mark_and_crlf_change_nothing() {
 #[test]
 fn error_names_the_invalid_field() {
     let cases = [
+        (
+            "duration_s = 70",
+            "duration_s = 1e9",
+            "`duration_s` is 1000000000",
+        ),
         ("drain_s = 12", "drain = 12", "unknown field `drain`"),
         ("segments = 3", "segment = 3", "unknown field `segment`"),
         ("{ count = 8 }", "{ amount = 8 }", "unknown field `amount`"),
