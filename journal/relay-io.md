@@ -26,6 +26,10 @@ We chose the event loops. The CPU gain is about a tenth, near this machine's noi
 
 These three were reasoned, not measured against alternatives.
 
+### WebSocket framing
+
+The framing is also our own, with `httparse` for the upgrade. `tungstenite` owns its stream and keeps buffers per connection, which would put browsers outside the shared buffers and priority queues. A server frame is only a header of 2 to 10 bytes before the same bytes that native viewers get. The gain was not measured, nor was the cost of a browser viewer. Tests run it against `tungstenite` as a client, and through nginx.
+
 ## Against the peers
 
 A 32-vCPU AMD EPYC VM that ran nothing else, on a host with other tenants; commit c083e98; 1,000 viewers (moq-relay: 200). Every case delivered at least 99% of its load.
