@@ -60,12 +60,27 @@ What remained were uploads of the three segments that pass before a substitute i
 
 On real processes, `leak-partition.toml` saved segments signed after the heal in 10.1 to 10.9 s, behind 20 s of backlog. The last nine segments are now offered newest first.
 
+## One home's requests
+
+Two requests in 3 s moved the push, even if one home sent both and four homes held the parts. In `gusthaven-60.toml` a malicious home thereby took the push from an honest one, 1.9 s after a failover. In `unequal.toml`, seed 12, two such requests started five failovers that ended at the original home.
+
+The push now moves at once only if two homes request parts that at most two hold. Other requests must persist for 3 s, and then count as a fault of the requester too, so that it does not attract the push. The cost: each of three colluding homes keeps the push for about 4 s, while the other two get requested copies.
+
+| `unequal.toml`, seed | 6 | 7 | 8 | 9 | 10 | 11 | 12 | 13 |
+|---|---|---|---|---|---|---|---|---|
+| Streamer growth, before | 1.14 | 1.09 | 1.10 | 1.21 | 1.17 | 1.47 | 1.49 | 1.49 |
+| After | 1.03 | 1.33 | 1.08 | 1.22 | 1.14 | 1.29 | 1.21 | 1.23 |
+| Latency p99 in ms, before | 1,229 | 1,180 | 1,114 | 1,130 | 926 | 1,483 | 2,425 | 2,261 |
+| After | 983 | 1,638 | 848 | 1,098 | 725 | 1,188 | 1,065 | 1,147 |
+
+Seeds 7 and 13 passed P5b before and failed it after, at 99.82% and 99.89% live. With a later change to the viewer both pass, narrowly.
+
 ## Open
 
 With 20 Mbit/s streams on relays of 200 to 600 Mbit/s, that variant was 94.5% to 99.4% live across these versions, and once collapsed to 22% with about ten homes per channel. Each substitute pulls a full copy of the stream, so replacing homes that are merely overloaded adds load. Closing surplus substitutes at once, together with a relay change that stopped probes from pulling payloads, ended the collapse on that seed. The feedback itself remains, bounded by 12 homes.
 
 A 32 kbit/s stream on a link of 192 kbit/s still collapses on two of four seeds (45% and 48% live) when two homes crash in a raid. The homes' repeated requests and forwarded headers fill the publisher's downlink. At 80 kbit/s on 480 kbit/s, four of four seeds passed.
 
-Seed 12 of `unequal.toml` still exceeds the growth bound of 1.5: two of its homes are malicious and two more are degraded, and the push tries each of them in turn.
+Each malicious home that the push tries in turn costs about 1.1 s, most of it the handover period.
 
 After a one-way partition of 7 s on 250 ms paths with 1% loss, the oldest segments were saved in up to 12 s (random seed 5034). Offers wait behind live delivery and its failovers.

@@ -38,8 +38,8 @@ const EXTRA_HOME_DURATION: Duration = Duration::from_secs(600);
 pub(super) const SUBSTITUTE_PENALTY: u32 = 2;
 /// Challenges and header requests answered per second and home: three times what an honest home sends.
 const QUERY_RATE: u64 = 12;
-/// A home's requests count against the push home ten times, then once in this many seconds.
-const COMPLAINT_COST: u64 = 10;
+/// A home's requests replace the push home four times, then once in this many seconds.
+const COMPLAINT_COST: u64 = 60;
 
 /// One link to a home or substitute.
 #[derive(Debug)]
@@ -348,7 +348,7 @@ impl Homes {
             is_draining: false,
             needed_at: now,
             query_limit: TokenBucket::new(QUERY_RATE, QUERY_RATE),
-            complaint_limit: TokenBucket::new(1, 10 * COMPLAINT_COST),
+            complaint_limit: TokenBucket::new(1, 4 * COMPLAINT_COST),
         });
         self.links.last_mut()
     }

@@ -19,8 +19,11 @@ const MAX_STALL_DOUBLINGS: u32 = 2;
 const FORWARDING_TIMEOUT: Duration = Duration::from_millis(300);
 /// Time for the other homes to move their subscriptions to a new push home, beyond a handshake.
 const HANDOVER_DURATION: Duration = Duration::from_millis(800);
-/// Two requests for pushed parts within this time replace the push home. One may be packet loss.
-const COMPLAINT_WINDOW: Duration = Duration::from_secs(3);
+/// Longest interval within one series of requests for pushed parts. It exceeds the longest part.
+const COMPLAINT_WINDOW: Duration = Duration::from_millis(1500);
+/// A series that no second home confirms replaces the push home after this long. Meanwhile the
+/// requesters get their own copies.
+const PERSISTENT_COMPLAINT_DURATION: Duration = Duration::from_secs(3);
 /// A push home that stays behind for this long is replaced, in case it is the bottleneck. The
 /// duration doubles each time that this does not help.
 const BACKLOG_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -33,6 +36,15 @@ pub(super) fn is_answering(now: Instant, home: &Home) -> bool {
     home.measure_silence(now) < STALL_TIMEOUT
 }
 
+/// A series of requests for parts that the push home holds.
+#[derive(Debug)]
+struct Complaints {
+    started_at: Instant,
+    latest_at: Instant,
+    /// The first home that requested a part which most homes lack.
+    first_requester: Option<ConnectionId>,
+}
+
 #[derive(Debug)]
 pub(super) struct PushHome {
     pub relay: RelayId,
@@ -42,7 +54,7 @@ pub(super) struct PushHome {
     series_index: u32,
     round_trip: Duration,
     acknowledged_at: Instant,
-    complained_at: Option<Instant>,
+    complaints: Option<Complaints>,
     behind_since: Option<Instant>,
     is_faulty: bool,
 }
@@ -74,7 +86,7 @@ impl PushHome {
             series_index: previous.map_or(0, |previous| previous.series_index + 1),
             round_trip: home.estimate_round_trip(),
             acknowledged_at: now,
-            complained_at: None,
+            complaints: None,
             behind_since: None,
             is_faulty: false,
         })
@@ -125,11 +137,27 @@ impl PushHome {
     }
 
     /// Records that `home` had to request a part that the push home holds. This exposes a push home
-    /// that forwards only to its colluders.
-    pub fn record_complaint(&mut self, now: Instant, home: &mut Home) {
-        if self.is_established(now) && home.admit_complaint(now) {
-            let previous = self.complained_at.replace(now);
-            self.is_faulty |= previous.is_some_and(|instant| now - instant < COMPLAINT_WINDOW);
+    /// that forwards only to its colluders. One home's requests, or those for a part that most homes
+    /// hold, may be the requester's own fault, and count only if they persist.
+    pub fn record_complaint(&mut self, now: Instant, home: &mut Home, holder_count: usize) {
+        if !self.is_established(now) {
+            return;
+        }
+        self.complaints
+            .take_if(|complaints| now - complaints.latest_at >= COMPLAINT_WINDOW);
+        let complaints = self.complaints.get_or_insert(Complaints {
+            started_at: now,
+            latest_at: now,
+            first_requester: None,
+        });
+        complaints.latest_at = now;
+        let is_confirmed = holder_count <= HOME_COUNT / 2
+            && *complaints.first_requester.get_or_insert(home.connection) != home.connection;
+        let is_persistent = now - complaints.started_at >= PERSISTENT_COMPLAINT_DURATION;
+        if !self.is_faulty && (is_confirmed || is_persistent) && home.admit_complaint(now) {
+            self.is_faulty = true;
+            // A home must not attract the push by requesting parts.
+            home.fault_count += u32::from(!is_confirmed);
         }
     }
 

@@ -138,6 +138,28 @@ fn a_home_that_requests_everything_gets_each_part_once() {
 }
 
 #[test]
+fn one_requesting_home_neither_moves_the_push_at_once_nor_attracts_it() {
+    let mut encoder = start_on_narrow_uplink();
+    assert_eq!(encoder.list_push_homes(), [0]);
+    encoder.network.set_behaviour([1], Behaviour::RequestAll);
+    encoder.stream_for(3);
+    assert_eq!(encoder.list_push_homes(), [0]);
+    encoder.stream_for(3);
+    assert!(!encoder.list_push_homes().contains(&1));
+}
+
+#[test]
+fn requests_for_parts_that_most_homes_hold_move_the_push_only_if_they_persist() {
+    let mut encoder = start_on_narrow_uplink();
+    encoder.network.set_behaviour(0..3, Behaviour::Collude);
+    assert!(measure_stream(&mut encoder, 3).1 < 3.2);
+    assert_eq!(encoder.list_push_homes(), [0]);
+    encoder.stream_for(12);
+    assert!(measure_stream(&mut encoder, 5).0 < 100);
+    encoder.assert_lossless_finish();
+}
+
+#[test]
 fn substitutes_take_over_from_failed_homes_and_hand_back() {
     let mut encoder = start_on_narrow_uplink();
     encoder.network.set_behaviour(0..5, Behaviour::Silent);

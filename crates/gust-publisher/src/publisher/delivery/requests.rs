@@ -32,7 +32,6 @@ impl Delivery {
                 .entries
                 .iter()
                 .any(|entry| entry.requesters.contains(&home.connection));
-        let mut is_complaint = false;
         for entry in &mut self.entries {
             if range.contains(&entry.part.header.position)
                 && !entry.has_reached(home.connection)
@@ -46,17 +45,19 @@ impl Delivery {
                 home.awaiting_since
                     .take_if(|_| entry.held_since.is_none() && !owes_acknowledgement);
                 // A home that has just joined is not yet subscribed to the others.
-                is_complaint |= entry.push.is_some_and(|push| {
+                let is_complaint = entry.push.is_some_and(|push| {
                     Some(push.connection) == push_connection
                         && push
                             .acknowledged_at
                             .is_some_and(|instant| now - instant >= COPY_INTERVAL)
                         && home.accepted_at <= Some(entry.signed_at)
                 });
+                if let Some(push_home) =
+                    self.push_home.as_mut().filter(|_| is_complaint && !is_slow)
+                {
+                    push_home.record_complaint(now, home, entry.holders.len());
+                }
             }
-        }
-        if let Some(push_home) = self.push_home.as_mut().filter(|_| is_complaint && !is_slow) {
-            push_home.record_complaint(now, home);
         }
     }
 
