@@ -6,6 +6,7 @@
 pub mod archive;
 pub mod control;
 
+mod dial_budget;
 mod live;
 mod relay;
 

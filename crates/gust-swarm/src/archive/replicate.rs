@@ -18,6 +18,7 @@ use super::inventory::{select_offered, summarize_entries};
 use super::placement::{MAX_ORDER_LENGTH, SHORT_ORDER_LENGTH};
 use super::read::ReadPurpose;
 use super::{Archive, ArchiveContext};
+use crate::dial_budget::DialBudget;
 
 /// Leaves time for two rounds within the 30 s after which further holders may fail.
 const ROUND_INTERVAL: Duration = Duration::from_secs(10);
@@ -53,7 +54,8 @@ struct Round {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Outcome {
     Pending {
-        connection: ConnectionId,
+        /// `None` if the dial budget was spent. The round waits as for a dial that times out.
+        connection: Option<ConnectionId>,
         deadline: Instant,
     },
     Counted,
@@ -72,6 +74,8 @@ struct ReplicaHistory {
 struct Links {
     by_relay: BTreeMap<RelayId, Link>,
     relays: FxHashMap<ConnectionId, RelayId>,
+    /// Separate from that of live delivery, which repair must not exhaust.
+    dial_budget: DialBudget,
 }
 
 #[derive(Debug)]
@@ -101,6 +105,7 @@ impl Replication {
     pub fn remove_connection(&mut self, connection: ConnectionId) {
         if let Some(relay) = self.links.relays.remove(&connection) {
             self.links.by_relay.remove(&relay);
+            self.links.dial_budget.end_dial(relay);
         }
     }
 }
@@ -267,10 +272,12 @@ impl Archive {
         for relay in targets {
             if round.get_outcome(relay.id()).is_none() {
                 let connection = self.replication.links.get_or_dial(context, &relay);
-                context.outbox.send_control(
-                    connection,
-                    ArchiveMessage::Offer(Box::new(round.offer.clone())),
-                );
+                if let Some(connection) = connection {
+                    context.outbox.send_control(
+                        connection,
+                        ArchiveMessage::Offer(Box::new(round.offer.clone())),
+                    );
+                }
                 round.outcomes.push((
                     relay.id(),
                     Outcome::Pending {
@@ -309,7 +316,9 @@ impl Round {
                 connection,
                 deadline,
             } = *outcome
-                && links.detect_failure(*relay, connection, now >= deadline)
+                && connection.map_or(now >= deadline, |connection| {
+                    links.detect_failure(now, *relay, connection, deadline)
+                })
             {
                 *outcome = Outcome::Skipped;
                 has_changed = true;
@@ -330,8 +339,18 @@ impl ReplicaHistory {
 }
 
 impl Links {
-    fn get_or_dial(&mut self, context: &mut ArchiveContext, relay: &Advertisement) -> ConnectionId {
+    fn get_or_dial(
+        &mut self,
+        context: &mut ArchiveContext,
+        relay: &Advertisement,
+    ) -> Option<ConnectionId> {
+        let now = context.now.instant;
+        if !self.by_relay.contains_key(&relay.id()) && !self.dial_budget.can_dial(now, relay.id()) {
+            return None;
+        }
         let link = self.by_relay.entry(relay.id()).or_insert_with(|| {
+            // The transport's handshake timeout applies, which exceeds the budget's longest.
+            self.dial_budget.start_dial(now, relay.id());
             let connection = context.outbox.connect(Contact::from_relay(relay));
             context.outbox.send_control(
                 connection,
@@ -340,42 +359,48 @@ impl Links {
             self.relays.insert(connection, relay.id());
             Link {
                 connection,
-                active_at: context.now.instant,
+                active_at: now,
                 is_silent: false,
             }
         });
-        link.connection
+        Some(link.connection)
     }
 
     fn record_reply(&mut self, now: Instant, connection: ConnectionId) -> Option<RelayId> {
         let relay = *self.relays.get(&connection)?;
         let link = self.by_relay.get_mut(&relay)?;
         (link.active_at, link.is_silent) = (now, false);
+        self.dial_budget.record_success(now, relay);
         Some(relay)
     }
 
     /// Returns whether an offer to `relay` on `connection` has failed.
     fn detect_failure(
         &mut self,
+        now: Instant,
         relay: RelayId,
         connection: ConnectionId,
-        is_overdue: bool,
+        deadline: Instant,
     ) -> bool {
         self.by_relay
             .get_mut(&relay)
             .filter(|link| link.connection == connection)
             .is_none_or(|link| {
-                link.is_silent |= is_overdue;
+                if now >= deadline && !std::mem::replace(&mut link.is_silent, true) {
+                    self.dial_budget.record_timeout(now, relay);
+                }
                 link.is_silent
             })
     }
 
     fn close_idle(&mut self, context: &mut ArchiveContext) {
         let now = context.now.instant;
-        for (_, link) in self
+        self.dial_budget.expire_timeouts(now);
+        for (relay, link) in self
             .by_relay
             .extract_if(.., |_, link| now - link.active_at >= LINK_IDLE_TIMEOUT)
         {
+            self.dial_budget.end_dial(relay);
             self.relays.remove(&link.connection);
             context.outbox.close(link.connection);
         }

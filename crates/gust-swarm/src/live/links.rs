@@ -7,9 +7,11 @@ use gust_log::{Advertisement, ChannelId, RelayId};
 use gust_wire::{ConnectionId, Contact, Instant, LiveMessage, Outbox, SessionMessage};
 use rustc_hash::FxHashMap;
 
+use crate::dial_budget::DialBudget;
+
 /// Silence after which a link is probed.
 const PING_INTERVAL: Duration = Duration::from_secs(1);
-/// Time for a handshake or a `Pong`: several round trips on the longest path.
+/// Time for a `Pong`: several round trips on the longest path.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 /// Two round trips on the longest path. The link stays open, but is not counted on.
 const UNRESPONSIVE_TIMEOUT: Duration = Duration::from_millis(550);
@@ -34,6 +36,8 @@ struct Link {
     used_at: Instant,
     /// When the outstanding dial or probe was sent.
     probed_at: Option<Instant>,
+    /// Applies to the handshake and to each `Pong`.
+    reply_timeout: Duration,
     ping_count: u64,
     pong_count: u64,
 }
@@ -66,6 +70,7 @@ pub(crate) struct Links {
     links: FxHashMap<ConnectionId, Link>,
     connections: FxHashMap<RelayId, ConnectionId>,
     suspicions: FxHashMap<RelayId, Suspicion>,
+    dial_budget: DialBudget,
 }
 
 impl Links {
@@ -115,6 +120,7 @@ impl Links {
         self.suspicions
             .get(&relay)
             .is_none_or(|suspicion| now >= suspicion.redial_at)
+            && (self.dial_budget.can_dial(now, relay) || self.connections.contains_key(&relay))
     }
 
     /// Returns the link to `relay`, and dials it if there is none.
@@ -135,6 +141,7 @@ impl Links {
                 heard_at: now,
                 used_at: now,
                 probed_at: Some(now),
+                reply_timeout: self.dial_budget.start_dial(now, relay.id()),
                 ping_count: 0,
                 pong_count: 0,
             };
@@ -193,8 +200,14 @@ impl Links {
         let Some(link) = self.links.get_mut(&connection) else {
             return BTreeSet::new();
         };
-        // TCP and TLS take one round trip each.
-        link.round_trip = Some((now - link.heard_at) / 2);
+        let handshake_duration = now - link.heard_at;
+        // TCP and TLS take one round trip each. A longer time is queueing or loss, not distance.
+        link.round_trip = Some(handshake_duration.min(REPLY_TIMEOUT) / 2);
+        link.reply_timeout = link
+            .reply_timeout
+            .min(handshake_duration * 2)
+            .max(REPLY_TIMEOUT);
+        self.dial_budget.record_success(now, link.relay);
         (link.heard_at, link.probed_at) = (now, None);
         if self
             .suspicions
@@ -233,6 +246,7 @@ impl Links {
         };
         outbox.close(connection);
         self.connections.remove(&link.relay);
+        self.dial_budget.end_dial(link.relay);
         let (interval, memory) = match failure {
             LinkFailure::Unreachable => (REDIAL_INTERVAL, FAILURE_MEMORY),
             LinkFailure::Misbehaviour => (MISBEHAVIOUR_REDIAL_INTERVAL, MISBEHAVIOUR_MEMORY),
@@ -255,15 +269,20 @@ impl Links {
     ) -> Vec<ConnectionId> {
         self.suspicions
             .retain(|_, suspicion| now < suspicion.expires_at);
+        self.dial_budget.expire_timeouts(now);
         let mut timed_out = Vec::new();
         self.links.retain(|&connection, link| {
             if link.channels.is_empty() && now - link.used_at >= UNUSED_TIMEOUT {
                 outbox.close(connection);
                 self.connections.remove(&link.relay);
+                self.dial_budget.end_dial(link.relay);
                 return false;
             }
             match link.probed_at {
-                Some(probed_at) if now - probed_at >= REPLY_TIMEOUT => timed_out.push(connection),
+                Some(probed_at) if now - probed_at >= link.reply_timeout => {
+                    self.dial_budget.record_timeout(now, link.relay);
+                    timed_out.push(connection);
+                }
                 None if !link.channels.is_empty() && now - link.heard_at >= PING_INTERVAL => {
                     link.send_ping(now, outbox, connection)
                 }

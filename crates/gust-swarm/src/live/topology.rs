@@ -289,14 +289,7 @@ impl Carrier<'_> {
     }
 
     fn add_homes(&mut self) {
-        let homes = self
-            .get_homes()
-            .enumerate()
-            .filter(|(_, home)| self.is_candidate(home.id(), STARVED_EXCLUSION_DURATION));
-        for (rank, home) in homes
-            .map(|(rank, home)| (rank, home.clone()))
-            .collect::<Vec<_>>()
-        {
+        while let Some((rank, home)) = self.find_candidate_home() {
             let is_lower = rank < self.placement.own_rank();
             self.add_upstream(
                 home,
@@ -307,6 +300,13 @@ impl Carrier<'_> {
                 },
             );
         }
+    }
+
+    fn find_candidate_home(&self) -> Option<(usize, Advertisement)> {
+        self.get_homes()
+            .enumerate()
+            .find(|(_, home)| self.is_candidate(home.id(), STARVED_EXCLUSION_DURATION))
+            .map(|(rank, home)| (rank, home.clone()))
     }
 
     /// Walks the storage order as the publisher does past homes that it cannot use. The walk is
