@@ -12,7 +12,8 @@ Each has a regression test in `crates/gust-swarm/tests/swarm/live`.
 | A relay that joined a channel with two such homes took 2.5 s to get a part | Each acceptance carried a new head and hid the silence, and idle relays were preferred as parents | Acceptances do not count as progress, and reported load plays no part in choosing a parent | `cold_relay_soon_gets_past_homes_that_only_accept` |
 | A part was lost although an honest parent had it | It was asked before it held the part, and the other attempts went to malicious ones | A request waits for the part, each supplier is asked once, and attempts are not capped | `one_honest_home_is_enough` |
 | On the small side of a partition, viewers stalled for up to 12 s | The search for substitutes advanced five entries at a time and stopped at 30, and the publisher had gone further | It advances 15 at a time, to 64, when upstreams are unreachable | `relay_on_the_small_side_of_a_partition_finds_a_distant_substitute_within_two_seconds` |
-| A rival of a 20 s old part went undetected until a partition healed | The relay had evicted the header with the part, and the homes were unreachable | 256 headers outlive their parts. That narrows the case, but the random scenario that showed it, at over 15 parts a second, still fails | `old_rival_is_found_in_memory_without_the_homes_and_later_in_their_archive` |
+| A rival of a 20 s old part went undetected until a partition healed | The relay had evicted the header with the part, and the homes were unreachable | 256 headers outlive their parts | `old_rival_is_found_with_and_without_the_homes` |
+| The random scenario that showed it (seed 830) still failed | The part rate was a wrong guess: the relay had left the channel in between, and dropped its headers | A history of 32,768 headers for the whole relay. The proof took 77 ms instead of 12.6 s (simulated) | `rival_is_found_without_the_homes_after_the_relay_has_left_the_channel` |
 | Congestion multiplied relay-to-relay traffic | Late and withheld parts look alike, so every timeout requested the part again | See below | `congestion_on_every_link_does_not_multiply_the_traffic` |
 
 ## Congestion
@@ -38,3 +39,19 @@ recovery takes 5 s.
 
 Still open: during such an overload almost no viewer is live, where a third could be. Relays admit
 by their configured bandwidth and do not shed viewers when the real one falls.
+
+## Dials in an overload
+
+On 1,000 saturated machines, one relay dialled about 7,000 times (real processes). A dial timed out
+after 2 s and was repeated at once, so handshakes that needed longer used CPU and never finished.
+
+A plain exponential backoff, or a timeout that grows with each failure, would delay recovery after a
+partition by up to its own length. A token bucket would be spent on the unreachable side of a
+partition. Neither was built. The relay instead limits the dials in progress, with separate limits
+for first dials and redials: while dials time out, that allows about 20 redials a second, and once
+they succeed the slots are free after two round trips.
+
+The first version gave the long timeout only to redials beyond the first 32, and its unit test
+showed that the others never connected. Now one redial in progress probes with 8 s, and the timeout
+of all dials follows the latest handshake that succeeded. The tests are in `dial_budget.rs`. The
+change has not been run on saturated machines.

@@ -44,8 +44,11 @@ impl Channel {
         if self
             .get_carrier(context)
             .is_some_and(|mut carrier| !carrier.handle_timeout())
+            && let Some(feed) = self.feed.take()
         {
-            self.feed = None;
+            context
+                .header_history
+                .insert_headers(context.now.instant, feed.window.into_headers());
         }
         self.regroup_viewers(context);
     }

@@ -226,6 +226,11 @@ impl Carrier<'_> {
         self.feed
             .window
             .evict_slots(self.now, self.context.load.window_byte_limit());
+        let excess = self.feed.window.drain_excess_headers();
+        // A home compares old headers with its archive.
+        if !self.placement.is_home() {
+            self.context.header_history.insert_headers(self.now, excess);
+        }
     }
 
     /// Applies the current revocation floor.

@@ -15,7 +15,7 @@ const MIN_RETENTION: Duration = Duration::from_secs(10);
 const MAX_RETENTION: Duration = Duration::from_secs(30);
 /// Ten seconds at the highest part rate.
 const MAX_SLOT_COUNT: usize = 2560;
-/// 50 s of headers, about 200 KB. Older ones are compared by the homes.
+/// 50 s of headers, about 200 KB. Older ones move to the relay's header history.
 const MAX_EVICTED_COUNT: usize = 256;
 /// Parts this many sequences behind the head are no longer live, and are left to the archive.
 const REPAIR_SEQUENCES: u64 = 5;
@@ -287,12 +287,21 @@ impl Window {
             }
             self.payload_bytes -= slot.payload_length();
             self.settled_count = self.settled_count.saturating_sub(1);
-            if self.evicted.len() == MAX_EVICTED_COUNT {
-                self.evicted.pop_front();
-            }
             self.evicted
                 .extend(self.slots.pop_front().map(|slot| slot.header));
         }
+    }
+
+    /// Removes and returns the oldest evicted headers beyond [`MAX_EVICTED_COUNT`].
+    pub fn drain_excess_headers(&mut self) -> impl Iterator<Item = VerifiedHeader> {
+        self.evicted
+            .drain(..self.evicted.len().saturating_sub(MAX_EVICTED_COUNT))
+    }
+
+    pub fn into_headers(self) -> impl Iterator<Item = VerifiedHeader> {
+        self.evicted
+            .into_iter()
+            .chain(self.slots.into_iter().map(|slot| slot.header))
     }
 
     /// Removes every trace of the keys below `floor`, so that a thief's positions do not shadow

@@ -99,6 +99,7 @@ impl Carrier<'_> {
     /// the window.
     pub fn detect_conflict(&mut self, header: &VerifiedHeader) -> bool {
         let window_rival = self.feed.window.find_rival(header);
+        let old_rival = self.context.header_history.find_rival(header).cloned();
         let witnessed_rivals = self
             .feed
             .witnessed
@@ -106,6 +107,7 @@ impl Carrier<'_> {
             .filter(|held| is_conflict(held, header));
         for proof in window_rival
             .into_iter()
+            .chain(&old_rival)
             .chain(witnessed_rivals)
             .filter_map(|rival| ConflictProof::from_headers(rival, header))
         {

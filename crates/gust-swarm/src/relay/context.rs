@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 use super::{ChannelPolicy, RelaySettings, RelayStats};
 use crate::archive::{Archive, ArchiveContext, ArchiveSettings, Recovered};
 use crate::control::{ControlConfig, ControlPlane, RecordSet};
-use crate::live::{Links, Load, PeerLoads, RepairBudget, Reports};
+use crate::live::{HeaderHistory, Links, Load, PeerLoads, RepairBudget, Reports};
 
 #[derive(Debug)]
 pub(crate) struct Context {
@@ -17,6 +17,7 @@ pub(crate) struct Context {
     pub control: ControlPlane,
     pub archive: Archive,
     pub links: Links,
+    pub header_history: HeaderHistory,
     pub reports: Reports,
     pub repair_budget: RepairBudget,
     pub load: Load,
@@ -73,6 +74,7 @@ impl Context {
             ),
             archive,
             links: Links::default(),
+            header_history: HeaderHistory::default(),
             reports: Reports::default(),
             repair_budget: RepairBudget::default(),
             load: Load::new(bandwidth_mbit, cache_bytes),

@@ -175,9 +175,10 @@ fn resumed_relay_serves_nothing_from_a_key_revoked_meanwhile() {
 }
 
 #[test]
-fn old_rival_is_found_in_memory_without_the_homes_and_later_in_their_archive() {
-    let cases: [(u64, Reachability, usize); 2] = [
+fn old_rival_is_found_with_and_without_the_homes() {
+    let cases: [(u64, Reachability, usize); 3] = [
         (40, |from, to| (from < 5) == (to < 5), 7),
+        (80, |from, to| (from < 5) == (to < 5), 7),
         (80, |_, _| true, 12),
     ];
     for (age_seconds, is_reachable, expected_count) in cases {
@@ -191,4 +192,33 @@ fn old_rival_is_found_in_memory_without_the_homes_and_later_in_their_archive() {
         network.stream_for(&mut encoder, 1);
         assert_eq!(network.count_compromised(), expected_count);
     }
+}
+
+#[test]
+fn rival_is_found_without_the_homes_after_the_relay_has_left_the_channel() {
+    let mut network = TestNetwork::new(12);
+    let viewer = network.add_viewer(11);
+    let rival = network.add_encoder([], 1).sign_part(network.now);
+    let mut encoder = network.add_encoder(0..5, 0);
+    network.stream_for(&mut encoder, 2);
+    network.close_client(viewer);
+    network.stream_for(&mut encoder, 10);
+    assert_eq!(network.count_carriers(), 5);
+    network.is_reachable = |from, to| (from < 5) == (to < 5);
+    let client = network.connect_client(11);
+    network.send_message(client, LiveMessage::Witness(rival.header));
+    network.stream_for(&mut encoder, 1);
+    assert_eq!(network.count_compromised(), 7);
+}
+
+#[test]
+fn old_rival_shown_to_a_relay_that_never_carried_the_channel_is_found_in_the_archive() {
+    let mut network = TestNetwork::new(12);
+    let rival = network.add_encoder([], 1).sign_part(network.now);
+    let mut encoder = network.add_encoder(0..5, 0);
+    network.stream_for(&mut encoder, 80);
+    let client = network.connect_client(11);
+    network.send_message(client, LiveMessage::Witness(rival.header));
+    network.stream_for(&mut encoder, 1);
+    assert_eq!(network.count_compromised(), 12);
 }
