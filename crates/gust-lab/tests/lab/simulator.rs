@@ -30,6 +30,9 @@ link_rtt_ms = [0]
 link_weights = [1]
 "#;
 
+/// Seeds of the scenario generator that each found a fault.
+const REGRESSION_SEEDS: [u32; 12] = [43, 145, 180, 393, 419, 566, 681, 687, 759, 864, 914, 926];
+
 fn simulate(text: &str) -> Report {
     simulate_scenario(text, &SimulatorOptions::default()).unwrap()
 }
@@ -132,9 +135,13 @@ fn properties_hold_when_the_busiest_relays_turn_malicious() {
 
 #[test]
 fn random_fault_scenarios_have_no_violation() {
-    for seed in 0..24 {
-        let report = simulate(&generate_scenario(seed));
-        assert!(report.violations.is_empty(), "{report}");
-        assert!(report.figures.played_bytes > 0, "{report}");
-    }
+    std::thread::scope(|scope| {
+        for seed in (0..24).chain(REGRESSION_SEEDS) {
+            scope.spawn(move || {
+                let report = simulate(&generate_scenario(seed));
+                assert!(report.violations.is_empty(), "{report}");
+                assert!(report.figures.played_bytes > 0, "{report}");
+            });
+        }
+    });
 }

@@ -117,11 +117,14 @@ struct Backoff {
 #[derive(Default)]
 struct Quorum<'a> {
     domains: SmallVec<[&'a Arc<str>; 16]>,
+    /// `domains` without the substitutes that have not accepted yet. A partition hides whole
+    /// domains, so a missing one is sought in all other domains at once.
+    confirmed_domains: SmallVec<[&'a Arc<str>; 16]>,
 }
 
 impl Quorum<'_> {
     fn has_enough_domains(&self) -> bool {
-        count_domains(self.domains.iter().copied()) >= SAVED_DOMAIN_COUNT
+        count_domains(self.confirmed_domains.iter().copied()) >= SAVED_DOMAIN_COUNT
     }
 
     fn is_complete(&self, target_count: usize) -> bool {
@@ -310,6 +313,9 @@ impl Homes {
                 !is_cut_off || rank < HOME_COUNT || pending_count % PARTITION_DIAL_FACTOR == 0;
             if is_expected && is_counted || is_usable {
                 quorum.domains.push(relay.domain());
+            }
+            if is_expected && rank < HOME_COUNT || is_usable {
+                quorum.confirmed_domains.push(relay.domain());
             }
         }
         quorum.is_complete(target_count)
