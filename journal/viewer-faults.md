@@ -26,11 +26,13 @@ A viewer has an honest path if its link carries 1.5 times the stream's rate. The
 | Both, disconnecting only above the stream's rate | 99.8 / 99.6 | 95.6 / 93.7 | 93.6 / 97.3 |
 | **Both, only if even backlogs arrive slowly** | 99.9 / 99.6 | 98.5 / 96.5 | 97.8 / 99.5 |
 
-Disconnecting hurts on long lossy paths, probably because it discards an open TCP window and the relay's failure count. The spacing between parts tells the two cases apart; the mean rate does not. **Still open:** all three workloads have outages over 5 s, and no automated test covers them.
+Disconnecting hurts on long lossy paths, probably because it discards an open TCP window and the relay's failure count. The spacing between parts tells the two cases apart; the mean rate does not. **Still open:** each of the three workloads has had outages over 5 s on some seed, and no automated test covers them.
 
 ## Overload
 
 With every relay capped below the demand for 15 s, the network never recovered. The first guess was viewer failover. Neither longer timeouts nor stopping the download of a stale feed changed the result; the cause was repair traffic between relays (`swarm-faults.md`). The second change stayed, since those bytes are never played.
+
+On 1,000 saturated machines, one load host opened 46 connections per viewer instead of about 7: each handshake timed out after 1.5 s and was replaced. Exponential backoff would also delay noticing that a partition has healed. Instead, after 12 timeouts only the oldest pending link is replaced, once every 1.5 s, and a dial gets twice the duration of the last successful handshake. Against scripted relays that never answer, dials in the first minute fell from 130 to at most 60. It was not run on those machines again.
 
 ## Other faults
 
@@ -45,6 +47,7 @@ With every relay capped below the demand for 15 s, the network never recovered. 
 | Simulator | A viewer with only malicious bootstrap relays never returned to honest ones that it had used | Six former sources are remembered and redialled |
 | Simulator | On a compromised channel no media is expected, so dead links went unnoticed and a revocation took 11 s | Those links are pinged every 2 s |
 | Simulator | Two relays that only claimed a fresh head were promoted in turn, ahead of honest ones that were 1 s behind | A failed relay must send a header or part before it is a candidate again |
+| Simulator | A slow relay that was the only source was asked again every second, and queued a backlog each time | It is asked again only once it is silent |
 | Real processes | A backlog that a slow pipe was draining was reported `live`, with the lag at which it had been queued | Unread parts count, and age in the queue |
 | Real processes | A viewer started just after an end played the ended broadcast once the next began | Play starts above an end that predates the session |
 | Real processes | A rewind never exited after the end marker, and `gust status` hung on unsynchronized relays | Both have an end condition |

@@ -148,8 +148,13 @@ impl Session {
 
     fn needs_archive(&self, now: Now) -> bool {
         let awaited = self.timeline.find_awaited(now);
-        self.is_far_behind(now)
-            || awaited.is_some_and(|slot| now.instant - slot.seen_at >= HOLE_TIMEOUT)
+        // A relay that has just attached lacks the start of the broadcast.
+        let timeout = if self.timeline.last_header().is_some() {
+            HOLE_TIMEOUT
+        } else {
+            HOLE_TIMEOUT / 8
+        };
+        self.is_far_behind(now) || awaited.is_some_and(|slot| now.instant - slot.seen_at >= timeout)
     }
 
     /// Returns whether the next missing part is too old for a source to supply.

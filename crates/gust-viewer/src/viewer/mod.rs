@@ -191,7 +191,7 @@ impl Viewer {
         };
         match input {
             Input::Connected { peer, .. } => {
-                pool.links[index].handle_connected(now.instant, peer);
+                pool.handle_connected(now.instant, index, peer);
                 session.subscribe_new_link(now, pool, index);
             }
             Input::Message { message, .. } => {

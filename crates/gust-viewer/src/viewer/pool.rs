@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gust_log::{Advertisement, Rejection};
+use gust_log::{Advertisement, Rejection, RelayId};
 use gust_wire::{
     ConnectionId, Contact, Instant, Message, Now, Outbox, RelayQuery, SessionMessage, Transport,
     Welcome,
@@ -17,6 +17,9 @@ const MAX_EXTRA_LINK_COUNT: usize = 11;
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 /// The timeout for one dial in four, so that very slow paths connect too.
 const LONG_CONNECT_TIMEOUT: Duration = Duration::from_secs(6);
+/// After this many timeouts, only one link is replaced per `TIMEOUT_INTERVAL`.
+const TIMEOUT_BURST: u32 = 12;
+const TIMEOUT_INTERVAL: Duration = Duration::from_millis(1500);
 /// Time for any message to arrive after a request.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(4);
 /// An idle link is pinged at this interval, which also keeps NAT mappings open.
@@ -50,6 +53,10 @@ pub(super) struct Pool {
     /// The link that was asked for a sample, and the number of entries requested.
     discovery: Option<(ConnectionId, usize)>,
     next_discovery_at: Instant,
+    /// When the whole burst of timeouts is available again.
+    timeouts_repaid_at: Instant,
+    /// Duration of the latest successful handshake. A dial gets at least twice as long.
+    handshake_duration: Duration,
     /// Relays that are not dialled before the given instant.
     backoffs: Vec<(AddressKey, Instant)>,
 }
@@ -71,6 +78,8 @@ impl Pool {
             former_sources: Vec::new(),
             discovery: None,
             next_discovery_at: Instant::default(),
+            timeouts_repaid_at: Instant::default(),
+            handshake_duration: Duration::ZERO,
             backoffs: Vec::new(),
         }
     }
@@ -157,18 +166,13 @@ impl Pool {
         } else {
             PING_INTERVAL
         };
-        for index in (0..self.links.len()).rev() {
+        self.close_overdue_links(now.instant);
+        for index in 0..self.links.len() {
             let link = &self.links[index];
-            match link.deadline {
-                Some(deadline) if deadline <= now.instant => {
-                    self.close_link(now.instant, index, Duration::ZERO)
-                }
-                None if now.instant - link.active_at >= ping_interval => {
-                    self.outbox
-                        .send_control(link.connection, SessionMessage::Ping);
-                    self.expect_reply(now.instant, index);
-                }
-                _ => {}
+            if link.deadline.is_none() && now.instant - link.active_at >= ping_interval {
+                self.outbox
+                    .send_control(link.connection, SessionMessage::Ping);
+                self.expect_reply(now.instant, index);
             }
         }
         if is_awaiting_record
@@ -179,6 +183,28 @@ impl Pool {
         while self.count_links(Link::is_control) < self.control_link_target()
             && self.add_control_link(now)
         {}
+    }
+
+    /// Closes links that have timed out, the oldest first, at a limited rate. If everything times out,
+    /// the cause may be overload, which more handshakes would only prolong.
+    fn close_overdue_links(&mut self, now: Instant) {
+        while self.timeouts_repaid_at - now < TIMEOUT_INTERVAL * TIMEOUT_BURST
+            && let Some((index, _)) = self
+                .filter_links(|link| link.deadline.is_some_and(|deadline| deadline <= now))
+                .min_by_key(|(_, link)| link.active_at)
+        {
+            self.timeouts_repaid_at = self.timeouts_repaid_at.max(now) + TIMEOUT_INTERVAL;
+            self.close_link(now, index, Duration::ZERO);
+        }
+    }
+
+    /// A prompt handshake permits two more timeouts, so that the pool recovers quickly from an outage.
+    pub fn handle_connected(&mut self, now: Instant, index: usize, peer: Option<RelayId>) {
+        self.handshake_duration = (now - self.links[index].active_at).min(LONG_CONNECT_TIMEOUT);
+        if self.handshake_duration < CONNECT_TIMEOUT {
+            self.timeouts_repaid_at = self.timeouts_repaid_at - TIMEOUT_INTERVAL * 2;
+        }
+        self.links[index].handle_connected(now, peer);
     }
 
     /// Dials an independently chosen relay, and returns whether one was available.
@@ -266,6 +292,7 @@ impl Pool {
         } else {
             CONNECT_TIMEOUT
         };
+        let timeout = timeout.max(self.handshake_duration * 2);
         let origin = origin.unwrap_or(connection);
         self.links.reserve_exact(1);
         self.links

@@ -288,8 +288,15 @@ impl Supply {
         let standby = find_best_standby(now, pool, slot.position);
         let feed = &mut pool.links[index].feed;
 
-        if standby.is_none() && (!feed.has_head() || now - feed.requested_at < FAILOVER_TIMEOUT * 3)
-        {
+        // Asking the only source again makes it queue a second backlog behind the first.
+        let retry_interval = if feed.answered_at < feed.requested_at {
+            SUSPENSION_DURATION
+        } else {
+            FAILOVER_TIMEOUT * 3
+        };
+        let is_busy =
+            now - feed.requested_at < retry_interval || now - self.received_at < SILENCE_TIMEOUT;
+        if standby.is_none() && (!feed.has_head() || is_busy) {
             return;
         }
         feed.failure_count = feed.failure_count.saturating_add(feed.has_head().into());

@@ -241,6 +241,61 @@ fn relays_that_only_claim_a_head_are_not_promoted_in_turn() {
 }
 
 #[test]
+fn dials_slow_down_while_every_attempt_times_out() {
+    let mut harness = Harness::new(12, |config| config.playback = Playback::Paced);
+    harness
+        .relays
+        .iter_mut()
+        .for_each(|relay| relay.is_frozen = true);
+    harness.watch_for(60_000);
+    assert!(
+        harness.dialled.len() <= 60,
+        "{} dials",
+        harness.dialled.len()
+    );
+    harness
+        .relays
+        .iter_mut()
+        .for_each(|relay| relay.is_frozen = false);
+    harness.run_for(3500);
+    assert_eq!(harness.viewer.state(), ViewerState::Live);
+}
+
+#[test]
+fn very_slow_handshakes_complete() {
+    let mut harness = Harness::new(5, |_| {});
+    harness
+        .relays
+        .iter_mut()
+        .for_each(|relay| relay.latency_ms = 1600);
+    harness.publish_record(4, crate::harness::create_revocation(2));
+    harness.watch_for(30_000);
+    assert!(
+        harness
+            .events
+            .iter()
+            .any(|(_, event)| matches!(event, ViewerEvent::Revocation(_)))
+    );
+}
+
+#[test]
+fn only_source_is_not_asked_for_a_second_backlog_while_it_delivers() {
+    let mut harness = Harness::start_live(|config| {
+        *config = config.clone().with_only_relay(config.bootstrap[0].clone())
+    });
+    harness.relays[0].filter = Some(Box::new(|message| match &message {
+        Message::Live(LiveMessage::Part(part)) => vec![
+            (0, LiveMessage::Header(part.header.clone()).into()),
+            (900, message),
+        ],
+        _ => vec![(0, message)],
+    }));
+    harness.run_for(8000);
+    assert_uninterrupted(&harness);
+    assert_eq!(harness.received_part_count, harness.list_plays().len());
+}
+
+#[test]
 fn lure_does_not_capture_the_viewer() {
     let mut harness = Harness::new(12, |_| {});
     let roster: Vec<_> = harness
