@@ -26,6 +26,8 @@ replaces the download of a part, which would cost 50 KB per pair of holders and 
 - **Waiting for every download of a revoked segment.** A dripping holder delayed a simulated fetch to 11.5 s
   although the segment had arrived after 1.3 s. Only downloads that could improve the result are awaited.
 
+A fetch stopped at the first complete segment that the homes supplied. In random seed 150 that was a thief's: three homes had acknowledged the saved branch and discarded it, and only substitutes held it. A fetch of a compromised channel now always searches widely.
+
 ## Result (simulated)
 
 `scenarios/storage-loss.toml` passes with seeds 1 to 3. The share of saved segments that a fetch did not

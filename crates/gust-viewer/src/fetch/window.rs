@@ -35,6 +35,8 @@ impl RangeFetcher {
             return;
         }
         let remaining = self.get_remaining();
+        // In a fork, the homes' segment may be the rival of one that only substitutes hold.
+        self.search.is_wide |= self.control.is_compromised();
         self.search.send_requests(now, outbox, &remaining);
         self.fill_window(now, outbox);
         let is_awaiting_download = self.is_awaiting_download();
