@@ -1,0 +1,46 @@
+# Faults on real processes without root
+
+## Problem
+
+Scenarios need wide-area links, partitions and power loss on real relays, on any Linux machine, and the same harness must run on 1,000 hosts.
+
+## Options
+
+Only the chosen option of each row was built.
+
+| Need | Rejected | Chosen |
+|---|---|---|
+| Links | `netem` in network namespaces needs root. One central proxy would carry every byte, and does not spread over hosts | Delay the byte stream below TLS at the end that dials, with the simulator's topology |
+| Power loss | A device-mapper target needs root. Buffering writes in the relay would change what a plain kill loses | An undo journal beside the real files, applied by the supervisor after `SIGKILL` |
+| Events on many hosts | Hosts that each follow the file cannot resolve `busiest`, `holders` or `when` | One director, and one protocol for one machine and for many |
+
+## What went wrong
+
+On a 32-core machine that was shared with builds and simulations, `raid` got about 7 to 8 cores, and all four complete runs were void: the load generator was 1.1 to 3.0 s late at p99. In a profile of `forks`, about two thirds of the time was in the kernel, mostly waking threads. The runs moved to separate machines.
+
+The void runs still showed that overload amplified itself. Relays sent 3 to 5 Gbit/s while viewers played under 0.7, and went on sending as much after the last viewer had left. [real-machines.md](real-machines.md) has the same pattern at a larger scale.
+
+## Agreement with the simulator
+
+`raid`, at 547d7f2, one run each. The processes ran on 61 two-core virtual machines with emulated links.
+
+| | Real processes | Simulated |
+|---|---|---|
+| Latency p50, p99 | 356, 676 ms | 362, 807 ms |
+| Worst cohort p99 | 1,090 ms | 1,180 ms |
+| Join p99 | 1,409 ms | 1,303 ms |
+| Overhead | 1.082 | 1.084 |
+| Revocation, proof | 659, 145 ms | 635, 136 ms |
+
+The largest difference is 19%. The two backends share the topology and assume the same TCP behaviour, so this checks the simulator's model of the server, and not its model of the network. [real-machines.md](real-machines.md) compares it with the kernel's TCP.
+
+## Failures found
+
+| Scenario | Failure on processes | Cause |
+|---|---|---|
+| `smoke` | The streamer's traffic grew 1.83 times | Homes that restarted in mid-raid asked the streamer for the parts they had missed |
+| `leak-partition` | Four segments were saved after more than 10 s | They were signed between the heal and the reconnection, and queued behind 20 s of backlog |
+| `churn` | An outage of 6.2 s, with viewer and streamer on the same side of a partition | Relays searched too slowly for substitute homes |
+| `unequal` | The streamer's traffic grew 2.23 times, and the live share was 99.76% | The streamer kept uploading to homes whose own links were slow |
+
+Each passed, unchanged, after fixes to the product.
