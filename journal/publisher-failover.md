@@ -75,6 +75,8 @@ The push now moves at once only if two homes request parts that at most two hold
 
 Seeds 7 and 13 passed P5b before and failed it after, at 99.82% and 99.89% live. With a later change to the viewer both pass, narrowly.
 
+In both, a crash left only malicious homes, and the push visited each twice before it tried a substitute. Withholding now counts as three faults, so substitutes get their turn first. Live share rose from 99.914% to 99.956% on seed 7, and from 99.903% to 100% on seed 13. It stayed at 100% on the other six.
+
 ## Open
 
 With 20 Mbit/s streams on relays of 200 to 600 Mbit/s, that variant was 94.5% to 99.4% live across these versions, and once collapsed to 22% with about ten homes per channel. Each substitute pulls a full copy of the stream, so replacing homes that are merely overloaded adds load. Closing surplus substitutes at once, together with a relay change that stopped probes from pulling payloads, ended the collapse on that seed. The feedback itself remains, bounded by 12 homes.

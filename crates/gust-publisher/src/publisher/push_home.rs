@@ -56,7 +56,8 @@ pub(super) struct PushHome {
     acknowledged_at: Instant,
     complaints: Option<Complaints>,
     behind_since: Option<Instant>,
-    is_faulty: bool,
+    is_stalled: bool,
+    is_withholding: bool,
 }
 
 impl PushHome {
@@ -88,12 +89,19 @@ impl PushHome {
             acknowledged_at: now,
             complaints: None,
             behind_since: None,
-            is_faulty: false,
+            is_stalled: false,
+            is_withholding: false,
         })
     }
 
     pub fn is_faulty(&self) -> bool {
-        self.is_faulty
+        self.is_stalled || self.is_withholding
+    }
+
+    /// Returns the faults that its replacement adds to the home. One that withholds parts gets no
+    /// second turn before the substitutes have had a first.
+    pub fn count_faults(&self) -> u32 {
+        1 + SUBSTITUTE_PENALTY * u32::from(self.is_withholding)
     }
 
     pub fn is_behind(&self) -> bool {
@@ -121,7 +129,7 @@ impl PushHome {
             self.series_index = 0;
         }
         self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(now));
-        self.is_faulty |= has_answering_peer && now - sent_at.max(self.acknowledged_at) >= timeout
+        self.is_stalled |= has_answering_peer && now - sent_at.max(self.acknowledged_at) >= timeout
             || self.is_backlog_overdue(now);
     }
 
@@ -132,7 +140,7 @@ impl PushHome {
         held_since: Instant,
         peer_round_trip: Duration,
     ) {
-        self.is_faulty |=
+        self.is_withholding |=
             self.is_established(now) && now - held_since >= FORWARDING_TIMEOUT + peer_round_trip;
     }
 
@@ -154,8 +162,8 @@ impl PushHome {
         let is_confirmed = holder_count <= HOME_COUNT / 2
             && *complaints.first_requester.get_or_insert(home.connection) != home.connection;
         let is_persistent = now - complaints.started_at >= PERSISTENT_COMPLAINT_DURATION;
-        if !self.is_faulty && (is_confirmed || is_persistent) && home.admit_complaint(now) {
-            self.is_faulty = true;
+        if !self.is_faulty() && (is_confirmed || is_persistent) && home.admit_complaint(now) {
+            self.is_withholding = true;
             // A home must not attract the push by requesting parts.
             home.fault_count += u32::from(!is_confirmed);
         }

@@ -113,6 +113,16 @@ fn the_push_finds_the_one_honest_home() {
 }
 
 #[test]
+fn a_substitute_gets_the_push_before_a_withholding_home_gets_it_again() {
+    let mut encoder = start_on_narrow_uplink();
+    encoder.network.set_behaviour([4], Behaviour::Silent);
+    encoder.stream_for(3);
+    encoder.network.set_behaviour(0..4, Behaviour::Withhold);
+    encoder.stream_for(12);
+    assert_eq!(encoder.list_push_homes(), [0, 1, 2, 3, 5]);
+}
+
+#[test]
 fn five_withholding_homes_are_bypassed() {
     let mut encoder = start_on_narrow_uplink();
     encoder.network.set_behaviour(0..5, Behaviour::Collude);

@@ -327,7 +327,7 @@ impl Delivery {
             .is_some_and(|instant| now - instant < COPY_INTERVAL);
         push_home.check_progress(now, oldest_sent_at, is_window_full, has_answering_peer);
         let is_kept = home.is_responsive(now) && !push_home.is_faulty();
-        home.fault_count += u32::from(!is_kept);
+        home.fault_count += u32::from(!is_kept) * push_home.count_faults();
         if !is_kept && has_answering_peer && push_home.is_behind() {
             self.slow_homes.insert(push_home.relay, now);
         }
