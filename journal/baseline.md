@@ -1,0 +1,24 @@
+# Baseline
+
+The tag `baseline` is commit `b2e856087ca3f4f6b0e0981cb76601c4a581f318`. There, live MPEG-TS from
+ffmpeg crosses a running cluster and a key rotation byte for byte and decodes to all 360 frames
+(`live_mpeg_ts_crosses_a_key_rotation_unchanged_and_decodes`). It already has the final
+architecture, so later commits differ mostly under faults, which this benchmark has none of.
+
+`gust-lab bench`, each commit with its own build: real processes on loopback, 10 relays, 30 Zipf
+channels at 2 Mbit/s, 2,000 verifying viewers. Three alternating runs on an otherwise idle 32-vCPU
+AMD EPYC VM. A part is 200 ms long, which is the floor of the latency.
+
+| Figure | `baseline` | `dc8d63d` |
+|---|---|---|
+| Capture to verified, p50 (ms) | 204.8, 204.8, 204.8 | 204.8, 204.8, 204.8 |
+| Capture to verified, p99 (ms) | 214.0, 213.0, 214.0 | 213.0, 213.0, 214.0 |
+| Join, p99 (ms) | 11.4, 11.5, 11.7 | 14.0, 12.7, 13.0 |
+| Last offered media to saved, p99 (ms) | 405.5, 405.5, 405.5 | 405.5, 405.5, 407.6 |
+| Relay CPU-seconds per GB | 3.46, 3.24, 3.23 | 3.19, 3.16, 3.20 |
+
+Relay CPU fell by 1.5% and joins became 1.5 ms slower; neither was isolated.
+
+The CPU figure is over twice that of `gust-lab compare`. Here each relay has only 200 viewers, and
+the figure includes five stored copies, swarm links and the lab's recording. How it divides among
+those has not been profiled.
