@@ -101,3 +101,16 @@ Simulated at `1118151`, `gusthaven-60.toml`:
 
 Seed 1 therefore fails. The outage that was traced hit a 5 Mbit/s channel with three malicious homes.
 Its push home turned, the push moved three times in 3 s, and each move began with a cold TCP window.
+
+With later changes to the viewer and the push, seed 1 passes or fails by a few viewers in 16,500:
+it had 0, 3, 0, 0 and 1 outages over 5 s in five successive builds, the last at `f63476e`.
+
+`gusthaven-600.toml` still fails P5b. Its longest outages begin within 5 s of the moment when 30
+relays turn malicious. One change for full relays was tried: the first 12 ranks admit a lone viewer up
+to 95% load, and a full relay that does not fetch the channel refers to one linked relay that reports
+room. The result was mixed, so it was not kept. Simulated, seed 1, one run each:
+
+| | P5b violations | Live share | Latency p99 | Join p99 | Overhead |
+|---|---|---|---|---|---|
+| Without it | 55 | 99.965% | 1,180 ms | 2,671 ms | 1.098 |
+| With it | 39 | 99.959% | 1,253 ms | 2,785 ms | 1.108 |
