@@ -32,3 +32,11 @@ Referred relays are often full, dead or malicious, and each serial attempt costs
 ## Following a raid
 
 The viewer subscribes to the target on its open connections, and insists only on its source, which has warmed the target. Real processes on loopback, 20 relays, 200 `gust watch` processes, three raids in a row, on a shared machine with a load average near 70. From a viewer's `raid` event to its first `play` of the target: p50 45 / 56 / 43 ms, p99 101 / 82 / 78 ms, against a goal of 300 ms. On a wide-area network the switch also takes one round trip to the most distant control relay; that was not measured.
+
+## Showing the head to idle relays
+
+A viewer showed its head to one relay every 4 s, and to a relay that does not carry the channel only once in 32 times, because that relay must dial five homes. A fork held only by the viewer's source and standby then stayed hidden for about two minutes, in a network of any size.
+
+The viewer now shows its head to every idle relay each 7 s, and the relay decides. With up to 256 relays it reports every header, on links that stay open. Above that it reports two a second, the earlier mean rate. At 250 viewers per relay it is shown about 107 a second, so one viewer's header is reported about once in two minutes by one of three relays (calculated). The eight small scenarios pass in the simulator with a 5 s interval, and `raid.toml` has an overhead of 1.086.
+
+The bound of 10 s is still missed in large networks. A cheap route to the homes, such as batches over the control overlay, has not been tried.

@@ -56,6 +56,7 @@ const TIMER_GRANULARITY: Duration = Duration::from_millis(1);
 
 #[derive(Debug, Default)]
 pub(crate) struct Live {
+    witness_budget: dispatch::WitnessBudget,
     channels: FxHashMap<ChannelId, Channel>,
     /// The channels that each accepted connection subscribes or publishes to.
     memberships: FxHashMap<ConnectionId, SmallVec<[ChannelId; 1]>>,

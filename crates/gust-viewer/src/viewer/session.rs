@@ -35,11 +35,13 @@ const CHALLENGE_INTERVAL: Duration = Duration::from_secs(1);
 const PROOF_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A proof that puts the newest header this far behind may have been delayed, and is retried.
 const LOOSE_PROOF_MS: i64 = 1500;
-/// Interval between showing the head to a relay that does not send headers.
-const WITNESS_INTERVAL: Duration = Duration::from_secs(4);
-/// A relay that does not carry the channel must dial five homes to compare a header, so such
-/// relays are eligible only once in this many times.
-const NON_CARRIER_WITNESS_RATIO: u8 = 32;
+/// Interval between showing the head to the relays that send no headers. It leaves 3 s of the 10 s
+/// in which the branches of a fork must meet.
+const WITNESS_INTERVAL: Duration = Duration::from_secs(7);
+/// A relay that has announced nothing for this long is shown the head.
+const UNAWARE_DURATION: Duration = Duration::from_secs(2);
+/// Shortest interval between forwarded old headers.
+const FORWARD_INTERVAL: Duration = Duration::from_secs(1);
 /// A paused session stops its source once it holds this much.
 const MAX_PAUSED_BYTES: usize = 4 << 20;
 
@@ -377,13 +379,13 @@ impl Session {
             .filter_links(|link| link.feed.has_head())
             .find(|&(other, _)| other != index);
         if let Some((_, link)) = other.filter(|_| now >= self.next_forward_at) {
-            self.next_forward_at = now + WITNESS_INTERVAL / 4;
+            self.next_forward_at = now + FORWARD_INTERVAL;
             pool.outbox
                 .send_control(link.connection, LiveMessage::Witness(header.to_signed()));
         }
     }
 
-    /// Shows the head to one relay that has not announced it, so that a fork which only this
+    /// Shows the head to each relay that has not announced it, so that a fork which only this
     /// viewer's media links carry still meets its rival.
     fn show_head(&mut self, now: Instant, pool: &mut Pool) {
         let Some(head) = self.timeline.find_edge(now) else {
@@ -393,22 +395,13 @@ impl Session {
             return;
         }
         self.witnessed_at = now;
-        let needs_carrier = pool.rng.u8(..NON_CARRIER_WITNESS_RATIO) > 0;
-        let is_unaware = |link: &&Link| {
-            let is_eligible = if needs_carrier {
-                link.feed.is_carrier
-            } else {
-                link.feed.has_answered
-            };
-            is_eligible && now - link.feed.head_at > WITNESS_INTERVAL / 2
-        };
-        let unaware = pool.links.iter().filter(is_unaware);
-        let choice = pool.rng.usize(..unaware.clone().count().max(1));
-        if let Some(link) = unaware.clone().nth(choice) {
-            pool.outbox.send_control(
-                link.connection,
-                LiveMessage::Witness(head.header.to_signed()),
-            );
+        for link in &pool.links {
+            if link.feed.has_answered && now - link.feed.head_at > UNAWARE_DURATION {
+                pool.outbox.send_control(
+                    link.connection,
+                    LiveMessage::Witness(head.header.to_signed()),
+                );
+            }
         }
     }
 }

@@ -202,6 +202,26 @@ fn head_is_shown_to_relays_that_send_no_headers() {
 }
 
 #[test]
+fn every_control_relay_is_shown_the_head_within_8_seconds() {
+    let mut harness = Harness::start_live(|_| {});
+    for _ in 0..3 {
+        let sent_count = harness.sent.len();
+        harness.run_for(8000);
+        let is_witness =
+            |message: &Message| matches!(message, Message::Live(LiveMessage::Witness(_)));
+        let idle = harness.list_subscribed(SubscriptionMode::Control);
+        assert_eq!(idle.len(), 3);
+        for relay in idle {
+            assert!(
+                harness.sent[sent_count..]
+                    .iter()
+                    .any(|(index, message)| *index == relay && is_witness(message))
+            );
+        }
+    }
+}
+
+#[test]
 fn jump_does_not_pull_the_viewer_off_a_running_broadcast() {
     for (playback, offset) in [
         (Playback::Lossless, 30),
