@@ -1,0 +1,42 @@
+# Random fault scenarios
+
+**Problem.** Hand-written scenarios combine only the faults that their author thought of. `gust-lab explore` draws three to eight overlapping faults per seed on a small simulated network, at about one CPU-second each.
+
+| Build | Seeds with a violation |
+|---|---|
+| First | 183 of 200 |
+| With rewind, and a flush at each gap | 40 of 200 |
+| With the publisher's clock and failover fixed | 11 of 400 |
+| With forked fetches and dripping holders handled | 17 of 1,000 |
+
+## Faults in the product
+
+| Seeds | Property | Cause |
+|---|---|---|
+| 43 and most others | P5a | After a gap the viewer reported `live` but did not flush the player, which kept its old delay |
+| 393, 687 | P5a | A thief continued a crashed stream. Capture times jumped within a linked chain, and the viewer did not count the frozen frame |
+| 5, 97, 112 | P4 | With every clock off by up to 1 s, the publisher found no majority and never started |
+| 80, 145, 151, 177 | P4 | After a short partition the publisher's resends filled its uplink and caused further failovers, without end |
+| 566 | P4 | After an outage the spool was offered oldest first, so new segments waited behind it |
+| 681, 926 | P4 | Inside a partition the publisher tried one unreachable substitute per second. It now seeks a missing domain in all other domains at once |
+| 180, 321 | P4 | A holder that sent one part every 2 s was never timed out |
+| 52, 150, 419, 864 | P4 | On a forked sequence the fetcher returned a thief's branch and could not be made to return the saved one |
+| 759, 914 | P6 | A viewer whose remaining relays were cut off learned of a revocation after 11 to 13 s |
+| 830 | P3 | A relay had forgotten a header by the time its rival arrived, 20 s later |
+
+The lab's tests run seeds 0 to 23 and one or more seeds of each row.
+
+## Faults in the lab
+
+| Seeds | Cause |
+|---|---|
+| 82 | The checker held a revocation to its deadline although the revoker knew only malicious relays |
+| 63, 73 | `revoke_key` revoked only the stolen key, so the streamer's key in the same proof stayed valid |
+| 269 | After a gap the checker accepted only the successor in the thief's branch |
+| 43 | The simulated downlink stayed congested; see [simulator.md](simulator.md) |
+
+The first answer to the forked fetches gave auditors the hash from the receipts. That was weaker than the promise, since a cold client has no receipt, and it was taken out again. An auditor now asks for both branches.
+
+## Not judged
+
+P5b and P8 assume enough capacity, which random faults do not leave. Judging only their 5 s limits failed 21 of 500 seeds. The longest outages, up to 22 s, were viewers with two malicious bootstrap relays that never redialled the honest relays they had used. That is fixed. The others were mostly slow recovery from a capped link or an eclipse.
