@@ -34,6 +34,12 @@ With every relay capped below the demand for 15 s, the network never recovered. 
 
 On 1,000 saturated machines, one load host opened 46 connections per viewer instead of about 7: each handshake timed out after 1.5 s and was replaced. Exponential backoff would also delay noticing that a partition has healed. Instead, after 12 timeouts only the oldest pending link is replaced, once every 1.5 s, and a dial gets twice the duration of the last successful handshake. Against scripted relays that never answer, dials in the first minute fell from 130 to at most 60. It was not run on those machines again.
 
+## Eviction of the honest standby
+
+In `gusthaven-60` (simulated, seed 1), one of 16,500 viewers was not live for 6.8 s. Its malicious source withheld parts, and it failed over to a nearer malicious relay. Before that one timed out, the search made room by closing the oldest referred link: the honest standby, which had announced the awaited part. The 3 s backoff then kept the viewer from it, while every other relay that it asked declined.
+
+A standby that has announced the awaited part and has not failed as the source is now never evicted, and among the other referred links the one with most failures goes first. A malicious standby loses this protection when it is tried and fails. The scenario now passes, with a latency p99 of 1,012 ms, in one run. Since any change perturbs a simulation, a test with scripted relays reproduces the eviction; it fails without the fix. Two further changes were not tried: dropping the backoff after an eviction, which would also readmit stale colluders sooner, and not asking a failed source again, which happens only when no standby qualifies. **Still open:** an honest standby that has not yet announced the awaited part can be evicted and backed off.
+
 ## Other faults
 
 | Found by | Fault | Fix |

@@ -145,6 +145,15 @@ impl Link {
         self.feed.mode == Some(SubscriptionMode::Headers)
     }
 
+    /// Returns whether this standby has announced `position` and has not failed as the source.
+    pub fn is_untried_standby(&self, position: Position) -> bool {
+        self.is_standby()
+            && self.feed.is_carrier
+            && self.feed.failure_count == 0
+            && !self.feed.is_suspended
+            && self.feed.head >= position
+    }
+
     /// Returns whether headers or parts are requested, or will be once the handshake finishes.
     pub fn is_media(&self) -> bool {
         self.feed.mode > Some(SubscriptionMode::Control) || !self.is_control()

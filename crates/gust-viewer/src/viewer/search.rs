@@ -232,28 +232,37 @@ impl Round<'_> {
     }
 
     fn widen_search(&mut self, attempt_count: u8) {
-        self.close_oldest_link(3, |link| !link.is_control());
+        self.evict_link(3, |link| !link.is_control());
         let _ = self.dial_candidate(true) || self.dial_candidate(false);
         if attempt_count > 1 {
-            self.close_oldest_link(self.pool.control_link_target() + 2, Link::is_control);
+            self.evict_link(self.pool.control_link_target() + 2, Link::is_control);
             self.pool.add_control_link(self.now);
         }
     }
 
     /// Makes room if `limit` links match `predicate`. Relays that the user supplied or that have
-    /// delivered parts stay while there is room: the stall may be the whole channel's.
-    fn close_oldest_link(&mut self, limit: usize, predicate: impl Fn(&Link) -> bool) {
+    /// delivered parts stay while there is room: the stall may be the whole channel's. An untried
+    /// standby that announced the awaited part always stays, since the next failover needs it.
+    fn evict_link(&mut self, limit: usize, predicate: impl Fn(&Link) -> bool) {
         if self.pool.count_links(&predicate) < limit {
             return;
         }
+        let awaited = self.timeline.find_unpushed(self.now);
         let closable = self.pool.filter_links(|link| {
             predicate(link)
                 && !link.is_source()
+                && !awaited.is_some_and(|slot| link.is_untried_standby(slot.position))
                 && self.has_had_trial(link)
                 && (self.pool.is_full() || !link.has_served && !link.is_bootstrap)
         });
-        let chosen =
-            closable.reduce(|first, second| if first.1.is_control() { second } else { first });
+        // The newest control link, or the oldest referred link among those that failed most often.
+        let chosen = closable.reduce(|first, second| {
+            if first.1.is_control() || second.1.feed.failure_count > first.1.feed.failure_count {
+                second
+            } else {
+                first
+            }
+        });
         if let Some((index, _)) = chosen {
             self.pool
                 .close_link(self.now.instant, index, REJECTION_BACKOFF);

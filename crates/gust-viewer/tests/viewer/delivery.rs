@@ -3,7 +3,7 @@
 use gust_log::fixtures::{create_relay, create_session_key, create_stream, derive_key};
 use gust_log::{LogWriter, Part, PartDraft, PartFlags, Position, RaidNotice};
 use gust_viewer::{GapReason, Playback, StartAt, ViewerEvent, ViewerState, ViewerWarning};
-use gust_wire::{LiveMessage, Message, SessionMessage, SubscriptionMode};
+use gust_wire::{LiveMessage, Message, ReferralReason, SessionMessage, SubscriptionMode};
 
 use crate::harness::{BASE, Harness, JOIN_MS, create_key, create_parts, get_channel};
 use crate::relay::Filter;
@@ -188,6 +188,58 @@ fn trailing_standby_is_not_reported_for_replays() {
     harness.relays[standby].latency_ms = 1700;
     harness.run_for(8000);
     assert!(!harness.has_rejection(gust_log::Rejection::Replayed));
+}
+
+#[test]
+fn untried_standby_is_not_evicted_while_withholding_relays_are_tried() {
+    const SOURCE: usize = 1;
+    const STANDBY: usize = 2;
+    let mut harness = Harness::new(6, |config| config.bootstrap.truncate(1));
+    let carriers: Vec<_> = harness.relays[SOURCE..]
+        .iter()
+        .map(|relay| relay.advertisement.clone())
+        .collect();
+    for relay in &mut harness.relays {
+        relay.sample.clear();
+    }
+    // The bootstrap relay is full, even for a subscriber that insists.
+    harness.relays[0].parts.clear();
+    harness.relays[0].filter = Some(Box::new(move |message| match message {
+        Message::Live(LiveMessage::Subscribed { channel, .. }) => {
+            let referral = LiveMessage::Referral {
+                channel,
+                reason: ReferralReason::Full,
+                relays: carriers.clone(),
+            };
+            vec![(0, referral.into())]
+        }
+        _ => vec![(0, message)],
+    }));
+    harness.relays[STANDBY].latency_ms = 100;
+    for relay in &mut harness.relays[STANDBY + 1..] {
+        relay.filter = delay_parts(|_| None);
+    }
+    harness.watch_for(5000);
+    assert!(
+        harness
+            .list_subscribed(SubscriptionMode::Push)
+            .contains(&SOURCE)
+    );
+    let connection = harness.find_connection(STANDBY).unwrap();
+
+    // Both feeds stall, so nearer relays are dialled. Only the standby's feed recovers.
+    harness.relays[SOURCE].filter = delay_parts(|_| None);
+    harness.relays[STANDBY].feed_delay_ms = 1000;
+    harness.run_for(1000);
+    harness.relays[STANDBY].feed_delay_ms = 0;
+    harness.run_for(3000);
+    assert_eq!(harness.find_connection(STANDBY), Some(connection));
+    assert!(
+        harness
+            .list_subscribed(SubscriptionMode::Push)
+            .contains(&STANDBY)
+    );
+    assert_eq!(harness.viewer.state(), ViewerState::Live);
 }
 
 #[test]
