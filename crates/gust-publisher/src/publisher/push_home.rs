@@ -36,6 +36,14 @@ pub(super) fn is_answering(now: Instant, home: &Home) -> bool {
     home.measure_silence(now) < STALL_TIMEOUT
 }
 
+/// Whether a home has passed on the recent parts that the publisher sent it, best first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Forwarding {
+    Seen,
+    Untested,
+    NotSeen,
+}
+
 /// A series of requests for parts that the push home holds.
 #[derive(Debug)]
 struct Complaints {
@@ -61,12 +69,14 @@ pub(super) struct PushHome {
 }
 
 impl PushHome {
-    /// Selects the nearest home among those with the fewest faults, and a slow one last.
+    /// Selects the nearest home among those with the fewest faults and the best record of
+    /// forwarding, and a slow one last.
     pub fn select(
         now: Instant,
         homes: &Homes,
         previous: Option<&Self>,
         is_slow: impl Fn(&Home) -> bool,
+        judge_forwarding: impl Fn(&Home) -> Forwarding,
     ) -> Option<Self> {
         let home = homes.iter_responsive(now).min_by_key(|home| {
             let penalty =
@@ -75,6 +85,7 @@ impl PushHome {
             (
                 is_slow(home),
                 penalty,
+                judge_forwarding(home),
                 is_silent,
                 home.estimate_round_trip().as_millis() / ROUND_TRIP_STEP_MS,
                 home.rank,

@@ -10,7 +10,7 @@ use gust_wire::{ConnectionId, Instant, LiveMessage, Outbox, Priority};
 use smallvec::SmallVec;
 
 use super::homes::{ACKNOWLEDGEMENT_TIMEOUT, Home, Homes};
-use super::push_home::{PushHome, is_answering};
+use super::push_home::{Forwarding, PushHome, is_answering};
 
 /// Older parts can no longer play live. They reach the relays from the spool instead.
 const PART_LIFETIME: Duration = Duration::from_secs(5);
@@ -254,9 +254,13 @@ impl Delivery {
         }
         let previous_relay = self.push_home.as_ref().map(|push_home| push_home.relay);
         if !self.check_push_home(now, homes) {
-            self.push_home = PushHome::select(now, homes, self.push_home.as_ref(), |home| {
-                self.slow_homes.contains_key(&home.relay.id())
-            });
+            self.push_home = PushHome::select(
+                now,
+                homes,
+                self.push_home.as_ref(),
+                |home| self.slow_homes.contains_key(&home.relay.id()),
+                |home| judge_forwarding(&self.entries, home.connection),
+            );
         }
         let &PushHome {
             relay, connection, ..
@@ -384,6 +388,28 @@ impl Delivery {
             .binary_search_by_key(&position, |entry| entry.part.header.position)
             .ok()
     }
+}
+
+/// A part has spread from `connection` if its next holder did not get it from the publisher.
+fn judge_forwarding(entries: &VecDeque<Entry>, connection: ConnectionId) -> Forwarding {
+    let judge_entry = |entry: &Entry| {
+        let index = entry
+            .holders
+            .iter()
+            .position(|&holder| holder == connection)?;
+        Some(match entry.holders.get(index + 1) {
+            Some(next) if !entry.recipients.contains(next) => Forwarding::Seen,
+            Some(_) => Forwarding::NotSeen,
+            None => return None,
+        })
+    };
+    let received = entries
+        .iter()
+        .filter(|entry| entry.recipients.contains(&connection));
+    received
+        .filter_map(judge_entry)
+        .min()
+        .unwrap_or(Forwarding::Untested)
 }
 
 fn iter_pushed(

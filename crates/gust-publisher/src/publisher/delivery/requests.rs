@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use gust_log::{HOME_COUNT, Position};
 use gust_wire::{Instant, Outbox};
 
-use super::{COPY_INTERVAL, COPY_TIMEOUT, Delivery, Entry, Transfer};
+use super::{COPY_INTERVAL, COPY_TIMEOUT, Delivery, Entry, Transfer, judge_forwarding};
 use crate::disk::measure_part;
 use crate::publisher::homes::{Home, Homes};
 
@@ -83,7 +83,7 @@ impl Delivery {
         });
         let old_count = self.entries.partition_point(|entry| !entry.is_recent(now));
         for index in (old_count..self.entries.len()).chain(0..old_count) {
-            let entry = &mut self.entries[index];
+            let entry = &self.entries[index];
             let Some(held_since) = entry.held_since else {
                 continue;
             };
@@ -96,9 +96,16 @@ impl Delivery {
                 .filter_map(|&connection| homes.get(connection));
             if in_flight_bytes <= window_bytes
                 && now - spreading_since >= COPY_INTERVAL
-                && let Some(&Home { connection, .. }) = requesters
-                    .min_by_key(|home| (!home.is_responsive(now), home.fault_count, home.rank))
+                && let Some(&Home { connection, .. }) = requesters.min_by_key(|home| {
+                    (
+                        !home.is_responsive(now),
+                        home.fault_count,
+                        judge_forwarding(&self.entries, home.connection),
+                        home.rank,
+                    )
+                })
             {
+                let entry = &mut self.entries[index];
                 in_flight_bytes += measure_part(&entry.part) as usize;
                 entry.copy = Some(Transfer {
                     connection,
