@@ -77,6 +77,18 @@ Seeds 7 and 13 passed P5b before and failed it after, at 99.82% and 99.89% live.
 
 In both, a crash left only malicious homes, and the push visited each twice before it tried a substitute. Withholding now counts as three faults, so substitutes get their turn first. Live share rose from 99.914% to 99.956% on seed 7, and from 99.903% to 100% on seed 13. It stayed at 100% on the other six.
 
+## Two crashed and two malicious homes
+
+`smoke.toml` leaves one honest home in mid-raid, and broke the growth bound in some runs on real processes.
+
+| Change, cumulative | Simulated growth | Real runs over 1.5 | Real growth |
+|---|---|---|---|
+| None | 1.39 | 2 of 6 | 1.23 to 1.81 |
+| Prefer a home whose requested copy was seen to spread | 1.17 | 10 of 28 | 1.23 to 1.80 |
+| Send a new home no part that most homes held before it joined | | 0 of 24 | 1.21 to 1.30 |
+
+The first change came from the simulator's trace and did nothing for the real runs. Their own trace showed a cost of the substitutes' takeover: when the swarm did not supply the three old segments, each substitute requested them from the publisher, up to 18 parts, and fell behind on new ones.
+
 ## Open
 
 With 20 Mbit/s streams on relays of 200 to 600 Mbit/s, that variant was 94.5% to 99.4% live across these versions, and once collapsed to 22% with about ten homes per channel. Each substitute pulls a full copy of the stream, so replacing homes that are merely overloaded adds load. Closing surplus substitutes at once, together with a relay change that stopped probes from pulling payloads, ended the collapse on that seed. The feedback itself remains, bounded by 12 homes.

@@ -69,8 +69,8 @@ pub(super) struct PushHome {
 }
 
 impl PushHome {
-    /// Selects the nearest home among those with the fewest faults and the best record of
-    /// forwarding, and a slow one last.
+    /// Selects the nearest home among those with the fewest faults, preferring one that has been seen
+    /// to forward, and a slow one last.
     pub fn select(
         now: Instant,
         homes: &Homes,
@@ -85,7 +85,7 @@ impl PushHome {
             (
                 is_slow(home),
                 penalty,
-                judge_forwarding(home),
+                judge_forwarding(home) != Forwarding::Seen,
                 is_silent,
                 home.estimate_round_trip().as_millis() / ROUND_TRIP_STEP_MS,
                 home.rank,

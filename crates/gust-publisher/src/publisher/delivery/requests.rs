@@ -33,7 +33,11 @@ impl Delivery {
                 .iter()
                 .any(|entry| entry.requesters.contains(&home.connection));
         for entry in &mut self.entries {
+            // A substitute's backlog comes from the swarm, or from the spool if it stays unsaved.
+            let is_backlog =
+                Some(entry.signed_at) < home.accepted_at && entry.holders.len() > HOME_COUNT / 2;
             if range.contains(&entry.part.header.position)
+                && !is_backlog
                 && !entry.has_reached(home.connection)
                 && !entry.requesters.contains(&home.connection)
                 && (!is_slow
