@@ -59,3 +59,7 @@ A standby that has announced the awaited part and has not failed as the source i
 | Real processes | A rewind never exited after the end marker, and `gust status` hung on unsynchronized relays | Both have an end condition |
 | Real processes | Honest relays that trailed the source were reported for replays | Only a relay that goes back in its own order is reported |
 | Real processes | The search for a silent broadcast's end took a copy that a partition had cut short, and the rest became a gap | A segment that skips known parts counts as a miss, and the fetch is repeated |
+
+## Open: several backlogs on one link
+
+At 4cd793d, `gusthaven-60.toml` fails P5b again, for session 9211: 9.0 s without live play from 24.4 s. The scenario had passed at 8d5bc17, so it is marginal. The viewer changed source nine times in 9 s, through several malicious relays. Demoted sources kept delivering their queued backlog for seconds, and the viewer left new sources before their first part arrived. Part 22.1 never came, and the gap was declared only at 33.4 s. Not tried: judging a new source only once the link is free of earlier backlogs, and closing a demoted source that is still sending.
