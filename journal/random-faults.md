@@ -8,6 +8,9 @@
 | With rewind, and a flush at each gap | 40 of 200 |
 | With the publisher's clock and failover fixed | 11 of 400 |
 | With forked fetches and dripping holders handled | 17 of 1,000 |
+| Commit 4cd793d | 2 of 1,000 |
+
+In seed 921 the publisher drops a segment that is still unsaved when its key is revoked. That is deliberate, since the segment could never play, but it misses P4's deadline. In seed 150 the default fetch exposed lying holders, which changed the vote, while the rival fetch did not, so both returned the thief's branch. With the rival fetch requesting every branch, only seed 921 fails.
 
 ## Faults in the product
 

@@ -19,7 +19,7 @@ Only the chosen side of each was built.
 
 ## Where the time goes
 
-The plan assumed 15 million deliveries per virtual second at 2 µs each. The full scenario has 55 to 65 million events per virtual second, since relay headers, timers, handshakes and referrals outnumber parts, and each costs 6 to 7 µs.
+The plan assumed 15 million deliveries per virtual second at 2 µs each. The full scenario has about 55 million events per virtual second, since relay headers, timers, handshakes and referrals outnumber parts, and each costs about 6.5 µs.
 
 The profile is flat and bound by memory latency: the hottest instructions are the first loads of an event, a host and its connection table. At a hundredth of the size, the simulator's own functions took 23% of the samples, the viewer's 13%, the relay's 12% and Ed25519 13%. Prefetching and grouping viewers by channel were not tried.
 
