@@ -225,9 +225,13 @@ impl RangeFetcher {
 
     /// Returns whether segment `id` could be released in place of those that are downloaded.
     fn is_improvement(&self, id: SegmentId) -> bool {
+        // Votes change when a download exposes a false claim, so the rival is known only after
+        // every branch has been requested.
+        let needs_every_branch = self.search.config.prefers_rival && id.is_complete;
         self.get_segments(id.sequence).iter().all(|segment| {
             segment.id != id
-                && (self.breaks_link(segment)
+                && (needs_every_branch
+                    || self.breaks_link(segment)
                     || self.rank_segment(id) > self.rank_segment(segment.id))
         })
     }
