@@ -9,7 +9,8 @@ processes on loopback, in the dev profile, on a shared 32-core machine at a load
 cargo test --workspace audit:: -- --include-ignored
 ```
 
-That takes about 100 s. The ignored tests need root, iproute2, nftables and libfaketime. The workloads
+All 21 tests passed at `d0a76ab`, at a lower load. They take about 100 s.
+The ignored tests need root, iproute2, nftables and libfaketime. The workloads
 are in `crates/gust/tests/cli/audit`, and the checker is `record.rs`.
 
 ## Promises
@@ -60,15 +61,16 @@ within the promised number of failures.
 | 13 | `--from` never exited on a channel that had ended 35 s earlier | With no head in memory, the fetch followed the wall clock | Fixed |
 | 14 | A viewer pinned to a relay that held no copy could not rewind. After a partition it was live in 6.4 to 8.9 s, with a gap | Only holders served saved segments | Fixed: any relay proxies a fetch |
 | 15 | A denied relay still counted as one of three domains | Publishers did not learn of denials | Fixed |
-| 16 | A pinned viewer that joined about 2 s into a broadcast waited 1.9 s instead of 0.1 s | Not diagnosed | Open |
+| 16 | A pinned viewer that joined about 2 s into a broadcast waited 1.9 s instead of 0.1 s | It awaited the first segment, which its relay lacked | Fixed: 0.4 to 0.5 s |
 | 17 | `key revoke` with a clock 1 h slow exited 0 and left the live key valid | The floor came from the local clock | Fixed |
 | 18 | With a clock a day fast, it killed the keys delegated afterwards | The same | Fixed |
 | 19 | The guide said that viewers stall while the RTMP encoder is away; `gust watch` stays `live` | An idle publisher signs empty parts | The guide now says this of the player only |
 | 20 | `gust-lab equivocate` exited 0 with no proof if the first bootstrap relay was malicious | It stopped at the first relay that accepted | Fixed |
-| 21 | A relay that resumed from a pause was reported for replay | Not confirmed; possibly late freshness proofs | Open: rarer, and playback is unaffected |
+| 21 | An honest relay is reported as `rejected` for replay after a pause or a failover | Not confirmed; it seems to forward the old backlog of a new upstream | Open. No run lost a byte or stalled because of it |
 | 22 | `status` with a clock 1 h off called a live channel offline, with no warning | The head was outside the clock tolerance | Fixed |
 | 23 | A rewind logged `stalled` for an instant before `ended` | Not diagnosed | Fixed |
 | 24 | After a partition, viewers lost the rest of the segment that it had interrupted | The fix for 13 accepted the shortened copy of a cut-off home | Fixed |
+| 25 | A publisher that starts while 27 of 30 relays are paused or dead failed in 8 of 16 runs: it exited 1 with "no relay is reachable", or saved nothing in 25 to 45 s. Two other runs took 16 and 19 s to save. With 15 of 30 paused, or if already running, it works | Not diagnosed; discovery tries five contacts per timeout | Open |
 
 The partition workload passed with finding 24 present, which depends on when the partition starts
 and ends. One-off runs with other durations showed it, so a second workload now uses four.
