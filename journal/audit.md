@@ -9,7 +9,7 @@ processes on loopback, in the dev profile, on a shared 32-core machine at a load
 cargo test --workspace audit:: -- --include-ignored
 ```
 
-All 21 tests passed at `d0a76ab`, at a lower load. They take about 100 s.
+All 21 tests passed at `c53a3c4`, at a lower load. They take about 100 s.
 The ignored tests need root, iproute2, nftables and libfaketime. The workloads
 are in `crates/gust/tests/cli/audit`, and the checker is `record.rs`.
 
