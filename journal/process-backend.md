@@ -44,3 +44,10 @@ The largest difference is 19%. The two backends share the topology and assume th
 | `unequal` | The streamer's traffic grew 2.23 times, and the live share was 99.76% | The streamer kept uploading to homes whose own links were slow |
 
 Each passed, unchanged, after fixes to the product.
+
+## Second pass
+
+All eight scenarios passed on processes at 547d7f2. At 4cd793d, run once each on 21 to 54 three-core machines, `raid` gave a p99 of 692 ms against 819 ms simulated. Six passed and two failed:
+
+- `eclipse`: two viewers were not live for 7.2 and 8.6 s, from just after the eclipse began, and the live share was 99.88%. They and a third viewer recovered through the same relay within 2 s of each other. The cause is unknown: that relay or its machine may have stalled, or the viewer's new limit on redials may have delayed them. The simulator passes seeds 1 to 24.
+- `churn`: 16 viewers breached P5a for 4 to 23 ms, all 20 ms after the scheduled end of their pause. The likely cause is the harness: its allowance of 20 ms for resuming a viewer ignores the delay and clock difference between hosts.

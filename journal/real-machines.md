@@ -20,6 +20,8 @@ The simulator and the emulated links rest on one model of TCP. These runs use se
 
 In seconds without a fault the real p99 was about 420 ms, within 4% of the simulator's. The outage was that of a viewer on the streamer's side of the partition, the fault that `churn` also found. After the heal, relay egress rose to 78 Gbit/s for about 4 s.
 
+At 4cd793d, with that fault fixed, the same run passed: latency p50 283 ms and p99 494 ms, worst cohort p99 807 ms, join p99 1,163 ms, live share 99.992%, revocation 696 ms, proof 362 ms, overhead 1.127, and nothing saved was lost.
+
 ## 1,000 machines, a raid of 150,000: void
 
 `machines-1000`: 400 relays (80 malicious) and 599 load hosts of one core each, at f36079e. Segments were shrunk to 2 KB and offered whole, so every latency includes 1 s of capture.
