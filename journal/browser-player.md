@@ -18,6 +18,9 @@ steps 4 to 6 below.
 | 200 ms | 434 / 503 ms | 464 / 1,349 / 2,345 ms | 0 |
 | 100 ms | 580 / 738 ms | 416 / 1,313 / 2,436 ms | 0 |
 
+The finished player, at a load average of about 7, gave 295 / 919 ms and 501 / 1,135 / 1,270 ms with
+no underrun, so the busy machine does not explain the p99.
+
 An earlier 200 ms run, with catch-up limited to 1.1 times real speed, gave 588 / 824 ms and
 735 / 1,499 / 2,320 ms with one underrun. A run made between steps 4 and 6 gave 497 / 960 ms and
 467 / 1,067 / 1,831 ms. The median meets the goal and p99 does not. Shorter parts
