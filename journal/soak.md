@@ -1,0 +1,19 @@
+# A soak of 2 h 10 min
+
+Real processes at 8f77d0f, the first commit that ran end to end, in the dev profile on a busy
+machine. It predates most fault fixes, so it says little about later builds and must be repeated.
+
+Ten relays in five domains carried three channels (600, 200 and 30 kbit/s) with the default
+retention and key lifetime. Each channel had one viewer throughout, and one of twelve others was
+replaced every 5 s. After 25 and 58 minutes the relay with the most data was killed and its disk deleted.
+
+| Check | Result |
+|---|---|
+| The three steady viewers | `live` throughout with no gap, across 12 key rotations and both losses |
+| Fetch from the segment saved 7,200 s earlier to the head | Verified on all three channels, with the published byte count |
+| Resident memory of a relay | 15 to 19 MB after one minute, 14 to 20 MB at the end |
+| Disk use | Level from about 7,450 s on five of the eight relays |
+
+Three relays were still growing, by 1 to 5 MB a minute. Copies made by repair are younger than their
+segments, so those relays should level off two hours after the losses. The run was too short to
+confirm that.
