@@ -9,9 +9,9 @@ replaced every 5 s. After 25 and 58 minutes the relay with the most data was kil
 
 | Check | Result |
 |---|---|
-| The three steady viewers | `live` throughout with no gap, across 12 key rotations and both losses |
+| The three steady viewers | `live` throughout with no gap, across 13 key rotations and both losses |
 | Fetch from the segment saved 7,200 s earlier to the head | Verified on all three channels, with the published byte count |
-| Resident memory of a relay | 15 to 19 MB after one minute, 14 to 20 MB at the end |
+| Resident memory of a relay | 15 to 19 MB after one minute, 14 to 21 MB at the end |
 | Disk use | Level from about 7,450 s on five of the eight relays |
 
 Three relays were still growing, by 1 to 5 MB a minute. Copies made by repair are younger than their
