@@ -148,6 +148,11 @@ impl Relay {
         })
     }
 
+    /// Records the share of the CPU that established connections use, which limits admission.
+    pub fn handle_cpu_load(&mut self, percent: u8) {
+        self.context.load.cpu_percent = percent;
+    }
+
     /// Returns the counters and gauges.
     pub fn stats(&self) -> RelayStats {
         let usage = self.context.load.total;
