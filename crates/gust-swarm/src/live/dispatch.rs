@@ -14,8 +14,6 @@ const MAX_CLIENT_CHANNEL_COUNT: usize = 16;
 const MAX_RELAY_CHANNEL_COUNT: usize = 4096;
 /// Channels with any state: twice the target network's total.
 const MAX_CHANNEL_COUNT: usize = 65_536;
-/// Up to this roster size, the links on which headers are reported to homes stay open and are reused.
-const MAX_FULLY_LINKED_ROSTER_SIZE: usize = 256;
 
 impl Live {
     /// Handles a [`Message::Live`] or a [`Message::Ingest`].
@@ -34,18 +32,6 @@ impl Live {
             self.deferred.push(context.now.instant, peer, id, message);
             self.expire_deferred(context);
         }
-    }
-
-    /// Returns whether to compare a header from a client. In a large network, one of a channel that
-    /// this relay does not carry costs a dial to each home, so those are sampled.
-    fn admit_witness(&mut self, context: &Context, id: ChannelId) -> bool {
-        let feed = self
-            .channels
-            .get(&id)
-            .and_then(|channel| channel.feed.as_ref());
-        feed.is_some_and(|feed| feed.is_attached() || !feed.publishers.is_empty())
-            || context.control.records().roster().len() <= MAX_FULLY_LINKED_ROSTER_SIZE
-            || self.witness_budget.0.try_acquire(context.now.instant, 1)
     }
 
     /// Handles the deferred messages of every channel that has caught up.
@@ -117,15 +103,7 @@ impl Live {
                 });
             }
             Message::Live(LiveMessage::Witness(header)) if self.has_room_for(id) => {
-                if peer.relay.is_none() && !self.admit_witness(context, id) {
-                    return;
-                }
-                let result = self.update_channel(context, id, |channel, context| {
-                    channel
-                        .start_carrying(context)
-                        .handle_witness(peer.connection, header)
-                });
-                context.record_result(peer.connection, result);
+                self.handle_witness(context, peer, header)
             }
             Message::Live(LiveMessage::Subscribe(_)) => {
                 self.refuse_message(context, peer, id, &message, ReferralReason::Full)
@@ -314,14 +292,4 @@ fn is_ready_for(context: &Context, channel: ChannelId, message: &Message) -> boo
         .control
         .is_channel_synchronized(context.now, channel)
         && (!matches!(message, Message::Ingest(_)) || context.archive.is_ready())
-}
-
-/// Limits the headers of other channels that a relay of a large network reports: 10 dials a second.
-#[derive(Debug)]
-pub(super) struct WitnessBudget(gust_wire::TokenBucket);
-
-impl Default for WitnessBudget {
-    fn default() -> Self {
-        Self(gust_wire::TokenBucket::new(2, 8))
-    }
 }

@@ -20,6 +20,7 @@ mod raid;
 mod referral;
 mod repair;
 mod reports;
+mod shown_headers;
 mod source;
 mod subscribers;
 mod topology;
@@ -56,7 +57,7 @@ const TIMER_GRANULARITY: Duration = Duration::from_millis(1);
 
 #[derive(Debug, Default)]
 pub(crate) struct Live {
-    witness_budget: dispatch::WitnessBudget,
+    witness_budget: shown_headers::WitnessBudget,
     channels: FxHashMap<ChannelId, Channel>,
     /// The channels that each accepted connection subscribes or publishes to.
     memberships: FxHashMap<ConnectionId, SmallVec<[ChannelId; 1]>>,

@@ -6,6 +6,7 @@
 
 mod backfill;
 mod clock;
+mod control_links;
 mod display;
 mod events;
 mod link;
@@ -20,6 +21,7 @@ mod status;
 mod supply;
 mod timeline;
 mod window;
+mod witness;
 
 use std::collections::BTreeMap;
 

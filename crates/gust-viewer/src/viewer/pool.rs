@@ -3,11 +3,9 @@
 use std::time::Duration;
 
 use gust_log::{Advertisement, Rejection, RelayId};
-use gust_wire::{
-    ConnectionId, Contact, Instant, Message, Now, Outbox, RelayQuery, SessionMessage, Transport,
-    Welcome,
-};
+use gust_wire::{ConnectionId, Contact, Instant, Message, Now, Outbox, Welcome};
 
+use super::control_links::ControlLinks;
 use super::link::{AddressKey, Link};
 use crate::ViewerConfig;
 
@@ -22,18 +20,13 @@ const TIMEOUT_BURST: u32 = 12;
 const TIMEOUT_INTERVAL: Duration = Duration::from_millis(1500);
 /// Time for any message to arrive after a request.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(4);
-/// An idle link is pinged at this interval, which also keeps NAT mappings open.
-const PING_INTERVAL: Duration = Duration::from_secs(20);
-/// The same on a compromised channel, where no missing media reveals that the links are dead.
-const URGENT_PING_INTERVAL: Duration = Duration::from_secs(2);
 /// Delay before a relay whose connection failed is dialled again.
 pub(super) const REDIAL_DELAY: Duration = Duration::from_millis(500);
 /// How long a relay is avoided after it sent an invalid message.
 const BAN_DURATION: Duration = Duration::from_secs(600);
-/// Shortest interval between requests for more relays.
-const DISCOVERY_INTERVAL: Duration = Duration::from_millis(500);
+/// How long a second address of a connected relay is not dialled.
+const DUPLICATE_BACKOFF: Duration = Duration::from_secs(20);
 /// Limits on remembered relays. The oldest entry makes room.
-const MAX_DISCOVERED_COUNT: usize = 8;
 const MAX_FORMER_SOURCE_COUNT: usize = 6;
 const MAX_BACKOFF_COUNT: usize = 64;
 
@@ -44,15 +37,9 @@ pub(super) struct Pool {
     pub outbox: Outbox,
     pub links: Vec<Link>,
     pub rng: fastrand::Rng,
-    /// Bootstrap relays dialled so far. The next index is this count modulo their number.
-    bootstrap_dial_count: usize,
-    /// Unverified entries from the relays' random samples.
-    discovered: Vec<Advertisement>,
+    pub control_links: ControlLinks,
     /// Disconnected relays that once delivered parts, the oldest first.
     former_sources: Vec<Advertisement>,
-    /// The link that was asked for a sample, and the number of entries requested.
-    discovery: Option<(ConnectionId, usize)>,
-    next_discovery_at: Instant,
     /// When the whole burst of timeouts is available again.
     timeouts_repaid_at: Instant,
     /// Duration of the latest successful handshake. A dial gets at least twice as long.
@@ -73,11 +60,8 @@ impl Pool {
             outbox: Outbox::default(),
             links: Vec::new(),
             rng,
-            bootstrap_dial_count: 0,
-            discovered: Vec::new(),
+            control_links: ControlLinks::default(),
             former_sources: Vec::new(),
-            discovery: None,
-            next_discovery_at: Instant::default(),
             timeouts_repaid_at: Instant::default(),
             handshake_duration: Duration::ZERO,
             backoffs: Vec::new(),
@@ -131,20 +115,6 @@ impl Pool {
         self.links.len() >= self.control_link_target() + MAX_EXTRA_LINK_COUNT
     }
 
-    pub fn control_link_target(&self) -> usize {
-        let count = usize::from(self.config.control_relay_count).max(1);
-        if self.config.is_pinned {
-            count.min(self.config.bootstrap.len())
-        } else {
-            count
-        }
-    }
-
-    /// Returns whether a request for more relays is unanswered.
-    pub fn is_discovering(&self) -> bool {
-        self.discovery.is_some()
-    }
-
     pub fn send_to_all(&mut self, message: impl Into<Message>) {
         let message = message.into();
         for link in self.links.iter().filter(|link| link.is_connected) {
@@ -159,35 +129,9 @@ impl Pool {
             .get_or_insert(now + REPLY_TIMEOUT);
     }
 
-    /// Closes unresponsive links, pings idle ones and replaces lost control links.
-    pub fn maintain_links(&mut self, now: Now, is_awaiting_record: bool) {
-        let ping_interval = if is_awaiting_record {
-            URGENT_PING_INTERVAL
-        } else {
-            PING_INTERVAL
-        };
-        self.close_overdue_links(now.instant);
-        for index in 0..self.links.len() {
-            let link = &self.links[index];
-            if link.deadline.is_none() && now.instant - link.active_at >= ping_interval {
-                self.outbox
-                    .send_control(link.connection, SessionMessage::Ping);
-                self.expect_reply(now.instant, index);
-            }
-        }
-        if is_awaiting_record
-            && self.count_links(|link| link.is_connected) < self.control_link_target()
-        {
-            self.dial_former_sources(now);
-        }
-        while self.count_links(Link::is_control) < self.control_link_target()
-            && self.add_control_link(now)
-        {}
-    }
-
     /// Closes links that have timed out, the oldest first, at a limited rate. If everything times out,
     /// the cause may be overload, which more handshakes would only prolong.
-    fn close_overdue_links(&mut self, now: Instant) {
+    pub fn close_overdue_links(&mut self, now: Instant) {
         while self.timeouts_repaid_at - now < TIMEOUT_INTERVAL * TIMEOUT_BURST
             && let Some((index, _)) = self
                 .filter_links(|link| link.deadline.is_some_and(|deadline| deadline <= now))
@@ -205,35 +149,6 @@ impl Pool {
             self.timeouts_repaid_at = self.timeouts_repaid_at - TIMEOUT_INTERVAL * 2;
         }
         self.links[index].handle_connected(now, peer);
-    }
-
-    /// Dials an independently chosen relay, and returns whether one was available.
-    pub fn add_control_link(&mut self, now: Now) -> bool {
-        let has_untried = self.bootstrap_dial_count < self.config.bootstrap.len();
-        if has_untried && self.dial_bootstrap(now.instant) {
-            return true;
-        }
-        while let Some(relay) = self.discovered.pop() {
-            if self.dial_relay(now, &relay, None) {
-                return true;
-            }
-        }
-        // While a sample is on its way, a failed bootstrap relay must not take the free slot.
-        !self.request_relays(now.instant) && self.dial_bootstrap(now.instant)
-    }
-
-    /// Dials the next bootstrap relay that is neither connected nor backed off.
-    pub fn dial_bootstrap(&mut self, now: Instant) -> bool {
-        (0..self.config.bootstrap.len()).any(|_| {
-            let index = self.bootstrap_dial_count % self.config.bootstrap.len();
-            self.bootstrap_dial_count += 1;
-            let contact = self.config.bootstrap[index].clone();
-            let is_available = self.is_available(now, &contact);
-            if is_available {
-                self.open_link(now, contact, None).is_bootstrap = true;
-            }
-            is_available
-        })
     }
 
     /// Dials the relays that once delivered parts: the bootstrap relays may all be malicious.
@@ -268,7 +183,7 @@ impl Pool {
         is_usable
     }
 
-    fn is_available(&self, now: Instant, contact: &Contact) -> bool {
+    pub fn is_available(&self, now: Instant, contact: &Contact) -> bool {
         let address = AddressKey::new(&contact.address);
         !self.is_full()
             && self.links.iter().all(|link| link.address != address)
@@ -278,7 +193,7 @@ impl Pool {
                 .all(|&(key, until)| key != address || until <= now)
     }
 
-    fn open_link(
+    pub fn open_link(
         &mut self,
         now: Instant,
         contact: Contact,
@@ -299,50 +214,6 @@ impl Pool {
             .push_mut(Link::new(now, connection, address, origin, timeout))
     }
 
-    /// Asks a random control link for a sample. Returns whether an answer is expected soon.
-    fn request_relays(&mut self, now: Instant) -> bool {
-        if now < self.next_discovery_at {
-            return self.is_discovering();
-        }
-        self.discovery = None;
-        let is_askable = |link: &Link| link.is_control() && link.is_connected;
-        let askable_count = self.count_links(is_askable);
-        if self.config.is_pinned || askable_count == 0 {
-            return false;
-        }
-        let choice = self.rng.usize(..askable_count);
-        let Some((_, link)) = self.filter_links(is_askable).nth(choice) else {
-            return false;
-        };
-        // One relay supplies few entries if others can be asked, since it may name only colluders.
-        let count = if askable_count > 2 {
-            3
-        } else {
-            MAX_DISCOVERED_COUNT
-        };
-        let query = match self.config.transport {
-            Transport::Tls => RelayQuery::Random,
-            Transport::WebSocket => RelayQuery::RandomBrowser,
-        };
-        let connection = link.connection;
-        let request = SessionMessage::GetRelays {
-            query,
-            count: count as u16,
-        };
-        self.outbox.send_control(connection, request);
-        self.discovery = Some((connection, count));
-        self.next_discovery_at = now + DISCOVERY_INTERVAL * askable_count as u32;
-        true
-    }
-
-    /// Stores a requested sample. Entries are verified only when they are dialled.
-    pub fn handle_relays(&mut self, connection: ConnectionId, relays: Vec<Advertisement>) {
-        if let Some((_, count)) = self.discovery.take_if(|(asked, _)| *asked == connection) {
-            self.discovered = relays.into_iter().take(count).collect();
-            self.discovered.shrink_to_fit();
-        }
-    }
-
     /// Checks the relay's certificate. A second link to one relay is closed.
     pub fn handle_welcome(
         &mut self,
@@ -357,7 +228,7 @@ impl Pool {
         welcome.verify(&self.config.authorities, link.peer.take().map(|peer| *peer))?;
         let relay = Some(welcome.advertisement.id());
         if self.links.iter().any(|link| link.relay() == relay) {
-            self.close_link(now, index, PING_INTERVAL);
+            self.close_link(now, index, DUPLICATE_BACKOFF);
         } else {
             self.links[index].advertisement = Some(welcome.advertisement);
         }
@@ -380,8 +251,7 @@ impl Pool {
     pub fn close_link(&mut self, now: Instant, index: usize, backoff: Duration) {
         let link = self.links.remove(index);
         self.outbox.close(link.connection);
-        self.discovery
-            .take_if(|(asked, _)| *asked == link.connection);
+        self.control_links.handle_closed(link.connection);
         if let Some(relay) = link.advertisement.filter(|_| link.has_served) {
             self.former_sources
                 .retain(|former| former.id() != relay.id());
@@ -404,7 +274,6 @@ impl Pool {
         for link in std::mem::take(&mut self.links) {
             self.outbox.close(link.connection);
         }
-        self.discovery = None;
-        self.bootstrap_dial_count = 0;
+        self.control_links.restart();
     }
 }

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use gust_log::{
-    Advertisement, ConflictProof, ControlRecord, Delegated, FreshnessStatement, Hash, Part,
-    PathStep, Position, RaidNotice, Rejection, SignedHeader, VerifiedHeader,
+    Advertisement, ControlRecord, Delegated, FreshnessStatement, Hash, Part, PathStep, Position,
+    RaidNotice, Rejection, SignedHeader, VerifiedHeader,
 };
 use gust_wire::{ControlMessage, LiveMessage, Now, ReferralReason, SubscriptionMode};
 
@@ -260,34 +260,6 @@ impl Session {
         Ok(())
     }
 
-    /// Applies what any validly signed header shows: a newer floor, or a conflict.
-    pub fn compare_header(
-        &mut self,
-        now: Now,
-        header: &VerifiedHeader,
-        pool: &mut Pool,
-        events: &mut EventQueue,
-    ) {
-        if pool.config.reports_headers {
-            events.push(ViewerEvent::Header(header.clone()));
-        }
-        if header.delegation.revocation_floor > self.control.floor() {
-            self.spread_record(
-                now,
-                ControlRecord::Delegation(header.delegation.clone()),
-                pool,
-                events,
-            );
-        }
-        let neighbours = self.timeline.window.iter_neighbours(header.position);
-        let proof = neighbours
-            .chain(&self.premature_header)
-            .find_map(|known| ConflictProof::from_headers(known, header));
-        if let Some(proof) = proof {
-            self.spread_record(now, ControlRecord::Conflict(proof), pool, events);
-        }
-    }
-
     /// Applies a record built from verified headers and, if it is new, sends it to every relay.
     pub fn spread_record(
         &mut self,
@@ -315,19 +287,6 @@ impl Session {
             self.premature_header = Some(header.clone());
         }
         Err(Rejection::FutureSequence)
-    }
-
-    /// Turns the broken backlink of `header` into a proof, here or at a relay.
-    pub fn request_rival(&self, header: &VerifiedHeader, pool: &mut Pool) {
-        if let Some(last) = self.timeline.last_header() {
-            let position = header.previous.map_or(last.position, |link| link.position);
-            pool.send_to_all(LiveMessage::GetHeader {
-                channel: self.channel(),
-                position,
-            });
-            pool.send_to_all(LiveMessage::Witness(last.to_signed()));
-            pool.send_to_all(LiveMessage::Witness(header.to_signed()));
-        }
     }
 
     fn handle_referral(

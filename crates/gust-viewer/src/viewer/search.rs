@@ -299,13 +299,7 @@ impl Round<'_> {
                     .close_link(self.now.instant, index, REJECTION_BACKOFF);
             }
         }
-        let is_working = |link: &Link| link.is_control() && link.feed.has_answered;
-        if self.pool.count_links(is_working) > self.pool.control_link_target()
-            && let Some((index, _)) = self.pool.filter_links(|link| !link.is_media()).last()
-        {
-            self.pool
-                .close_link(self.now.instant, index, Duration::ZERO);
-        }
+        self.pool.drop_surplus_control_link(self.now.instant);
     }
 
     /// Requests headers from the idle control link that was asked longest ago.

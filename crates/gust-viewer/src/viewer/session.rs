@@ -13,6 +13,7 @@ use super::repair::Repair;
 use super::search::{Health, Search};
 use super::supply::{FAILOVER_TIMEOUT, Request, Supply};
 use super::timeline::Timeline;
+use super::witness::Witness;
 use crate::{StartAt, ViewerState, ViewerWarning};
 
 /// Maintenance intervals: while something is unresolved, while that has lasted long, and otherwise.
@@ -35,13 +36,6 @@ const CHALLENGE_INTERVAL: Duration = Duration::from_secs(1);
 const PROOF_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A proof that puts the newest header this far behind may have been delayed, and is retried.
 const LOOSE_PROOF_MS: i64 = 1500;
-/// Interval between showing the head to the relays that send no headers. It leaves 3 s of the 10 s
-/// in which the branches of a fork must meet.
-const WITNESS_INTERVAL: Duration = Duration::from_secs(7);
-/// A relay that has announced nothing for this long is shown the head.
-const UNAWARE_DURATION: Duration = Duration::from_secs(2);
-/// Shortest interval between forwarded old headers.
-const FORWARD_INTERVAL: Duration = Duration::from_secs(1);
 /// A paused session stops its source once it holds this much.
 const MAX_PAUSED_BYTES: usize = 4 << 20;
 
@@ -85,8 +79,7 @@ pub(super) struct Session {
     pub connected_at: Instant,
     /// When the newest broadcast last had a tight proof, or needed none.
     proven_at: Instant,
-    witnessed_at: Instant,
-    next_forward_at: Instant,
+    pub witness: Witness,
 }
 
 impl Session {
@@ -113,8 +106,7 @@ impl Session {
             released_at: now.instant,
             connected_at: now.instant,
             proven_at: now.instant,
-            witnessed_at: now.instant,
-            next_forward_at: now.instant,
+            witness: Witness::new(now.instant),
         }
     }
 
@@ -362,45 +354,6 @@ impl Session {
                 link.feed.next_challenge_at = now.instant + CHALLENGE_INTERVAL;
                 pool.outbox
                     .send_control(link.connection, LiveMessage::Challenge { channel, nonce });
-            }
-        }
-    }
-
-    /// Shows a header that this viewer can no longer compare to a relay other than its sender at
-    /// `index`. The homes compare through the retention window.
-    pub fn forward_old_header(
-        &mut self,
-        now: Instant,
-        index: usize,
-        header: &VerifiedHeader,
-        pool: &mut Pool,
-    ) {
-        let other = pool
-            .filter_links(|link| link.feed.has_head())
-            .find(|&(other, _)| other != index);
-        if let Some((_, link)) = other.filter(|_| now >= self.next_forward_at) {
-            self.next_forward_at = now + FORWARD_INTERVAL;
-            pool.outbox
-                .send_control(link.connection, LiveMessage::Witness(header.to_signed()));
-        }
-    }
-
-    /// Shows the head to each relay that has not announced it, so that a fork which only this
-    /// viewer's media links carry still meets its rival.
-    fn show_head(&mut self, now: Instant, pool: &mut Pool) {
-        let Some(head) = self.timeline.find_edge(now) else {
-            return;
-        };
-        if head.seen_at < self.witnessed_at + WITNESS_INTERVAL {
-            return;
-        }
-        self.witnessed_at = now;
-        for link in &pool.links {
-            if link.feed.has_answered && now - link.feed.head_at > UNAWARE_DURATION {
-                pool.outbox.send_control(
-                    link.connection,
-                    LiveMessage::Witness(head.header.to_signed()),
-                );
             }
         }
     }
