@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use gust_check::{FaultKind, MILLISECOND, Record, SECOND, Targets, Time};
+use gust_check::{FaultKind, MILLISECOND, Record, SECOND, Targets, Time, convert_seconds};
 use gust_net::{Clock, Driver, DriverOptions};
 use gust_wire::Now;
 use rustc_hash::FxHashMap;
@@ -67,7 +67,7 @@ struct LoadHost {
     role: HostRole,
     shared: Arc<Shared>,
     /// A client stops when its sender is dropped.
-    clients: FxHashMap<Party, mpsc::UnboundedSender<Action>>,
+    clients: FxHashMap<Party, mpsc::UnboundedSender<(Time, Action)>>,
     tasks: JoinSet<Party>,
 }
 
@@ -159,12 +159,12 @@ impl LoadHost {
             for &session in sessions {
                 self.forward_action(
                     Party::Viewer(self.shared.environment.plan.sessions[session as usize].client),
-                    action.clone(),
+                    (issue_time, action.clone()),
                 );
             }
         }
         match action {
-            Action::Client { party, .. } => self.forward_action(party, action),
+            Action::Client { party, .. } => self.forward_action(party, (issue_time, action)),
             Action::Spawn { party, task, .. } => {
                 let start_time = self.shared.network.clock.read_time();
                 self.start_client(party, start_time, move |environment, now| {
@@ -176,7 +176,7 @@ impl LoadHost {
     }
 
     /// Does nothing if `party` runs on another host or has finished.
-    fn forward_action(&self, party: Party, action: Action) {
+    fn forward_action(&self, party: Party, action: (Time, Action)) {
         if let Some(client) = self.clients.get(&party) {
             let _ = client.send(action);
         }
@@ -225,7 +225,9 @@ struct Client {
     driver: Driver<ClientActor>,
     /// Bytes sent plus received since the last sample.
     byte_count: Arc<AtomicU64>,
-    pause_count: i32,
+    /// The end of the latest pause. It is timed on the clock that stamps this client's records: the
+    /// coordinator's `EndFault` would be late by the network delay and the offset between the clocks.
+    resume_time: Time,
 }
 
 impl Client {
@@ -255,11 +257,11 @@ impl Client {
             clock,
             driver: Driver::new(actor, options),
             byte_count,
-            pause_count: 0,
+            resume_time: Time::MIN,
         }
     }
 
-    async fn run_to_end(mut self, mut actions: mpsc::UnboundedReceiver<Action>) {
+    async fn run_to_end(mut self, mut actions: mpsc::UnboundedReceiver<(Time, Action)>) {
         let clock = self.shared.network.clock;
         let raided_channel = match self.party {
             Party::Streamer(rank) => {
@@ -269,8 +271,12 @@ impl Client {
         };
         let mut sample_time = 0;
         while !self.driver.node().is_finished() {
+            let step = async {
+                clock.sleep_until(self.resume_time).await;
+                self.driver.step().await;
+            };
             tokio::select! {
-                () = self.driver.step(), if self.pause_count == 0 => {}
+                () = step => {}
                 action = actions.recv() => match action {
                     Some(action) => self.handle_action(action),
                     None => break,
@@ -293,10 +299,12 @@ impl Client {
         self.drain_outputs();
     }
 
-    fn handle_action(&mut self, action: Action) {
+    fn handle_action(&mut self, (issue_time, action): (Time, Action)) {
         match get_fault(&action) {
-            Some((_, FaultKind::Pause { .. }, is_starting)) => {
-                self.pause_count += if is_starting { 1 } else { -1 }
+            Some((event, FaultKind::Pause { .. }, true)) => {
+                let for_s = self.shared.environment.plan.scenario.events[event as usize].for_s;
+                let end_time = for_s.map_or(Time::MAX, |for_s| issue_time + convert_seconds(for_s));
+                self.resume_time = self.resume_time.max(end_time);
             }
             Some((_, FaultKind::ClockStep { offset, .. }, is_starting)) => {
                 self.clock.step_wall_clock(*offset, is_starting)
@@ -321,5 +329,58 @@ impl Client {
                 output => self.shared.handle_output(output),
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+    use crate::process::clock::read_unix_time;
+    use crate::process::reserve_port;
+    use crate::scenario::Scenario;
+    use crate::workload::Plan;
+
+    const SCENARIO: &str = r#"
+name = "pause"
+seed = 1
+duration_s = 1
+relays = [{ group = "a", count = 1, site = "north", domain = "a", mbit_s = 10, disk_mib = 1 }]
+network = { sites = ["north"], rtt_ms = [[0]] }
+channels = { count = 1, zipf_s = 1, site_weights = [1], size_kb = [1], size_weights = [1] }
+viewers = { count = 1, site_weights = [1], stay_median_s = 9, link_mbit_s = [16], link_rtt_ms = [0], link_weights = [1] }
+events = [{ at_s = 0.1, kind = "pause", target = { role = "viewer" }, for_s = 0.5 }]
+"#;
+
+    #[tokio::test]
+    async fn paused_viewer_resumes_on_its_own_clock_without_an_end_fault() {
+        let listener = reserve_port().unwrap().listen(1).unwrap();
+        let layout = Layout {
+            relay_addresses: vec![listener.local_addr().unwrap().to_string()],
+            load_sites: vec![None],
+            emulates_links: false,
+            clock_uncertainty: 0,
+        };
+        let plan = Arc::new(Plan::new(Scenario::parse(SCENARIO).unwrap()));
+        let clock = HarnessClock::new(read_unix_time() + 600 * SECOND);
+        let shared = Arc::new(Shared {
+            network: Network::new(&plan, &layout, clock),
+            environment: Arc::new(Environment::new(plan, &layout.relay_addresses)),
+            coordinator: Sender::spawn(tokio::io::sink()),
+            history: mpsc::unbounded_channel().0,
+        });
+        let mut client = Client::new(shared, Party::Viewer(0), |environment, now| {
+            ClientActor::start_viewer(environment, 0, now)
+        });
+        let (issue_time, targets) = (clock.read_time(), Targets::default());
+        let fault = FaultKind::Pause { targets };
+        client.handle_action((issue_time, Action::StartFault { event: 0, fault }));
+        let (_sender, actions) = mpsc::unbounded_channel();
+        tokio::spawn(client.run_to_end(actions));
+
+        let first_dial = tokio::time::timeout(Duration::from_secs(60), listener.accept());
+        first_dial.await.unwrap().unwrap();
+        assert!(clock.read_time() >= issue_time + SECOND / 2);
     }
 }

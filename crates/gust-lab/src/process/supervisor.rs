@@ -48,6 +48,7 @@ pub async fn supervise_relay(
         is_due: false,
         crashes: BTreeSet::new(),
         pauses: BTreeSet::new(),
+        power_loss: None,
     };
     past_actions
         .into_iter()
@@ -99,6 +100,9 @@ struct Supervisor {
     /// The crashes and pauses in force. They may overlap.
     crashes: BTreeSet<EventIndex>,
     pauses: BTreeSet<EventIndex>,
+    /// The most destructive crash since the emulated machine lost power. The process stays stopped
+    /// until the power returns, because the kernel would close the connections of a killed one.
+    power_loss: Option<CrashMode>,
 }
 
 struct RelayProcess {
@@ -143,7 +147,10 @@ impl Supervisor {
         }
         match self.get_own_fault(&action) {
             Some((_, &FaultKind::Crash { mode, .. }, true)) => self.crash_process(mode).await,
-            Some((_, FaultKind::Crash { .. }, false)) => self.start_process(),
+            Some((_, FaultKind::Crash { .. }, false)) => {
+                self.restore_power().await?;
+                self.start_process()
+            }
             Some(_) => self.apply_pauses(),
             None => Ok(()),
         }
@@ -189,7 +196,7 @@ impl Supervisor {
         {
             kill_process(
                 pid,
-                if self.pauses.is_empty() {
+                if self.pauses.is_empty() && self.power_loss.is_none() {
                     Signal::CONT
                 } else {
                     Signal::STOP
@@ -200,6 +207,19 @@ impl Supervisor {
     }
 
     async fn crash_process(&mut self, mode: CrashMode) -> anyhow::Result<()> {
+        match (mode, self.power_loss) {
+            (CrashMode::Kill, None) => self.kill_process().await?,
+            (CrashMode::Destroy, _) | (CrashMode::PowerLoss, None) => self.power_loss = Some(mode),
+            _ => {}
+        }
+        self.apply_pauses()
+    }
+
+    /// Once no crash is in force, kills the stopped process and applies the damage to its disk.
+    async fn restore_power(&mut self) -> anyhow::Result<()> {
+        let Some(mode) = self.power_loss.take_if(|_| self.crashes.is_empty()) else {
+            return Ok(());
+        };
         self.kill_process().await?;
         let directory = self.directory.clone();
         let damage_disk = move || match mode {
