@@ -116,6 +116,11 @@ impl ClientActor {
         self.recorder.is_traced = true;
     }
 
+    /// Makes a viewer emit [`Output::Viewer`], and [`Output::Trace`] for events other than plays.
+    pub fn enable_diagnosis(&mut self) {
+        self.recorder.is_diagnosed = true;
+    }
+
     /// Follows an instruction of the director.
     pub fn handle_action(&mut self, now: Now, action: ClientAction) {
         if matches!(action, ClientAction::Crash) {

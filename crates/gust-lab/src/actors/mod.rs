@@ -17,7 +17,9 @@ mod viewer;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use gust_check::{Author, ChannelRank, Digest, Record, SessionLog, Sign, Time};
+use gust_check::{
+    Author, ChannelRank, Digest, Record, SessionIndex, SessionLog, Sign, Time, ViewerRecord,
+};
 use gust_log::{ConflictProof, Hash, Part, Position};
 
 pub use self::client::ClientActor;
@@ -40,6 +42,8 @@ pub enum Output {
     Observation(Observation),
     /// An event of the state machine, after [`ClientActor::enable_tracing`].
     Trace(String),
+    /// A copy of what a session's log records, after [`ClientActor::enable_diagnosis`].
+    Viewer(SessionIndex, ViewerRecord),
 }
 
 /// An actor's environment and its pending outputs.
@@ -47,6 +51,7 @@ struct Recorder {
     environment: Arc<Environment>,
     outputs: VecDeque<Output>,
     is_traced: bool,
+    is_diagnosed: bool,
 }
 
 impl Recorder {
@@ -55,11 +60,12 @@ impl Recorder {
             environment,
             outputs: VecDeque::new(),
             is_traced: false,
+            is_diagnosed: false,
         }
     }
 
     fn trace(&mut self, text: std::fmt::Arguments) {
-        if self.is_traced {
+        if self.is_traced || self.is_diagnosed {
             self.outputs
                 .push_back(Output::Trace(format!("{:.240}", text.to_string())));
         }
@@ -67,6 +73,14 @@ impl Recorder {
 
     fn record(&mut self, time: Time, record: Record) {
         self.outputs.push_back(Output::Record(time, record));
+    }
+
+    fn record_viewer(&mut self, log: &mut SessionLog, time: Time, record: ViewerRecord) {
+        log.record(time, record);
+        if self.is_diagnosed {
+            self.outputs
+                .push_back(Output::Viewer(log.info.session, record));
+        }
     }
 
     fn observe(&mut self, observation: Observation) {

@@ -110,7 +110,7 @@ impl ViewingClient {
     fn end_session(&mut self, time: Time, recorder: &mut Recorder) {
         self.record_events(time, recorder);
         if let Some(mut log) = self.log.take() {
-            log.record(time, ViewerRecord::Leave);
+            recorder.record_viewer(&mut log, time, ViewerRecord::Leave);
             recorder.outputs.push_back(Output::Session(Box::new(log)));
         }
     }
@@ -125,10 +125,12 @@ impl ViewingClient {
             };
             let record = match event {
                 ViewerEvent::Play(play) => {
-                    recorder.trace(format_args!(
-                        "Play {}, lag {} ms",
-                        play.part.header.position, play.lag_ms
-                    ));
+                    if recorder.is_traced {
+                        recorder.trace(format_args!(
+                            "Play {}, lag {} ms",
+                            play.part.header.position, play.lag_ms
+                        ));
+                    }
                     if self.source.replace(play.relay) != Some(play.relay)
                         && let Some(relay) = recorder.environment.find_relay(play.relay)
                     {
@@ -161,7 +163,7 @@ impl ViewingClient {
                 | ViewerEvent::Raid { .. }
                 | ViewerEvent::Warning(_) => continue,
             };
-            log.record(time, record);
+            recorder.record_viewer(log, time, record);
         }
     }
 }

@@ -321,6 +321,7 @@ impl Client {
     fn drain_outputs(&mut self) {
         while let Some(output) = self.driver.node_mut().poll_output() {
             match output {
+                Output::Viewer(..) => {}
                 Output::Trace(text) => tracing::trace!(
                     "{:.4} {:?} {text}",
                     gust_check::to_seconds(self.shared.network.clock.read_time()),

@@ -10,11 +10,12 @@ use gust_wire::{Command, Input, Node, Now};
 use rand::prelude::*;
 
 use super::World;
+use super::diagnosis::{Hop, Probe, RelaySample};
 use super::disk::Disk;
 use super::event::{EventKind, HostControl, Scheduler};
 use super::shard::Results;
 use super::topology::HostId;
-use super::trace::describe_message;
+use super::trace::{describe_command, describe_input, list_connections};
 use super::transport::Transport;
 use crate::actors::{
     ClientActor, Output, RelayActor, convert_to_instant, convert_to_time, derive_key,
@@ -40,6 +41,7 @@ pub(super) struct Host {
     deferred_events: Vec<(HostId, EventKind)>,
     disk: Option<Box<Disk>>,
     attack: Option<Box<RelayAction>>,
+    probe: Option<Box<Probe>>,
 }
 
 enum Actor {
@@ -130,7 +132,7 @@ impl Host {
         if let Some(Actor::Client(actor)) = &mut self.actor {
             actor.finish(now);
         }
-        self.drain_outputs(time, world.topology.get_host(self.party), results);
+        self.drain_outputs(time, world.topology.get_host(self.party), world, results);
     }
 
     fn new(host: HostId, world: &World) -> Self {
@@ -155,6 +157,9 @@ impl Host {
             deferred_events: Vec::new(),
             disk: None,
             attack: None,
+            probe: world
+                .is_diagnosed
+                .then(|| Box::new(Probe::new(party, host))),
         }
     }
 
@@ -215,6 +220,15 @@ impl Host {
         if !context.world.trace_filters.is_empty() {
             self.trace_input(context, &input);
         }
+        if let Some(probe) = &mut self.probe {
+            let peer = self.transport.get_peer(input.connection());
+            probe.observe_input(
+                context.scheduler.now,
+                peer,
+                &input,
+                self.transport.take_received_hop(),
+            );
+        }
         if let Some(actor) = &mut self.actor {
             actor.get_node().handle_input(now, input);
         }
@@ -271,6 +285,9 @@ impl Host {
         if self.is_traced {
             actor.enable_tracing();
         }
+        if matches!(self.probe.as_deref(), Some(Probe::Viewer(_))) {
+            actor.enable_diagnosis();
+        }
         self.actor = Some(Actor::Client(actor));
     }
 
@@ -319,6 +336,12 @@ impl Host {
         if let (Some(Actor::Relay(actor)), Some(disk)) = (&mut self.actor, &mut self.disk) {
             disk.accept_requests(context.scheduler, (**actor).borrow_mut());
         }
+        self.drain_outputs(
+            context.scheduler.now,
+            context.scheduler.host,
+            context.world,
+            context.results,
+        );
         while let Some(command) = self
             .actor
             .as_mut()
@@ -327,12 +350,18 @@ impl Host {
             if self.is_traced {
                 self.trace_command(context, &command);
             }
-            self.transport
-                .execute_command(context.scheduler, &context.world.environment, command);
+            let hop = self.probe_command(context, &command);
+            self.transport.execute_command(
+                context.scheduler,
+                &context.world.environment,
+                command,
+                hop,
+            );
         }
         self.drain_outputs(
             context.scheduler.now,
             context.scheduler.host,
+            context.world,
             context.results,
         );
         if matches!(&self.actor, Some(Actor::Client(actor)) if actor.is_finished()) {
@@ -353,19 +382,33 @@ impl Host {
         }
     }
 
-    fn drain_outputs(&mut self, time: Time, host: HostId, results: &mut Results) {
+    /// Shows `command` to the probe, and returns the hop that the command starts.
+    fn probe_command(&mut self, context: &Context, command: &Command) -> Option<Box<Hop>> {
+        let probe = self.probe.as_mut()?;
+        let Scheduler { now, host, .. } = *context.scheduler;
+        let peer = self.transport.get_peer(*list_connections(command).first()?);
+        let previous = probe.observe_command(now, peer, command)?;
+        let is_malicious = context.world.attacks.contains_key(&host);
+        Some(Box::new(Hop::new(previous, host, is_malicious, now)))
+    }
+
+    fn drain_outputs(&mut self, time: Time, host: HostId, world: &World, results: &mut Results) {
         while let Some(output) = self.actor.as_mut().and_then(Actor::poll_output) {
+            if let Some(probe) = &mut self.probe {
+                probe.observe_output(time, world, &output, &mut results.diagnosis);
+            }
             match output {
                 Output::Record(time, record) => results.history.record(time, record),
                 Output::Session(log) => results.history.sessions.push(*log),
                 Output::Observation(observation) => {
                     results.observations.push((time, host, observation))
                 }
-                Output::Trace(text) => results.trace_lines.push((
+                Output::Trace(text) if self.is_traced => results.trace_lines.push((
                     time,
                     host,
                     self.format_line(time, format_args!("{text}")),
                 )),
+                Output::Trace(_) | Output::Viewer(..) => {}
             }
         }
     }
@@ -373,7 +416,9 @@ impl Host {
     fn record_usage(
         &mut self,
         Context {
-            scheduler, results, ..
+            scheduler,
+            results,
+            world,
         }: &mut Context,
     ) {
         let usage = self.transport.take_usage();
@@ -391,6 +436,17 @@ impl Host {
                     relay,
                     cpu_time: usage.cpu_time,
                 });
+                if self.probe.is_some() && self.actor.is_some() {
+                    results.diagnosis.summary.relay_samples.push(RelaySample {
+                        time: scheduler.now,
+                        relay,
+                        is_malicious: world.attacks.contains_key(&relay),
+                        sent_bytes,
+                        received_bytes: usage.received_bytes,
+                        cpu_time: usage.cpu_time,
+                        connection_count: self.transport.count_connections(),
+                    });
+                }
             }
             Party::Streamer(channel) => {
                 record(Record::StreamerTraffic {
@@ -409,44 +465,21 @@ impl Host {
             trace_filters,
             ..
         } = context.world;
-        let description = match input {
-            Input::Message { message, .. }
-                if self.is_traced
-                    || trace_filters
-                        .iter()
-                        .any(|filter| filter.matches_message(environment, message)) =>
-            {
-                describe_message(environment, message)
-            }
-            _ if self.is_traced => format!("{:.72}", format!("{input:?}")),
-            _ => return,
-        };
+        let is_selected = matches!(input, Input::Message { message, .. }
+            if trace_filters.iter().any(|filter| filter.matches_message(environment, message)));
+        if !self.is_traced && !is_selected {
+            return;
+        }
+        let description = describe_input(environment, input);
         let peer = self.describe_peer(context.world, input.connection());
         self.trace(context, format_args!("<- {peer} {description}"));
     }
 
     fn trace_command(&self, context: &mut Context, command: &Command) {
-        let describe = |message| describe_message(&context.world.environment, message);
-        let (connections, description) = match command {
-            Command::Connect {
-                connection,
-                contact,
-            } => (&[*connection][..], format!("Connect {}", contact.address)),
-            Command::Send {
-                connection,
-                message,
-                ..
-            } => (&[*connection][..], describe(message)),
-            Command::Broadcast {
-                connections,
-                message,
-                ..
-            } => (&connections[..], describe(message)),
-            Command::Close { connection } => (&[*connection][..], "Close".into()),
-        };
-        let peers = match connections {
+        let description = describe_command(&context.world.environment, command);
+        let peers = match list_connections(command) {
             [connection] => self.describe_peer(context.world, *connection),
-            _ => format!("{} peers", connections.len()),
+            connections => format!("{} peers", connections.len()),
         };
         self.trace(context, format_args!("-> {peers} {description}"));
     }

@@ -3,6 +3,7 @@
 //! Time advances in windows no longer than the shortest network delay. Shards run a window in
 //! parallel; between windows the director acts. `docs/simulator.md` describes the model.
 
+mod diagnosis;
 mod disk;
 mod event;
 mod host;
@@ -13,21 +14,25 @@ mod transport;
 
 use std::io::{BufWriter, Write};
 use std::num::NonZeroUsize;
+use std::path::PathBuf;
 use std::sync::Arc;
 
-use gust_check::{FaultKind, History, Record, SECOND, Time};
+use anyhow::Context;
+use gust_check::{FaultKind, History, Record, RelayIndex, SECOND, Time};
 use gust_log::ControlRecord;
 use gust_swarm::control::RecordSet;
 use indicatif::{ProgressBar, ProgressStyle};
 use rand::prelude::*;
 use rayon::prelude::*;
+use rustc_hash::FxHashMap;
 
+use self::diagnosis::DiagnosisWriter;
 use self::event::{Event, EventKey, EventKind, HostControl};
 use self::shard::{Inbox, Shard};
 use self::topology::{HostId, Topology, format_address};
 pub use self::trace::TraceFilter;
 use crate::actors::{Environment, STREAMER_LEAD_TIME};
-use crate::director::{Action, Director};
+use crate::director::{Action, Director, EventIndex, RelayAction};
 use crate::scenario::convert_seconds;
 use crate::workload::{Party, Plan, derive_rng};
 
@@ -41,7 +46,7 @@ const SHARDS_PER_THREAD: usize = 4;
 const NOTE: &str = "Simulated in virtual time. Nodes share rosters and payload bytes, and each signature and payload \
     hash is computed once and cached for all of them. Messages are measured but not encoded.";
 
-/// How to run a simulation. Neither option changes its result.
+/// How to run a simulation. No option changes its result.
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct SimulatorOptions {
     /// Threads of the simulator [default: by the size of the scenario].
@@ -51,6 +56,10 @@ pub struct SimulatorOptions {
     /// event:INDEX, auditor:INDEX or channel:RANK to stdout.
     #[arg(long, value_name = "KIND:NUMBER", value_delimiter = ',')]
     pub trace: Vec<TraceFilter>,
+    /// Write where late parts lost their time, the load of relays, and the messages of viewers
+    /// with a slow join or an outage.
+    #[arg(long, value_name = "DIRECTORY")]
+    pub diagnose: Option<PathBuf>,
 }
 
 /// Simulates `plan` and returns its history.
@@ -68,7 +77,13 @@ pub fn run(plan: &Arc<Plan>, options: &SimulatorOptions) -> anyhow::Result<Histo
     let pool = rayon::ThreadPoolBuilder::new()
         .num_threads(thread_count)
         .build()?;
-    pool.install(|| Simulation::new(plan, options, shard_count).run_to_end())
+    let diagnosis_writer = (options.diagnose.as_ref())
+        .map(|directory| {
+            DiagnosisWriter::create(directory)
+                .with_context(|| format!("cannot write the diagnosis to {directory:?}"))
+        })
+        .transpose()?;
+    pool.install(|| Simulation::new(plan, options, shard_count).run_to_end(diagnosis_writer))
 }
 
 /// What every shard reads during a window.
@@ -79,6 +94,9 @@ struct World {
     /// The roster on the disks of the relays that run from the start.
     initial_records: RecordSet,
     trace_filters: Vec<TraceFilter>,
+    is_diagnosed: bool,
+    /// The `malicious` event that each malicious relay follows.
+    attacks: FxHashMap<RelayIndex, EventIndex>,
 }
 
 struct Simulation {
@@ -108,6 +126,8 @@ impl Simulation {
                 topology,
                 initial_records,
                 trace_filters: options.trace.clone(),
+                is_diagnosed: options.diagnose.is_some(),
+                attacks: FxHashMap::default(),
             },
             director: Director::new(plan.clone()),
             shards: (0..shard_count).map(|_| Shard::new(shard_count)).collect(),
@@ -147,7 +167,10 @@ impl Simulation {
         }
     }
 
-    fn run_to_end(mut self) -> anyhow::Result<History> {
+    fn run_to_end(
+        mut self,
+        mut diagnosis_writer: Option<DiagnosisWriter>,
+    ) -> anyhow::Result<History> {
         let start = std::time::Instant::now();
         let window_length = self.world.window_length;
         let windows =
@@ -173,22 +196,36 @@ impl Simulation {
                     .map(|shard| shard.results.event_count)
                     .sum();
                 tracing::info!(virtual_s = now / SECOND, elapsed = ?start.elapsed(), event_count);
+                self.write_diagnosis(diagnosis_writer.as_mut())?;
             }
         }
         trace_output.flush()?;
         progress.finish_and_clear();
-        Ok(self.finish())
+        let (world, end_time) = (&self.world, self.end_time);
+        self.shards
+            .par_iter_mut()
+            .for_each(|shard| shard.finish(world, end_time));
+        self.write_diagnosis(diagnosis_writer.as_mut())?;
+        Ok(self.into_history())
     }
 
-    fn finish(self) -> History {
+    fn write_diagnosis(&mut self, writer: Option<&mut DiagnosisWriter>) -> std::io::Result<()> {
+        let Some(writer) = writer else {
+            return Ok(());
+        };
+        for (_, _, finding) in self.collect_results(|results| &mut results.diagnosis.findings) {
+            writer.write_finding(finding)?;
+        }
+        let summaries = (self.shards.iter_mut())
+            .map(|shard| std::mem::take(&mut shard.results.diagnosis.summary));
+        writer.flush(&self.world.environment.plan, summaries)
+    }
+
+    fn into_history(self) -> History {
         let mut history = self.director.finish(self.end_time);
         history.record(0, Record::Note { text: NOTE.into() });
-        let shards = self
-            .shards
-            .into_par_iter()
-            .map(|shard| shard.finish(&self.world, self.end_time));
-        for results in shards.collect::<Vec<_>>() {
-            history.merge(results.history);
+        for shard in self.shards {
+            history.merge(shard.results.history);
         }
         history
     }
@@ -222,6 +259,12 @@ impl Simulation {
                     self.world.topology.set_fault(event, None);
                 }
                 Action::Relay { relay, action } => {
+                    match &action {
+                        RelayAction::StartAttack { event, .. } => {
+                            self.world.attacks.insert(relay, *event)
+                        }
+                        RelayAction::StopAttack => self.world.attacks.remove(&relay),
+                    };
                     self.control_host(relay, now, HostControl::Relay(action))
                 }
                 Action::Client { party, action } => {

@@ -11,6 +11,7 @@ use gust_check::{History, Time};
 use rustc_hash::FxHashMap;
 
 use super::World;
+use super::diagnosis::Diagnosis;
 use super::event::{Event, EventKey, EventKind, Scheduler};
 use super::host::Host;
 use super::topology::HostId;
@@ -25,6 +26,7 @@ pub(super) struct Results {
     pub history: History,
     pub observations: Vec<(Time, HostId, Observation)>,
     pub trace_lines: Vec<(Time, HostId, String)>,
+    pub diagnosis: Diagnosis,
     pub event_count: u64,
 }
 
@@ -100,12 +102,11 @@ impl Shard {
         }
     }
 
-    /// Ends every actor, and returns what the shard has recorded.
-    pub fn finish(mut self, world: &World, now: Time) -> Results {
-        for mut host in self.hosts.into_iter().flatten() {
+    /// Ends every actor.
+    pub fn finish(&mut self, world: &World, now: Time) {
+        for mut host in self.hosts.drain(..).flatten() {
             host.finish(now, world, &mut self.results);
         }
-        self.results
     }
 
     fn run_host(&mut self, world: &World, host: HostId, events: &mut Vec<Event>, window_end: Time) {

@@ -4,7 +4,10 @@ use std::str::FromStr;
 
 use gust_check::{ChannelRank, SessionIndex};
 use gust_log::{Advertisement, ChannelId};
-use gust_wire::{ControlMessage, LiveMessage, Message, SessionMessage, encode_frame};
+use gust_wire::{
+    Command, ConnectionId, ControlMessage, Input, LiveMessage, Message, SessionMessage,
+    encode_frame,
+};
 
 use crate::actors::Environment;
 use crate::inspect::get_header;
@@ -76,8 +79,40 @@ impl TraceFilter {
     }
 }
 
+pub(super) fn describe_input(environment: &Environment, input: &Input) -> String {
+    match input {
+        Input::Message { message, .. } => describe_message(environment, message),
+        Input::Connected { .. } => "Connected".into(),
+        Input::Accepted { .. } => "Accepted".into(),
+        Input::Overflowed { .. } => "Overflowed".into(),
+        Input::Closed { reason, .. } => format!("Closed {reason:?}"),
+    }
+}
+
+pub(super) fn describe_command(environment: &Environment, command: &Command) -> String {
+    match command {
+        Command::Connect {
+            connection,
+            contact,
+        } => format!("Connect {} as #{}", contact.address, connection.0),
+        Command::Send { message, .. } | Command::Broadcast { message, .. } => {
+            describe_message(environment, message)
+        }
+        Command::Close { .. } => "Close".into(),
+    }
+}
+
+pub(super) fn list_connections(command: &Command) -> &[ConnectionId] {
+    match command {
+        Command::Connect { connection, .. }
+        | Command::Send { connection, .. }
+        | Command::Close { connection } => std::slice::from_ref(connection),
+        Command::Broadcast { connections, .. } => connections,
+    }
+}
+
 /// Describes a message in one short line, with ranks and indices in place of keys.
-pub(super) fn describe_message(environment: &Environment, message: &Message) -> String {
+fn describe_message(environment: &Environment, message: &Message) -> String {
     let list_relays = |relays: &[Advertisement]| -> Vec<_> {
         relays
             .iter()

@@ -83,13 +83,46 @@ fn seed_reproduces_a_run_with_any_thread_count() {
         let [single, several] = [1, 3].map(|count: usize| {
             let options = SimulatorOptions {
                 threads: count.try_into().ok(),
-                trace: Vec::new(),
+                ..SimulatorOptions::default()
             };
             serde_json::to_string(&simulate_scenario(&generate_scenario(seed), &options).unwrap())
                 .unwrap()
         });
         assert!(single == several, "the reports of seed {seed} differ");
     }
+}
+
+#[test]
+fn diagnosis_names_the_delaying_relays_and_leaves_the_result_unchanged() {
+    let text = format!(
+        "{BASE_SCENARIO}
+        [[events]]
+        at_s = 0
+        id = 'colluders'
+        kind = 'malicious'
+        target = {{ count = 3 }}
+        behaviours = ['delay']
+        delay_s = 2
+        [[events]]
+        at_s = 8
+        kind = 'eclipse'
+        by = 'colluders'
+        target = {{ role = 'viewer', count = 10 }}
+        for_s = 12"
+    );
+    let directory = tempfile::tempdir().unwrap();
+    let options = SimulatorOptions {
+        diagnose: Some(directory.path().into()),
+        ..SimulatorOptions::default()
+    };
+    let [diagnosed, plain] = [simulate_scenario(&text, &options).unwrap(), simulate(&text)]
+        .map(|report| serde_json::to_string(&report).unwrap());
+    assert!(diagnosed == plain, "the diagnosis changed the report");
+    let read_file = |name| std::fs::read_to_string(directory.path().join(name)).unwrap();
+    assert!(read_file("incidents.tsv").contains("\toutage\t"));
+    assert!(read_file("sessions.log").contains("Subscribe"));
+    assert!(read_file("late-parts.log").contains(" ms m-hold: Streamer("));
+    assert!(read_file("summary.txt").contains("\n1 malicious hops"));
 }
 
 #[test]

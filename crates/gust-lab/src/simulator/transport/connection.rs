@@ -44,6 +44,8 @@ pub(super) struct Connection {
     /// Received packets that wait for this host's downlink.
     pub waiting_packet_count: u32,
     pub queue: Option<Box<SendQueue<Frame>>>,
+    /// How long frames with a hop have waited for the uplink while this connection was ready.
+    pub uplink_wait: Time,
     /// When the first failed transmission was attempted, or `Time::MAX`.
     blocked_since: Time,
     unacknowledged_bytes: u32,
@@ -71,6 +73,7 @@ impl Connection {
             is_peer_throttled: false,
             waiting_packet_count: 0,
             queue: None,
+            uplink_wait: 0,
             blocked_since: Time::MAX,
             unacknowledged_bytes: 0,
             window: INITIAL_WINDOW,

@@ -8,6 +8,7 @@ use rand::prelude::*;
 use super::connection::{Connection, PACKET_LENGTH, Readiness};
 use super::{Frame, Packet, Transport, TransportEvent};
 use crate::actors::convert_to_instant;
+use crate::simulator::diagnosis::Hop;
 use crate::simulator::event::{EventKind, Scheduler};
 use crate::simulator::topology::{Path, Reachability};
 
@@ -46,10 +47,11 @@ fn count_frames(queue: &SendQueue<Frame>, is_relay: bool, class: usize) -> usize
 }
 
 impl Frame {
-    pub(super) fn new(message: Message) -> Self {
+    pub(super) fn new(message: Message, hop: Option<Box<Hop>>) -> Self {
         Self {
             length: add_tls_overhead(measure_frame(&message)),
             message,
+            hop,
         }
     }
 }
@@ -59,7 +61,7 @@ impl Transport {
         &mut self,
         scheduler: &mut Scheduler,
         id: ConnectionId,
-        frame: Frame,
+        mut frame: Frame,
         priority: Priority,
     ) {
         let now = scheduler.now;
@@ -68,6 +70,9 @@ impl Transport {
         let Some(connection) = self.connections.get_mut(&id) else {
             return;
         };
+        if let Some(hop) = &mut frame.hop {
+            hop.uplink_wait = -connection.uplink_wait;
+        }
         if frame.length > add_tls_overhead(MAX_FRAME_LENGTH) {
             return scheduler
                 .schedule_transport(now, TransportEvent::Failed(id, CloseReason::Disconnected));
@@ -201,7 +206,7 @@ impl Transport {
         scheduler: &mut Scheduler,
         id: ConnectionId,
         path: &Path,
-        frame: Frame,
+        mut frame: Frame,
     ) {
         self.cpu.charge_write(scheduler.now, &frame);
         let start = self.get_uplink_idle_time();
@@ -214,10 +219,18 @@ impl Transport {
         let packet_count = frame.length.div_ceil(PACKET_LENGTH) as i32;
         let is_lost =
             path.loss > 0.0 && self.rng.random::<f32>() >= (1.0 - path.loss).powi(packet_count);
-        let arrival_time = connection.pace_bytes(start, frame.length, path)
+        let ready_time = connection.ready_time.max(connection.throttled_until);
+        let sent_time = connection.pace_bytes(start, frame.length, path);
+        let arrival_time = sent_time
             + path.delay
             + self.rng.random_range(0..=scheduler.topology.jitter)
             + if is_lost { 2 * path.delay } else { 0 };
+        if let Some(hop) = &mut frame.hop {
+            connection.uplink_wait += (start - ready_time.max(hop.queued_time)).max(0);
+            hop.uplink_wait =
+                (hop.uplink_wait + connection.uplink_wait).min(start - hop.queued_time);
+            (hop.sent_time, hop.arrival_time) = (sent_time, arrival_time);
+        }
         connection.send_packet(scheduler, id, arrival_time, Packet::Data(frame));
     }
 }

@@ -16,6 +16,7 @@ use self::connection::{Connection, Remote};
 use self::cpu::Cpu;
 use self::egress::PRIORITIES;
 use self::ingress::Downlink;
+use super::diagnosis::Hop;
 use super::event::{EventKind, Scheduler};
 use super::topology::{HostId, Link, Reachability};
 use crate::actors::Environment;
@@ -62,6 +63,8 @@ pub(super) enum Packet {
 pub(super) struct Frame {
     message: Message,
     length: u32,
+    /// Follows a part if the run is diagnosed.
+    hop: Option<Box<Hop>>,
 }
 
 /// Counters since they were last taken.
@@ -93,6 +96,7 @@ pub(super) struct Transport {
     cpu: Cpu,
     rng: SeededRng,
     usage: Usage,
+    received_hop: Option<Box<Hop>>,
 }
 
 impl Scheduler<'_> {
@@ -115,11 +119,21 @@ impl Transport {
             cpu: Cpu::new(link.bytes_per_micro),
             rng,
             usage: Usage::default(),
+            received_hop: None,
         }
     }
 
     pub fn get_peer(&self, connection: ConnectionId) -> Option<HostId> {
         Some(self.connections.get(&connection)?.remote.host)
+    }
+
+    pub fn count_connections(&self) -> usize {
+        self.connections.len()
+    }
+
+    /// Returns the hop of the message that [`Self::handle_event`] last returned.
+    pub fn take_received_hop(&mut self) -> Option<Box<Hop>> {
+        self.received_hop.take()
     }
 
     pub fn take_usage(&mut self) -> Usage {
@@ -134,6 +148,7 @@ impl Transport {
         scheduler: &mut Scheduler,
         environment: &Environment,
         command: Command,
+        hop: Option<Box<Hop>>,
     ) {
         match command {
             Command::Connect {
@@ -145,14 +160,14 @@ impl Transport {
                 message,
                 priority,
             } => {
-                self.send_frame(scheduler, connection, Frame::new(message), priority);
+                self.send_frame(scheduler, connection, Frame::new(message, hop), priority);
             }
             Command::Broadcast {
                 connections,
                 message,
                 priority,
             } => {
-                let frame = Frame::new(message);
+                let frame = Frame::new(message, hop);
                 for &connection in connections.iter() {
                     self.send_frame(scheduler, connection, frame.clone(), priority);
                 }
@@ -335,6 +350,10 @@ impl Transport {
             Packet::Data(frame) => {
                 self.usage.received_bytes += u64::from(frame.length);
                 self.cpu.charge_read(scheduler.now, &frame);
+                if let Some(mut hop) = frame.hop {
+                    hop.delivery_time = scheduler.now;
+                    self.received_hop = Some(hop);
+                }
                 Some(Input::Message {
                     connection: id,
                     message: frame.message,
