@@ -261,3 +261,71 @@ impl Supervisor {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use rustix::process::{WaitOptions, waitpid};
+
+    use super::*;
+    use crate::process::hosts::Layout;
+
+    /// Supervises `cat`, which echoes what it is sent, in place of a relay.
+    fn create_supervisor(directory: &Path) -> (Supervisor, Pid) {
+        let mut child = Command::new("cat")
+            .stdin(Stdio::piped())
+            .stdout(Stdio::piped())
+            .kill_on_drop(true)
+            .spawn()
+            .unwrap();
+        let pid = Pid::from_raw(child.id().unwrap() as i32).unwrap();
+        let supervisor = Supervisor {
+            index: 0,
+            directory: directory.into(),
+            assignment: Assignment {
+                scenario: String::new(),
+                layout: Layout {
+                    relay_addresses: Vec::new(),
+                    load_sites: Vec::new(),
+                    emulates_links: false,
+                    clock_uncertainty: 0,
+                },
+                start_unix_time: 0,
+                past_actions: Vec::new(),
+            },
+            process: Some(RelayProcess {
+                sender: Sender::spawn(child.stdin.take().unwrap()),
+                receiver: Receiver::new(child.stdout.take().unwrap()),
+                child,
+            }),
+            is_due: true,
+            crashes: [0].into(),
+            pauses: BTreeSet::new(),
+            power_loss: None,
+        };
+        (supervisor, pid)
+    }
+
+    #[tokio::test]
+    async fn process_without_power_neither_answers_nor_closes_its_streams() {
+        let directory = tempfile::tempdir().unwrap();
+        let data_directory = directory.path().join(disk::DATA_DIRECTORY_NAME);
+        fs::create_dir(&data_directory).unwrap();
+        let (mut supervisor, pid) = create_supervisor(directory.path());
+        for mode in [CrashMode::Destroy, CrashMode::Kill, CrashMode::PowerLoss] {
+            supervisor.crash_process(mode).await.unwrap();
+            supervisor.restore_power().await.unwrap();
+        }
+        let (_, status) = waitpid(Some(pid), WaitOptions::UNTRACED).unwrap().unwrap();
+        assert!(status.stopped());
+        let sender = &supervisor.process.as_ref().unwrap().sender;
+        sender.send_message(CoordinatorMessage::Refusal("echo".into()));
+        let answer = tokio::time::timeout(Duration::from_millis(200), supervisor.receive_message());
+        assert!(answer.await.is_err());
+
+        supervisor.crashes.clear();
+        supervisor.restore_power().await.unwrap();
+        assert!(supervisor.process.is_none() && !data_directory.exists());
+    }
+}
