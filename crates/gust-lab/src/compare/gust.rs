@@ -2,10 +2,11 @@
 
 use std::path::Path;
 use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use gust_log::{ChannelId, fixtures};
+use gust_log::{ChannelId, SecretKey, fixtures};
 use gust_net::DriverOptions;
 use gust_net::client::{Publication, Watcher};
 use gust_net::files::{RelayKeyFile, TomlFile, generate_secret_key};
@@ -14,9 +15,10 @@ use gust_publisher::{Chunk, Credentials, PublisherConfig, PublisherEvent};
 use gust_viewer::{StartAt, ViewerConfig, ViewerEvent};
 use gust_wire::{Admission, Contact, Network, SubscriptionMode};
 
-use super::Load;
 use super::harness::{Harness, Progress, Sample, find_free_address};
+use super::report::Figures;
 use super::subscriber::Subscriber;
+use super::{Load, overload};
 
 /// So high that admission control never refuses a viewer.
 const WEIGHT_MBIT: u32 = 10_000_000;
@@ -36,6 +38,8 @@ const SATURATING_LOAD: Load = Load {
 pub(super) struct Relays<'a> {
     harness: &'a Harness,
     network: Network,
+    /// While set, publishers send a hundredth of their rate.
+    is_rate_reduced: Arc<AtomicBool>,
 }
 
 impl<'a> Relays<'a> {
@@ -71,7 +75,11 @@ impl<'a> Relays<'a> {
                     .env("GUST_LOG", "warn"),
             )?;
         }
-        Ok(Self { harness, network })
+        Ok(Self {
+            harness,
+            network,
+            is_rate_reduced: Arc::default(),
+        })
     }
 
     /// Measures verifying viewers, spread over `channel_count` channels by Zipf's law.
@@ -116,8 +124,26 @@ impl<'a> Relays<'a> {
             viewer_count: SATURATING_LOAD.viewer_count * core_count,
             ..SATURATING_LOAD
         };
+        // A saturated relay refuses newcomers, so the full rate starts after the last join.
+        self.is_rate_reduced.store(true, Relaxed);
         self.measure_subscribers(load, SubscriptionMode::Push, false)
             .await
+    }
+
+    pub async fn measure_overload(
+        &self,
+        load: Load,
+        slowdown: u32,
+    ) -> anyhow::Result<(Load, Figures)> {
+        let load = Load {
+            viewer_count: 5 * load.viewer_count / 2,
+            ..load
+        };
+        self.start_publishers(load, 1).await?;
+        let identity = derive_identity(0);
+        let figures =
+            overload::measure_raid(self.harness, &self.network, &identity, load, slowdown);
+        Ok((load, figures.await?))
     }
 
     async fn measure_subscribers(
@@ -129,11 +155,15 @@ impl<'a> Relays<'a> {
         let channel = self.start_publishers(load, 1).await?[0];
         let start_subscriber = |_, progress: Arc<Progress>| {
             let contact = self.network.bootstrap[0].clone();
+            let is_rate_reduced = Arc::clone(&self.is_rate_reduced);
             async move {
                 loop {
                     let mut driver =
                         Subscriber::join_channel(contact.clone(), channel, mode, progress.clone())
                             .await?;
+                    if progress.join_count() >= load.viewer_count as u64 {
+                        is_rate_reduced.store(false, Relaxed);
+                    }
                     if !is_rejoining {
                         return Subscriber::step_until(&mut driver, |_| false).await;
                     }
@@ -150,14 +180,18 @@ impl<'a> Relays<'a> {
         channel_count: u32,
     ) -> anyhow::Result<Vec<ChannelId>> {
         let mut channels = Vec::new();
-        for _ in 0..channel_count {
+        for index in 0..channel_count {
             let config = PublisherConfig::new(
                 self.network.clone(),
-                Credentials::Identity(generate_secret_key()?),
+                Credentials::Identity(derive_identity(index)),
             );
             let live_channel = Arc::new(OnceLock::new());
-            self.harness
-                .spawn_task(run_publisher(config, load, Arc::clone(&live_channel)));
+            self.harness.spawn_task(run_publisher(
+                config,
+                load,
+                Arc::clone(&self.is_rate_reduced),
+                Arc::clone(&live_channel),
+            ));
             channels.push(live_channel);
             tokio::time::sleep(load.part_interval() / channel_count).await;
         }
@@ -173,9 +207,14 @@ impl<'a> Relays<'a> {
     }
 }
 
+fn derive_identity(channel_index: u32) -> SecretKey {
+    fixtures::derive_key("identity", channel_index.into())
+}
+
 async fn run_publisher(
     config: PublisherConfig,
     load: Load,
+    is_rate_reduced: Arc<AtomicBool>,
     live_channel: Arc<OnceLock<ChannelId>>,
 ) -> anyhow::Result<()> {
     let mut publication = Publication::open(config, None, DriverOptions::default())?;
@@ -188,7 +227,8 @@ async fn run_publisher(
         tokio::select! {
             // One chunk starts the broadcast. More would queue, and arrive as a burst.
             _ = interval.tick() => if chunk_index == 0 || live_channel.get().is_some() {
-                let mut chunk = Chunk::from_bytes(data.clone(), publication.now().instant);
+                let length = data.len() / if is_rate_reduced.load(Relaxed) { 100 } else { 1 };
+                let mut chunk = Chunk::from_bytes(data.slice(..length), publication.now().instant);
                 chunk.is_keyframe = chunk_index % (KEYFRAME_INTERVAL_MS / load.part_ms) == 0;
                 publication.push_chunk(chunk)?;
                 chunk_index += 1;

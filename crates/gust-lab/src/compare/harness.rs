@@ -5,10 +5,12 @@ use std::net::{SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
+use rustix::process::{Pid, Signal, kill_process};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tempfile::TempDir;
 use tokio::runtime::{self, Runtime};
@@ -50,6 +52,10 @@ impl Progress {
         self.delivered_bytes.fetch_add(length as u64, Relaxed);
     }
 
+    pub fn join_count(&self) -> u64 {
+        self.join_count.load(Relaxed)
+    }
+
     pub fn record_join(&self) {
         self.join_count.fetch_add(1, Relaxed);
     }
@@ -60,23 +66,29 @@ pub(super) struct Harness {
     servers: RefCell<Vec<Child>>,
     tasks: RefCell<JoinSet<anyhow::Result<()>>>,
     directory: TempDir,
-    server_cores: CpuSet,
+    /// Servers take these sets in turn.
+    server_cores: Vec<CpuSet>,
     client_cores: CpuSet,
     window: Duration,
 }
 
 impl Harness {
-    /// Reserves the last `core_count` cores for servers.
-    pub fn new(options: &CompareOptions, core_count: usize) -> anyhow::Result<Self> {
+    /// Reserves the last cores for servers, as `set_count` sets of `core_count`.
+    pub fn new(
+        options: &CompareOptions,
+        set_count: usize,
+        core_count: usize,
+    ) -> anyhow::Result<Self> {
         gust_net::relay::raise_connection_limit();
         let allowed = sched_getaffinity(None)?;
-        let (mut server_cores, mut client_cores) = (CpuSet::new(), allowed);
-        for core in (0..CpuSet::MAX_CPU)
+        let (mut server_cores, mut client_cores) = (vec![CpuSet::new(); set_count], allowed);
+        for (index, core) in (0..CpuSet::MAX_CPU)
             .rev()
             .filter(|&core| allowed.is_set(core))
-            .take(core_count)
+            .take(set_count * core_count)
+            .enumerate()
         {
-            server_cores.set(core);
+            server_cores[index / core_count].set(core);
             client_cores.unset(core);
         }
         Ok(Self {
@@ -109,7 +121,8 @@ impl Harness {
     pub fn spawn_server(&self, command: &mut Command) -> anyhow::Result<()> {
         // A child inherits the affinity of the thread that spawns it.
         let allowed = sched_getaffinity(None)?;
-        sched_setaffinity(None, &self.server_cores)?;
+        let set_index = self.servers.borrow().len() % self.server_cores.len();
+        sched_setaffinity(None, &self.server_cores[set_index])?;
         let child = command.stdin(Stdio::null()).stdout(Stdio::null()).spawn();
         sched_setaffinity(None, &allowed)?;
         self.servers
@@ -151,7 +164,7 @@ impl Harness {
     {
         let initial_resident_bytes = self.read_server_usage()?.resident_bytes;
         let progress = Arc::new(Progress::default());
-        let has_joined = |count: u64| progress.join_count.load(Relaxed) >= count;
+        let has_joined = |count: u64| progress.join_count() >= count;
         for index in 0..load.viewer_count {
             self.wait_until("viewers", || {
                 has_joined((index as u64).saturating_sub(JOIN_CONCURRENCY))
@@ -174,13 +187,35 @@ impl Harness {
             seconds: start.elapsed().as_secs_f64(),
             cpu_seconds: after.cpu_time.saturating_sub(before.cpu_time).as_secs_f64(),
             delivered_bytes: progress.delivered_bytes.load(Relaxed),
-            join_count: progress.join_count.load(Relaxed),
+            join_count: progress.join_count(),
             initial_resident_bytes,
             resident_bytes: after.resident_bytes,
         })
     }
 
-    fn check_failures(&self) -> anyhow::Result<()> {
+    /// Stops and continues the servers in turn, as a busy hypervisor does, until the result drops.
+    pub fn throttle_servers(&self, run_time: Duration, stop_time: Duration) -> Throttle {
+        let processes: Vec<_> = self.servers.borrow().iter().map(Pid::from_child).collect();
+        let is_active = Arc::new(AtomicBool::new(true));
+        let is_still_active = Arc::clone(&is_active);
+        let thread = thread::spawn(move || {
+            while is_still_active.load(Relaxed) {
+                for (signal, duration) in [(Signal::STOP, stop_time), (Signal::CONT, run_time)] {
+                    for &process in &processes {
+                        // `check_failures` reports a server that has exited.
+                        let _ = kill_process(process, signal);
+                    }
+                    thread::sleep(duration);
+                }
+            }
+        });
+        Throttle {
+            is_active,
+            thread: Some(thread),
+        }
+    }
+
+    pub fn check_failures(&self) -> anyhow::Result<()> {
         for server in self.servers.borrow_mut().iter_mut() {
             if let Some(status) = server.try_wait()? {
                 anyhow::bail!("a server ended with {status}");
@@ -214,6 +249,18 @@ impl Drop for Harness {
         for server in self.servers.get_mut() {
             let _ = server.kill().and_then(|()| server.wait());
         }
+    }
+}
+
+pub(super) struct Throttle {
+    is_active: Arc<AtomicBool>,
+    thread: Option<thread::JoinHandle<()>>,
+}
+
+impl Drop for Throttle {
+    fn drop(&mut self) {
+        self.is_active.store(false, Relaxed);
+        let _ = self.thread.take().map(thread::JoinHandle::join);
     }
 }
 

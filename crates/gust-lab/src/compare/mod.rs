@@ -8,6 +8,7 @@ mod harness;
 #[cfg(feature = "moq")]
 mod moq;
 mod nginx;
+mod overload;
 mod report;
 mod subscriber;
 mod tls;
@@ -21,13 +22,15 @@ use clap::{Args, ValueEnum, value_parser};
 use serde::Serialize;
 use tokio::signal::unix::{SignalKind, signal};
 
-use harness::{Harness, Sample};
-use report::Report;
+use harness::Harness;
+use report::{Figures, Report};
 pub use write_loop::serve_write_loop;
 
 /// 2 Mbit/s.
 const STREAM_BYTES_PER_SECOND: usize = 250_000;
 const SEGMENT_MS: u32 = 1000;
+/// More than the five that a viewer dials at first.
+const OVERLOADED_RELAY_COUNT: u64 = 8;
 
 /// The options of `gust-lab compare`.
 #[derive(Args, Clone, Debug)]
@@ -87,6 +90,10 @@ enum Case {
     GustSaturated,
     /// The same on eight cores. Needs sixteen.
     GustSaturatedEightCores,
+    /// A raid on eight relays that each have a twentieth of a core. Needs sixteen.
+    GustOverload,
+    /// The same with a sixtieth of a core and a tenth of the rate, so that handshakes dominate.
+    GustOverloadSmallParts,
 }
 
 /// Runs the comparison, prints its table and writes `compare.json`.
@@ -98,11 +105,12 @@ pub fn run_comparison(options: &CompareOptions) -> anyhow::Result<()> {
     for run in 1..=options.runs {
         for &case in &cases {
             eprintln!("run {run} of {}: {case}", options.runs);
-            let harness = Harness::new(options, case.core_count())?;
-            let sample = harness
+            let harness = Harness::new(options, case.core_set_count(), case.core_count())?;
+            let result = harness
                 .create_runtime()?
                 .block_on(abort_on_signal(measure_case(case, options, &harness)));
-            report.add_sample(case, sample.with_context(|| format!("case {case} failed"))?);
+            let (load, figures) = result.with_context(|| format!("case {case} failed"))?;
+            report.add_run(case, load, &figures);
         }
     }
     std::fs::write(
@@ -135,9 +143,7 @@ fn select_cases(options: &CompareOptions) -> anyhow::Result<Vec<Case>> {
 }
 
 /// Turns SIGINT and SIGTERM into an error, so that the harness stops its servers.
-async fn abort_on_signal(
-    run: impl Future<Output = anyhow::Result<Sample>>,
-) -> anyhow::Result<Sample> {
+async fn abort_on_signal<T>(run: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
     let mut terminate = signal(SignalKind::terminate())?;
     tokio::select! {
         sample = run => sample,
@@ -150,7 +156,7 @@ async fn measure_case(
     case: Case,
     options: &CompareOptions,
     harness: &Harness,
-) -> anyhow::Result<Sample> {
+) -> anyhow::Result<(Load, Figures)> {
     let load = Load {
         viewer_count: options.viewers as usize,
         part_ms: options.part_ms,
@@ -161,7 +167,7 @@ async fn measure_case(
         .clone()
         .unwrap_or(std::env::current_exe()?.with_file_name("gust"));
     let start_relays = |relay_count| gust::Relays::start(harness, &gust, relay_count);
-    match case {
+    let sample = match case {
         Case::Gust => start_relays(1)?.measure_viewers(load, 1).await,
         Case::WriteLoop => write_loop::measure_load(harness, load).await,
         Case::Nginx => nginx::measure_load(harness, &options.nginx, load).await,
@@ -187,10 +193,34 @@ async fn measure_case(
         Case::GustSaturated | Case::GustSaturatedEightCores => {
             start_relays(1)?.measure_saturation(case.core_count()).await
         }
-    }
+        Case::GustOverload => {
+            return start_relays(OVERLOADED_RELAY_COUNT)?
+                .measure_overload(load, 20)
+                .await;
+        }
+        Case::GustOverloadSmallParts => {
+            let load = Load {
+                bytes_per_second: STREAM_BYTES_PER_SECOND / 10,
+                ..load
+            };
+            return start_relays(OVERLOADED_RELAY_COUNT)?
+                .measure_overload(load, 60)
+                .await;
+        }
+    }?;
+    Ok((sample.load, report::compute_figures(case, &sample)))
 }
 
 impl Case {
+    /// Servers that do not share their cores.
+    fn core_set_count(self) -> usize {
+        if matches!(self, Self::GustOverload | Self::GustOverloadSmallParts) {
+            OVERLOADED_RELAY_COUNT as usize
+        } else {
+            1
+        }
+    }
+
     fn core_count(self) -> usize {
         if self == Self::GustSaturatedEightCores {
             8
@@ -200,7 +230,7 @@ impl Case {
     }
 
     fn check_requirements(self, options: &CompareOptions) -> anyhow::Result<()> {
-        let required_cores = 2 * self.core_count();
+        let required_cores = 2 * self.core_set_count() * self.core_count();
         anyhow::ensure!(
             std::thread::available_parallelism()?.get() >= required_cores,
             "it needs {required_cores} cores"

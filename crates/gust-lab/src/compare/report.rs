@@ -6,10 +6,13 @@ use std::fmt;
 use serde_json::{Value, json};
 
 use super::harness::Sample;
-use super::{Case, STREAM_BYTES_PER_SECOND};
+use super::{Case, Load, STREAM_BYTES_PER_SECOND};
 
 /// A named figure of one run.
 type Figure = (&'static str, fn(&Sample) -> f64);
+
+/// The names and values of one run's figures.
+pub(super) type Figures = Vec<(&'static str, f64)>;
 
 const COST: Figure = ("cpu_seconds_per_gb", |sample| {
     sample.cpu_seconds * 1e9 / sample.delivered_bytes as f64
@@ -42,13 +45,17 @@ const THROUGHPUT: Figure = ("gb_per_second", |sample| {
 });
 const BUSY_CORES: Figure = ("busy_cores", |sample| sample.cpu_seconds / sample.seconds);
 
-fn list_figures(case: Case) -> &'static [Figure] {
-    match case {
+pub(super) fn compute_figures(case: Case, sample: &Sample) -> Figures {
+    let figures: &[Figure] = match case {
         Case::GustIdle => &[CONNECTION_MEMORY, IDLE_MEMORY],
         Case::GustJoins => &[JOIN_RATE, JOIN_SIZE],
         Case::GustSaturated | Case::GustSaturatedEightCores => &[THROUGHPUT, BUSY_CORES, MEMORY],
         _ => &[COST, VIEWERS, DELIVERED_SHARE, MEMORY],
-    }
+    };
+    figures
+        .iter()
+        .map(|&(name, compute)| (name, compute(sample)))
+        .collect()
 }
 
 /// Returns the system's name if `case` is part of the like-for-like comparison.
@@ -62,30 +69,44 @@ fn get_system_name(case: Case) -> Option<String> {
 
 pub(super) struct Report {
     nginx_version: Option<String>,
-    samples: BTreeMap<Case, Vec<Sample>>,
+    cases: BTreeMap<Case, CaseResults>,
+}
+
+struct CaseResults {
+    load: Load,
+    /// Each figure's name, and its value in each run.
+    figures: Vec<(&'static str, Vec<f64>)>,
 }
 
 impl Report {
     pub fn new(nginx_version: Option<String>) -> Self {
         Self {
             nginx_version,
-            samples: BTreeMap::new(),
+            cases: BTreeMap::new(),
         }
     }
 
-    pub fn add_sample(&mut self, case: Case, sample: Sample) {
-        self.samples.entry(case).or_default().push(sample);
+    pub fn add_run(&mut self, case: Case, load: Load, figures: &Figures) {
+        let results = self.cases.entry(case).or_insert_with(|| CaseResults {
+            load,
+            figures: figures
+                .iter()
+                .map(|&(name, _)| (name, Vec::new()))
+                .collect(),
+        });
+        for ((_, values), &(_, value)) in results.figures.iter_mut().zip(figures) {
+            values.push(value);
+        }
     }
 
     /// Each figure is a list with one value per run.
     pub fn to_json(&self) -> Value {
         let (mut results, mut variants) = (Vec::new(), Vec::new());
-        for (&case, samples) in &self.samples {
-            let load = samples[0].load;
+        for (&case, CaseResults { load, figures }) in &self.cases {
             let mut entry = json!({ "case": case, "tls": true, "part_ms": load.part_ms });
             entry["viewer_count"] = load.viewer_count.into();
-            for &(name, compute) in list_figures(case) {
-                entry[name] = samples.iter().map(compute).collect();
+            for (name, values) in figures {
+                entry[name] = values.as_slice().into();
             }
             if let Some(system) = get_system_name(case) {
                 entry["system"] = system.into();
@@ -105,10 +126,10 @@ impl fmt::Display for Report {
             "{:<28}{:<28}{:>8}  range",
             "case", "figure", "median"
         )?;
-        for (&case, samples) in &self.samples {
+        for (&case, CaseResults { figures, .. }) in &self.cases {
             let mut label = case.to_string();
-            for &(name, compute) in list_figures(case) {
-                let mut values: Vec<_> = samples.iter().map(compute).collect();
+            for (name, values) in figures {
+                let mut values = values.clone();
                 values.sort_by(f64::total_cmp);
                 let [low, median, high] =
                     [0, values.len() / 2, values.len() - 1].map(|index| values[index]);

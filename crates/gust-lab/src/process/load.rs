@@ -251,11 +251,15 @@ impl Client {
         if tracing::enabled!(tracing::Level::TRACE) {
             actor.enable_tracing();
         }
+        let mut driver = Driver::new(actor, options);
+        if matches!(party, Party::Streamer(_) | Party::EventClient(_)) {
+            driver = driver.with_priority();
+        }
         Self {
             shared,
             party,
             clock,
-            driver: Driver::new(actor, options),
+            driver,
             byte_count,
             resume_time: Time::MIN,
         }

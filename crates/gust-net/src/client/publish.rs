@@ -73,7 +73,7 @@ impl Publication {
         let seed = generate_seed().map_err(OpenError::Random)?;
         let publisher = Publisher::new(options.clock.now(), config, stored, seed);
         Ok(Self {
-            driver: Driver::new(publisher, options),
+            driver: Driver::new(publisher, options).with_priority(),
             disk,
         })
     }

@@ -41,7 +41,8 @@ pub async fn submit_record(
     let mut driver = Driver::new(
         Submitter::new(start, network, record, generate_short_seed()?),
         options,
-    );
+    )
+    .with_priority();
     let mut progress = SubmitProgress::default();
     loop {
         if let Some(result) = driver.node().result() {
@@ -72,7 +73,8 @@ pub async fn send_raid_notice(
     let mut driver = Driver::new(
         RaidSender::new(start, network, notice, generate_short_seed()?),
         options,
-    );
+    )
+    .with_priority();
     while !driver.node().is_finished() && driver.now().instant - start.instant < CONNECT_TIMEOUT {
         driver.step().await;
     }
@@ -89,7 +91,8 @@ pub async fn query_network_time(network: &Network, channel: ChannelId) -> io::Re
     let mut driver = Driver::new(
         ClockQuery::new(start, network, channel, generate_short_seed()?),
         options,
-    );
+    )
+    .with_priority();
     loop {
         driver.step().await;
         let now = driver.now();

@@ -17,8 +17,10 @@ use crate::transport::{
 };
 use crate::{ByteStream, Dialer};
 
-static CLIENT_CONFIG: LazyLock<Arc<ClientConfig>> =
-    LazyLock::new(|| tls::build_client_config(None));
+/// Without and with a claim to priority.
+static CLIENT_CONFIGS: LazyLock<[Arc<ClientConfig>; 2]> = LazyLock::new(|| {
+    [false, true].map(|has_priority| tls::build_client_config(None, has_priority))
+});
 
 thread_local! {
     static BUFFERS: RefCell<Buffers> = RefCell::new(Buffers::new());
@@ -46,13 +48,15 @@ impl Link {
         id: ConnectionId,
         contact: &Contact,
         dialer: &Dialer<Box<dyn ByteStream>>,
+        has_priority: bool,
     ) -> Result<Self, TransportError> {
+        let config = Arc::clone(&CLIENT_CONFIGS[usize::from(has_priority)]);
         let address = contact.address.to_string();
         Ok(Self {
             id,
             socket: Socket::Dialling(dialer(address.clone())),
             address,
-            connection: Box::new(Connection::connect(Arc::clone(&CLIENT_CONFIG), contact.id)?),
+            connection: Box::new(Connection::connect(config, contact.id)?),
             deadline: Some(Box::pin(sleep(HANDSHAKE_TIMEOUT))),
             error: None,
         })

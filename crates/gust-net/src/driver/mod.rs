@@ -52,6 +52,7 @@ pub struct Driver<N> {
     node: N,
     clock: Arc<dyn Clock>,
     dialer: Dialer<Box<dyn ByteStream>>,
+    has_priority: bool,
     /// A client holds about ten connections, so a linear search is the fastest lookup.
     links: Vec<Link>,
     /// The node's deadline, and the timer set for it.
@@ -76,9 +77,19 @@ impl<N: Node> Driver<N> {
             node,
             clock: options.clock,
             dialer: options.dialer,
+            has_priority: false,
             links: Vec::new(),
             timer: None,
             last_failure: None,
+        }
+    }
+
+    /// Asks overloaded relays to serve this driver's connections ahead of a crowd of viewers.
+    /// It is meant for publishing and for submitting control records.
+    pub fn with_priority(self) -> Self {
+        Self {
+            has_priority: true,
+            ..self
         }
     }
 
@@ -236,7 +247,7 @@ impl<N: Node> Driver<N> {
                 Command::Connect {
                     connection,
                     contact,
-                } => match Link::dial(connection, &contact, &self.dialer) {
+                } => match Link::dial(connection, &contact, &self.dialer, self.has_priority) {
                     Ok(link) => self.links.push(link),
                     Err(error) => {
                         error.log_closure(&contact.address);

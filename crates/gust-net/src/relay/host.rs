@@ -11,7 +11,7 @@ use gust_swarm::archive::Recovered;
 use gust_swarm::{Relay, RelayEvent};
 use gust_wire::{Command, Input, Instant, Node, Now};
 
-use crate::server::ServerHandle;
+use crate::server::{Counter, ServerHandle};
 
 /// A [`Relay`], or a wrapper that observes or alters one.
 pub trait RelayNode: Node + BorrowMut<Relay> + Send + 'static {}
@@ -28,6 +28,7 @@ pub struct RelayHost<N> {
     control_writer: StoreThread<(u64, Vec<ControlRecord>)>,
     segment_store: SegmentStore,
     record_observer: RecordObserver,
+    cpu_load_percent: Counter,
 }
 
 /// An open segment store whose responses go to a server that has yet to start.
@@ -60,6 +61,7 @@ impl<N: RelayNode> RelayHost<N> {
         record_observer: RecordObserver,
         handle: &ServerHandle<Self>,
     ) -> Self {
+        let cpu_load_percent = handle.metrics().cpu_load_percent.clone();
         let handle = segments.handle.get_or_init(|| handle.clone()).clone();
         let control_writer = StoreThread::spawn(move |batches| {
             write_control_records(control_store, &batches, &handle)
@@ -69,6 +71,7 @@ impl<N: RelayNode> RelayHost<N> {
             control_writer,
             segment_store: segments.store,
             record_observer,
+            cpu_load_percent,
         }
     }
 
@@ -80,6 +83,11 @@ impl<N: RelayNode> RelayHost<N> {
     /// The relay.
     pub fn relay_mut(&mut self) -> &mut Relay {
         self.node.borrow_mut()
+    }
+
+    fn report_cpu_load(&mut self) {
+        let percent = self.cpu_load_percent.get() as u8;
+        self.relay_mut().handle_cpu_load(percent);
     }
 
     fn dispatch_disk_work(&mut self) {
@@ -99,10 +107,12 @@ impl<N: RelayNode> RelayHost<N> {
 
 impl<N: RelayNode> Node for RelayHost<N> {
     fn handle_input(&mut self, now: Now, input: Input) {
+        self.report_cpu_load();
         self.node.handle_input(now, input);
     }
 
     fn handle_timeout(&mut self, now: Now) {
+        self.report_cpu_load();
         self.node.handle_timeout(now);
     }
 

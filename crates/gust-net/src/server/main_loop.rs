@@ -16,14 +16,19 @@ use tokio_util::task::AbortOnDropHandle;
 use super::address_limit::AddressLimiter;
 use super::pool::{WorkerIndex, WorkerPool};
 use super::rate_limit::EgressLimiter;
+use super::throttle::NewcomerWork;
 use super::worker::{LISTENER_TOKEN, WAKER_TOKEN, Worker, WorkerCommand, WorkerEvent};
 use super::{Listener, ServerHandle, ServerOptions, TransportMetrics};
 use crate::transport::{Connection, OutgoingFrame, TransportError, tls};
 
-/// Connections accepted from one listener in one iteration.
-const ACCEPT_BATCH: usize = 64;
+/// Connections accepted from one listener in one iteration, for each core: four times what a
+/// time slice can handshake, so that relays are found among a crowd.
+const ACCEPT_BATCH_PER_CORE: usize = 8;
+const MAX_ACCEPT_BATCH: usize = 64;
 /// Delay before accepting again after an error such as `EMFILE`.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Shortest interval between samples of the CPU load.
+const LOAD_SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 
 /// What other threads ask of the main loop.
 pub(super) enum Request<N> {
@@ -42,6 +47,7 @@ pub(super) struct MainLoop<N> {
     /// When the listeners may have a connection to accept.
     accept_time: Option<Instant>,
     accepted_count: u64,
+    load_sampled_at: Instant,
     routes: FxHashMap<ConnectionId, Route>,
     address_limiter: AddressLimiter,
     pool: WorkerPool,
@@ -90,12 +96,14 @@ impl<N: Node + 'static> MainLoop<N> {
         let handle = ServerHandle {
             requests: request_sender,
             waker: Arc::clone(&waker),
+            metrics: metrics.clone(),
         };
         Ok(Self {
             node: create_node(&handle),
             listeners,
             accept_time: None,
             accepted_count: 0,
+            load_sampled_at: Instant::now(),
             routes: FxHashMap::default(),
             address_limiter: AddressLimiter::new(options.max_connections_per_address),
             pool: WorkerPool::new(
@@ -104,7 +112,7 @@ impl<N: Node + 'static> MainLoop<N> {
                 options.core_count,
                 options.connections_per_thread,
             ),
-            client_config: tls::build_client_config(Some(key)),
+            client_config: tls::build_client_config(Some(key), true),
             runtime: tokio::runtime::Handle::try_current().map_err(io::Error::other)?,
             options,
             handle,
@@ -139,9 +147,11 @@ impl<N: Node + 'static> MainLoop<N> {
                     Request::Abort => return Ok(()),
                 }
             }
-            self.accept_connections();
+            self.sample_cpu_load();
             self.pool.local.read_connections();
-            self.handle_events();
+            let events = self.pool.take_events();
+            self.handle_events(events);
+            self.serve_newcomers()?;
             let now = self.options.clock.now();
             if self
                 .node
@@ -162,6 +172,15 @@ impl<N: Node + 'static> MainLoop<N> {
         node_timeout.into_iter().chain(accept_timeout).min()
     }
 
+    fn sample_cpu_load(&mut self) {
+        let elapsed = self.load_sampled_at.elapsed();
+        if elapsed >= LOAD_SAMPLE_INTERVAL {
+            self.load_sampled_at += elapsed;
+            let percent = self.pool.update_cpu_load(elapsed) * 100.0;
+            self.metrics.cpu_load_percent.set(percent as usize);
+        }
+    }
+
     /// Closes every connection and waits until the workers have removed them all.
     fn close_connections(mut self) -> io::Result<()> {
         self.listeners.clear();
@@ -176,28 +195,40 @@ impl<N: Node + 'static> MainLoop<N> {
             self.pool.local.write_connections();
             self.pool.local.wait_for_work(None)?;
             self.pool.local.read_connections();
-            self.handle_events();
+            self.pool.local.serve_newcomers();
+            let events = self.pool.take_events();
+            self.handle_events(events);
         }
         Ok(())
     }
 
-    fn accept_connections(&mut self) {
-        if self
-            .accept_time
-            .take_if(|time| *time <= Instant::now())
-            .is_some()
-        {
+    fn serve_newcomers(&mut self) -> io::Result<()> {
+        self.pool.local.serve_newcomers();
+        let now = Instant::now();
+        let events = self.pool.local.take_events();
+        self.handle_events(events);
+        if self.accept_time.is_some_and(|time| time <= now) {
             let delay = (0..self.listeners.len())
-                .filter_map(|index| self.accept_batch(index))
+                .filter_map(|index| self.accept_batch(index, now))
                 .min();
-            self.accept_time = delay.map(|delay| Instant::now() + delay);
+            self.accept_time = delay.map(|delay| now + delay);
         }
+        self.pool
+            .local
+            .busy_timer
+            .exclude_interval(now, Instant::now());
+        self.listeners
+            .iter_mut()
+            .try_for_each(|listener| listener.resize_backlog(now))
     }
 
     /// Returns the delay before the next batch, or `None` if the listener's backlog is empty.
-    fn accept_batch(&mut self, listener_index: usize) -> Option<Duration> {
-        for _ in 0..ACCEPT_BATCH {
-            match self.listeners[listener_index].socket.accept() {
+    fn accept_batch(&mut self, listener_index: usize, now: Instant) -> Option<Duration> {
+        for _ in 0..MAX_ACCEPT_BATCH.min(ACCEPT_BATCH_PER_CORE * self.options.core_count.max(1)) {
+            if !self.pool.local.throttle.try_acquire(NewcomerWork::Accept) {
+                break;
+            }
+            match self.listeners[listener_index].accept_stream(now) {
                 Ok((stream, address)) => {
                     if let Err(reason) = self.admit_connection(listener_index, stream, address) {
                         self.record_refusal(address.ip(), reason);
@@ -260,8 +291,8 @@ impl<N: Node + 'static> MainLoop<N> {
         self.metrics.connections.set(self.routes.len());
     }
 
-    fn handle_events(&mut self) {
-        for (connection, event) in self.pool.take_events() {
+    fn handle_events(&mut self, events: Vec<(ConnectionId, WorkerEvent)>) {
+        for (connection, event) in events {
             let is_known = self
                 .routes
                 .get(&connection)

@@ -19,6 +19,8 @@ pub struct TransportMetrics {
     pub connections: Counter,
     /// Completed handshakes, in both directions.
     pub handshakes: Counter,
+    /// The recent share of time that established connections took, from 0 to 100.
+    pub cpu_load_percent: Counter,
     /// Times that queued media was dropped because a peer read too slowly.
     pub overflows: Counter,
     /// Connections that ended.

@@ -11,28 +11,35 @@
 //! worker encrypts it from the same buffer. A lightly loaded server starts no worker thread.
 
 mod address_limit;
+mod cpu_load;
 mod entry;
+mod handshake_queue;
+mod listen_backlog;
 mod main_loop;
 mod metrics;
 mod pool;
 mod rate_limit;
+mod throttle;
 mod worker;
 
 use std::io;
 use std::net::SocketAddr;
 use std::sync::{Arc, mpsc};
 use std::thread;
+use std::time::Instant;
 
 use gust_log::SecretKey;
 use gust_wire::{Node, Now};
 use mio::Waker;
 use rustls::ServerConfig;
+use socket2::SockRef;
 use tokio::sync::oneshot;
 
 pub use metrics::{Counter, CounterByReason, TransportMetrics};
 
 use crate::transport::{Connection, TransportError, socket, tls};
 use crate::{Clock, Dialer, SystemClock};
+use listen_backlog::ListenBacklog;
 use main_loop::{MainLoop, Request};
 
 /// Five connections for each viewer of a 40 Gbit/s relay.
@@ -43,6 +50,7 @@ pub(crate) const DEFAULT_MAX_PER_ADDRESS: usize = 256;
 /// A bound socket and the protocol spoken on it.
 pub struct Listener {
     socket: mio::net::TcpListener,
+    backlog: ListenBacklog,
     address: SocketAddr,
     tls: Option<Arc<ServerConfig>>,
     is_websocket: bool,
@@ -68,6 +76,7 @@ impl Listener {
         Ok(Self {
             address: socket.local_addr()?,
             socket,
+            backlog: ListenBacklog::new(Instant::now()),
             tls,
             is_websocket,
         })
@@ -76,6 +85,20 @@ impl Listener {
     /// The bound address, with the port that the system chose if 0 was requested.
     pub fn local_address(&self) -> SocketAddr {
         self.address
+    }
+
+    fn accept_stream(&mut self, now: Instant) -> io::Result<(mio::net::TcpStream, SocketAddr)> {
+        let result = self.socket.accept();
+        match result {
+            Ok(_) => self.backlog.record_accepted(now),
+            Err(_) => self.backlog.record_empty(),
+        }
+        result
+    }
+
+    fn resize_backlog(&mut self, now: Instant) -> io::Result<()> {
+        let length = self.backlog.poll_length(now);
+        length.map_or(Ok(()), |length| SockRef::from(&self.socket).listen(length))
     }
 
     fn create_connection(&self) -> Result<Connection, TransportError> {
@@ -120,7 +143,6 @@ impl Default for ServerOptions {
 /// A running server. Dropping it closes every connection at once, as a crash would.
 pub struct Server<N> {
     handle: ServerHandle<N>,
-    metrics: TransportMetrics,
     exit: Option<oneshot::Receiver<io::Result<()>>>,
 }
 
@@ -134,7 +156,7 @@ impl<N: Node + Send + 'static> Server<N> {
         create_node: impl FnOnce(&ServerHandle<N>) -> N,
     ) -> io::Result<Self> {
         let metrics = TransportMetrics::default();
-        let main_loop = MainLoop::new(key, listeners, options, metrics.clone(), create_node)?;
+        let main_loop = MainLoop::new(key, listeners, options, metrics, create_node)?;
         let handle = main_loop.handle().clone();
         let (exit_sender, exit) = oneshot::channel();
         thread::Builder::new()
@@ -142,7 +164,6 @@ impl<N: Node + Send + 'static> Server<N> {
             .spawn(|| exit_sender.send(main_loop.run()))?;
         Ok(Self {
             handle,
-            metrics,
             exit: Some(exit),
         })
     }
@@ -156,7 +177,7 @@ impl<N> Server<N> {
 
     /// The transport counters.
     pub fn metrics(&self) -> &TransportMetrics {
-        &self.metrics
+        self.handle.metrics()
     }
 
     /// Waits until the server's threads exit, which without [`Self::close`] means a failure.
@@ -187,6 +208,7 @@ impl<N> Drop for Server<N> {
 pub struct ServerHandle<N> {
     requests: mpsc::Sender<Request<N>>,
     waker: Arc<Waker>,
+    metrics: TransportMetrics,
 }
 
 impl<N> Clone for ServerHandle<N> {
@@ -194,11 +216,17 @@ impl<N> Clone for ServerHandle<N> {
         Self {
             requests: self.requests.clone(),
             waker: Arc::clone(&self.waker),
+            metrics: self.metrics.clone(),
         }
     }
 }
 
 impl<N> ServerHandle<N> {
+    /// The transport counters.
+    pub fn metrics(&self) -> &TransportMetrics {
+        &self.metrics
+    }
+
     /// Queues `task` for the node. Tasks run in order; none runs after the server has stopped.
     pub fn submit_task(&self, task: impl FnOnce(&mut N, Now) + Send + 'static) {
         self.send_request(Request::Task(Box::new(task)));

@@ -9,6 +9,7 @@ use std::time::Duration;
 use gust_wire::{ConnectionId, Priority};
 use mio::Waker;
 
+use super::cpu_load::LoadGauge;
 use super::worker::{WAKER_TOKEN, Worker, WorkerCommand, WorkerEvent};
 use crate::transport::OutgoingFrame;
 
@@ -30,6 +31,7 @@ pub(super) enum WorkerIndex {
 
 pub(super) struct WorkerPool {
     pub local: Worker,
+    local_load: LoadGauge,
     local_connection_count: usize,
     threads: Vec<WorkerThread>,
     max_thread_count: usize,
@@ -42,6 +44,7 @@ struct WorkerThread {
     pending_commands: Vec<WorkerCommand>,
     events: Receiver<EventBatch>,
     waker: Waker,
+    load: LoadGauge,
     connection_count: usize,
     handle: JoinHandle<()>,
 }
@@ -54,6 +57,7 @@ impl WorkerPool {
         connections_per_thread: usize,
     ) -> Self {
         Self {
+            local_load: local.busy_timer.create_gauge(),
             local,
             local_connection_count: 0,
             threads: Vec::new(),
@@ -103,6 +107,7 @@ impl WorkerPool {
     fn spawn_thread(&self) -> io::Result<WorkerThread> {
         let worker = self.local.create_sibling()?;
         let waker = Waker::new(worker.registry(), WAKER_TOKEN)?;
+        let load = worker.busy_timer.create_gauge();
         let (commands, command_receiver) = mpsc::channel();
         let (event_sender, events) = mpsc::sync_channel(EVENT_BATCH_CAPACITY);
         let main_waker = Arc::clone(&self.main_waker);
@@ -120,6 +125,7 @@ impl WorkerPool {
             pending_commands: Vec::new(),
             events,
             waker,
+            load,
             connection_count: 0,
             handle,
         })
@@ -178,6 +184,18 @@ impl WorkerPool {
         Ok(())
     }
 
+    /// Samples the `elapsed` time since the last call. Returns the busy share of the node's thread
+    /// or the mean of the other threads, whichever is higher.
+    pub fn update_cpu_load(&mut self, elapsed: Duration) -> f64 {
+        let threads = self.threads.iter_mut();
+        let sum: f64 = threads
+            .map(|thread| thread.load.update_share(elapsed))
+            .sum();
+        self.local_load
+            .update_share(elapsed)
+            .max(sum / self.threads.len().max(1) as f64)
+    }
+
     /// Collects the events of all workers.
     pub fn take_events(&mut self) -> EventBatch {
         let mut events = self.local.take_events();
@@ -234,6 +252,7 @@ fn run_worker(
         }
         let batch = refused_batch.take().unwrap_or_else(|| {
             worker.read_connections();
+            worker.serve_newcomers();
             worker.take_events()
         });
         if !batch.is_empty() {

@@ -2,6 +2,8 @@
 //!
 //! A worker alternates short time slices of reading, handshaking and writing, so a burst of joins
 //! cannot starve delivery and a large fan-out cannot delay a control message for long.
+//! Relays and publishers have a slice of their own. When established connections fall behind,
+//! newcomers wait.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -17,9 +19,11 @@ use mio::{Events, Interest, Poll, Registry, Token};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
+use super::cpu_load::BusyTimer;
 use super::entry::{Entry, ReadState, RunQueues};
 use super::metrics::TransportMetrics;
 use super::rate_limit::EgressLimiter;
+use super::throttle::{NewcomerWork, Throttle};
 use crate::transport::{
     Buffers, Connection, HANDSHAKE_TIMEOUT, LINGER_TIMEOUT, OutgoingFrame, PRIORITIES, PushOutcome,
     TransportError,
@@ -30,9 +34,8 @@ pub(super) const WAKER_TOKEN: Token = Token(usize::MAX);
 pub(super) const LISTENER_TOKEN: Token = Token(usize::MAX - 1);
 
 const EVENT_CAPACITY: usize = 1024;
-/// Under overload, established connections keep at least three quarters of the thread.
+/// Short enough that no kind of work waits for more than a few milliseconds.
 const READ_SLICE: Duration = Duration::from_micros(500);
-const HANDSHAKE_SLICE: Duration = Duration::from_micros(500);
 const WRITE_SLICE: Duration = Duration::from_micros(1500);
 
 /// Messages read per second from a client. A 20 Mbit/s publisher sends about 60.
@@ -77,6 +80,8 @@ pub(super) struct Worker {
     entries: Slab<Entry>,
     slots: FxHashMap<ConnectionId, usize>,
     run_queues: RunQueues,
+    pub throttle: Throttle,
+    pub busy_timer: BusyTimer,
     /// When to check a slot's deadline and read pause. Stale timers are harmless.
     timers: BinaryHeap<Reverse<(Instant, usize)>>,
     buffers: Buffers,
@@ -96,6 +101,8 @@ impl Worker {
             entries: Slab::new(),
             slots: FxHashMap::default(),
             run_queues: RunQueues::default(),
+            throttle: Throttle::default(),
+            busy_timer: BusyTimer::new(Instant::now()),
             timers: BinaryHeap::new(),
             buffers: Buffers::new(),
             queued_bytes: 0,
@@ -122,11 +129,21 @@ impl Worker {
     /// Waits until there is work or `timeout` elapses. Returns whether a listener became readable.
     pub fn wait_for_work(&mut self, timeout: Option<Duration>) -> io::Result<bool> {
         let timeout = timeout.into_iter().chain(self.compute_timeout()).min();
-        match self.poll.poll(&mut self.poll_events, timeout) {
+        let start = Instant::now();
+        let result = self.poll.poll(&mut self.poll_events, timeout);
+        let now = Instant::now();
+        let sleep_start = if timeout == Some(Duration::ZERO) {
+            now
+        } else {
+            start
+        };
+        self.busy_timer.exclude_interval(sleep_start, now);
+        match result {
             Err(error) if error.kind() == io::ErrorKind::Interrupted => return Ok(false),
             result => result?,
         }
         let mut is_listener_readable = false;
+        let mut abandoned_slots = Vec::new();
         for event in &self.poll_events {
             let Token(slot) = event.token();
             is_listener_readable |= event.token() == LISTENER_TOKEN;
@@ -135,20 +152,32 @@ impl Worker {
             };
             entry.has_hangup |= event.is_read_closed() || event.is_error();
             if event.is_readable() || entry.has_hangup {
-                self.run_queues.schedule_read(slot, entry);
+                match entry.read_state {
+                    ReadState::Accepted | ReadState::AwaitingHandshake(_) if entry.has_hangup => {
+                        abandoned_slots.push(slot)
+                    }
+                    ReadState::Accepted => self.run_queues.schedule_handshake(slot, entry, now),
+                    _ => self.run_queues.schedule_read(slot, entry, now),
+                }
             }
             if event.is_writable() && !entry.is_writable {
                 entry.is_writable = true;
                 self.run_queues.schedule_write(slot, entry);
             }
         }
-        self.fire_timers();
+        if !abandoned_slots.is_empty() {
+            for slot in abandoned_slots {
+                self.remove_entry(slot, TransportError::Abandoned);
+            }
+            self.busy_timer.exclude_interval(now, Instant::now());
+        }
+        self.fire_timers(now);
         Ok(is_listener_readable)
     }
 
     fn compute_timeout(&self) -> Option<Duration> {
         let queues = &self.run_queues;
-        if !(queues.reads.is_empty() && queues.handshakes.is_empty() && self.events.is_empty()) {
+        if queues.has_reads() || queues.has_newcomers() || !self.events.is_empty() {
             return Some(Duration::ZERO);
         }
         let now = Instant::now();
@@ -168,8 +197,7 @@ impl Worker {
             .map_or(Duration::ZERO, |egress| egress.compute_delay(priority, now))
     }
 
-    fn fire_timers(&mut self) {
-        let now = Instant::now();
+    fn fire_timers(&mut self, now: Instant) {
         while let Some(&Reverse((time, slot))) = self.timers.peek()
             && time <= now
         {
@@ -181,7 +209,7 @@ impl Worker {
                 self.remove_entry(slot, TransportError::Timeout);
             } else if entry.read_state == ReadState::PausedUntil(time) {
                 entry.read_state = ReadState::Idle;
-                self.run_queues.schedule_read(slot, entry);
+                self.run_queues.schedule_read(slot, entry, now);
             }
         }
     }
@@ -256,6 +284,9 @@ impl Worker {
     fn remove_entry(&mut self, slot: usize, error: TransportError) {
         let entry = self.entries.remove(slot);
         self.slots.remove(&entry.id);
+        if let ReadState::AwaitingHandshake(arrival) = entry.read_state {
+            self.run_queues.handshakes.remove(arrival, slot);
+        }
         self.queued_bytes -= entry.charged_bytes;
         let was_established = entry.connection.is_established();
         self.events.push((
@@ -310,23 +341,63 @@ impl Worker {
         Ok(())
     }
 
-    /// Runs one time slice of reads and one of handshakes.
+    /// Runs one time slice of priority reads, and one for other established connections.
     pub fn read_connections(&mut self) {
-        self.run_read_slice(READ_SLICE, |queues| queues.reads.pop_front());
-        self.run_read_slice(HANDSHAKE_SLICE, |queues| queues.handshakes.pop_front());
+        self.run_read_slice(|worker, _| worker.run_queues.priority_reads.pop_front());
+        self.run_read_slice(|worker, _| worker.run_queues.reads.pop_front());
     }
 
-    fn run_read_slice(&mut self, slice: Duration, pop_slot: fn(&mut RunQueues) -> Option<usize>) {
+    /// Runs one time slice of newcomers' reads and one of handshakes.
+    ///
+    /// This work takes whatever time is spare. If it counted as load, a raid would make every relay
+    /// refuse the viewers that it had just spent that time on.
+    pub fn serve_newcomers(&mut self) {
+        if !self.run_queues.has_newcomers() {
+            return;
+        }
+        let start = Instant::now();
+        self.run_read_slice(
+            |Self {
+                 run_queues,
+                 throttle,
+                 ..
+             },
+             _| {
+                run_queues
+                    .newcomer_reads
+                    .pop_front_if(|_| throttle.try_acquire(NewcomerWork::Read))
+            },
+        );
+        self.run_read_slice(
+            |Self {
+                 run_queues,
+                 throttle,
+                 entries,
+                 ..
+             },
+             now| {
+                let slot = run_queues
+                    .handshakes
+                    .pop(now, || throttle.try_acquire(NewcomerWork::Handshake))?;
+                entries[slot].read_state = ReadState::Scheduled;
+                Some(slot)
+            },
+        );
+        self.busy_timer.exclude_interval(start, Instant::now());
+    }
+
+    fn run_read_slice(&mut self, pop_slot: fn(&mut Self, Instant) -> Option<usize>) {
         let mut now = Instant::now();
-        let end = now + slice;
+        let end = now + READ_SLICE;
         while now < end
-            && let Some(slot) = pop_slot(&mut self.run_queues)
+            && let Some(slot) = pop_slot(self, now)
         {
-            if self
-                .entries
-                .get(slot)
-                .is_some_and(|entry| entry.read_state == ReadState::Scheduled)
+            if let Some(entry) = self.entries.get(slot)
+                && entry.read_state == ReadState::Scheduled
             {
+                if !entry.is_newcomer {
+                    self.throttle.record_operation();
+                }
                 let result = self.read_entry(slot, now);
                 self.finish_update(slot, result);
                 now = Instant::now();
@@ -377,6 +448,7 @@ impl Worker {
             CLIENT_MESSAGE_RATE
         };
         entry.read_state = ReadState::Idle;
+        entry.last_read_time = now;
         if let Some(resume_time) = entry
             .message_limiter
             .record_messages(message_count, rate, now)
@@ -384,7 +456,7 @@ impl Worker {
             entry.read_state = ReadState::PausedUntil(resume_time);
             self.timers.push(Reverse((resume_time, slot)));
         } else if !transfer.is_blocked || (entry.has_hangup && transfer.byte_count > 0) {
-            self.run_queues.schedule_read(slot, entry);
+            self.run_queues.schedule_read(slot, entry, now);
         }
         if entry.connection.is_closing() {
             self.set_deadline(slot, LINGER_TIMEOUT);
@@ -401,16 +473,30 @@ impl Worker {
             && let Some(lowest_priority) = self.find_lowest_permitted(priority, now)
             && let Some(slot) = self.run_queues.writes[priority as usize].pop_front()
         {
-            if self
-                .entries
-                .get(slot)
-                .is_some_and(|entry| entry.write_priority == Some(priority))
+            if let Some(entry) = self.entries.get_mut(slot)
+                && entry.write_priority == Some(priority)
             {
+                if entry.connection.has_queued(Priority::Viewer) {
+                    (entry.is_newcomer, entry.last_media_time) = (false, Some(now));
+                }
+                let is_deferrable = entry.is_newcomer || priority == Priority::Bulk;
                 let result = self.write_entry(slot, lowest_priority, now);
                 self.finish_update(slot, result);
-                now = Instant::now();
+                let start = std::mem::replace(&mut now, Instant::now());
+                if is_deferrable {
+                    self.busy_timer.exclude_interval(start, now);
+                } else {
+                    self.throttle.record_operation();
+                }
             }
         }
+        let has_live_writes = now >= end
+            && self
+                .run_queues
+                .next_write_priority()
+                .is_some_and(|priority| priority < Priority::Bulk);
+        self.throttle
+            .record_backlog(now, has_live_writes || self.run_queues.has_reads());
     }
 
     /// Returns the lowest priority, from `highest` down, that the egress cap lets write now.

@@ -152,6 +152,11 @@ impl Connection {
             .push(read_monotonic_clock(), frame, length, priority)
     }
 
+    /// Returns whether a frame of `priority` is queued.
+    pub fn has_queued(&self, priority: Priority) -> bool {
+        self.queue.count_frames(priority) > 0
+    }
+
     /// Returns the queued bytes that closing this connection would free.
     pub fn count_exclusive_bytes(&self) -> usize {
         self.queue.count_exclusive_bytes()

@@ -34,6 +34,9 @@ pub enum TransportError {
     /// The peer closed the connection.
     #[error("connection closed by the peer")]
     ClosedByPeer,
+    /// The client closed the connection before the server had started its handshake.
+    #[error("connection closed by the peer before the handshake")]
+    Abandoned,
     /// Name resolution or the socket failed.
     #[error(transparent)]
     Io(#[from] io::Error),
@@ -74,7 +77,7 @@ impl TransportError {
     /// routine for debugging only.
     pub(crate) fn log_closure(&self, peer: &dyn std::fmt::Debug) {
         match self {
-            Self::ClosedByPeer | Self::Io(_) | Self::Timeout => {
+            Self::ClosedByPeer | Self::Abandoned | Self::Io(_) | Self::Timeout => {
                 tracing::debug!(?peer, error = %self, "connection ended");
             }
             _ => tracing::info!(?peer, error = %self, "connection failed"),
@@ -95,6 +98,7 @@ impl TransportError {
     pub(crate) fn as_label(&self) -> &'static str {
         match self {
             Self::ClosedByPeer => "closed_by_peer",
+            Self::Abandoned => "abandoned",
             Self::Io(_) => "io",
             Self::Timeout => "timeout",
             Self::Tls(_) | Self::InvalidRecord(_) => "tls",

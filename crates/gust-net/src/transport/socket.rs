@@ -11,7 +11,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpSocket, TcpStream};
 
 /// The kernel clamps this to `net.core.somaxconn`. A raid delivers thousands of SYNs at once.
-const LISTEN_BACKLOG: i32 = 65_535;
+pub(crate) const LISTEN_BACKLOG: i32 = 65_535;
 /// Idle time before keepalive probes, below the mapping timeout of common NATs.
 const KEEPALIVE_TIME: Duration = Duration::from_secs(25);
 /// Delay between attempts on the addresses of one DNS name (RFC 8305 section 5).
@@ -36,6 +36,9 @@ pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     }
     socket.bind(&address.into())?;
     socket.listen(LISTEN_BACKLOG)?;
+    // `listen` resets this option.
+    #[cfg(target_os = "linux")]
+    socket.set_tcp_quickack(false)?;
     Ok(socket.into())
 }
 
@@ -93,6 +96,8 @@ fn set_linux_options(socket: &Socket) -> io::Result<()> {
 
     socket.set_tcp_notsent_lowat(UNSENT_LOW_WATERMARK)?;
     socket.set_tcp_user_timeout(Some(USER_TIMEOUT))?;
+    // The handshake's acknowledgements ride on its data: 8 packets per join, not 11.
+    socket.set_tcp_quickack(false)?;
     // BBR does not restart slow start between parts. Without it, the system default applies and
     // `gust relay doctor` reports that.
     let _ = socket.set_tcp_congestion(b"bbr");

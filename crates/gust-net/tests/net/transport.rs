@@ -1,5 +1,6 @@
 //! The client driver against the server.
 
+use std::io::{Read, Write};
 use std::time::{Duration, Instant};
 
 use gust_log::fixtures::derive_key;
@@ -364,4 +365,38 @@ async fn node_timeouts_fire_in_the_driver_and_the_server() {
     step_until(&mut client, |probe| probe.deadline.is_none()).await;
     assert!(client.now().instant >= deadline);
     server.wait_until(|probe| probe.deadline.is_none()).await;
+}
+
+#[tokio::test]
+async fn client_that_has_left_gets_no_handshake() {
+    let server = ProbeServer::start(ServerOptions::default());
+    let address = server.contact.address.clone();
+    // On the server's thread, so that it sees the bytes and the close together.
+    let mut stream = server
+        .update(move |_| {
+            let mut stream = std::net::TcpStream::connect(&*address).unwrap();
+            stream.write_all(&[22, 3, 1, 0, 4, 1, 0, 0, 0]).unwrap();
+            stream.shutdown(std::net::Shutdown::Write).unwrap();
+            stream
+        })
+        .await;
+    assert_eq!(stream.read(&mut [0]).unwrap_or(0), 0, "TLS answered");
+    let closed = &server.server.metrics().closed_connections;
+    while closed.get().is_empty() {
+        server.update(|_| ()).await;
+    }
+    assert_eq!(closed.get(), [("abandoned", 1)].into());
+}
+
+#[tokio::test]
+async fn busy_node_raises_the_cpu_load() {
+    let server = ProbeServer::start(ServerOptions::default());
+    let start = Instant::now();
+    while server.server.metrics().cpu_load_percent.get() < 60 {
+        assert!(start.elapsed() < TIMEOUT);
+        server
+            .update(|_| std::thread::sleep(Duration::from_millis(200)))
+            .await;
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
 }

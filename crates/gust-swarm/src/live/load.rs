@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::cpu_load::CpuLoad;
 use super::feed::Feed;
 use super::subscribers::{Group, Subscribers};
 
@@ -12,11 +13,6 @@ const HEADER_BYTES_PER_SECOND: u64 = 3000;
 
 /// Half of what a segment with a keyframe adds to a channel's mean. Queues absorb the rest.
 const RATE_DEVIATION_PERCENT: u64 = 20;
-
-/// The CPU utilization that counts as a full relay. The rest absorbs keyframes and handshakes.
-const FULL_CPU_PERCENT: u64 = 80;
-/// With fewer viewers a busy CPU has another cause, which referring viewers would not relieve.
-const MIN_CPU_BOUND_VIEWER_COUNT: usize = 16;
 
 /// What one channel takes of a relay's resources.
 #[derive(Clone, Copy, Debug, Default)]
@@ -38,8 +34,7 @@ pub(crate) struct Load {
     squared_rate_sum: u128,
     /// Bytes of backlog sent in about the last second.
     backlog_bytes: u64,
-    /// The CPU utilization that the driver last reported.
-    pub cpu_percent: u8,
+    pub cpu: CpuLoad,
 }
 
 impl Usage {
@@ -67,7 +62,7 @@ impl Load {
             total: Usage::default(),
             squared_rate_sum: 0,
             backlog_bytes: 0,
-            cpu_percent: 0,
+            cpu: CpuLoad::default(),
         }
     }
 
@@ -109,15 +104,9 @@ impl Load {
 
     /// Returns the load on the scarcer of bandwidth and CPU, in bytes a second.
     fn estimate_peak(&self) -> u64 {
-        self.estimate_egress_peak().max(self.convert_cpu_load())
-    }
-
-    /// The result stops at the capacity, so child relays, which take load away, are still admitted.
-    fn convert_cpu_load(&self) -> u64 {
-        if self.total.viewer_count < MIN_CPU_BOUND_VIEWER_COUNT {
-            return 0;
-        }
-        self.get_capacity_share((u64::from(self.cpu_percent) * 100 / FULL_CPU_PERCENT).min(100))
+        let cpu_percent = self.cpu.forecast_percent(self.total.viewer_count);
+        self.estimate_egress_peak()
+            .max(self.get_capacity_share(cpu_percent))
     }
 
     /// Channels peak independently, so a relay with many needs less headroom than one with few.

@@ -4,6 +4,7 @@ mod admission;
 mod backlog;
 mod channel;
 mod congestion;
+mod cpu_load;
 mod deferred;
 mod delivery;
 mod dispatch;

@@ -150,7 +150,9 @@ impl Relay {
 
     /// Records the share of the CPU that established connections use, which limits admission.
     pub fn handle_cpu_load(&mut self, percent: u8) {
-        self.context.load.cpu_percent = percent;
+        let Context { now, load, .. } = &mut self.context;
+        load.cpu
+            .record_utilization(now.instant, percent, load.total.viewer_count);
     }
 
     /// Returns the counters and gauges.

@@ -28,6 +28,7 @@ pub(super) fn list_metrics(snapshot: &Snapshot) -> Vec<Metric> {
         ("stored_segments", "Segments stored", archive.segment_count),
         ("stored_bytes", "Size of the stored segments", archive.stored_bytes),
         ("committed_bytes_per_second", "Egress that current subscriptions need", stats.committed_bytes_per_second),
+        ("cpu_load_percent", "Recent share of time that established connections took", transport.cpu_load_percent.get()),
         ("certificate_expiry_timestamp_seconds", "Expiry of the relay certificate", advertisement.certificate.expires_at_seconds),
         ("sent_bytes_total", "Data written to sockets", transport.sent_bytes.get()),
         ("received_bytes_total", "Data read from sockets", transport.received_bytes.get()),

@@ -20,6 +20,9 @@ use super::{build_provider, build_server_config, create_client_builder};
 
 /// Names the wire protocol so that incompatible peers fail in the handshake.
 const ALPN_PROTOCOL: &[u8] = gust_wire::PROTOCOL_NAME.as_bytes();
+/// Offered beside it by relays, publishers and submitters, and never selected. It is the only
+/// thing that tells them from viewers before a busy relay spends CPU time on the handshake.
+const PRIORITY_ALPN_PROTOCOL: &[u8] = b"gust-priority";
 
 /// DER of an Ed25519 `SubjectPublicKeyInfo`, up to the key (RFC 8410 section 4).
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
@@ -28,15 +31,29 @@ const PRIVATE_KEY_PREFIX: &[u8] =
     b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
 /// Builds the configuration for dialling relays. With `key`, the client proves that it holds it.
-pub(crate) fn build_client_config(key: Option<&SecretKey>) -> Arc<ClientConfig> {
+pub(crate) fn build_client_config(
+    key: Option<&SecretKey>,
+    has_priority: bool,
+) -> Arc<ClientConfig> {
     let mut config = create_client_builder()
         .dangerous()
         .with_custom_certificate_verifier(KeyVerifier::new())
         .with_client_cert_resolver(Arc::new(OptionalClientKey(key.map(convert_key))));
     config.alpn_protocols = vec![ALPN_PROTOCOL.to_vec()];
+    config
+        .alpn_protocols
+        .extend(has_priority.then(|| PRIORITY_ALPN_PROTOCOL.to_vec()));
     config.resumption = Resumption::disabled();
     config.enable_secret_extraction = true;
     Arc::new(config)
+}
+
+/// Returns whether the first bytes of a connection claim priority. The claim is unauthenticated
+/// and affects only scheduling, so a substring search is enough.
+pub(crate) fn claims_priority(client_hello: &[u8]) -> bool {
+    client_hello
+        .windows(PRIORITY_ALPN_PROTOCOL.len())
+        .any(|window| window == PRIORITY_ALPN_PROTOCOL)
 }
 
 /// Builds the configuration of a relay's native listener. Client authentication is optional.
@@ -157,4 +174,20 @@ impl ClientCertVerifier for KeyVerifier {
     }
 
     implement_signature_verification!();
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::Handshake;
+    use super::*;
+
+    #[test]
+    fn priority_shows_in_a_short_client_hello() {
+        for has_priority in [false, true] {
+            let mut hello = Vec::new();
+            Handshake::connect(build_client_config(None, has_priority), &mut hello).unwrap();
+            assert!(hello.len() < 512);
+            assert_eq!(claims_priority(&hello), has_priority);
+        }
+    }
 }

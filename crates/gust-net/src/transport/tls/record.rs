@@ -277,7 +277,7 @@ mod tests {
     fn create_pair() -> [RecordLayer; 2] {
         let key = gust_log::fixtures::derive_key("relay", 0);
         let mut flight = Vec::new();
-        let client = Handshake::connect(build_client_config(None), &mut flight).unwrap();
+        let client = Handshake::connect(build_client_config(None, false), &mut flight).unwrap();
         let mut sides = [
             client,
             Handshake::accept(build_relay_server_config(&key)).unwrap(),

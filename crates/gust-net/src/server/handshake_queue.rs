@@ -1,0 +1,99 @@
+//! Accepted connections that wait for the CPU time of their TLS handshake.
+//!
+//! See `journal/cpu-overload.md`.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+/// Once the oldest client has waited this long, the newest goes first. In arrival order an
+/// overloaded relay would answer every client just after its timeout (1.5 s for a viewer).
+const MAX_FIFO_DELAY: Duration = Duration::from_millis(250);
+
+/// Slots with the arrival time of their first bytes.
+type Waiters = BTreeSet<(Instant, usize)>;
+
+#[derive(Default)]
+pub(super) struct HandshakeQueue {
+    ordinary: Waiters,
+    priority: Waiters,
+    /// Any client can claim priority, so the two classes alternate.
+    is_ordinary_next: bool,
+}
+
+impl HandshakeQueue {
+    pub fn is_empty(&self) -> bool {
+        self.ordinary.is_empty() && self.priority.is_empty()
+    }
+
+    pub fn push(&mut self, arrival: Instant, slot: usize, has_priority: bool) {
+        if has_priority {
+            self.priority.insert((arrival, slot));
+        } else {
+            self.ordinary.insert((arrival, slot));
+        }
+    }
+
+    pub fn remove(&mut self, arrival: Instant, slot: usize) {
+        self.ordinary.remove(&(arrival, slot));
+        self.priority.remove(&(arrival, slot));
+    }
+
+    /// Returns the slot whose handshake starts next, if one may start now.
+    pub fn pop(
+        &mut self,
+        now: Instant,
+        try_acquire_ordinary: impl FnOnce() -> bool,
+    ) -> Option<usize> {
+        let is_ordinary = !self.ordinary.is_empty()
+            && (self.is_ordinary_next || self.priority.is_empty())
+            && try_acquire_ordinary();
+        self.is_ordinary_next = !is_ordinary;
+        pop_waiter(
+            if is_ordinary {
+                &mut self.ordinary
+            } else {
+                &mut self.priority
+            },
+            now,
+        )
+    }
+}
+
+fn pop_waiter(waiters: &mut Waiters, now: Instant) -> Option<usize> {
+    let &(oldest_arrival, _) = waiters.first()?;
+    let (_, slot) = if now - oldest_arrival < MAX_FIFO_DELAY {
+        waiters.pop_first()?
+    } else {
+        waiters.pop_last()?
+    };
+    Some(slot)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Queues slots 0 to 2, and 3 and 4 with priority. Returns those that start after `delay_ms`.
+    fn list_started_slots(delay_ms: u64, is_throttled: bool) -> Vec<usize> {
+        let (mut queue, start) = (HandshakeQueue::default(), Instant::now());
+        (0..6).for_each(|slot| queue.push(start, slot, slot >= 3));
+        queue.remove(start, 5);
+        let now = start + Duration::from_millis(delay_ms);
+        std::iter::from_fn(|| queue.pop(now, || !is_throttled)).collect()
+    }
+
+    #[test]
+    fn classes_alternate_in_arrival_order() {
+        assert_eq!(list_started_slots(10, false), [3, 0, 4, 1, 2]);
+    }
+
+    #[test]
+    fn newest_client_goes_first_after_a_long_wait() {
+        assert_eq!(list_started_slots(300, false), [4, 2, 3, 1, 0]);
+    }
+
+    #[test]
+    fn throttling_limits_only_ordinary_handshakes() {
+        assert_eq!(list_started_slots(10, true), [3, 4]);
+    }
+}

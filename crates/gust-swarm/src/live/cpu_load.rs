@@ -1,0 +1,67 @@
+//! A relay's CPU utilization as a share of what it may use. See `journal/cpu-overload.md`.
+
+use std::time::Duration;
+
+use gust_wire::Instant;
+
+/// The utilization that counts as a full relay. The rest absorbs keyframes and handshakes.
+const FULL_UTILIZATION_PERCENT: u64 = 80;
+/// With fewer viewers a busy CPU has another cause, which referring viewers would not relieve.
+const MIN_VIEWER_COUNT: usize = 16;
+/// The work that does not grow with the audience, in viewers.
+const FIXED_VIEWER_COUNT: u64 = 64;
+/// The time constant of the utilization that the driver reports.
+const SMOOTHING_MS: u64 = 600;
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
+
+#[derive(Debug, Default)]
+pub(crate) struct CpuLoad {
+    utilization_percent: u8,
+    /// The work behind that utilization, in thousandths of a viewer.
+    mean_work: u64,
+    sampled_at: Instant,
+}
+
+impl CpuLoad {
+    pub fn record_utilization(&mut self, now: Instant, percent: u8, viewer_count: usize) {
+        self.utilization_percent = percent;
+        let elapsed = now - self.sampled_at;
+        if elapsed >= SAMPLE_INTERVAL {
+            let weight = SMOOTHING_MS.min(elapsed.as_millis() as u64);
+            self.mean_work = (self.mean_work * (SMOOTHING_MS - weight)
+                + compute_work(viewer_count) * weight)
+                / SMOOTHING_MS;
+            self.sampled_at = now;
+        }
+    }
+
+    /// Scales the utilization, which lags behind a rush of viewers, to the current `viewer_count`.
+    /// The result stops at 100, so child relays, which take load away, are still admitted.
+    pub(super) fn forecast_percent(&self, viewer_count: usize) -> u64 {
+        if viewer_count < MIN_VIEWER_COUNT {
+            return 0;
+        }
+        let percent = u64::from(self.utilization_percent) * 100 / FULL_UTILIZATION_PERCENT;
+        (percent * compute_work(viewer_count) / self.mean_work.max(1)).min(100)
+    }
+}
+
+fn compute_work(viewer_count: usize) -> u64 {
+    (viewer_count as u64 + FIXED_VIEWER_COUNT) * 1000
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn forecast_follows_the_viewer_count_before_the_utilization_does() {
+        let mut load = CpuLoad::default();
+        assert_eq!(load.forecast_percent(1000), 0);
+        load.record_utilization(Instant::from_micros(1_000_000), 40, 136);
+        assert_eq!(
+            [10, 136, 236, 1000].map(|count| load.forecast_percent(count)),
+            [0, 50, 75, 100]
+        );
+    }
+}
