@@ -14,6 +14,8 @@ pub const SAVED_DOMAIN_COUNT: usize = 3;
 pub const MAX_RANK_WEIGHT_MBIT: u32 = 1000;
 /// Most homes in one domain, so that five homes span three domains.
 const MAX_HOMES_PER_DOMAIN: usize = 2;
+/// Candidates kept beyond those requested, to replace the ones that the domain limit skips.
+const SHORTLIST_MARGIN: usize = 12;
 
 /// The fields of a certificate that ranking reads, packed for a linear scan.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,8 +49,7 @@ impl From<&RelayCertificate> for RankKey {
 /// Returns the indices into `relays` of the first `count` ranks of `channel`: the homes, then
 /// the other relays by score. Swarm tiers follow this order.
 pub fn compute_rank_order(channel: ChannelId, relays: &[RankKey], count: usize) -> Vec<usize> {
-    let mut candidates = score_relays(channel, relays);
-    let mut order = take_group(&mut candidates, relays);
+    let (mut order, mut candidates) = take_groups(channel, relays, HOME_COUNT, count);
     let remaining_count = count.saturating_sub(order.len());
     if remaining_count < candidates.len() {
         candidates.select_nth_unstable(remaining_count);
@@ -64,11 +65,7 @@ pub fn compute_rank_order(channel: ChannelId, relays: &[RankKey], count: usize) 
 /// homes, then further groups of five chosen like them. Unlike the rank order, it reaches a
 /// substitute in a small domain within a few entries.
 pub fn compute_storage_order(channel: ChannelId, relays: &[RankKey], count: usize) -> Vec<usize> {
-    let mut candidates = score_relays(channel, relays);
-    let mut order = Vec::new();
-    while order.len() < count && !candidates.is_empty() {
-        order.extend(take_group(&mut candidates, relays));
-    }
+    let (mut order, _) = take_groups(channel, relays, count, count);
     order.truncate(count);
     order
 }
@@ -87,22 +84,61 @@ struct Candidate {
     index: usize,
 }
 
-/// The score is a uniform draw divided by the weight, and the lowest ranks first.
-fn score_relays(channel: ChannelId, relays: &[RankKey]) -> Vec<Candidate> {
+/// Takes groups until they hold `grouped_count` relays. Returns them and the best of the other
+/// relays, at least `total_count` in all.
+fn take_groups(
+    channel: ChannelId,
+    relays: &[RankKey],
+    grouped_count: usize,
+    total_count: usize,
+) -> (Vec<usize>, Vec<Candidate>) {
     let seed = hash_to_u64(&channel.0);
-    relays
-        .iter()
-        .enumerate()
-        .map(|(index, relay)| Candidate {
-            score: mix_bits(seed ^ relay.salt) / u64::from(relay.weight),
+    let take_from_best = |limit| {
+        let mut candidates = select_best(seed, relays, limit);
+        let has_all_relays = candidates.len() == relays.len();
+        let mut order = Vec::new();
+        while order.len() < grouped_count.min(relays.len()) {
+            order.extend(take_group(&mut candidates, relays, has_all_relays)?);
+        }
+        Some((order, candidates))
+    };
+    take_from_best(total_count.max(HOME_COUNT).saturating_add(SHORTLIST_MARGIN))
+        .or_else(|| take_from_best(relays.len()))
+        .expect("a group can always be taken from all relays")
+}
+
+/// Returns the best `limit` or more relays, unsorted. The score is a uniform draw divided by the
+/// weight, and the lowest ranks first.
+fn select_best(seed: u64, relays: &[RankKey], limit: usize) -> Vec<Candidate> {
+    let capacity = limit.saturating_mul(2);
+    let mut candidates = Vec::with_capacity(capacity.min(relays.len()));
+    let mut score_bound = u64::MAX;
+    for (index, relay) in relays.iter().enumerate() {
+        let (draw, weight) = (mix_bits(seed ^ relay.salt), u64::from(relay.weight));
+        // A multiplication rejects nearly every relay, and costs far less than the division.
+        if u128::from(draw) > u128::from(score_bound) * u128::from(weight) {
+            continue;
+        }
+        candidates.push(Candidate {
+            score: draw / weight,
             index,
-        })
-        .collect()
+        });
+        if candidates.len() == capacity {
+            score_bound = candidates.select_nth_unstable(limit - 1).1.score;
+            candidates.truncate(limit);
+        }
+    }
+    candidates
 }
 
 /// Removes the five best candidates with at most two per domain. If too few domains remain, the
-/// best candidates of any domain complete the group.
-fn take_group(candidates: &mut Vec<Candidate>, relays: &[RankKey]) -> Vec<usize> {
+/// best candidates of any domain complete the group. Returns `None` in that case unless
+/// `has_all_relays`, since another domain may follow the candidates.
+fn take_group(
+    candidates: &mut Vec<Candidate>,
+    relays: &[RankKey],
+    has_all_relays: bool,
+) -> Option<Vec<usize>> {
     let mut group: Vec<usize> = Vec::with_capacity(HOME_COUNT);
     while group.len() < HOME_COUNT {
         let is_domain_available = |index: usize| {
@@ -113,19 +149,21 @@ fn take_group(candidates: &mut Vec<Candidate>, relays: &[RankKey]) -> Vec<usize>
                 .count()
                 < MAX_HOMES_PER_DOMAIN
         };
-        let best =
-            find_best(candidates, is_domain_available).or_else(|| find_best(candidates, |_| true));
+        let best = match find_best(candidates, is_domain_available) {
+            None if !has_all_relays => return None,
+            best => best.or_else(|| find_best(candidates, |_| true)),
+        };
         let Some(best) = best else { break };
         group.push(candidates.swap_remove(best).index);
     }
-    group
+    Some(group)
 }
 
 fn find_best(candidates: &[Candidate], is_eligible: impl Fn(usize) -> bool) -> Option<usize> {
-    let mut best: Option<(usize, u64)> = None;
-    for (offset, candidate) in candidates.iter().enumerate() {
-        if best.is_none_or(|(_, score)| candidate.score < score) && is_eligible(candidate.index) {
-            best = Some((offset, candidate.score));
+    let mut best: Option<(usize, Candidate)> = None;
+    for (offset, &candidate) in candidates.iter().enumerate() {
+        if best.is_none_or(|(_, best)| candidate < best) && is_eligible(candidate.index) {
+            best = Some((offset, candidate));
         }
     }
     best.map(|(offset, _)| offset)

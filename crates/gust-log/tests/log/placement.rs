@@ -78,3 +78,23 @@ fn homes_follow_weights_up_to_the_cap() {
         "{home_counts:?}"
     );
 }
+
+#[test]
+fn short_orders_match_full_ones_when_one_domain_holds_nearly_every_relay() {
+    for large_domain_size in [0, 300, 3000] {
+        let relays = create_rank_keys((0..large_domain_size + 150).map(|index: u32| {
+            (
+                index.saturating_sub(large_domain_size).to_string(),
+                100 + index % 7 * 200,
+            )
+        }));
+        for channel in generate_channels(10) {
+            for compute_order in [compute_rank_order, compute_storage_order] {
+                let full_order = compute_order(channel, &relays, usize::MAX);
+                for count in [1, 5, 23, 105] {
+                    assert_eq!(compute_order(channel, &relays, count), full_order[..count]);
+                }
+            }
+        }
+    }
+}
