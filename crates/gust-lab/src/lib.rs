@@ -7,6 +7,7 @@ pub mod director;
 pub mod explore;
 mod inspect;
 pub mod malicious;
+mod prefetch;
 pub mod process;
 pub mod recheck;
 pub mod report;

@@ -1,11 +1,27 @@
 //! Deterministic keys, streams and rosters for tests and simulations. The keys are not secret.
 
+use std::cell::Cell;
 use std::ops::RangeInclusive;
 
 use crate::{
     Advertisement, BroadcastId, Hash, LogWriter, Part, PartDraft, PartFlags, Payload,
     RelayAdvertisement, RelayCertificate, SecretKey, SessionKey, Signed, delegate_key,
 };
+
+thread_local! {
+    static IS_SIGNING_ELIDED: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Makes [`Signed::sign`] on this thread skip Ed25519, for simulations that never encode records.
+/// Such a record and its clones verify for the signing key alone. Its signature bytes are
+/// invalid, so a decoded copy is rejected.
+pub fn elide_signing_on_this_thread() {
+    IS_SIGNING_ELIDED.set(true);
+}
+
+pub(crate) fn is_signing_elided() -> bool {
+    IS_SIGNING_ELIDED.get()
+}
 
 /// Derives a key from `label` and `index`.
 pub fn derive_key(label: &str, index: u64) -> SecretKey {

@@ -45,6 +45,12 @@ impl<T: Record> Signed<T> {
     /// Signs `content` with `key`.
     pub fn sign(content: T, key: &SecretKey) -> Self {
         let hash = hash_record(&content);
+        #[cfg(feature = "fixtures")]
+        if crate::fixtures::is_signing_elided() {
+            let record = Self::new(content, [0xff; 64], hash);
+            record.0.verified_signer.get_or_init(|| key.public_key());
+            return record;
+        }
         Self::new(content, key.sign_hash(&hash), hash)
     }
 

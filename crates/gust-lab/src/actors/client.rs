@@ -12,6 +12,7 @@ use super::streamer::Streamer;
 use super::viewer::ViewingClient;
 use super::{Environment, Output, Recorder, convert_to_instant};
 use crate::director::{ClientAction, ClientTask};
+use crate::prefetch::prefetch_value;
 use crate::workload::Party;
 
 /// The part of a client that depends on its job.
@@ -119,6 +120,10 @@ impl ClientActor {
     /// Makes a viewer emit [`Output::Viewer`], and [`Output::Trace`] for events other than plays.
     pub fn enable_diagnosis(&mut self) {
         self.recorder.is_diagnosed = true;
+    }
+
+    pub(crate) fn prefetch_role(&self) {
+        prefetch_value(&*self.role);
     }
 
     /// Follows an instruction of the director.

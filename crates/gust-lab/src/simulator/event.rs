@@ -1,6 +1,7 @@
 //! The events of the simulation, and their total order.
 
 use gust_check::{CrashMode, Time};
+use gust_wire::Message;
 
 use super::topology::{HostId, Topology};
 use super::transport::TransportEvent;
@@ -34,6 +35,13 @@ pub(super) enum EventKind {
 }
 
 impl EventKind {
+    pub fn get_message(&self) -> Option<&Message> {
+        match self {
+            Self::Transport(event) => event.get_message(),
+            _ => None,
+        }
+    }
+
     pub fn is_crash(&self) -> bool {
         matches!(self, Self::Control(control) if matches!(**control, HostControl::Crash(_)))
     }

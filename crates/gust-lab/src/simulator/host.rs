@@ -21,6 +21,7 @@ use crate::actors::{
     ClientActor, Output, RelayActor, convert_to_instant, convert_to_time, derive_key,
 };
 use crate::director::RelayAction;
+use crate::prefetch::prefetch_value;
 use crate::workload::{Party, SeededRng, derive_rng};
 
 /// The true wall-clock time at the start of load, chosen to make sequences easy to read.
@@ -124,6 +125,17 @@ impl Host {
         if host.actor.is_none() && !matches!(host.party, Party::Relay(_)) {
             *slot = None;
         }
+    }
+
+    /// Starts loading the connection and the actor that `kind` concerns.
+    pub fn prefetch_state(&self, kind: &EventKind) {
+        if let EventKind::Transport(event) = kind {
+            self.transport.prefetch_connection(event);
+        }
+        if let Some(Actor::Client(actor)) = &self.actor {
+            actor.prefetch_role();
+        }
+        self.probe.as_deref().map(prefetch_value);
     }
 
     /// Ends the actor at the end of the run.

@@ -43,8 +43,9 @@ const SESSIONS_PER_THREAD: usize = 5_000;
 /// Several shards per thread even out the work within a window.
 const SHARDS_PER_THREAD: usize = 4;
 
-const NOTE: &str = "Simulated in virtual time. Nodes share rosters and payload bytes, and each signature and payload \
-    hash is computed once and cached for all of them. Messages are measured but not encoded.";
+const NOTE: &str = "Simulated in virtual time. Nodes share rosters and payload bytes, and each payload hash is \
+    computed once for all of them. A record remembers its signing key in place of an Ed25519 signature. Messages \
+    are measured but not encoded.";
 
 /// How to run a simulation. No option changes its result.
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -76,6 +77,7 @@ pub fn run(plan: &Arc<Plan>, options: &SimulatorOptions) -> anyhow::Result<Histo
     };
     let pool = rayon::ThreadPoolBuilder::new()
         .num_threads(thread_count)
+        .start_handler(|_| gust_log::fixtures::elide_signing_on_this_thread())
         .build()?;
     let diagnosis_writer = (options.diagnose.as_ref())
         .map(|directory| {

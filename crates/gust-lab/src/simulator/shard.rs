@@ -16,6 +16,8 @@ use super::event::{Event, EventKey, EventKind, Scheduler};
 use super::host::Host;
 use super::topology::HostId;
 use crate::director::Observation;
+use crate::inspect::get_header;
+use crate::prefetch::prefetch_value;
 
 /// The events that other shards have sent to one shard.
 pub(super) type Inbox = Mutex<Vec<Event>>;
@@ -79,7 +81,12 @@ impl Shard {
             .map(|(index, event)| (event.host, index))
             .collect();
         order.sort_unstable();
+        let mut position = 0;
         for group in order.chunk_by(|first, second| first.0 == second.0) {
+            for _ in group {
+                self.prefetch_events(world, &order[position..], &events);
+                position += 1;
+            }
             self.agenda.extend(
                 group
                     .iter()
@@ -106,6 +113,34 @@ impl Shard {
     pub fn finish(&mut self, world: &World, now: Time) {
         for mut host in self.hosts.drain(..).flatten() {
             host.finish(now, world, &mut self.results);
+        }
+    }
+
+    /// Loads what the `upcoming` events need, in steps that each follow the pointers which the
+    /// step before has loaded.
+    fn prefetch_events(&self, world: &World, upcoming: &[(HostId, u32)], events: &[Event]) {
+        let get_entry = |distance: usize| {
+            let &(host, index) = upcoming.get(distance)?;
+            Some((
+                self.hosts.get(host as usize / self.outgoing.len())?,
+                &events[index as usize],
+            ))
+        };
+        if let Some((slot, event)) = get_entry(4) {
+            prefetch_value(slot);
+            prefetch_value(event);
+        }
+        if let Some((Some(host), event)) = get_entry(2) {
+            prefetch_value(&**host);
+            prefetch_value(world.topology.get_link(event.host));
+            event.kind.get_message().map(prefetch_value);
+        }
+        if let Some((Some(host), event)) = get_entry(1) {
+            host.prefetch_state(&event.kind);
+            if let Some(message) = event.kind.get_message() {
+                prefetch_value(world.topology.get_link(event.key.source));
+                get_header(message).map(|header| prefetch_value(header.content()));
+            }
         }
     }
 

@@ -50,7 +50,7 @@ impl Frame {
     pub(super) fn new(message: Message, hop: Option<Box<Hop>>) -> Self {
         Self {
             length: add_tls_overhead(measure_frame(&message)),
-            message,
+            message: message.into(),
             hop,
         }
     }
@@ -134,6 +134,9 @@ impl Transport {
                 scheduler
                     .schedule_transport(idle_time - MILLISECOND / 10, TransportEvent::EgressReady);
             } else if let Some(id) = self.backlog[index].pop_front() {
+                if let Some(&later) = self.backlog[index].get(1) {
+                    self.connections.prefetch_entry(later);
+                }
                 self.serve_connection(scheduler, id, index);
             }
         }

@@ -4,18 +4,20 @@ mod connection;
 mod cpu;
 mod egress;
 mod ingress;
+mod table;
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use gust_check::{MILLISECOND, SECOND, Time};
 use gust_log::RelayId;
 use gust_wire::{CloseReason, Command, ConnectionId, Contact, Input, Message};
-use rustc_hash::FxHashMap;
 
 use self::connection::{Connection, Remote};
 use self::cpu::Cpu;
 use self::egress::PRIORITIES;
 use self::ingress::Downlink;
+use self::table::ConnectionTable;
 use super::diagnosis::Hop;
 use super::event::{EventKind, Scheduler};
 use super::topology::{HostId, Link, Reachability};
@@ -26,6 +28,8 @@ use crate::workload::SeededRng;
 const HANDSHAKE_TIMEOUT: Time = 10 * SECOND;
 /// Linux repeats its first SYN packets at this interval.
 const SYN_INTERVAL: Time = SECOND;
+/// About as many cache lines as a core loads at once.
+const PREFETCHED_CONNECTION_COUNT: usize = 16;
 
 pub(super) enum TransportEvent {
     /// The TCP handshake is complete and the TLS ClientHello arrives from the event's source.
@@ -61,7 +65,8 @@ pub(super) enum Packet {
 /// A message and its length on the wire.
 #[derive(Clone)]
 pub(super) struct Frame {
-    message: Message,
+    /// Shared, so that events stay small and a broadcast counts one reference per copy.
+    message: Arc<Message>,
     length: u32,
     /// Follows a part if the run is diagnosed.
     hop: Option<Box<Hop>>,
@@ -82,7 +87,7 @@ struct Dial {
 }
 
 pub(super) struct Transport {
-    connections: FxHashMap<ConnectionId, Connection>,
+    connections: ConnectionTable,
     next_accepted: u64,
     /// Outbound handshakes. A `HandshakeTimer` event is scheduled unless this is empty.
     dials: Vec<Dial>,
@@ -105,10 +110,22 @@ impl Scheduler<'_> {
     }
 }
 
+impl TransportEvent {
+    pub fn get_message(&self) -> Option<&Message> {
+        match self {
+            Self::Arrival {
+                packet: Packet::Data(frame),
+                ..
+            } => Some(&frame.message),
+            _ => None,
+        }
+    }
+}
+
 impl Transport {
     pub fn new(link: &Link, is_relay: bool, rng: SeededRng) -> Self {
         Self {
-            connections: FxHashMap::default(),
+            connections: ConnectionTable::default(),
             next_accepted: 1,
             dials: Vec::new(),
             backlog: Default::default(),
@@ -125,6 +142,14 @@ impl Transport {
 
     pub fn get_peer(&self, connection: ConnectionId) -> Option<HostId> {
         Some(self.connections.get(&connection)?.remote.host)
+    }
+
+    pub fn prefetch_connection(&self, event: &TransportEvent) {
+        if let TransportEvent::Arrival { connection, .. }
+        | TransportEvent::ConnectionReady(connection) = event
+        {
+            self.connections.prefetch_entry(*connection);
+        }
     }
 
     pub fn count_connections(&self) -> usize {
@@ -168,8 +193,13 @@ impl Transport {
                 priority,
             } => {
                 let frame = Frame::new(message, hop);
-                for &connection in connections.iter() {
-                    self.send_frame(scheduler, connection, frame.clone(), priority);
+                for chunk in connections.chunks(PREFETCHED_CONNECTION_COUNT) {
+                    chunk
+                        .iter()
+                        .for_each(|&connection| self.connections.prefetch_entry(connection));
+                    for &connection in chunk {
+                        self.send_frame(scheduler, connection, frame.clone(), priority);
+                    }
                 }
             }
             Command::Close { connection } => self.close_connection(scheduler, connection),
@@ -178,7 +208,7 @@ impl Transport {
 
     /// Drops every connection. A host with power resets them, as the kernel does for a dead process.
     pub fn drop_connections(&mut self, scheduler: &mut Scheduler, has_power: bool) {
-        for (id, mut connection) in std::mem::take(&mut self.connections) {
+        for (id, mut connection) in std::mem::take(&mut self.connections).into_entries() {
             if has_power {
                 connection.send_reset(scheduler, id);
             }
@@ -356,7 +386,7 @@ impl Transport {
                 }
                 Some(Input::Message {
                     connection: id,
-                    message: frame.message,
+                    message: Arc::unwrap_or_clone(frame.message),
                 })
             }
             Packet::ServerFinished(remote_id) => {
