@@ -3,10 +3,27 @@
 use std::time::Duration;
 
 use gust_log::{Advertisement, Hash, PartHeader, Position, RelayId};
-use gust_wire::{ConnectionId, Instant, ReferralReason, SubscriptionMode};
+use gust_wire::{ConnectionId, Instant, ReferralReason, Start, Subscription, SubscriptionMode};
+
+use super::pushed::PushedParts;
+use super::timeline::Missing;
 
 /// A relay can inflate its round trip to earn longer timeouts, so the estimate is capped.
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(400);
+/// Round trips until a first part arrives: one for the request and two for TCP slow start.
+const COLD_ROUND_TRIP_COUNT: u32 = 3;
+/// Time for a relay that holds only headers to fetch the first part.
+const COLD_FEED_DELAY: Duration = Duration::from_millis(400);
+/// A relay counts as delivering or announcing for a little longer than the longest part.
+const ACTIVITY_DURATION: Duration = Duration::from_millis(1200);
+/// A longer time since a relay last announced a part counts against it.
+const USUAL_SILENCE: Duration = Duration::from_millis(200);
+/// What each recent failure adds to a relay's expected delivery time.
+const FAILURE_COST: Duration = Duration::from_millis(400);
+/// The same for a relay that has delivered nothing since it failed. Every other relay is asked first.
+const OVERDUE_COST: Duration = Duration::from_secs(3);
+/// Failures are forgotten this long after the latest.
+const FAILURE_MEMORY: Duration = Duration::from_secs(10);
 
 /// A hash of a relay's address, which identifies the relay before its key is known.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,6 +46,9 @@ pub(super) struct Link {
     pub is_bootstrap: bool,
     /// The relay has delivered a part that was needed.
     pub has_served: bool,
+    /// The connection is past the first rounds of TCP slow start.
+    has_sent_part: bool,
+    pub dialled_at: Instant,
     /// When the relay was dialled, or last sent a message.
     pub active_at: Instant,
     /// When the link is closed unless the relay connects or sends a message.
@@ -44,6 +64,10 @@ pub(super) struct Feed {
     pub mode: Option<SubscriptionMode>,
     pub first_request_at: Instant,
     pub requested_at: Instant,
+    /// The newest subscription insisted.
+    pub is_insisting: bool,
+    /// Where the relay was asked to start pushing, or the default for its newest keyframe.
+    pub push_start: Position,
     /// The relay has sent the channel's control records.
     pub has_answered: bool,
     /// When the newest `Subscribed` arrived.
@@ -57,25 +81,33 @@ pub(super) struct Feed {
     /// The highest position that the relay has announced, or the default if none.
     pub head: Position,
     pub head_at: Instant,
-    /// The highest position of a part from this relay.
+    /// The highest positions of a `Header` and of a `Part` from this relay.
+    pub highest_header: Position,
     pub highest_part: Position,
-    /// Old parts that arrived after the relay was replaced as the source.
-    pub queued_part_count: u8,
+    /// The parts that the relay has pushed in order since it was asked to.
+    pub pushed_parts: PushedParts,
+    /// When the relay last sent a part that was missing.
+    pub delivered_at: Option<Instant>,
+    /// Consecutive duplicates, far behind the edge, while the relay was not a source.
+    pub stale_part_count: u8,
     /// Low bits of the first sequence of the broadcast of `head`. Another broadcast resets `head`.
     broadcast_start: u32,
     /// Smoothed delay of this relay's messages after the first copy of each header.
-    pub lateness_ms: u16,
-    /// Parts that the relay failed to deliver in time as the source.
+    lateness_ms: u16,
+    /// The headers that `lateness_ms` rests on.
+    pub sample_count: u8,
+    /// How often the relay has lately failed to deliver in time, and when it last did.
     pub failure_count: u8,
-    /// The relay failed as the source, and has sent no header or part since. The head in its
-    /// `Subscribed` costs it nothing, and does not make it a candidate again.
-    pub is_suspended: bool,
-    /// The relay has too few viewers of this channel, and asked them to move.
-    pub is_leaving: bool,
+    pub failed_at: Instant,
+    /// The relay has delivered nothing since it failed. Headers cost it nothing, and do not count.
+    pub is_overdue: bool,
+    /// Until when the relay's advice to move elsewhere is followed.
+    pub leaving_until: Instant,
+    /// That advice of another relay named this one.
+    pub is_recommended: bool,
     /// The relay has been sent the current revocation state.
     pub is_informed: bool,
     pub next_challenge_at: Instant,
-    pub next_repair_at: Instant,
 }
 
 impl AddressKey {
@@ -103,6 +135,8 @@ impl Link {
             has_switched: false,
             is_bootstrap: false,
             has_served: false,
+            has_sent_part: false,
+            dialled_at: now,
             active_at: now,
             deadline: Some(now + timeout),
             round_trip_ms: 0,
@@ -145,13 +179,82 @@ impl Link {
         self.feed.mode == Some(SubscriptionMode::Headers)
     }
 
-    /// Returns whether this standby has announced `position` and has not failed as the source.
-    pub fn is_untried_standby(&self, position: Position) -> bool {
-        self.is_standby()
-            && self.feed.is_carrier
-            && self.feed.failure_count == 0
-            && !self.feed.is_suspended
-            && self.feed.head >= position
+    /// Returns whether the relay has been asked to push `position`.
+    pub fn is_pushing(&self, position: Position) -> bool {
+        self.is_source() && position >= self.feed.push_start
+    }
+
+    /// Returns whether the relay, asked at `asked_at`, is no longer expected to deliver `missing`: it has
+    /// failed since, and has then delivered nothing, or only later parts.
+    pub fn has_failed(&self, asked_at: Instant, missing: &Missing) -> bool {
+        let feed = &self.feed;
+        feed.failed_at > asked_at
+            && (feed.is_overdue
+                || feed.failed_at > missing.seen_at && feed.highest_part > *missing.positions.end())
+    }
+
+    /// Returns whether the user supplied the relay or it has delivered parts.
+    pub fn is_known(&self) -> bool {
+        self.is_bootstrap || self.has_served
+    }
+
+    /// Returns how long an honest relay needs from a request to the end of the first part.
+    pub fn estimate_response_time(&self) -> Duration {
+        let round_trip_count = if self.has_sent_part {
+            1
+        } else {
+            COLD_ROUND_TRIP_COUNT
+        };
+        self.round_trip() * round_trip_count + COLD_FEED_DELAY * u32::from(!self.feed.is_warm)
+    }
+
+    /// Returns the response time with penalties. The relay with the lowest is asked first.
+    pub fn estimate_cost(&self, now: Instant) -> Duration {
+        let feed = &self.feed;
+        let risk_count = u32::from(feed.failure_count) + u32::from(!feed.is_delivering(now));
+        self.estimate_response_time()
+            + feed.lateness()
+            + (now - feed.head_at).saturating_sub(USUAL_SILENCE) * 2
+            + FAILURE_COST * risk_count
+            + OVERDUE_COST * u32::from(feed.is_overdue)
+    }
+
+    pub fn record_subscription(&mut self, now: Instant, subscription: &Subscription) {
+        let feed = &mut self.feed;
+        if feed.mode.replace(subscription.mode).is_none() {
+            feed.first_request_at = now;
+        }
+        feed.requested_at = now;
+        feed.is_insisting = subscription.is_insisting;
+        feed.refusal = None;
+        feed.stale_part_count = 0;
+        match subscription.mode {
+            SubscriptionMode::Control => {
+                (feed.head, feed.lateness_ms, feed.sample_count) = Default::default();
+            }
+            SubscriptionMode::Headers => {}
+            SubscriptionMode::Push => {
+                feed.push_start = match subscription.start {
+                    Start::Keyframe => Position::default(),
+                    Start::Position(position) => position,
+                };
+                feed.pushed_parts = PushedParts::default();
+            }
+        }
+    }
+
+    /// Records a part from the relay, and returns whether it is above all its earlier ones.
+    pub fn record_part(&mut self, position: Position) -> bool {
+        self.has_sent_part = true;
+        self.feed.is_warm = true;
+        if position <= self.feed.highest_part {
+            return false;
+        }
+        self.feed.highest_part = position;
+        if self.is_pushing(position) {
+            self.feed.pushed_parts.insert(position);
+        }
+        true
     }
 
     /// Returns whether headers or parts are requested, or will be once the handshake finishes.
@@ -165,6 +268,46 @@ impl Feed {
         self.head != Position::default()
     }
 
+    pub fn is_announcing(&self, now: Instant) -> bool {
+        self.has_head() && now - self.head_at < ACTIVITY_DURATION
+    }
+
+    pub fn is_delivering(&self, now: Instant) -> bool {
+        self.delivered_at
+            .is_some_and(|delivered_at| now - delivered_at < ACTIVITY_DURATION)
+    }
+
+    pub fn is_leaving(&self, now: Instant) -> bool {
+        now < self.leaving_until
+    }
+
+    pub fn lateness(&self) -> Duration {
+        Duration::from_millis(self.lateness_ms.into())
+    }
+
+    pub fn record_failure(&mut self, now: Instant) {
+        if !std::mem::replace(&mut self.is_overdue, true) {
+            self.failure_count = self.failure_count.saturating_add(1);
+        }
+        self.failed_at = now;
+    }
+
+    pub fn forget_old_failures(&mut self, now: Instant) {
+        if now - self.failed_at >= FAILURE_MEMORY {
+            (self.failure_count, self.is_overdue) = (0, false);
+        }
+    }
+
+    /// Forgets the positions above `head`, which a revoked key signed, and the failures they caused.
+    pub fn remove_revoked(&mut self, head: Position) {
+        self.head = self.head.min(head);
+        self.highest_header = self.highest_header.min(head);
+        self.highest_part = self.highest_part.min(head);
+        self.push_start = self.push_start.min(head);
+        self.pushed_parts = PushedParts::default();
+        (self.failure_count, self.is_overdue, self.is_informed) = (0, false, false);
+    }
+
     /// Records that the relay announced `header`, which first arrived at `seen_at`.
     pub fn record_header(&mut self, now: Instant, header: &PartHeader, seen_at: Instant) {
         let position = header.position;
@@ -176,7 +319,9 @@ impl Feed {
         }
         if self.has_head() && seen_at > self.requested_at {
             let sample_ms = (now - seen_at).as_millis().min(8000) as u16;
-            self.lateness_ms = (3 * self.lateness_ms + sample_ms) / 4;
+            let weight = u16::from(self.sample_count.min(3));
+            self.lateness_ms = (weight * self.lateness_ms + sample_ms) / (weight + 1);
+            self.sample_count = self.sample_count.saturating_add(1);
         }
         self.is_carrier = true;
         self.head = position;

@@ -7,12 +7,16 @@
 mod backfill;
 mod clock;
 mod control_links;
+mod dial_budget;
 mod display;
+mod downlink;
 mod events;
 mod link;
 mod pace;
 mod pool;
+mod pushed;
 mod receive;
+mod referrals;
 mod repair;
 mod search;
 mod session;
@@ -32,7 +36,7 @@ use gust_wire::{
 
 use self::clock::PublisherClock;
 use self::events::EventQueue;
-use self::pool::{Pool, REDIAL_DELAY};
+use self::pool::Pool;
 use self::search::REJECTION_BACKOFF;
 use self::session::{Session, Urgency};
 pub use self::status::{ChannelState, ChannelStatus, StatusQuery};
@@ -203,7 +207,7 @@ impl Viewer {
                 reason: CloseReason::InvalidFrame(rejection),
                 ..
             } => return Err(rejection),
-            Input::Closed { .. } => pool.close_link(now.instant, index, REDIAL_DELAY),
+            Input::Closed { .. } => pool.handle_closed(now.instant, index),
             Input::Accepted { .. } | Input::Overflowed { .. } => {}
         }
         Ok(Urgency::Maintain)
@@ -274,7 +278,7 @@ impl Node for Viewer {
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
-        self.session.as_ref().map(|session| session.wake_at)
+        self.session.as_ref().map(Session::get_timeout)
     }
 
     fn poll_command(&mut self) -> Option<Command> {

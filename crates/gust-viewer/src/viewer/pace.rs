@@ -47,13 +47,17 @@ impl Pace {
         self.part_ms
     }
 
-    /// Returns how long `length` bytes take on a link that is a tenth faster than the mean rate.
-    pub fn get_transfer_time(&self, length: u32) -> Duration {
+    pub fn part_duration(&self) -> Duration {
+        Duration::from_millis(self.part_ms as u64)
+    }
+
+    /// Returns how long `length` bytes last at the mean rate.
+    pub fn get_media_duration(&self, length: u32) -> Duration {
         let media_ms =
             (u64::from(length) * u64::from(self.span_ms)).checked_div(self.span_bytes.into());
         let media_ms = media_ms
             .filter(|_| self.span_ms > 0)
             .unwrap_or(DEFAULT_PART_MS as u64);
-        Duration::from_millis(media_ms.min(MAX_PART_MS as u64) * 10 / 11)
+        Duration::from_millis(media_ms.min(MAX_PART_MS as u64))
     }
 }

@@ -6,6 +6,7 @@ use gust_log::{Advertisement, Rejection, RelayId};
 use gust_wire::{ConnectionId, Contact, Instant, Message, Now, Outbox, Welcome};
 
 use super::control_links::ControlLinks;
+use super::dial_budget::DialBudget;
 use super::link::{AddressKey, Link};
 use crate::ViewerConfig;
 
@@ -15,9 +16,9 @@ const MAX_EXTRA_LINK_COUNT: usize = 11;
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 /// The timeout for one dial in four, so that very slow paths connect too.
 const LONG_CONNECT_TIMEOUT: Duration = Duration::from_secs(6);
-/// After this many timeouts, only one link is replaced per `TIMEOUT_INTERVAL`.
-const TIMEOUT_BURST: u32 = 12;
-const TIMEOUT_INTERVAL: Duration = Duration::from_millis(1500);
+/// Sustained intervals between dials that time out: to known relays, and to all others.
+const KNOWN_DIAL_INTERVAL: Duration = Duration::from_millis(1500);
+const LEARNED_DIAL_INTERVAL: Duration = Duration::from_secs(3);
 /// Time for any message to arrive after a request.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(4);
 /// Delay before a relay whose connection failed is dialled again.
@@ -37,11 +38,14 @@ pub(super) struct Pool {
     pub outbox: Outbox,
     pub links: Vec<Link>,
     pub rng: fastrand::Rng,
+    bootstrap_addresses: Box<[AddressKey]>,
     pub control_links: ControlLinks,
     /// Disconnected relays that once delivered parts, the oldest first.
     former_sources: Vec<Advertisement>,
-    /// When the whole burst of timeouts is available again.
-    timeouts_repaid_at: Instant,
+    /// For bootstrap relays and former sources. Colluders can name any number of unreachable relays,
+    /// and must not be able to spend it.
+    known_budget: DialBudget,
+    learned_budget: DialBudget,
     /// Duration of the latest successful handshake. A dial gets at least twice as long.
     handshake_duration: Duration,
     /// Relays that are not dialled before the given instant.
@@ -56,13 +60,19 @@ impl Pool {
             .retain(|contact| contact.transport() == transport);
         rng.shuffle(&mut config.bootstrap);
         Self {
+            bootstrap_addresses: config
+                .bootstrap
+                .iter()
+                .map(|contact| AddressKey::new(&contact.address))
+                .collect(),
             config,
             outbox: Outbox::default(),
             links: Vec::new(),
             rng,
             control_links: ControlLinks::default(),
             former_sources: Vec::new(),
-            timeouts_repaid_at: Instant::default(),
+            known_budget: DialBudget::new(KNOWN_DIAL_INTERVAL),
+            learned_budget: DialBudget::new(LEARNED_DIAL_INTERVAL),
             handshake_duration: Duration::ZERO,
             backoffs: Vec::new(),
         }
@@ -129,25 +139,73 @@ impl Pool {
             .get_or_insert(now + REPLY_TIMEOUT);
     }
 
-    /// Closes links that have timed out, the oldest first, at a limited rate. If everything times out,
-    /// the cause may be overload, which more handshakes would only prolong.
+    /// Closes links that have timed out, the oldest first, as far as dials can replace them.
     pub fn close_overdue_links(&mut self, now: Instant) {
-        while self.timeouts_repaid_at - now < TIMEOUT_INTERVAL * TIMEOUT_BURST
-            && let Some((index, _)) = self
-                .filter_links(|link| link.deadline.is_some_and(|deadline| deadline <= now))
-                .min_by_key(|(_, link)| link.active_at)
-        {
-            self.timeouts_repaid_at = self.timeouts_repaid_at.max(now) + TIMEOUT_INTERVAL;
+        for dial_count in 1.. {
+            let overdue = self.filter_links(|link| {
+                link.deadline.is_some_and(|deadline| deadline <= now)
+                    && self.get_budget(link.address).has_room(now, dial_count)
+            });
+            let Some((index, _)) = overdue.min_by_key(|(_, link)| link.active_at) else {
+                break;
+            };
             self.close_link(now, index, Duration::ZERO);
         }
     }
 
-    /// A prompt handshake permits two more timeouts, so that the pool recovers quickly from an outage.
-    pub fn handle_connected(&mut self, now: Instant, index: usize, peer: Option<RelayId>) {
-        self.handshake_duration = (now - self.links[index].active_at).min(LONG_CONNECT_TIMEOUT);
-        if self.handshake_duration < CONNECT_TIMEOUT {
-            self.timeouts_repaid_at = self.timeouts_repaid_at - TIMEOUT_INTERVAL * 2;
+    /// Removes a link that the relay or the network closed or refused.
+    pub fn handle_closed(&mut self, now: Instant, index: usize) {
+        if !self.links[index].is_connected {
+            self.refund_prompt_dial(now, index);
         }
+        self.close_link(now, index, REDIAL_DELAY);
+    }
+
+    fn refund_prompt_dial(&mut self, now: Instant, index: usize) {
+        let link = &self.links[index];
+        if now - link.dialled_at < CONNECT_TIMEOUT {
+            self.get_budget_mut(link.address).refund_dial();
+        }
+    }
+
+    fn get_budget(&self, address: AddressKey) -> &DialBudget {
+        if self.is_known(address) {
+            &self.known_budget
+        } else {
+            &self.learned_budget
+        }
+    }
+
+    fn get_budget_mut(&mut self, address: AddressKey) -> &mut DialBudget {
+        if self.is_known(address) {
+            &mut self.known_budget
+        } else {
+            &mut self.learned_budget
+        }
+    }
+
+    fn is_known(&self, address: AddressKey) -> bool {
+        let former = self
+            .former_sources
+            .iter()
+            .filter_map(|relay| Contact::from_advertisement(relay, self.config.transport));
+        self.bootstrap_addresses.contains(&address)
+            || former
+                .map(|contact| AddressKey::new(&contact.address))
+                .any(|former| former == address)
+    }
+
+    pub fn has_referral_budget(&self, now: Instant) -> bool {
+        self.learned_budget.has_room(now, 1)
+    }
+
+    pub fn can_dial_referral(&self, now: Instant) -> bool {
+        !self.is_full() && self.has_referral_budget(now)
+    }
+
+    pub fn handle_connected(&mut self, now: Instant, index: usize, peer: Option<RelayId>) {
+        self.handshake_duration = (now - self.links[index].dialled_at).min(LONG_CONNECT_TIMEOUT);
+        self.refund_prompt_dial(now, index);
         self.links[index].handle_connected(now, peer);
     }
 
@@ -185,8 +243,9 @@ impl Pool {
 
     pub fn is_available(&self, now: Instant, contact: &Contact) -> bool {
         let address = AddressKey::new(&contact.address);
-        !self.is_full()
-            && self.links.iter().all(|link| link.address != address)
+        self.links.iter().all(|link| link.address != address)
+            && (!self.is_full() || self.is_known(address))
+            && self.get_budget(address).has_room(now, 1)
             && self
                 .backoffs
                 .iter()
@@ -200,6 +259,7 @@ impl Pool {
         origin: Option<ConnectionId>,
     ) -> &mut Link {
         let address = AddressKey::new(&contact.address);
+        self.get_budget_mut(address).charge_dial(now);
         let connection = self.outbox.connect(contact);
         let is_long = self.rng.u8(..4) == 0;
         let timeout = if is_long {

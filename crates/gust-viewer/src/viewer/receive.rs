@@ -1,7 +1,5 @@
 //! Verifies the messages of a session's relays.
 
-use std::time::Duration;
-
 use gust_log::{
     Advertisement, ControlRecord, Delegated, FreshnessStatement, Hash, Part, PathStep, Position,
     RaidNotice, Rejection, SignedHeader, VerifiedHeader,
@@ -17,9 +15,7 @@ use crate::ViewerEvent;
 
 /// A raid notice further than this many sequences from the head is a replay.
 const MAX_RAID_DISTANCE: u64 = 10;
-/// `Subscribed` overtakes queued media, so old parts that follow it this soon are no replay.
-const REQUEST_OVERTAKE_DURATION: Duration = Duration::from_millis(250);
-/// A relay forwards a repaired part this many sequences late without being reported for a replay.
+/// Successive subscriptions can overlap by this many sequences without a replay being reported.
 const MAX_REORDER_SEQUENCES: u64 = 2;
 
 impl Session {
@@ -48,10 +44,11 @@ impl Session {
         } else {
             Urgency::Maintain
         };
-        link.feed.is_suspended &= !matches!(message, LiveMessage::Part(_) | LiveMessage::Header(_));
         match message {
             LiveMessage::Part(part) => self.handle_part(now, index, part, pool, events)?,
-            LiveMessage::Header(header) => self.handle_header(now, index, header, pool, events)?,
+            LiveMessage::Header(header) => {
+                self.handle_announcement(now, index, header, pool, events)?
+            }
             LiveMessage::Witness(header) => {
                 let header = self.verifier.verify_header(header)?;
                 self.compare_header(now, &header, pool, events);
@@ -80,8 +77,8 @@ impl Session {
             }
 
             LiveMessage::Regroup { relays, .. } if link.is_media() && !pool.config.is_pinned => {
-                link.feed.is_leaving = true;
-                self.search.add_candidates(link, relays);
+                self.search.referrals.insert_relays(link, relays.clone());
+                self.start_round(now, pool).1.begin_regroup(index, &relays);
             }
             LiveMessage::Freshness {
                 nonce,
@@ -133,9 +130,7 @@ impl Session {
                     .remove_revoked(now.instant, self.control.floor(), events);
             let head = self.timeline.window.head().map(|head| head.position);
             for link in &mut pool.links {
-                link.feed.head = link.feed.head.min(head.unwrap_or_default());
-                link.feed.failure_count = 0;
-                link.feed.is_informed = false;
+                link.feed.remove_revoked(head.unwrap_or_default());
             }
         } else if self.control.is_compromised() && !was_compromised {
             self.timeline.flush_display(events);
@@ -153,45 +148,56 @@ impl Session {
         events: &mut EventQueue,
     ) -> Result<(), Rejection> {
         let part = self.verifier.verify_part(part)?;
-        self.supply
-            .record_arrival(now, pool, index, &part.header, &self.timeline);
-        let result = self.accept_header(now, index, &part.to_verified_header(), pool, events);
-        if result == Err(Rejection::Replayed)
-            && pool.links[index].is_source()
-            && Some(part.header.position) < self.supply.first_position
-        {
-            self.supply.record_failure(&mut pool.links[index]);
-            self.wake_at = now.instant;
+        let header = part.to_verified_header();
+        let position = header.position;
+        let feed = &pool.links[index].feed;
+        // An honest relay forwards a part whenever it first receives it, however late, but only once.
+        let is_replay = feed.pushed_parts.contains(position) && is_far_behind(position, feed.head);
+        self.accept_header(now, index, &header, pool, events)?;
+        if is_replay {
+            pool.links[index].feed.record_failure(now.instant);
+            return Err(Rejection::Replayed);
         }
-        result?;
-        let position = Some(part.header.position);
         let missing = self.timeline.get_first_missing();
-        let frontier = self.timeline.get_frontier(now.instant);
-        let link = &pool.links[index];
-        let is_repair =
-            missing == position && !link.is_source() && now.instant < link.feed.next_repair_at;
-        if is_repair
-            && position >= self.supply.first_position
-            && let Some(source) = pool.find_source()
-        {
-            self.supply.record_failure(&mut pool.links[source]);
+        let relay = pool.links[index].advertisement.clone();
+        let is_new = relay
+            .filter(|_| Some(position) >= missing)
+            .is_some_and(|relay| {
+                self.timeline
+                    .window
+                    .insert_part(Delivery { part, relay }, Some(position) == missing)
+            });
+        // Before the first position is chosen, any old part would fit.
+        let is_new = is_new && (missing.is_some() || self.timeline.is_after_entry(now, position));
+        let link = &mut pool.links[index];
+        link.has_served |= is_new;
+        if is_new && !link.feed.is_delivering(now.instant) {
+            // It has passed its probe, and can be asked for the rest.
             self.wake_at = now.instant;
         }
-        let link = &pool.links[index];
-        if link.is_source()
-            && position >= frontier
-            && (frontier.is_some() || !self.has_records)
-            && let Some(slot) = self.timeline.window.get_slot(part.header.position)
-        {
-            self.supply
-                .record_progress(now.instant, link, slot, &self.timeline);
+        self.repair
+            .record_part(now.instant, link, &header, is_new, &self.timeline);
+        self.supply
+            .record_part(now, pool, index, &header, is_new, &self.timeline);
+        Ok(())
+    }
+
+    /// Handles a `Header`. An honest relay can trail the source, but announces in rising order.
+    fn handle_announcement(
+        &mut self,
+        now: Now,
+        index: usize,
+        header: SignedHeader,
+        pool: &mut Pool,
+        events: &mut EventQueue,
+    ) -> Result<(), Rejection> {
+        let position = header.position;
+        self.handle_header(now, index, header, pool, events)?;
+        let feed = &mut pool.links[index].feed;
+        if self.timeline.is_forgotten(position) && is_far_behind(position, feed.highest_header) {
+            return Err(Rejection::Replayed);
         }
-        if let Some(relay) = link.advertisement.clone().filter(|_| position >= missing) {
-            self.timeline
-                .window
-                .insert_part(Delivery { part, relay }, position == missing);
-            pool.links[index].has_served = true;
-        }
+        feed.highest_header = feed.highest_header.max(position);
         Ok(())
     }
 
@@ -231,20 +237,6 @@ impl Session {
         })?;
         if self.timeline.is_forgotten(header.position) {
             self.forward_old_header(now.instant, index, header, pool);
-            // An honest relay can trail the source, but does not go far back in its own order.
-            let feed = &mut pool.links[index].feed;
-            let reference = if feed.has_head() {
-                Some(feed.head)
-            } else {
-                self.timeline.next_position()
-            };
-            if feed.answered_at + REQUEST_OVERTAKE_DURATION < now.instant
-                && reference.is_some_and(|reference| {
-                    header.position.sequence + MAX_REORDER_SEQUENCES < reference.sequence
-                })
-            {
-                return Err(Rejection::Replayed);
-            }
             return Ok(());
         }
         let seen_at = self.timeline.window.insert_header(now.instant, header);
@@ -299,7 +291,7 @@ impl Session {
     ) {
         let link = &mut pool.links[index];
         if link.is_media() {
-            self.search.add_candidates(link, relays);
+            self.search.referrals.insert_relays(link, relays);
         }
         link.feed.has_answered |= reason != ReferralReason::Unsynchronized;
         link.feed.mode = Some(SubscriptionMode::Control);
@@ -367,6 +359,10 @@ impl Session {
         }
         Ok(())
     }
+}
+
+fn is_far_behind(position: Position, head: Position) -> bool {
+    position.sequence + MAX_REORDER_SEQUENCES < head.sequence
 }
 
 /// Returns the channel of a message that a relay sends to viewers.

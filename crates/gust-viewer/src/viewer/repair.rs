@@ -1,64 +1,112 @@
-//! Requests the parts that the source skipped.
+//! Requests the parts that no relay is delivering in time.
 //!
-//! A hole is often upstream of every relay. Replacing the source would then download the later
-//! parts again and again, so only the hole is requested, from one relay after another.
+//! A missing range has **suppliers**: a source whose push covers it, and the relays that were asked
+//! for it. Once all of them are overdue, another relay that announced it is asked. Earlier requests
+//! stay valid, so the first copy wins. A relay that has not delivered lately gets only a **probe**: a
+//! share of the backlog. Each failure allows one more probe at a time, so their number doubles with
+//! each round, and nothing is downloaded twice.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use gust_log::{ChannelId, Position};
-use gust_wire::{Instant, LiveMessage};
+use gust_log::{ChannelId, PartHeader, Position};
+use gust_wire::{ConnectionId, Instant, LiveMessage, Now};
 
+use super::downlink::Downlink;
 use super::link::Link;
 use super::pool::Pool;
-use super::timeline::Timeline;
-use crate::{Gap, GapReason};
+use super::timeline::{Missing, Timeline};
 
+/// Time for a supplier to deliver a part after any relay has announced it.
+pub(super) const DELIVERY_TIMEOUT: Duration = Duration::from_millis(300);
+/// Time allowed beyond the expected arrival of a part, for jitter and one retransmission.
+const TRANSFER_SLACK: Duration = Duration::from_millis(120);
 /// Time for a part that a relay forwarded out of order to arrive by itself.
 const REORDER_TIMEOUT: Duration = Duration::from_millis(100);
-/// Time for an answer, beyond the round trip, before the next relay is asked.
-const ANSWER_TIMEOUT: Duration = Duration::from_millis(150);
-/// Shortest interval between requests to one relay, whose earlier answer may still be queued.
-const REPEAT_INTERVAL: Duration = Duration::from_millis(600);
-/// Most ranges requested at once. A relay limits each client to 100 requests a second.
-const MAX_RANGE_COUNT: usize = 8;
+/// A relay keeps a request for parts that it lacks for 2.5 s. A little earlier it may be asked again.
+const REQUEST_LIFETIME: Duration = Duration::from_secs(2);
+/// Requested bytes beyond which a relay is asked for no more until it delivers.
+const PROBE_BYTES: u32 = 200_000;
+/// A supplier that is yet to deliver is not waited for if another relay should be this much sooner.
+const MIN_OVERTAKE_GAIN: Duration = Duration::from_millis(350);
+/// A source that has been silent this long beyond a part's duration gets no `DELIVERY_TIMEOUT`.
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(450);
+/// Longest extension of a timeout while the viewer's own link is busy.
+const MAX_BUSY_EXTENSION: Duration = Duration::from_millis(1500);
+/// Most outstanding requests. Each covers at most one segment or one run of known headers.
+const MAX_REQUEST_COUNT: usize = 64;
 
 #[derive(Debug, Default)]
 pub(super) struct Repair {
-    next_request_at: Instant,
+    requests: Vec<PartRequest>,
+    downlink: Downlink,
+}
+
+#[derive(Debug)]
+struct PartRequest {
+    connection: ConnectionId,
+    positions: RangeInclusive<Position>,
+    byte_count: u32,
+    sent_at: Instant,
 }
 
 impl Repair {
-    /// Returns when the next request is due, if there is a hole.
-    pub fn get_deadline(&self, now: Instant, timeline: &Timeline) -> Option<Instant> {
-        let (_, following) = timeline.iter_holes(now).next()?;
-        Some(
-            self.next_request_at
-                .max(following.seen_at + REORDER_TIMEOUT),
-        )
-    }
-
-    pub fn request_holes(
+    /// Requests every overdue range, and returns when the next one will be overdue.
+    pub fn request_overdue_parts(
         &mut self,
-        now: Instant,
+        now: Now,
         channel: ChannelId,
         pool: &mut Pool,
         timeline: &Timeline,
-    ) {
-        let Some((first, _)) = timeline.iter_holes(now).next() else {
-            return;
-        };
-        let Some(index) = find_supplier(now, pool, first)
-            .filter(|_| self.get_deadline(now, timeline) <= Some(now))
-        else {
-            return;
-        };
-        let link = &mut pool.links[index];
-        link.feed.next_repair_at = now + REPEAT_INTERVAL + link.round_trip() * 2;
-        self.next_request_at = now + link.round_trip() + ANSWER_TIMEOUT;
-        for (first, following) in timeline.iter_holes(now).take(MAX_RANGE_COUNT) {
-            let last = Gap::from_range(first..following.position, GapReason::Unavailable).last;
+    ) -> Option<Instant> {
+        let (ranges, now) = (timeline.list_missing(now), now.instant);
+        self.remove_finished_requests(now, pool, &ranges);
+        let sent_count = self.requests.len();
+        let mut deadline = self.mark_overdue_suppliers(now, pool, &ranges, timeline);
+        let mut probe_limit = None;
+        for missing in &ranges {
+            let suppliers = || self.iter_suppliers(pool, missing);
+            let probe_limit = *probe_limit.get_or_insert_with(|| {
+                suppliers()
+                    .filter(|(link, _)| link.feed.is_overdue)
+                    .count()
+                    .max(1)
+            });
+            let Some(index) = self.find_supplier(now, pool, missing) else {
+                continue;
+            };
+            let link = &pool.links[index];
+            let arrival_at = now + link.estimate_response_time() + MIN_OVERTAKE_GAIN;
+            let is_on_its_way = suppliers().any(|(supplier, asked_at)| {
+                let is_overtaken = link.feed.failure_count == 0
+                    && arrival_at < asked_at + supplier.estimate_response_time();
+                !supplier.has_failed(asked_at, missing) && !is_overtaken
+            });
+            if is_on_its_way {
+                continue;
+            }
+            let is_probed = |link: &Link| {
+                !link.feed.is_delivering(now) && !link.feed.is_overdue && self.has_request(link)
+            };
+            let is_new_probe = !link.feed.is_delivering(now) && !self.has_request(link);
+            let is_first = missing.positions == ranges[0].positions;
+            if self.requests.len() >= MAX_REQUEST_COUNT
+                || is_new_probe
+                    && !is_first
+                    && (link.feed.is_overdue || pool.count_links(is_probed) >= probe_limit)
+            {
+                break;
+            }
+            deadline = deadline
+                .into_iter()
+                .chain([now + link.estimate_response_time() + TRANSFER_SLACK])
+                .min();
+            self.add_request(now, link, missing, sent_count);
+        }
+        for request in &self.requests[sent_count..] {
+            let (first, last) = request.positions.clone().into_inner();
             pool.outbox.send_control(
-                link.connection,
+                request.connection,
                 LiveMessage::GetParts {
                     channel,
                     first,
@@ -66,21 +114,195 @@ impl Repair {
                 },
             );
         }
+        deadline
+    }
+
+    /// Records that the link at `index` sent the part of `header`, which `is_new` unless it was held
+    /// or released before.
+    pub fn record_part(
+        &mut self,
+        now: Instant,
+        link: &mut Link,
+        header: &PartHeader,
+        is_new: bool,
+        timeline: &Timeline,
+    ) {
+        let is_in_order = link.record_part(header.position);
+        if !is_new && !is_in_order {
+            return;
+        }
+        let media_duration = timeline.pace.get_media_duration(header.length);
+        self.downlink.record_part(now, media_duration);
+        if is_new {
+            if !link.feed.is_delivering(now) {
+                self.downlink.record_backlog_start(now + link.round_trip());
+            }
+            link.feed.delivered_at = Some(now);
+            link.feed.is_overdue = false;
+        } else {
+            self.downlink.record_duplicate(now, media_duration);
+        }
+    }
+
+    /// Returns whether `link` has been asked for a part that is still missing.
+    pub fn has_request(&self, link: &Link) -> bool {
+        self.iter_requests(link).next().is_some()
+    }
+
+    fn remove_finished_requests(&mut self, now: Instant, pool: &Pool, ranges: &[Missing]) {
+        self.requests.retain(|request| {
+            let is_pending = |index: usize| {
+                let feed = &pool.links[index].feed;
+                let has_failed = feed.is_overdue
+                    || feed.failed_at > request.sent_at
+                        && feed.highest_part > *request.positions.end();
+                feed.has_head() && (now - request.sent_at < REQUEST_LIFETIME || !has_failed)
+            };
+            pool.find_index(request.connection).is_some_and(is_pending)
+                && ranges.iter().any(|missing| request.covers(missing))
+        });
+        if self.requests.is_empty() {
+            self.requests.shrink_to_fit();
+        }
+    }
+
+    /// Judges each supplier by the first range that it owes, since the others are queued behind that.
+    /// Returns when the next one will be overdue.
+    fn mark_overdue_suppliers(
+        &self,
+        now: Instant,
+        pool: &mut Pool,
+        ranges: &[Missing],
+        timeline: &Timeline,
+    ) -> Option<Instant> {
+        let deadlines = pool.links.iter_mut().filter_map(|link| {
+            let (missing, asked_at) = ranges.iter().find_map(|missing| {
+                let asked_at = self.get_request_time(link, missing)?;
+                (!link.has_failed(asked_at, missing)).then_some((missing, asked_at))
+            })?;
+            let deadline = self.get_deadline(link, asked_at, missing, timeline);
+            if deadline <= now {
+                link.feed.record_failure(now);
+            }
+            (deadline > now).then_some(deadline)
+        });
+        deadlines.min()
+    }
+
+    fn get_deadline(
+        &self,
+        link: &Link,
+        asked_at: Instant,
+        missing: &Missing,
+        timeline: &Timeline,
+    ) -> Instant {
+        let feed = &link.feed;
+        if !feed.has_head() {
+            // It has nothing in flight.
+            return missing.seen_at.max(asked_at + link.round_trip()) + REORDER_TIMEOUT;
+        }
+        let started_at = missing.seen_at.max(asked_at);
+        let answered_at = missing.seen_at.max(asked_at + link.round_trip());
+        if answered_at - link.active_at >= timeline.pace.part_duration() + SILENCE_TIMEOUT {
+            return answered_at + TRANSFER_SLACK;
+        }
+        let has_skipped = feed.highest_part > *missing.positions.end();
+        let timeout = if has_skipped {
+            REORDER_TIMEOUT
+        } else {
+            DELIVERY_TIMEOUT
+                .max(timeline.pace.get_media_duration(missing.part_length) + TRANSFER_SLACK)
+        };
+        let deadline = (missing.seen_at + timeout)
+            .max(asked_at + link.estimate_response_time() + TRANSFER_SLACK)
+            + self.downlink.get_backoff(started_at);
+        let idle_at = self.downlink.get_idle_time();
+        match feed
+            .delivered_at
+            .filter(|&delivered_at| delivered_at > started_at)
+        {
+            _ if has_skipped && !self.has_request(link) => deadline,
+            // Suppliers that are together faster than the stream never time out, however long the queue.
+            Some(delivered_at) if !has_skipped => {
+                deadline.max(idle_at.min(delivered_at + MAX_BUSY_EXTENSION))
+            }
+            None if self.downlink.is_fast() => deadline,
+            _ => idle_at.clamp(deadline, deadline + MAX_BUSY_EXTENSION),
+        }
+    }
+
+    /// Returns the suppliers of `missing`, each with the time at which it was asked.
+    fn iter_suppliers<'a>(
+        &'a self,
+        pool: &'a Pool,
+        missing: &'a Missing,
+    ) -> impl Iterator<Item = (&'a Link, Instant)> {
+        pool.links
+            .iter()
+            .filter_map(|link| Some((link, self.get_request_time(link, missing)?)))
+    }
+
+    fn get_request_time(&self, link: &Link, missing: &Missing) -> Option<Instant> {
+        let request = self
+            .iter_requests(link)
+            .find(|request| request.covers(missing));
+        let subscribed_at = link
+            .is_pushing(*missing.positions.start())
+            .then_some(link.feed.requested_at);
+        request.map(|request| request.sent_at).or(subscribed_at)
+    }
+
+    /// Assigns `missing` to `link`. Requests from index `sent_count` on can still be extended.
+    fn add_request(&mut self, now: Instant, link: &Link, missing: &Missing, sent_count: usize) {
+        let connection = link.connection;
+        let adjacent = self.requests[sent_count..].iter_mut().find(|request| {
+            request.connection == connection && Some(*request.positions.end()) == missing.preceding
+        });
+        if let Some(request) = adjacent {
+            request.positions = *request.positions.start()..=*missing.positions.end();
+            request.byte_count += missing.estimate_bytes();
+        } else {
+            self.requests.push(PartRequest {
+                connection,
+                positions: missing.positions.clone(),
+                byte_count: missing.estimate_bytes(),
+                sent_at: now,
+            });
+        }
+    }
+
+    /// Returns the announcer of `missing` that should deliver it soonest, of those not yet asked.
+    fn find_supplier(&self, now: Instant, pool: &Pool, missing: &Missing) -> Option<usize> {
+        let first = *missing.positions.start();
+        let sum_bytes = |link: &Link| -> u32 {
+            // Requests for later parts must not keep a relay from being asked for an earlier one.
+            let earlier = self
+                .iter_requests(link)
+                .filter(|request| *request.positions.start() < first);
+            earlier.map(|request| request.byte_count).sum()
+        };
+        pool.filter_links(|link| {
+            link.feed.head >= first
+                && (!link.is_pushing(first) || link.feed.highest_part > first)
+                && !self
+                    .iter_requests(link)
+                    .any(|request| request.covers(missing))
+                && (link.feed.is_delivering(now) || sum_bytes(link) < PROBE_BYTES)
+        })
+        .min_by_key(|(_, link)| link.estimate_cost(now))
+        .map(|(index, _)| index)
+    }
+
+    fn iter_requests(&self, link: &Link) -> impl Iterator<Item = &PartRequest> {
+        let connection = link.connection;
+        self.requests
+            .iter()
+            .filter(move |request| request.connection == connection)
     }
 }
 
-/// Returns the relay to ask for `position`: the one asked longest ago, preferring standbys.
-fn find_supplier(now: Instant, pool: &Pool, position: Position) -> Option<usize> {
-    let is_eligible = |link: &Link| link.feed.head >= position && link.feed.next_repair_at <= now;
-    pool.filter_links(is_eligible)
-        .min_by_key(|(_, link)| {
-            let asked_at = link.feed.next_repair_at.max(now - REPEAT_INTERVAL * 2);
-            (
-                asked_at,
-                link.is_source(),
-                link.feed.failure_count,
-                link.round_trip(),
-            )
-        })
-        .map(|(index, _)| index)
+impl PartRequest {
+    fn covers(&self, missing: &Missing) -> bool {
+        self.positions.contains(missing.positions.start())
+    }
 }

@@ -9,9 +9,9 @@ use super::backfill::Backfill;
 use super::events::EventQueue;
 use super::link::Link;
 use super::pool::Pool;
-use super::repair::Repair;
-use super::search::{Health, Search};
-use super::supply::{FAILOVER_TIMEOUT, Request, Supply};
+use super::repair::{DELIVERY_TIMEOUT, Repair};
+use super::search::{Health, Round, Search};
+use super::supply::{Request, Supply};
 use super::timeline::Timeline;
 use super::witness::Witness;
 use crate::{StartAt, ViewerState, ViewerWarning};
@@ -19,14 +19,14 @@ use crate::{StartAt, ViewerState, ViewerWarning};
 /// Maintenance intervals: while something is unresolved, while that has lasted long, and otherwise.
 const BUSY_INTERVAL: Duration = Duration::from_millis(100);
 const WAITING_INTERVAL: Duration = Duration::from_millis(250);
-const MAX_IDLE_INTERVAL: Duration = Duration::from_secs(1);
+const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 /// Longest wait for the control links' records before the first part plays: without it, the
 /// nearest relay could play a revoked key before a more distant one reports the revocation.
 const RECORDS_TIMEOUT: Duration = Duration::from_millis(1500);
 /// The same once most control links have answered.
 const MAJORITY_RECORDS_TIMEOUT: Duration = Duration::from_millis(900);
-/// A join that has no fresh header after this long is degraded, and after twice this, starved.
-const JOIN_TIMEOUT: Duration = Duration::from_millis(650);
+/// A header or part that is this much later than its predecessor's pace starts a search.
+const STARVED_WAIT: Duration = Duration::from_millis(450);
 /// Delay of the next header beyond its capture at which the media links are degraded, or starved.
 const DEGRADED_DELAY_MS: i64 = 700;
 const STARVED_DELAY_MS: i64 = 1300;
@@ -54,7 +54,7 @@ pub(super) struct Session {
     pub control: ChannelControl,
     pub timeline: Timeline,
     pub supply: Supply,
-    repair: Repair,
+    pub repair: Repair,
     pub search: Search,
     pub backfill: Option<Box<Backfill>>,
     /// Fetches that found the next segment missing.
@@ -62,7 +62,10 @@ pub(super) struct Session {
     pub next_backfill_at: Instant,
     pub start: StartAt,
     pub state: ViewerState,
+    /// When the links are next reviewed.
     pub wake_at: Instant,
+    /// When they are reviewed if no further header arrives.
+    pub silent_at: Option<Instant>,
     /// Only headers are requested, for a status query.
     pub is_query: bool,
     /// The control links have sent the channel's records, or have had time to.
@@ -97,6 +100,7 @@ impl Session {
             start,
             state: ViewerState::Starting,
             wake_at: now.instant,
+            silent_at: None,
             is_query: false,
             has_records: false,
             has_revoked_key: false,
@@ -120,7 +124,7 @@ impl Session {
         if let Some(index) = raid_source {
             let request = Request::PUSH.with_insisting(true);
             self.supply
-                .subscribe_link(now.instant, pool, index, request, &self.timeline);
+                .subscribe_link(now, pool, index, request, &self.timeline);
         }
         while let Some((index, _)) = pool
             .filter_links(|link| link.is_connected && link.feed.mode.is_none())
@@ -148,7 +152,7 @@ impl Session {
             _ => Request::HEADERS,
         };
         self.supply
-            .subscribe_link(now.instant, pool, index, request, &self.timeline);
+            .subscribe_link(now, pool, index, request, &self.timeline);
     }
 
     pub fn advance(
@@ -158,7 +162,7 @@ impl Session {
         pool: &mut Pool,
         events: &mut EventQueue,
     ) {
-        let is_maintenance_due = urgency == Urgency::Maintain || now.instant >= self.wake_at;
+        let is_maintenance_due = urgency == Urgency::Maintain || now.instant >= self.get_timeout();
         self.timeline.clock.observe_time(now);
         events.now = now.instant;
         if is_maintenance_due {
@@ -174,14 +178,21 @@ impl Session {
         let deadlines = [
             live_deadline,
             self.get_drain_deadline(now.instant, events),
-            self.repair.get_deadline(now.instant, &self.timeline),
-            self.get_failover_deadline(now, pool),
+            self.get_repair_deadline(now, pool),
         ];
         let deadlines = deadlines
             .into_iter()
             .flatten()
             .filter(|&deadline| deadline > now.instant);
         self.wake_at = deadlines.fold(self.wake_at, Instant::min);
+        self.silent_at = self
+            .get_silence_deadline(now)
+            .filter(|&deadline| deadline > now.instant);
+    }
+
+    pub fn get_timeout(&self) -> Instant {
+        self.silent_at
+            .map_or(self.wake_at, |silent_at| silent_at.min(self.wake_at))
     }
 
     fn release_parts(&mut self, now: Now, pool: &mut Pool, events: &mut EventQueue) {
@@ -235,37 +246,61 @@ impl Session {
         self.timeline.discard_stale(now.instant);
         self.maintain_backfill(now, pool, events);
         self.send_challenges(now, pool);
+        let mut repair_at = None;
+        for link in &mut pool.links {
+            link.feed.forget_old_failures(now.instant);
+        }
         if self.needs_source(now, events.is_paused) {
             self.supply.maintain_source(now, pool, &self.timeline);
-            self.repair
-                .request_holes(now.instant, self.channel(), pool, &self.timeline);
-        } else if let Some(index) = pool.find_source() {
-            self.supply
-                .subscribe_link(now.instant, pool, index, Request::HEADERS, &self.timeline);
+            repair_at = self.repair.request_overdue_parts(
+                now,
+                self.control.channel(),
+                pool,
+                &self.timeline,
+            );
+        } else {
+            self.supply.demote_sources(now, pool, &self.timeline);
         }
         let health = self.judge_health(now);
-        self.search
-            .maintain_links(now, health, pool, &mut self.supply, &self.timeline);
+        let (search, round) = self.start_round(now, pool);
+        search.maintain_links(health, round);
         self.show_head(now.instant, pool);
 
         self.update_warning(now, pool, events);
         let is_settled = health == Health::Healthy && self.state == ViewerState::Live;
         self.wake_at = now.instant
             + match self.state {
-                _ if is_settled && self.backfill.is_none() => self.get_idle_interval(now),
+                _ if is_settled && self.backfill.is_none() => IDLE_INTERVAL,
                 ViewerState::Starting | ViewerState::Live => BUSY_INTERVAL,
                 _ => WAITING_INTERVAL,
             };
+        self.wake_at = self.wake_at.min(repair_at.unwrap_or(self.wake_at));
     }
 
-    /// Returns the time until silence would make the media links degraded.
-    fn get_idle_interval(&self, now: Now) -> Duration {
-        let edge = self.timeline.find_edge(now.instant);
-        let delay_ms = edge.map_or(0, |edge| {
-            self.timeline.get_header_delay_ms(now, &edge.header)
-        });
-        Duration::from_millis((DEGRADED_DELAY_MS - delay_ms).max(0) as u64)
-            .clamp(BUSY_INTERVAL, MAX_IDLE_INTERVAL)
+    pub fn start_round<'a>(
+        &'a mut self,
+        now: Now,
+        pool: &'a mut Pool,
+    ) -> (&'a mut Search, Round<'a>) {
+        let round = Round {
+            now,
+            pool,
+            supply: &mut self.supply,
+            repair: &self.repair,
+            timeline: &self.timeline,
+        };
+        (&mut self.search, round)
+    }
+
+    /// Returns when silence would make the media links degraded or starved.
+    fn get_silence_deadline(&self, now: Now) -> Option<Instant> {
+        let edge = self.timeline.find_edge(now.instant)?;
+        let delay_ms = self.timeline.get_header_delay_ms(now, &edge.header);
+        let starved_at = edge.seen_at + self.timeline.pace.part_duration() + STARVED_WAIT;
+        Some(
+            starved_at
+                .min(now.instant + convert_millis(DEGRADED_DELAY_MS - delay_ms).max(BUSY_INTERVAL)),
+        )
     }
 
     fn needs_source(&self, now: Now, is_paused: bool) -> bool {
@@ -273,19 +308,18 @@ impl Session {
         !(self.is_query || is_full || self.is_far_behind(now) || self.timeline.is_feed_useless(now))
     }
 
-    /// Returns when the source will be overdue. A part that was announced just now needs no
-    /// timer: the next header arrives before its deadline.
-    fn get_failover_deadline(&self, now: Now, pool: &Pool) -> Option<Instant> {
-        let slot = self.timeline.find_unpushed(now)?;
-        if slot.seen_at == now.instant
-            && self.timeline.pace.part_ms() < FAILOVER_TIMEOUT.as_millis() as i64
-        {
-            return None;
+    /// Returns when the missing parts must next be reviewed. A part that was announced just now needs
+    /// no timer while the source is in good standing: the next header arrives before its deadline.
+    fn get_repair_deadline(&self, now: Now, pool: &Pool) -> Option<Instant> {
+        let slot = self.timeline.find_awaited(now)?;
+        let source = &pool.links[pool.find_source()?];
+        if source.feed.is_overdue || slot.delivery.is_some() {
+            let edge = self.timeline.find_edge(now.instant)?;
+            return Some(edge.seen_at + Duration::from_millis(1));
         }
-        Some(
-            self.supply
-                .get_deadline(pool, &pool.links[pool.find_source()?], slot, &self.timeline),
-        )
+        let is_timer_needed =
+            now.instant - slot.seen_at + self.timeline.pace.part_duration() >= DELIVERY_TIMEOUT;
+        is_timer_needed.then_some(slot.seen_at + DELIVERY_TIMEOUT)
     }
 
     fn judge_health(&self, now: Now) -> Health {
@@ -293,31 +327,38 @@ impl Session {
         if self.control.is_compromised() {
             return Health::Healthy;
         }
-        let head = timeline.find_edge(now.instant).map(|head| &head.header);
-        let Some(head) = head.filter(|head| timeline.is_fresh(now, head)) else {
-            return match now.instant - timeline.started_at() {
-                _ if self.state == ViewerState::Ended => Health::Degraded,
-                elapsed if elapsed >= JOIN_TIMEOUT * 2 => Health::Starved,
-                elapsed if elapsed >= JOIN_TIMEOUT => Health::Degraded,
-                _ => Health::Healthy,
+        let edge = timeline.find_edge(now.instant);
+        let Some(edge) = edge.filter(|edge| timeline.is_fresh(now, &edge.header)) else {
+            return match self.state {
+                ViewerState::Ended => Health::Degraded,
+                _ => Health::Starved(now.instant - timeline.started_at()),
             };
         };
-        let header_delay_ms = timeline.get_header_delay_ms(now, head);
         let awaited = timeline
             .find_awaited(now)
             .filter(|_| !self.is_query && !timeline.is_rewinding());
-        // Fresh headers do not end a search: only released parts do.
-        let part_delay_ms = awaited.map_or(0, |slot| {
-            let waiting_from = timeline
-                .last_header()
-                .map_or(slot.seen_at, |_| self.released_at);
-            (now.instant - waiting_from).as_millis() as i64 - timeline.pace.part_ms()
-        });
-        match header_delay_ms.max(part_delay_ms) {
-            _ if head.flags.is_end && awaited.is_none() => Health::Healthy,
-            _ if now.instant - self.proven_at >= PROOF_TIMEOUT => Health::Starved,
-            STARVED_DELAY_MS.. => Health::Starved,
-            DEGRADED_DELAY_MS.. => Health::Degraded,
+        if edge.header.flags.is_end && awaited.is_none() {
+            return Health::Healthy;
+        }
+        if awaited.is_some() && timeline.last_header().is_none() {
+            return Health::Starved(now.instant - self.released_at);
+        }
+        let part_duration = timeline.pace.part_duration();
+        let header_delay_ms = timeline.get_header_delay_ms(now, &edge.header);
+        let waits = [
+            now.instant - (edge.seen_at + part_duration),
+            // Fresh headers do not end a search: only released parts do, and a trickle does not.
+            awaited.map_or(Duration::ZERO, |slot| {
+                (now.instant - (self.released_at + part_duration))
+                    .max((now.instant - slot.seen_at) / 2)
+            }),
+            (convert_millis(header_delay_ms) + STARVED_WAIT)
+                .saturating_sub(convert_millis(STARVED_DELAY_MS)),
+            now.instant + STARVED_WAIT - (self.proven_at + PROOF_TIMEOUT),
+        ];
+        match waits.into_iter().fold(Duration::ZERO, Duration::max) {
+            wait if wait >= STARVED_WAIT => Health::Starved(wait),
+            _ if header_delay_ms >= DEGRADED_DELAY_MS => Health::Degraded,
             _ => Health::Healthy,
         }
     }
@@ -357,4 +398,9 @@ impl Session {
             }
         }
     }
+}
+
+/// Converts `millis` to a duration, which is zero if it is negative.
+fn convert_millis(millis: i64) -> Duration {
+    Duration::from_millis(millis.max(0) as u64)
 }

@@ -81,8 +81,9 @@ impl Window {
         }
     }
 
-    /// Attaches a part to its stored header. A full window accepts only the part that `is_next`.
-    pub fn insert_part(&mut self, delivery: Delivery, is_next: bool) {
+    /// Attaches a part to its stored header, and returns whether that had none. A full window accepts
+    /// only the part that `is_next`.
+    pub fn insert_part(&mut self, delivery: Delivery, is_next: bool) -> bool {
         let is_full = self.part_count >= MAX_PART_COUNT || self.held_bytes >= MAX_HELD_BYTES;
         let index = self.find_index(delivery.part.header.position);
         if let Some(slot) = self.slots.get_mut(index)
@@ -93,7 +94,9 @@ impl Window {
             self.part_count += 1;
             self.held_bytes += delivery.part.payload.len();
             slot.delivery = Some(delivery);
+            return true;
         }
+        false
     }
 
     /// Removes the part at `position`, keeping its header.

@@ -21,6 +21,21 @@ impl Timeline {
             self.next = Some(entry);
             return self.next;
         }
+        self.find_held_entry(now)
+    }
+
+    /// Returns the entry point to fetch: one whose part has arrived, else the newest.
+    pub(super) fn find_entry_target(&self, now: Now) -> Option<Position> {
+        self.find_held_entry(now)
+            .or_else(|| Some(self.iter_entries(now).last()?.0))
+    }
+
+    /// Returns whether `position` is at or after some entry point.
+    pub fn is_after_entry(&self, now: Now, position: Position) -> bool {
+        self.iter_entries(now).any(|(entry, _)| entry <= position)
+    }
+
+    fn find_held_entry(&self, now: Now) -> Option<Position> {
         self.iter_entries(now)
             .map(|(entry, _)| entry)
             .find(|&entry| {

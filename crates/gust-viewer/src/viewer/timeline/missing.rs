@@ -1,23 +1,91 @@
 //! Finds the parts that are announced but have not arrived.
 
+use std::ops::RangeInclusive;
+
 use gust_log::Position;
 use gust_wire::{Instant, Now};
 
-use super::{Slot, Timeline, get_keyframe};
+use super::{Slot, Timeline, get_broadcast_start, get_keyframe};
+use crate::{Gap, GapReason};
+
+/// Segments before a known header that are listed one by one. Earlier ones form one range.
+const MAX_SPLIT_SEQUENCES: u64 = 5;
+/// Parts assumed in a segment whose end is unknown.
+const TYPICAL_PART_COUNT: u32 = 5;
+
+/// One part whose header is known, or the parts of one segment between known headers.
+#[derive(Debug)]
+pub(in crate::viewer) struct Missing {
+    pub positions: RangeInclusive<Position>,
+    /// The end of the missing range that this one continues, if no held part is between them.
+    pub preceding: Option<Position>,
+    /// When a header first showed that these parts exist.
+    pub seen_at: Instant,
+    /// The length of the part, or of the next known one.
+    pub part_length: u32,
+}
+
+impl Missing {
+    pub fn estimate_bytes(&self) -> u32 {
+        let (first, last) = (self.positions.start(), self.positions.end());
+        let part_count = u32::from(last.part.saturating_sub(first.part)) + 1;
+        self.part_length * part_count.min(TYPICAL_PART_COUNT)
+    }
+}
 
 impl Timeline {
+    /// Returns what is missing between the next position, or the entry point, and the live edge.
+    pub fn list_missing(&self, now: Now) -> Vec<Missing> {
+        let mut ranges: Vec<Missing> = Vec::new();
+        let first = self.next.or_else(|| self.find_entry_target(now));
+        let Some((mut expected, edge)) = first.zip(self.find_edge(now.instant)) else {
+            return ranges;
+        };
+        let mut preceding = None;
+        let slots = self.window.iter_from(expected);
+        for slot in slots.take_while(|slot| slot.position <= edge.position) {
+            let own = slot
+                .delivery
+                .is_none()
+                .then_some(slot.position..=slot.position);
+            for positions in split_hole(expected, slot).chain(own) {
+                let later = self
+                    .window
+                    .iter_from(slot.position)
+                    .take_while(|later| later.position <= edge.position);
+                ranges.push(Missing {
+                    preceding: preceding.replace(*positions.end()),
+                    positions,
+                    seen_at: later
+                        .map(|slot| slot.seen_at)
+                        .fold(slot.seen_at, Instant::min),
+                    part_length: slot.header.length,
+                });
+            }
+            preceding = preceding.filter(|_| slot.delivery.is_none());
+            expected = slot.header.next_position();
+        }
+        ranges
+    }
+
+    /// Returns where a relay that has announced `head` should start pushing, or `None` for its newest
+    /// keyframe.
+    pub fn choose_push_start(&self, now: Now, head: Position) -> Option<Position> {
+        let edge = self.find_edge(now.instant);
+        if !self.is_lossless() && edge.is_none_or(|edge| self.is_late(now, &edge.header)) {
+            return None;
+        }
+        let frontier = self.get_frontier(now.instant);
+        let head = self.window.get_slot(head).filter(|slot| {
+            (frontier.is_some() || self.window.has_parts() && self.is_after_entry(now, head))
+                && edge.is_some_and(|edge| slot.position <= edge.position)
+        });
+        frontier.max(head.map(|slot| slot.header.next_position()))
+    }
+
     /// Returns the earliest announcement that shows that a part which is needed next exists.
     pub fn find_awaited(&self, now: Now) -> Option<&Slot> {
-        self.find_announcement(now, self.get_first_missing())
-    }
-
-    /// The same for the parts that the source must push.
-    pub fn find_unpushed(&self, now: Now) -> Option<&Slot> {
-        self.find_announcement(now, self.get_frontier(now.instant))
-    }
-
-    fn find_announcement(&self, now: Now, missing: Option<Position>) -> Option<&Slot> {
-        let Some(missing) = missing else {
+        let Some(missing) = self.get_first_missing() else {
             let (entry, slot) = self.iter_entries(now).next()?;
             let mut later = self.window.iter_from(entry);
             let has_entry = |slot: &Slot| {
@@ -32,17 +100,8 @@ impl Timeline {
             .then_some(slot)
     }
 
-    /// Returns the first position of each hole, with the slot of the part that follows it.
-    pub fn iter_holes(&self, now: Instant) -> impl Iterator<Item = (Position, &Slot)> {
-        let mut expected = self.next.unwrap_or_default();
-        self.iter_held(now).filter_map(move |slot| {
-            let first = std::mem::replace(&mut expected, slot.header.next_position());
-            (first < slot.position).then_some((first, slot))
-        })
-    }
-
     /// Returns the position after the highest part that has arrived, where a source continues.
-    pub fn get_frontier(&self, now: Instant) -> Option<Position> {
+    fn get_frontier(&self, now: Instant) -> Option<Position> {
         let highest = self.iter_held(now).next_back();
         highest
             .map(|slot| slot.header.next_position())
@@ -72,4 +131,32 @@ impl Timeline {
         }
         Some(position)
     }
+}
+
+/// Returns the ranges from `first` up to the part of `following`, cut at the ends of segments.
+fn split_hole(first: Position, following: &Slot) -> impl Iterator<Item = RangeInclusive<Position>> {
+    let header = &following.header;
+    let last = if header.is_broadcast_start() {
+        header
+            .previous
+            .map_or(Position::default(), |link| link.position)
+    } else {
+        Gap::from_range(first..following.position, GapReason::Unavailable).last
+    };
+    // The sequences between two broadcasts do not exist, so they get no range of their own.
+    let first_end = last
+        .sequence
+        .saturating_sub(MAX_SPLIT_SEQUENCES)
+        .max(get_broadcast_start(header).sequence.min(last.sequence))
+        .max(first.sequence);
+    (first_end..=last.sequence)
+        .map(move |sequence| {
+            let start = if sequence == first_end {
+                first
+            } else {
+                Position::new(sequence, 0)
+            };
+            start..=last.min(Position::new(sequence, Gap::END_OF_SEGMENT))
+        })
+        .filter(|positions| !positions.is_empty())
 }

@@ -10,6 +10,7 @@ use gust_log::{
 };
 use gust_wire::{Instant, Now};
 
+pub(super) use self::missing::Missing;
 use super::clock::PublisherClock;
 use super::display::Display;
 use super::events::EventQueue;
@@ -218,14 +219,22 @@ impl Timeline {
     /// Returns the newest keyframe if a player has waited too long for `next`.
     fn find_skip_target(&self, now: Now, next: Position) -> Option<Position> {
         let last = self.last.as_ref()?;
-        let expected = self.window.get_slot(next).map_or(last, |slot| &slot.header);
-        let is_late = self.clock.estimate_age_ms(now, expected) > SKIP_AGE_MS;
-        if self.is_lossless() || !is_late {
+        // After a skip, the header of the target may be unknown, but `last` no longer dates it.
+        let following = self.window.iter_from(next).next();
+        let following =
+            following.filter(|slot| slot.position == next || self.uncovered < Some(next));
+        let expected = following.map_or(last, |slot| &slot.header);
+        if self.is_lossless() || !self.is_late(now, expected) {
             return None;
         }
         let mut slots = self.window.iter_from(next);
         let head = slots.rfind(|slot| self.is_fresh(now, &slot.header))?;
         Some(get_keyframe(&head.header))
+    }
+
+    /// Returns whether a player skips the part of `header` instead of waiting for it.
+    fn is_late(&self, now: Now, header: &PartHeader) -> bool {
+        self.clock.estimate_age_ms(now, header) > SKIP_AGE_MS
     }
 
     /// Drops everything that keys below `floor` signed. Returns whether one of them was playing.
