@@ -36,7 +36,7 @@ use gust_wire::{
 
 use self::clock::PublisherClock;
 use self::events::EventQueue;
-use self::pool::Pool;
+use self::pool::{Pool, REDIAL_DELAY};
 use self::search::REJECTION_BACKOFF;
 use self::session::{Session, Urgency};
 pub use self::status::{ChannelState, ChannelStatus, StatusQuery};
@@ -207,7 +207,7 @@ impl Viewer {
                 reason: CloseReason::InvalidFrame(rejection),
                 ..
             } => return Err(rejection),
-            Input::Closed { .. } => pool.handle_closed(now.instant, index),
+            Input::Closed { .. } => pool.close_link(now.instant, index, REDIAL_DELAY),
             Input::Accepted { .. } | Input::Overflowed { .. } => {}
         }
         Ok(Urgency::Maintain)
@@ -266,6 +266,12 @@ impl Node for Viewer {
                     .push_rejection(self.pool.links[index].relay(), rejection);
                 if !rejection.is_misbehaviour() {
                     return Urgency::Release;
+                }
+                if let Some(session) = &mut self.session {
+                    session
+                        .search
+                        .referrals
+                        .remove_referrer(self.pool.links[index].connection);
                 }
                 self.pool.ban_link(now.instant, index);
                 Urgency::Maintain

@@ -153,14 +153,6 @@ impl Pool {
         }
     }
 
-    /// Removes a link that the relay or the network closed or refused.
-    pub fn handle_closed(&mut self, now: Instant, index: usize) {
-        if !self.links[index].is_connected {
-            self.refund_prompt_dial(now, index);
-        }
-        self.close_link(now, index, REDIAL_DELAY);
-    }
-
     fn refund_prompt_dial(&mut self, now: Instant, index: usize) {
         let link = &self.links[index];
         if now - link.dialled_at < CONNECT_TIMEOUT {
@@ -309,6 +301,9 @@ impl Pool {
 
     /// Closes the link at `index`, and does not dial its relay for `backoff`.
     pub fn close_link(&mut self, now: Instant, index: usize, backoff: Duration) {
+        if !self.links[index].is_connected {
+            self.refund_prompt_dial(now, index);
+        }
         let link = self.links.remove(index);
         self.outbox.close(link.connection);
         self.control_links.handle_closed(link.connection);

@@ -3,8 +3,6 @@
 //! The groups are dialled in turn. However many relays colluders name, and however they refer to
 //! each other, one honest control link among five gets a fifth of the dials.
 
-use std::collections::VecDeque;
-
 use gust_log::Advertisement;
 use gust_wire::{ConnectionId, Now};
 
@@ -17,19 +15,20 @@ const MAX_ORIGIN_COUNT: usize = 8;
 
 #[derive(Debug, Default)]
 pub(super) struct Referrals {
+    /// The first is dialled next.
     groups: Vec<Group>,
 }
 
 #[derive(Debug)]
 struct Group {
     origin: ConnectionId,
-    /// The first is dialled next.
-    relays: VecDeque<Advertisement>,
+    /// Each relay with the link that named it. The first is dialled next.
+    relays: Vec<(Advertisement, ConnectionId)>,
 }
 
 impl Referrals {
     /// Stores the relays that `referrer` named. A control link's own go before those of a chain.
-    pub fn insert_relays(&mut self, referrer: &Link, mut relays: Vec<Advertisement>) {
+    pub fn insert_relays(&mut self, referrer: &Link, relays: Vec<Advertisement>) {
         let origin = referrer.origin;
         let index = self.groups.iter().position(|group| group.origin == origin);
         let index = index.unwrap_or_else(|| {
@@ -38,20 +37,31 @@ impl Referrals {
                 0,
                 Group {
                     origin,
-                    relays: VecDeque::new(),
+                    relays: Vec::new(),
                 },
             );
             0
         });
         let stored = &mut self.groups[index].relays;
-        if referrer.is_control() {
-            relays.extend(stored.drain(..));
-        }
-        stored.extend(
-            relays
-                .into_iter()
-                .take(MAX_RELAYS_PER_ORIGIN - stored.len()),
+        let offset = if referrer.is_control() {
+            0
+        } else {
+            stored.len()
+        };
+        let named = relays.into_iter().take(MAX_RELAYS_PER_ORIGIN);
+        stored.splice(
+            offset..offset,
+            named.map(|relay| (relay, referrer.connection)),
         );
+        stored.truncate(MAX_RELAYS_PER_ORIGIN);
+    }
+
+    /// Forgets the relays that a malicious `referrer` named or led to.
+    pub fn remove_referrer(&mut self, referrer: ConnectionId) {
+        self.groups.retain(|group| group.origin != referrer);
+        for group in &mut self.groups {
+            group.relays.retain(|&(_, named_by)| named_by != referrer);
+        }
     }
 
     /// Dials a relay of the group whose turn it is, among those with fewer than `origin_limit` media
@@ -65,10 +75,7 @@ impl Referrals {
             })
         {
             let Group { origin, relays } = &mut self.groups[index];
-            if relays
-                .pop_front()
-                .is_some_and(|relay| pool.dial_relay(now, &relay, Some(*origin)))
-            {
+            if pool.dial_relay(now, &relays.remove(0).0, Some(*origin)) {
                 self.groups[index..].rotate_left(1);
                 return true;
             }

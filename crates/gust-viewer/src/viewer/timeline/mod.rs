@@ -24,6 +24,8 @@ use crate::{Gap, GapReason, Play, Playback, StartAt, ViewerEvent};
 const FRESH_AGE_MS: std::ops::RangeInclusive<i64> = -5000..=4000;
 /// A player this far behind skips to the live edge before it stops being live.
 const SKIP_AGE_MS: i64 = 4400;
+/// A player that holds a later keyframe waits this long for the parts before it.
+const HOLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A skip must gain at least this much to be worth the discontinuity.
 const MIN_SKIP_GAIN_MS: i64 = 800;
 /// Media that a paced player holds during a rewind.
@@ -42,6 +44,8 @@ pub(super) struct Timeline {
     pub pace: Pace,
     playback: Playback,
     started_at: Instant,
+    /// When `last` was released.
+    released_at: Instant,
     /// The position to release next, or `None` while seeking an entry point at the live edge.
     next: Option<Position>,
     /// The lowest position that no play or gap covers, once the session has a first position.
@@ -67,6 +71,7 @@ impl Timeline {
             display: Display::new(playback),
             playback,
             started_at: now.instant,
+            released_at: now.instant,
             next: first,
             uncovered: first,
             gap_reason: GapReason::Unavailable,
@@ -125,6 +130,7 @@ impl Timeline {
             events.push(ViewerEvent::Gap(gap));
         }
         self.display.handle_release(now.instant, &header);
+        self.released_at = now.instant;
         self.advance_past(header);
         let lag_ms = lag_ms.max(0) as u64;
         events.push(ViewerEvent::Play(Play {
@@ -178,7 +184,10 @@ impl Timeline {
             }
         } else if let Some(start) = self.find_next_broadcast(now.instant, next, following) {
             self.skip_to(start, GapReason::Restart);
-        } else if let Some(entry) = self.find_skip_target(now, next) {
+        } else if let Some(entry) = self
+            .find_held_keyframe(now, following)
+            .or_else(|| self.find_skip_target(now, next))
+        {
             self.skip_to(entry, GapReason::Late);
         }
         self.next
@@ -214,6 +223,24 @@ impl Timeline {
     /// Returns the header that stands for the live edge. A thief may have signed higher ones.
     pub fn find_edge(&self, now: Instant) -> Option<&Slot> {
         self.find_running_head(now).or(self.window.head())
+    }
+
+    /// Returns the first held keyframe if a player has waited too long for the parts up to `following`.
+    /// The hole is then probably upstream of every relay.
+    fn find_held_keyframe(&self, now: Now, following: &Slot) -> Option<Position> {
+        if self.is_lossless()
+            || now.instant - following.seen_at.max(self.released_at) < HOLE_TIMEOUT
+        {
+            return None;
+        }
+        let broadcast = self.last.as_ref()?.broadcast;
+        let keyframe = self.window.iter_from(following.position).find(|slot| {
+            slot.delivery.is_some()
+                && slot.header.broadcast == broadcast
+                && slot.position == get_keyframe(&slot.header)
+                && self.is_fresh(now, &slot.header)
+        });
+        keyframe.map(|slot| slot.position)
     }
 
     /// Returns the newest keyframe if a player has waited too long for `next`.
