@@ -1,7 +1,7 @@
 //! Finds the media inside a message.
 
 use gust_log::{Part, SignedHeader};
-use gust_wire::{ArchiveMessage, IngestMessage, LiveMessage, Message};
+use gust_wire::{ArchiveMessage, CheckpointMessage, IngestMessage, LiveMessage, Message};
 
 /// Expands to the same match for a shared and for a mutable reference.
 macro_rules! match_part {
@@ -27,6 +27,7 @@ macro_rules! match_header {
                     head: Some(header), ..
                 },
             )
+            | Message::Checkpoint(CheckpointMessage::Show { header, .. })
             | Message::Ingest(IngestMessage::Accepted {
                 head: Some(header), ..
             }) => Some(header),

@@ -26,6 +26,11 @@ pub struct RankKey {
 }
 
 impl RankKey {
+    /// Returns the certified rank salt.
+    pub fn salt(&self) -> u64 {
+        self.salt
+    }
+
     /// Returns the key with its weight and domain erased, for an order that depends on salts alone.
     pub fn to_uniform(&self) -> Self {
         Self {

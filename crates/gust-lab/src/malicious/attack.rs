@@ -12,12 +12,13 @@ use crate::scenario::Behaviour;
 use crate::workload::SeededRng;
 
 /// The behaviours that apply throughout instead of being drawn per message.
-const STANDING_BEHAVIOURS: [Behaviour; 5] = [
+const STANDING_BEHAVIOURS: [Behaviour; 6] = [
     Behaviour::DropControl,
     Behaviour::AckAndDrop,
     Behaviour::LieDomain,
     Behaviour::Lure,
     Behaviour::Flood,
+    Behaviour::SplitView,
 ];
 
 /// What a malicious relay does.
@@ -55,6 +56,8 @@ pub(super) struct Attack {
     /// When each dripping connection's newest part is released.
     pub drip_times: BTreeMap<ConnectionId, Instant>,
     pub next_flood_time: Option<Instant>,
+    /// The connection of each channel's rival encoder.
+    pub rival_publishers: BTreeMap<ChannelId, ConnectionId>,
 }
 
 impl Attack {
@@ -75,6 +78,7 @@ impl Attack {
             recent_parts: BTreeMap::new(),
             frozen_parts: BTreeMap::new(),
             drip_times: BTreeMap::new(),
+            rival_publishers: BTreeMap::new(),
             next_flood_time: settings
                 .behaviours
                 .contains(&Behaviour::Flood)

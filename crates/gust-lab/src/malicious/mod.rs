@@ -4,6 +4,7 @@ mod attack;
 mod commands;
 mod forgery;
 mod ingest;
+mod split_view;
 mod standing;
 mod tamper;
 
@@ -50,6 +51,9 @@ impl Node for MaliciousRelay {
         self.connections.observe_input(&input);
         if let Some(attack) = &mut self.attack {
             attack.now = now;
+            if attack.is_hidden_input(&input) {
+                return;
+            }
             attack.inspect_input(&mut input, &self.connections);
         }
         self.relay.handle_input(now, input);
@@ -94,7 +98,11 @@ impl Node for MaliciousRelay {
             let command = self.relay.poll_command()?;
             self.connections.observe_command(&command);
             match &mut self.attack {
-                Some(attack) => attack.tamper_with_command(command),
+                Some(attack) => {
+                    if let Some(command) = attack.hide_rival_branch(command, &self.connections) {
+                        attack.tamper_with_command(command);
+                    }
+                }
                 None => return Some(command),
             }
         }

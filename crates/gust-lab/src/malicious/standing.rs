@@ -28,11 +28,19 @@ const FLOOD_INTERVAL: Duration = Duration::from_millis(50);
 pub(super) struct ConnectionList {
     open: BTreeSet<ConnectionId>,
     publishers: BTreeSet<ConnectionId>,
+    clients: BTreeSet<ConnectionId>,
 }
 
 impl ConnectionList {
     pub fn observe_input(&mut self, input: &Input) {
         match *input {
+            Input::Accepted {
+                connection,
+                peer: None,
+            } => {
+                self.open.insert(connection);
+                self.clients.insert(connection);
+            }
             Input::Accepted { connection, .. } | Input::Connected { connection, .. } => {
                 self.open.insert(connection);
             }
@@ -53,9 +61,14 @@ impl ConnectionList {
         }
     }
 
+    pub fn is_viewer(&self, connection: ConnectionId) -> bool {
+        self.clients.contains(&connection) && !self.publishers.contains(&connection)
+    }
+
     fn remove_connection(&mut self, connection: ConnectionId) {
         self.open.remove(&connection);
         self.publishers.remove(&connection);
+        self.clients.remove(&connection);
     }
 }
 
@@ -89,7 +102,9 @@ impl Attack {
         let is_stored_part = matches!(message, Message::Archive(_)) && get_part(&message).is_some();
         match &mut message {
             _ if is_stored_part && self.has_behaviour(Behaviour::AckAndDrop) => return None,
-            Message::Live(LiveMessage::Witness(_)) if drops_control => return None,
+            Message::Live(LiveMessage::Witness(_)) | Message::Checkpoint(_) if drops_control => {
+                return None;
+            }
             Message::Control(
                 ControlMessage::Records(records)
                 | ControlMessage::Channel { records, .. }

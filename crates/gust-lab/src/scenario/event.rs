@@ -191,6 +191,7 @@ pub enum Behaviour {
     Lure,
     Malformed,
     Flood,
+    SplitView,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

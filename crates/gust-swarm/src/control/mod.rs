@@ -158,6 +158,11 @@ impl ControlPlane {
         self.overlay.established_connections().count()
     }
 
+    /// Returns the number of hash-chosen neighbours that have sent nothing recently.
+    pub fn count_silent_neighbours(&self, now: Instant) -> usize {
+        self.overlay.count_silent_neighbours(now)
+    }
+
     /// Returns whether `connection` belongs to the overlay, which applies its own timeouts.
     pub fn is_overlay_connection(&self, connection: ConnectionId) -> bool {
         self.overlay.links.contains_key(&connection)

@@ -72,6 +72,10 @@ impl Link {
         self.domain.is_some()
     }
 
+    fn is_responsive(&self, now: Instant) -> bool {
+        self.is_established() && now - self.last_heard_at < SILENCE_TIMEOUT
+    }
+
     pub fn is_outbound(&self) -> bool {
         self.kind != LinkKind::Inbound
     }
@@ -123,6 +127,13 @@ impl Overlay {
             .iter()
             .filter(|(_, link)| link.is_established())
             .map(|(&connection, _)| connection)
+    }
+
+    pub fn count_silent_neighbours(&self, now: Instant) -> usize {
+        let is_heard = |link: &&Link| link.kind == LinkKind::Preferred && link.is_responsive(now);
+        self.preferred
+            .len()
+            .saturating_sub(self.links.values().filter(is_heard).count())
     }
 
     /// Returns the links that have been silent for too long.

@@ -53,6 +53,14 @@ impl Roster {
         compute_rank_order(channel, &self.rank_keys, count)
     }
 
+    /// Returns the relays whose rank salts have the value `group` in the bits of `mask`.
+    pub(crate) fn iter_group(&self, mask: u32, group: u32) -> impl Iterator<Item = &Advertisement> {
+        let entries = self.rank_keys.iter().zip(&self.relays);
+        entries
+            .filter(move |(key, _)| key.salt() as u32 & mask == group)
+            .map(|(_, relay)| relay)
+    }
+
     /// Returns the index of relay `id` in [`Self::relays`].
     pub(crate) fn find_index(&self, id: RelayId) -> Option<usize> {
         self.ids.binary_search(&id).ok()

@@ -170,6 +170,21 @@ impl Links {
         }
     }
 
+    /// Records that a link without channels is in use, and probes it now and then.
+    pub(super) fn keep_open(
+        &mut self,
+        now: Instant,
+        outbox: &mut Outbox,
+        connection: ConnectionId,
+    ) {
+        if let Some(link) = self.links.get_mut(&connection) {
+            link.used_at = now;
+            if link.probed_at.is_none() && now - link.heard_at >= UNUSED_TIMEOUT {
+                link.send_ping(now, outbox, connection);
+            }
+        }
+    }
+
     /// Sends a `Ping`, whose `Pong` acknowledges every earlier control message.
     pub(super) fn send_barrier(
         &mut self,

@@ -3,6 +3,8 @@
 mod admission;
 mod backlog;
 mod channel;
+mod claim_routes;
+mod claims;
 mod congestion;
 mod cpu_load;
 mod deferred;
@@ -43,6 +45,8 @@ use smallvec::SmallVec;
 use crate::ChannelStats;
 use crate::relay::Context;
 use channel::Channel;
+pub(crate) use claim_routes::ClaimRoutes;
+pub(crate) use claims::Claims;
 pub(crate) use congestion::RepairBudget;
 use deferred::Deferred;
 use feed::Carrier;
@@ -126,6 +130,7 @@ impl Live {
             self.close_link(context, connection, LinkFailure::Unreachable);
         }
         context.retry_reports();
+        self.maintain_claims(context);
         self.expire_deferred(context);
     }
 

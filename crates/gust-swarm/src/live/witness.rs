@@ -7,7 +7,7 @@ use std::time::Duration;
 use gust_log::{
     ConflictProof, HOME_COUNT, Position, Rejection, SignedHeader, VerifiedHeader, is_conflict,
 };
-use gust_wire::{ConnectionId, Instant, LiveMessage, Priority, TokenBucket};
+use gust_wire::{ConnectionId, Instant, LiveMessage, Priority, TokenBucket, is_checkpoint};
 
 use super::feed::Carrier;
 use super::subscribers::Role;
@@ -98,8 +98,12 @@ impl Carrier<'_> {
     /// Submits a proof if a held header conflicts with `header`. Returns whether that rival is in
     /// the window.
     pub fn detect_conflict(&mut self, header: &VerifiedHeader) -> bool {
+        self.context.compare_with_history(header);
+        if is_checkpoint(header) {
+            self.context.claims.record_comparison(header);
+            self.claim_header(header);
+        }
         let window_rival = self.feed.window.find_rival(header);
-        let old_rival = self.context.header_history.find_rival(header).cloned();
         let witnessed_rivals = self
             .feed
             .witnessed
@@ -107,7 +111,6 @@ impl Carrier<'_> {
             .filter(|held| is_conflict(held, header));
         for proof in window_rival
             .into_iter()
-            .chain(&old_rival)
             .chain(witnessed_rivals)
             .filter_map(|rival| ConflictProof::from_headers(rival, header))
         {
@@ -256,7 +259,15 @@ impl Carrier<'_> {
             .any(|upstream| upstream.answered_at.is_some() || is_connecting);
         if self.is_root() || !is_attached {
             self.report_to_homes(header);
+        } else {
+            self.claim_header(header);
         }
+    }
+
+    /// Bypasses the upstreams, which may all be malicious.
+    fn claim_header(&mut self, header: &VerifiedHeader) {
+        // Only verification can fail.
+        let _ = self.context.check_header(self.placement, header);
     }
 
     fn send_to_suppliers(&mut self, message: &LiveMessage) {

@@ -7,7 +7,9 @@ use rustc_hash::FxHashMap;
 use super::{ChannelPolicy, RelaySettings, RelayStats};
 use crate::archive::{Archive, ArchiveContext, ArchiveSettings, Recovered};
 use crate::control::{ControlConfig, ControlPlane, RecordSet};
-use crate::live::{HeaderHistory, Links, Load, PeerLoads, RepairBudget, Reports};
+use crate::live::{
+    ClaimRoutes, Claims, HeaderHistory, Links, Load, PeerLoads, RepairBudget, Reports,
+};
 
 #[derive(Debug)]
 pub(crate) struct Context {
@@ -19,6 +21,8 @@ pub(crate) struct Context {
     pub links: Links,
     pub header_history: HeaderHistory,
     pub reports: Reports,
+    pub claims: Claims,
+    pub claim_routes: ClaimRoutes,
     pub repair_budget: RepairBudget,
     pub load: Load,
     /// When the unanswered `Ping` behind the backlog on each relay's connection was queued.
@@ -76,6 +80,8 @@ impl Context {
             links: Links::default(),
             header_history: HeaderHistory::default(),
             reports: Reports::default(),
+            claims: Claims::default(),
+            claim_routes: ClaimRoutes::default(),
             repair_budget: RepairBudget::default(),
             load: Load::new(bandwidth_mbit, cache_bytes),
             queue_probes: FxHashMap::default(),

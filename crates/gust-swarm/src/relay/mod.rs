@@ -200,6 +200,10 @@ impl Relay {
         }
         match message {
             Message::Session(message) => self.handle_session_message(peer, message),
+            Message::Checkpoint(message) => {
+                self.live
+                    .handle_checkpoint_message(&mut self.context, peer, message)
+            }
             message => self.live.handle_message(&mut self.context, peer, message),
         }
     }

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use gust_log::RelayId;
 use gust_wire::{
-    ArchiveMessage, ConnectionId, Instant, LiveMessage, Message, SubscriptionMode, TokenBucket,
+    ArchiveMessage, CheckpointMessage, ConnectionId, Instant, LiveMessage, Message,
+    SubscriptionMode, TokenBucket,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -21,6 +22,8 @@ const BURST_SECONDS: u64 = 2;
 const REQUEST_COST: u64 = 20;
 /// A request that can make the relay queue a whole window of parts.
 const BACKLOG_REQUEST_COST: u64 = 50;
+/// A relay may send 4,000 claims a second on one connection.
+const CLAIM_COST: u64 = 100;
 /// Shortest interval between repeated announcements to a connection whose queue overflows. They
 /// are never dropped, so they must not pile up behind a peer that has stopped reading.
 const OVERFLOW_NOTICE_INTERVAL: Duration = Duration::from_secs(1);
@@ -175,6 +178,9 @@ fn compute_cost(message: &Message) -> u64 {
             if subscription.mode == SubscriptionMode::Push =>
         {
             BACKLOG_REQUEST_COST
+        }
+        Message::Checkpoint(CheckpointMessage::Claims(claims)) => {
+            CLAIM_COST * claims.len().max(1) as u64
         }
         _ => REQUEST_COST,
     }

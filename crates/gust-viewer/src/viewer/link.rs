@@ -107,6 +107,8 @@ pub(super) struct Feed {
     pub is_recommended: bool,
     /// The relay has been sent the current revocation state.
     pub is_informed: bool,
+    /// The relay has been shown a header of this session.
+    pub has_witnessed: bool,
     pub next_challenge_at: Instant,
 }
 

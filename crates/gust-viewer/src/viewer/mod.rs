@@ -5,6 +5,7 @@
 //! [`timeline`], picks relays in [`search`] and [`supply`], and judges liveness in [`state`].
 
 mod backfill;
+mod chain_ends;
 mod clock;
 mod control_links;
 mod dial_budget;

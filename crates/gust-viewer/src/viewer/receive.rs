@@ -236,7 +236,6 @@ impl Session {
             self.report_clock_offset(now, header.position.sequence, events);
         })?;
         if self.timeline.is_forgotten(header.position) {
-            self.forward_old_header(now.instant, index, header, pool);
             return Ok(());
         }
         let seen_at = self.timeline.window.insert_header(now.instant, header);

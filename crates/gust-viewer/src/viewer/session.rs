@@ -6,6 +6,7 @@ use gust_log::{ChannelControl, ChannelId, ChannelVerifier, VerifiedHeader};
 use gust_wire::{Instant, LiveMessage, Now, ReferralReason};
 
 use super::backfill::Backfill;
+use super::chain_ends::ChainEnds;
 use super::events::EventQueue;
 use super::link::Link;
 use super::pool::Pool;
@@ -13,7 +14,6 @@ use super::repair::{DELIVERY_TIMEOUT, Repair};
 use super::search::{Health, Round, Search};
 use super::supply::{Request, Supply};
 use super::timeline::Timeline;
-use super::witness::Witness;
 use crate::{StartAt, ViewerState, ViewerWarning};
 
 /// Maintenance intervals: while something is unresolved, while that has lasted long, and otherwise.
@@ -82,7 +82,7 @@ pub(super) struct Session {
     pub connected_at: Instant,
     /// When the newest broadcast last had a tight proof, or needed none.
     proven_at: Instant,
-    pub witness: Witness,
+    pub chain_ends: ChainEnds,
 }
 
 impl Session {
@@ -110,7 +110,7 @@ impl Session {
             released_at: now.instant,
             connected_at: now.instant,
             proven_at: now.instant,
-            witness: Witness::new(now.instant),
+            chain_ends: ChainEnds::default(),
         }
     }
 

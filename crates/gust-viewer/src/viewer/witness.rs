@@ -3,35 +3,16 @@
 use std::time::Duration;
 
 use gust_log::{ConflictProof, ControlRecord, VerifiedHeader};
-use gust_wire::{Instant, LiveMessage, Now};
+use gust_wire::{Instant, LiveMessage, Now, is_checkpoint};
 
 use super::events::EventQueue;
+use super::link::Link;
 use super::pool::Pool;
 use super::session::Session;
 use crate::ViewerEvent;
 
-/// Interval between showing the head to the relays that send no headers. It leaves 3 s of the 10 s
-/// in which the branches of a fork must meet.
-const WITNESS_INTERVAL: Duration = Duration::from_secs(7);
-/// A relay that has announced nothing for this long is shown the head.
-const UNAWARE_DURATION: Duration = Duration::from_secs(2);
-/// Shortest interval between forwarded old headers.
-const FORWARD_INTERVAL: Duration = Duration::from_secs(1);
-
-#[derive(Debug)]
-pub(super) struct Witness {
-    witnessed_at: Instant,
-    next_forward_at: Instant,
-}
-
-impl Witness {
-    pub fn new(now: Instant) -> Self {
-        Self {
-            witnessed_at: now,
-            next_forward_at: now,
-        }
-    }
-}
+/// A relay that has announced nothing for this long is not expected to announce the next header.
+const UNAWARE_DURATION: Duration = Duration::from_millis(1300);
 
 impl Session {
     /// Applies what any validly signed header shows: a newer floor, or a conflict.
@@ -60,6 +41,18 @@ impl Session {
         if let Some(proof) = proof {
             self.spread_record(now, ControlRecord::Conflict(proof), pool, events);
         }
+        let next = self
+            .timeline
+            .window
+            .iter_from(header.position)
+            .next()
+            .map(|slot| &slot.header);
+        if next != Some(header) && !self.control.is_revoked(header.serial()) {
+            let has_successor = next.is_some_and(|next| next.previous == Some(header.link()));
+            self.chain_ends
+                .insert_header(now.instant, header, has_successor);
+            self.show_due_headers(now.instant, pool);
+        }
     }
 
     /// Turns the broken backlink of `header` into a proof, here or at a relay.
@@ -75,42 +68,36 @@ impl Session {
         }
     }
 
-    /// Shows a header that this viewer can no longer compare to a relay other than its sender at
-    /// `index`. The homes compare through the retention window.
-    pub fn forward_old_header(
-        &mut self,
-        now: Instant,
-        index: usize,
-        header: &VerifiedHeader,
-        pool: &mut Pool,
-    ) {
-        let other = pool
-            .filter_links(|link| link.feed.has_head())
-            .find(|&(other, _)| other != index);
-        if let Some((_, link)) = other.filter(|_| now >= self.witness.next_forward_at) {
-            self.witness.next_forward_at = now + FORWARD_INTERVAL;
+    /// Shows the headers that are due. A relay that has just connected is shown the last one, since
+    /// the viewer may have reached no honest relay when that was due.
+    pub fn show_head(&mut self, now: Instant, pool: &mut Pool) {
+        self.show_due_headers(now, pool);
+        let Some(header) = self.chain_ends.last_shown() else {
+            return;
+        };
+        show_header(pool, header, |link| !link.feed.has_witnessed);
+    }
+
+    /// Shows each due header to the relays that will not announce it themselves, so that a fork
+    /// which only this viewer's media links carry still meets its rival.
+    fn show_due_headers(&mut self, now: Instant, pool: &mut Pool) {
+        while let Some(header) = self.chain_ends.poll_due(now) {
+            let is_current = is_checkpoint(&header) && !self.timeline.is_forgotten(header.position);
+            show_header(pool, &header, |link| {
+                let is_following =
+                    link.feed.has_head() && now - link.feed.head_at < UNAWARE_DURATION;
+                !(is_current && is_following)
+            });
+        }
+    }
+}
+
+fn show_header(pool: &mut Pool, header: &VerifiedHeader, predicate: impl Fn(&Link) -> bool) {
+    for link in pool.links.iter_mut().filter(|link| link.feed.has_answered) {
+        if predicate(link) {
             pool.outbox
                 .send_control(link.connection, LiveMessage::Witness(header.to_signed()));
         }
-    }
-
-    /// Shows the head to each relay that has not announced it, so that a fork which only this
-    /// viewer's media links carry still meets its rival.
-    pub fn show_head(&mut self, now: Instant, pool: &mut Pool) {
-        let Some(head) = self.timeline.find_edge(now) else {
-            return;
-        };
-        if head.seen_at < self.witness.witnessed_at + WITNESS_INTERVAL {
-            return;
-        }
-        self.witness.witnessed_at = now;
-        for link in &pool.links {
-            if link.feed.has_answered && now - link.feed.head_at > UNAWARE_DURATION {
-                pool.outbox.send_control(
-                    link.connection,
-                    LiveMessage::Witness(head.header.to_signed()),
-                );
-            }
-        }
+        link.feed.has_witnessed = true;
     }
 }

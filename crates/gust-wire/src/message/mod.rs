@@ -2,12 +2,14 @@
 #![allow(missing_docs, reason = "each variant documents its fields")]
 
 mod archive;
+mod checkpoint;
 mod control;
 mod ingest;
 mod live;
 mod session;
 
 pub use archive::*;
+pub use checkpoint::*;
 pub use control::*;
 pub use ingest::*;
 pub use live::*;
@@ -28,6 +30,8 @@ pub enum Message {
     Ingest(IngestMessage),
     /// Saving, fetching and repair.
     Archive(ArchiveMessage),
+    /// Fork detection between relays.
+    Checkpoint(CheckpointMessage),
 }
 
 macro_rules! impl_from_message {
@@ -45,5 +49,6 @@ impl_from_message!(
     Control(ControlMessage),
     Live(LiveMessage),
     Ingest(IngestMessage),
-    Archive(ArchiveMessage)
+    Archive(ArchiveMessage),
+    Checkpoint(CheckpointMessage)
 );

@@ -1,7 +1,7 @@
 //! The CPU cost of a host's work. Work delays what the host sends next.
 
 use gust_check::Time;
-use gust_wire::{ControlMessage, LiveMessage, Message};
+use gust_wire::{CheckpointMessage, ControlMessage, LiveMessage, Message, is_checkpoint};
 
 use super::Frame;
 
@@ -69,12 +69,17 @@ impl Cpu {
 /// An upper bound: a relay skips the signatures that it has already checked.
 fn count_signatures(message: &Message) -> usize {
     match message {
+        // A relay verifies a sample of one in 16.
+        Message::Live(LiveMessage::Witness(header)) if is_checkpoint(header) => {
+            (header.hash().0[0] < 16).into()
+        }
         Message::Live(
             LiveMessage::Part(_)
             | LiveMessage::Header(_)
             | LiveMessage::Witness(_)
             | LiveMessage::Freshness { .. },
         )
+        | Message::Checkpoint(CheckpointMessage::Show { .. })
         | Message::Control(ControlMessage::Submit(_)) => 1,
         Message::Control(ControlMessage::Records(records)) => records.len(),
         _ => 0,

@@ -1,0 +1,171 @@
+//! Reaches any relay in two hops, over a number of links that grows with the roster's square root.
+//!
+//! The low bits of their tags divide the relays into groups. A relay sends directly to its own
+//! group, and to one contact in each other group, which passes the claims on.
+
+use gust_log::Advertisement;
+use gust_wire::{CheckpointMessage, Claim, ConnectionId, MAX_CLAIMS_PER_MESSAGE, RelayTag};
+use rustc_hash::FxHashMap;
+
+use crate::relay::Context;
+
+/// Up to this roster size there is one group, and every claim goes directly to its home.
+pub(super) const MAX_FULLY_LINKED_ROSTER_SIZE: usize = 256;
+/// A contact is chosen again after this many batches on average, since it may drop claims.
+const MEAN_BATCHES_PER_CONTACT: u32 = 128;
+
+#[derive(Debug, Default)]
+pub(crate) struct ClaimRoutes {
+    roster_generation: u64,
+    /// The bits of a tag that name its group.
+    group_mask: u32,
+    /// The relays to which this one passes claims on. They span two groups, since a sender with
+    /// another roster may use one bit fewer.
+    members: FxHashMap<RelayTag, Advertisement>,
+    /// By group.
+    contacts: FxHashMap<u32, Advertisement>,
+    /// By next hop.
+    batches: FxHashMap<Hop, Batch>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Hop {
+    Home(RelayTag),
+    Group(u32),
+}
+
+#[derive(Debug)]
+struct Batch {
+    /// The home of the first claim.
+    home: Advertisement,
+    claims: Vec<Claim>,
+}
+
+impl Context {
+    pub(super) fn get_own_tag(&self) -> RelayTag {
+        RelayTag::from_relay(self.control.advertisement())
+    }
+
+    /// Queues this relay's own `claim` for `home`.
+    pub(super) fn route_claim(&mut self, home: &Advertisement, claim: Claim) {
+        self.update_groups();
+        let mask = self.claim_routes.group_mask;
+        let hop = if (claim.home.0 ^ self.get_own_tag().0) & mask == 0 {
+            Hop::Home(claim.home)
+        } else {
+            Hop::Group(claim.home.0 & mask)
+        };
+        self.queue_claim(hop, home, claim);
+    }
+
+    /// Queues another relay's `claim`, if its home is in this relay's group.
+    pub(super) fn forward_claim(&mut self, claim: Claim) {
+        if let Some(home) = self.find_member(claim.home) {
+            self.queue_claim(Hop::Home(claim.home), &home, claim);
+        }
+    }
+
+    /// Returns the link to the relay with `tag`, if that is in this relay's group.
+    pub(super) fn open_member_link(&mut self, tag: RelayTag) -> Option<ConnectionId> {
+        let member = self.find_member(tag)?;
+        self.open_route(&member)
+    }
+
+    pub(super) fn flush_claims(&mut self) {
+        for (hop, batch) in std::mem::take(&mut self.claim_routes.batches) {
+            self.send_batch(hop, batch);
+        }
+    }
+
+    fn queue_claim(&mut self, hop: Hop, home: &Advertisement, claim: Claim) {
+        let batches = &mut self.claim_routes.batches;
+        let batch = batches.entry(hop).or_insert_with(|| Batch {
+            home: home.clone(),
+            claims: Vec::new(),
+        });
+        batch.claims.push(claim);
+        if batch.claims.len() == MAX_CLAIMS_PER_MESSAGE
+            && let Some(batch) = batches.remove(&hop)
+        {
+            self.send_batch(hop, batch);
+        }
+    }
+
+    /// A batch that finds no link is dropped: each header also travels to four other homes.
+    fn send_batch(&mut self, hop: Hop, Batch { home, claims }: Batch) {
+        let relay = match hop {
+            Hop::Home(_) => home,
+            Hop::Group(group) => self.find_contact(group).unwrap_or(home),
+        };
+        if let Some(connection) = self.open_route(&relay) {
+            self.outbox
+                .send_control(connection, CheckpointMessage::Claims(claims));
+        }
+    }
+
+    fn open_route(&mut self, relay: &Advertisement) -> Option<ConnectionId> {
+        let now = self.now.instant;
+        let connection = self
+            .links
+            .can_dial(now, relay.id())
+            .then(|| self.open_link(relay))?;
+        self.links.keep_open(now, &mut self.outbox, connection);
+        Some(connection)
+    }
+
+    fn find_member(&mut self, tag: RelayTag) -> Option<Advertisement> {
+        self.update_groups();
+        self.claim_routes.members.get(&tag).cloned()
+    }
+
+    fn find_contact(&mut self, group: u32) -> Option<Advertisement> {
+        if let Some(contact) = self.claim_routes.contacts.get(&group)
+            && !self.links.is_suspected(contact.id())
+            && self.rng.u32(..MEAN_BATCHES_PER_CONTACT) != 0
+        {
+            return Some(contact.clone());
+        }
+        let contact = self.choose_contact(group)?;
+        self.claim_routes.contacts.insert(group, contact.clone());
+        Some(contact)
+    }
+
+    /// Prefers a relay that this one has already dialled. An adversary chooses who dials in.
+    fn choose_contact(&mut self, group: u32) -> Option<Advertisement> {
+        let roster = self.control.records().roster();
+        roster
+            .iter_group(self.claim_routes.group_mask, group)
+            .filter(|relay| !self.links.is_suspected(relay.id()))
+            .max_by_key(|relay| {
+                let is_linked = self.links.round_trip_to(relay.id()).is_some();
+                (is_linked, self.rng.u32(..))
+            })
+            .cloned()
+    }
+
+    fn update_groups(&mut self) {
+        let roster = self.control.records().roster();
+        if self.claim_routes.roster_generation == roster.generation() {
+            return;
+        }
+        let (mask, own_tag) = (compute_group_count(roster.len()) - 1, self.get_own_tag());
+        let routes = &mut self.claim_routes;
+        (routes.roster_generation, routes.group_mask) = (roster.generation(), mask);
+        routes.members = roster
+            .iter_group(mask >> 1, own_tag.0 & mask >> 1)
+            .map(|relay| (RelayTag::from_relay(relay), relay.clone()))
+            .collect();
+        routes.contacts.retain(|&group, contact| {
+            roster.get(contact.id()) == Some(contact)
+                && RelayTag::from_relay(contact).0 & mask == group
+        });
+    }
+}
+
+/// Rounds up, since most contacts are reached over links that media needs anyway.
+fn compute_group_count(roster_size: usize) -> u32 {
+    if roster_size <= MAX_FULLY_LINKED_ROSTER_SIZE {
+        return 1;
+    }
+    roster_size.isqrt().next_power_of_two() as u32
+}

@@ -1,0 +1,257 @@
+//! Checks headers against their channels' homes by digest, and shows those that a home lacks.
+
+use std::collections::VecDeque;
+use std::hash::Hash;
+use std::time::Duration;
+
+use gust_log::{Advertisement, ChannelId, HOME_COUNT, Rejection, SignedHeader};
+use gust_wire::{
+    CheckpointMessage, Claim, ConnectionId, Digest, Instant, LiveMessage, MAX_CLAIMS_PER_MESSAGE,
+    RelayTag,
+};
+use rustc_hash::{FxHashMap, FxHashSet};
+use smallvec::SmallVec;
+
+use super::Live;
+use super::placement::Placement;
+use super::subscribers::Peer;
+use crate::relay::Context;
+
+/// Longest wait of a claim at each of its two hops.
+const FLUSH_INTERVAL: Duration = Duration::from_millis(750);
+/// A claimed header is kept this long for a home's answer. It exceeds the time in which the overlay
+/// notices a partition.
+const CLAIM_LIFETIME: Duration = Duration::from_secs(8);
+/// Entries of one generation of a [`RecentSet`], 1 MB: two hours of checkpoints of 39 channels.
+const RECENT_COUNT: usize = 57_000;
+/// This many silent overlay neighbours indicate a partition.
+const PARTITION_NEIGHBOUR_COUNT: usize = 2;
+/// Channels whose newest header is claimed again after a partition, about 3 MB.
+const MAX_UNSETTLED_COUNT: usize = 4096;
+/// Claims are repeated when a partition heals, and once more after the links that it broke have
+/// timed out.
+const REPEAT_COUNT: u8 = 2;
+const REPEAT_INTERVAL: Duration = Duration::from_secs(3);
+
+#[derive(Debug, Default)]
+pub(crate) struct Claims {
+    /// The checkpoints that this relay has verified and compared.
+    compared: RecentSet<Digest>,
+    /// The connections whose claims this relay has passed on.
+    claimants: RecentSet<ConnectionId>,
+    /// This relay's own claims, the oldest first. Their headers may be unverified.
+    pending: VecDeque<PendingClaim>,
+    /// The newest header of each channel whose claim expired during a partition.
+    unsettled: FxHashMap<ChannelId, SignedHeader>,
+    silent_neighbour_count: usize,
+    remaining_repeat_count: u8,
+    next_repeat_at: Instant,
+    next_flush_at: Instant,
+}
+
+#[derive(Debug)]
+struct PendingClaim {
+    digest: Digest,
+    header: SignedHeader,
+    expires_at: Instant,
+}
+
+impl Claims {
+    /// Makes this relay confirm claims of `header`.
+    pub(super) fn record_comparison(&mut self, header: &SignedHeader) {
+        self.compared.insert(compute_digest(header));
+    }
+
+    fn expire_entries(&mut self, now: Instant) {
+        let is_unsettled = self.silent_neighbour_count >= PARTITION_NEIGHBOUR_COUNT
+            || self.remaining_repeat_count > 0;
+        if !is_unsettled {
+            self.unsettled = FxHashMap::default();
+        }
+        while let Some(PendingClaim { header, .. }) =
+            self.pending.pop_front_if(|claim| claim.expires_at <= now)
+        {
+            if is_unsettled
+                && (self.unsettled.len() < MAX_UNSETTLED_COUNT
+                    || self.unsettled.contains_key(&header.channel))
+            {
+                self.unsettled.insert(header.channel, header);
+            }
+        }
+    }
+
+    /// Returns the headers to claim again because a partition has healed.
+    fn poll_repeats(&mut self, now: Instant, silent_neighbour_count: usize) -> Vec<SignedHeader> {
+        let old_count = std::mem::replace(&mut self.silent_neighbour_count, silent_neighbour_count);
+        if old_count >= PARTITION_NEIGHBOUR_COUNT && silent_neighbour_count < old_count {
+            self.remaining_repeat_count = REPEAT_COUNT;
+        }
+        if self.remaining_repeat_count == 0 || now < self.next_repeat_at {
+            return Vec::new();
+        }
+        self.remaining_repeat_count -= 1;
+        self.next_repeat_at = now + REPEAT_INTERVAL;
+        let pending = self.pending.iter().map(|claim| &claim.header);
+        self.unsettled.values().chain(pending).cloned().collect()
+    }
+}
+
+impl Context {
+    /// Compares `header`, which may be unverified, with the header history. If it is new there,
+    /// claims it to the homes in `placement` and returns true.
+    pub(super) fn check_header(
+        &mut self,
+        placement: &mut Placement,
+        header: &SignedHeader,
+    ) -> Result<bool, Rejection> {
+        if !self.record_header(header)? {
+            return Ok(false);
+        }
+        self.send_claims(placement, header);
+        self.claims.pending.push_back(PendingClaim {
+            digest: compute_digest(header),
+            header: header.clone(),
+            expires_at: self.now.instant + CLAIM_LIFETIME,
+        });
+        Ok(true)
+    }
+
+    fn send_claims(&mut self, placement: &mut Placement, header: &SignedHeader) {
+        placement.update(&self.control, header.channel, HOME_COUNT);
+        let homes: SmallVec<[Advertisement; HOME_COUNT]> = placement
+            .get_relays(self.control.records().roster(), 0..HOME_COUNT)
+            .cloned()
+            .collect();
+        for home in &homes {
+            let claim = Claim {
+                home: RelayTag::from_relay(home),
+                digest: compute_digest(header),
+                return_path: None,
+            };
+            if claim.home != self.get_own_tag() {
+                self.route_claim(home, claim);
+            }
+        }
+    }
+
+    fn handle_claim(&mut self, sender: ConnectionId, claim: Claim) {
+        if claim.home == self.get_own_tag() {
+            if !self.claims.compared.contains(&claim.digest) {
+                self.outbox
+                    .send_control(sender, CheckpointMessage::Unconfirmed(claim));
+            }
+        } else if claim.return_path.is_none() {
+            self.claims.claimants.insert(sender);
+            self.forward_claim(Claim {
+                return_path: Some(sender.0),
+                ..claim
+            });
+        }
+    }
+
+    fn handle_unconfirmed(&mut self, sender: ConnectionId, mut claim: Claim) {
+        if let Some(claimant) = claim.return_path.take().map(ConnectionId) {
+            if self.claims.claimants.contains(&claimant) {
+                self.outbox
+                    .send_control(claimant, CheckpointMessage::Unconfirmed(claim));
+            }
+            return;
+        }
+        let pending = &mut self.claims.pending;
+        let Some(index) = pending.iter().rposition(|own| own.digest == claim.digest) else {
+            return;
+        };
+        let (home, header) = (claim.home, pending[index].header.clone());
+        if header.verify(header.channel).is_ok() {
+            self.outbox
+                .send_control(sender, CheckpointMessage::Show { home, header });
+        } else {
+            pending.remove(index);
+        }
+    }
+
+    fn forward_header(&mut self, home: RelayTag, header: SignedHeader) -> Result<(), Rejection> {
+        header.verify(header.channel)?;
+        self.compare_with_history(&header);
+        if let Some(connection) = self.open_member_link(home) {
+            self.outbox
+                .send_control(connection, LiveMessage::Witness(header));
+        }
+        Ok(())
+    }
+}
+
+impl Live {
+    /// Requests come from relays that dialled this one, and answers on links that it dialled.
+    pub fn handle_checkpoint_message(
+        &mut self,
+        context: &mut Context,
+        peer: Peer,
+        message: CheckpointMessage,
+    ) {
+        let sender = peer.connection;
+        match message {
+            CheckpointMessage::Unconfirmed(claim) => {
+                if context.links.contains(sender) {
+                    context.handle_unconfirmed(sender, claim);
+                }
+            }
+            _ if peer.relay.is_none() => {}
+            CheckpointMessage::Claims(claims) => {
+                for claim in claims.into_iter().take(MAX_CLAIMS_PER_MESSAGE) {
+                    context.handle_claim(sender, claim);
+                }
+            }
+            CheckpointMessage::Show { home, header } if home == context.get_own_tag() => {
+                self.handle_message(context, peer, LiveMessage::Witness(header).into());
+            }
+            CheckpointMessage::Show { home, header } => {
+                let result = context.forward_header(home, header);
+                context.record_result(sender, result);
+            }
+        }
+    }
+
+    pub(super) fn maintain_claims(&mut self, context: &mut Context) {
+        let now = context.now.instant;
+        if now < context.claims.next_flush_at {
+            return;
+        }
+        context.claims.next_flush_at = (context.claims.next_flush_at + FLUSH_INTERVAL).max(now);
+        let silent_neighbour_count = context.control.count_silent_neighbours(now);
+        for header in context.claims.poll_repeats(now, silent_neighbour_count) {
+            self.update_channel(context, header.channel, |channel, context| {
+                context.send_claims(&mut channel.placement, &header)
+            });
+        }
+        context.claims.expire_entries(now);
+        context.flush_claims();
+    }
+}
+
+fn compute_digest(header: &SignedHeader) -> Digest {
+    header.hash().0.as_chunks().0[0]
+}
+
+/// A set that keeps at least its newest `RECENT_COUNT` entries, and at most twice as many.
+#[derive(Debug)]
+struct RecentSet<T>([FxHashSet<T>; 2]);
+
+impl<T> Default for RecentSet<T> {
+    fn default() -> Self {
+        Self(Default::default())
+    }
+}
+
+impl<T: Eq + Hash> RecentSet<T> {
+    fn insert(&mut self, value: T) {
+        if self.0[0].len() == RECENT_COUNT {
+            self.0[1] = std::mem::take(&mut self.0[0]);
+        }
+        self.0[0].insert(value);
+    }
+
+    fn contains(&self, value: &T) -> bool {
+        self.0.iter().any(|set| set.contains(value))
+    }
+}

@@ -1,0 +1,102 @@
+//! Selects the headers to show to relays, so that the hash chain covers every received one.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use gust_log::VerifiedHeader;
+use gust_wire::{CHECKPOINT_INTERVAL, Instant, TokenBucket, is_checkpoint};
+
+/// A header that no other has followed for this long ends its chain.
+const SUCCESSOR_TIMEOUT: Duration = Duration::from_secs(3);
+/// A chain that avoids checkpoints is shown after this long.
+const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(CHECKPOINT_INTERVAL + 1);
+/// Chains that wait to be shown. Beyond it the lowest is dropped.
+const MAX_END_COUNT: usize = 8;
+/// Headers shown a second. Only a relay that replays old headers causes more.
+const SHOW_RATE: u64 = 2;
+const SHOW_BURST: u64 = 8;
+/// Shown headers that are recognized when another relay repeats them.
+const SHOWN_COUNT: usize = 2;
+
+#[derive(Debug)]
+pub(super) struct ChainEnds {
+    ends: Vec<ChainEnd>,
+    /// The newest last.
+    shown: VecDeque<VerifiedHeader>,
+    budget: TokenBucket,
+}
+
+/// The last header of a run of linked headers, none of which has been shown.
+#[derive(Debug)]
+struct ChainEnd {
+    header: VerifiedHeader,
+    started_at: Instant,
+    due_at: Instant,
+}
+
+impl Default for ChainEnds {
+    fn default() -> Self {
+        Self {
+            ends: Vec::new(),
+            shown: VecDeque::new(),
+            budget: TokenBucket::new(SHOW_RATE, SHOW_BURST),
+        }
+    }
+}
+
+impl ChainEnds {
+    /// Records a header's first copy. `has_successor` says that a recorded header links to it.
+    pub fn insert_header(&mut self, now: Instant, header: &VerifiedHeader, has_successor: bool) {
+        let mut started_at = now;
+        self.ends.retain(|end| {
+            let is_covered = header.previous == Some(end.header.link()) || end.header == *header;
+            if is_covered {
+                started_at = started_at.min(end.started_at);
+            }
+            !is_covered
+        });
+        let is_checkpoint = is_checkpoint(header);
+        if has_successor && !is_checkpoint || self.shown.contains(header) {
+            return;
+        }
+        let due_at = if is_checkpoint {
+            now
+        } else {
+            (now + SUCCESSOR_TIMEOUT).min(started_at + CHECKPOINT_TIMEOUT)
+        };
+        if self.ends.len() == MAX_END_COUNT {
+            self.remove_lowest_end();
+        }
+        self.ends.reserve_exact(1);
+        self.ends.push(ChainEnd {
+            header: header.clone(),
+            started_at,
+            due_at,
+        });
+    }
+
+    /// Returns the highest header that is due, so that replays cannot delay the played chain.
+    pub fn poll_due(&mut self, now: Instant) -> Option<VerifiedHeader> {
+        let due = (0..self.ends.len()).filter(|&index| self.ends[index].due_at <= now);
+        let index = due.max_by_key(|&index| self.ends[index].header.position)?;
+        if !self.budget.try_acquire(now, 1) {
+            return None;
+        }
+        if self.shown.len() == SHOWN_COUNT {
+            self.shown.pop_front();
+        }
+        self.shown.push_back(self.ends.remove(index).header);
+        self.last_shown().cloned()
+    }
+
+    pub fn last_shown(&self) -> Option<&VerifiedHeader> {
+        self.shown.back()
+    }
+
+    fn remove_lowest_end(&mut self) {
+        let indices = 0..self.ends.len();
+        if let Some(index) = indices.min_by_key(|&index| self.ends[index].header.position) {
+            self.ends.remove(index);
+        }
+    }
+}

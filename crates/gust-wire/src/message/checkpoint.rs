@@ -1,0 +1,54 @@
+//! Between relays: asks a channel's homes whether they know a header, so that forks meet.
+
+use gust_log::{Advertisement, PartHeader, SignedHeader};
+use serde::{Deserialize, Serialize};
+
+use super::Digest;
+
+/// Sequences from one checkpoint to the next. It is half of the 10 s in which forks must meet.
+pub const CHECKPOINT_INTERVAL: u64 = 5;
+/// Most claims in one message, which then has about 25 KB.
+pub const MAX_CLAIMS_PER_MESSAGE: usize = 1024;
+
+/// A message travels between a claimant and a home, directly or through one intermediate relay.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CheckpointMessage {
+    /// Headers that the claimants have received. A home does not answer for those that it knows.
+    Claims(Vec<Claim>),
+    /// The home does not know the claimed header. The claimant answers with `Show`.
+    Unconfirmed(Claim),
+    /// A verified header, which `home` treats as a `Witness`.
+    Show {
+        home: RelayTag,
+        header: SignedHeader,
+    },
+}
+
+/// Names a header to one of its channel's homes. It is unsigned: a false one is only sent back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim {
+    pub home: RelayTag,
+    /// The first 16 bytes of the header's record hash.
+    pub digest: Digest,
+    /// Set by the intermediate relay: its connection to the claimant.
+    pub return_path: Option<u64>,
+}
+
+/// The low bits of a relay's rank salt, which the relay cannot choose.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RelayTag(pub u32);
+
+impl RelayTag {
+    /// Returns the tag of `relay`.
+    pub fn from_relay(relay: &Advertisement) -> Self {
+        Self(relay.certificate.rank_salt as u32)
+    }
+}
+
+/// Returns whether `header` is one that every viewer of its channel shows to its relays. The hash
+/// chain makes it stand for all earlier ones. The phase differs by channel, which spreads the load.
+pub fn is_checkpoint(header: &PartHeader) -> bool {
+    header.position.part == 0
+        && header.position.sequence % CHECKPOINT_INTERVAL
+            == u64::from(header.channel.0[0]) % CHECKPOINT_INTERVAL
+}
