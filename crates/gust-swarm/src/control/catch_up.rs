@@ -156,7 +156,7 @@ impl CatchUp {
     pub fn is_still_isolated(&self, now: Instant, overlay: &Overlay) -> bool {
         self.was_isolated
             && now - self.started_at >= ISOLATION_TIMEOUT
-            && overlay.established_connections().next().is_none()
+            && overlay.responsive_connections().next().is_none()
     }
 
     /// Restarts the grace period, since a neighbour is still supplying new records.
@@ -188,10 +188,9 @@ impl Quorum {
         let Some(grace_started_at) = self.grace_started_at else {
             return false;
         };
-        let is_unanimous = overlay
-            .links
-            .iter()
-            .all(|(connection, link)| !link.is_outbound() || self.connections.contains(connection));
+        let is_unanimous = overlay.links.iter().all(|(connection, link)| {
+            !link.is_outbound() || link.is_dormant || self.connections.contains(connection)
+        });
         let grace = if is_unanimous && self.has_synchronized_peer {
             Duration::ZERO
         } else if is_unanimous || self.domains.len() >= SAVED_DOMAIN_COUNT {

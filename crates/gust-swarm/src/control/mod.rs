@@ -40,6 +40,8 @@ pub use roster::Roster;
 const TICK_INTERVAL: Duration = Duration::from_millis(250);
 /// Period of digests, which also serve as keep-alives.
 const DIGEST_INTERVAL: Duration = Duration::from_secs(1);
+/// The same on dormant links. It is long enough for a neighbour that only receives to notice too.
+const DORMANT_DIGEST_INTERVAL: Duration = Duration::from_secs(5);
 /// Period of certificate expiry checks. Certificates last a year.
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(60);
 /// Records a second that all neighbours together may pull beyond their own allowance: about
@@ -107,6 +109,7 @@ pub struct ControlPlane {
     rng: fastrand::Rng,
     next_tick_at: Instant,
     next_digest_at: Instant,
+    next_dormant_digest_at: Instant,
     next_expiry_at: Instant,
 }
 
@@ -136,6 +139,7 @@ impl ControlPlane {
             rng,
             next_tick_at: now.instant,
             next_digest_at: now.instant,
+            next_dormant_digest_at: now.instant,
             next_expiry_at: now.instant,
         };
         // No link exists yet, so nothing is sent.
@@ -153,14 +157,14 @@ impl ControlPlane {
         &self.advertisement
     }
 
-    /// Returns the number of established overlay links.
+    /// Returns the number of responsive overlay links.
     pub fn neighbour_count(&self) -> usize {
-        self.overlay.established_connections().count()
+        self.overlay.responsive_connections().count()
     }
 
     /// Returns the number of hash-chosen neighbours that have sent nothing recently.
-    pub fn count_silent_neighbours(&self, now: Instant) -> usize {
-        self.overlay.count_silent_neighbours(now)
+    pub fn count_silent_neighbours(&self) -> usize {
+        self.overlay.count_silent_neighbours()
     }
 
     /// Returns whether `connection` belongs to the overlay, which applies its own timeouts.
@@ -249,10 +253,10 @@ impl ControlPlane {
             self.next_expiry_at = now.instant + EXPIRY_INTERVAL;
             self.records.update_expiry(now.unix_ms);
         }
-        for connection in self.overlay.find_timed_out(now.instant) {
+        for connection in self.overlay.expire_links(now.instant) {
             self.close_link(outbox, connection);
         }
-        let connections: Vec<ConnectionId> = self.overlay.established_connections().collect();
+        let connections: Vec<ConnectionId> = self.overlay.responsive_connections().collect();
         self.is_isolated =
             connections.is_empty() && self.catch_up.is_none() && !self.is_only_relay();
         for connection in connections {
@@ -263,7 +267,7 @@ impl ControlPlane {
         if now.instant >= self.next_digest_at {
             self.next_digest_at = now.instant + DIGEST_INTERVAL;
             self.publish_advertisement(now, outbox);
-            self.broadcast_message(outbox, ControlMessage::Digest(self.records.digest()));
+            self.send_digests(now.instant, outbox);
             self.persist.resume_writes();
         }
     }
@@ -303,7 +307,10 @@ impl ControlPlane {
             .get_mut(&connection)
             .filter(|link| link.is_established())
         {
-            link.last_heard_at = now.instant;
+            (link.last_heard_at, link.is_dormant) = (now.instant, false);
+            if self.is_isolated {
+                self.begin_catch_up(now, outbox);
+            }
         }
         match message {
             ControlMessage::Records(records) => {
@@ -421,6 +428,20 @@ impl ControlPlane {
             .links
             .get(&connection)
             .is_some_and(overlay::Link::is_outbound)
+    }
+
+    fn send_digests(&mut self, now: Instant, outbox: &mut Outbox) {
+        let connections = if now >= self.next_dormant_digest_at {
+            self.next_dormant_digest_at = now + DORMANT_DIGEST_INTERVAL;
+            self.overlay.established_connections().collect()
+        } else {
+            self.overlay.responsive_connections().collect()
+        };
+        outbox.broadcast(
+            connections,
+            ControlMessage::Digest(self.records.digest()),
+            Priority::Control,
+        );
     }
 
     fn broadcast_message(&self, outbox: &mut Outbox, message: ControlMessage) {

@@ -16,8 +16,10 @@ const OUTBOUND_COUNT: usize = 8;
 const MAX_PENDING_DIALS: usize = 64;
 /// Most accepted neighbours. Only a bootstrap relay of a starting network comes near it.
 const MAX_INBOUND_COUNT: usize = 256;
-/// Three missed digests close a link.
+/// Three missed digests make a link dormant.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A dormant link is closed after this much silence.
+const DORMANT_TIMEOUT: Duration = Duration::from_secs(60);
 /// Covers a handshake and a first answer, three round trips, on a 600 ms path.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The same for a substitute once the search budget is spent: the relays may be overloaded rather
@@ -49,6 +51,9 @@ pub(super) struct Link {
     /// The certified domain, known once the link is established.
     pub domain: Option<Arc<str>>,
     pub last_heard_at: Instant,
+    /// The link has timed out and is being replaced. It stays open and carries records meanwhile:
+    /// between overloaded relays it is slow, but a new handshake is slower.
+    pub is_dormant: bool,
     dial_timeout: Duration,
     pub reconciliation: Option<Reconciliation>,
     pub answer_budget: TokenBucket,
@@ -62,6 +67,7 @@ impl Link {
             contact,
             domain: None,
             last_heard_at: now,
+            is_dormant: false,
             dial_timeout: DIAL_TIMEOUT,
             reconciliation: None,
             answer_budget,
@@ -72,8 +78,23 @@ impl Link {
         self.domain.is_some()
     }
 
-    fn is_responsive(&self, now: Instant) -> bool {
-        self.is_established() && now - self.last_heard_at < SILENCE_TIMEOUT
+    pub fn is_responsive(&self) -> bool {
+        self.is_established() && !self.is_dormant
+    }
+
+    fn get_timeout(&self) -> Duration {
+        if self.is_dormant {
+            DORMANT_TIMEOUT
+        } else if self.is_established() {
+            SILENCE_TIMEOUT
+        } else {
+            self.dial_timeout
+        }
+    }
+
+    /// Returns whether both links lead to one relay in one direction.
+    fn is_parallel(&self, other: &Self) -> bool {
+        self.is_outbound() == other.is_outbound() && self.contact.id == other.contact.id
     }
 
     pub fn is_outbound(&self) -> bool {
@@ -129,27 +150,56 @@ impl Overlay {
             .map(|(&connection, _)| connection)
     }
 
-    pub fn count_silent_neighbours(&self, now: Instant) -> usize {
-        let is_heard = |link: &&Link| link.kind == LinkKind::Preferred && link.is_responsive(now);
+    pub fn responsive_connections(&self) -> impl Iterator<Item = ConnectionId> {
+        self.links
+            .iter()
+            .filter(|(_, link)| link.is_responsive())
+            .map(|(&connection, _)| connection)
+    }
+
+    pub fn count_silent_neighbours(&self) -> usize {
+        let is_heard = |link: &&Link| link.kind == LinkKind::Preferred && link.is_responsive();
         self.preferred
             .len()
             .saturating_sub(self.links.values().filter(is_heard).count())
     }
 
-    /// Returns the links that have been silent for too long.
-    pub fn find_timed_out(&self, now: Instant) -> Vec<ConnectionId> {
-        let is_timed_out = |link: &Link| {
-            now - link.last_heard_at
-                >= if link.is_established() {
-                    SILENCE_TIMEOUT
-                } else {
-                    link.dial_timeout
-                }
-        };
+    /// Makes the links that have timed out dormant, at most one for each relay and direction.
+    /// Returns the links to close.
+    pub fn expire_links(&mut self, now: Instant) -> Vec<ConnectionId> {
+        let mut expired: Vec<_> = self
+            .links
+            .iter()
+            .filter(|(_, link)| now - link.last_heard_at >= link.get_timeout())
+            .map(|(&connection, _)| connection)
+            .collect();
+        expired.retain(|&connection| {
+            let link = &self.links[&connection];
+            let is_kept = (link.is_established() || link.kind == LinkKind::Preferred)
+                && !self
+                    .links
+                    .values()
+                    .any(|other| other.is_dormant && other.is_parallel(link));
+            self.links
+                .entry(connection)
+                .and_modify(|link| link.is_dormant |= is_kept);
+            !is_kept
+        });
+        expired
+    }
+
+    /// Returns the links that the newly established `connection` replaces. The relay that dialled
+    /// chooses between two responsive links, so that the two ends never close one each.
+    pub fn find_replaced(&self, connection: ConnectionId) -> Vec<ConnectionId> {
+        let link = &self.links[&connection];
         self.links
             .iter()
-            .filter(|(_, link)| is_timed_out(link))
-            .map(|(&connection, _)| connection)
+            .filter(|&(&id, other)| {
+                id != connection
+                    && other.is_parallel(link)
+                    && (other.is_outbound() || other.is_dormant)
+            })
+            .map(|(&id, _)| id)
             .collect()
     }
 
@@ -165,7 +215,7 @@ impl Overlay {
         let is_accepted = !self.banned_at.contains_key(&relay.id())
             && inbound().count() < MAX_INBOUND_COUNT
             && inbound()
-                .filter(|link| link.contact.id == Some(relay.id()))
+                .filter(|link| link.contact.id == Some(relay.id()) && !link.is_dormant)
                 .count()
                 < 2;
         if is_accepted {
@@ -220,7 +270,11 @@ impl Overlay {
                 LinkKind::Preferred,
             );
         }
-        let outbound = || self.links.values().filter(|link| link.is_outbound());
+        let outbound = || {
+            self.links
+                .values()
+                .filter(|link| link.is_outbound() && !link.is_dormant)
+        };
         let established_count = outbound().filter(|link| link.is_established()).count();
         if established_count >= OUTBOUND_COUNT {
             self.failure_count = 0;
@@ -263,7 +317,7 @@ impl Overlay {
             || self
                 .links
                 .values()
-                .any(|link| link.is_outbound() && is_same_relay(link))
+                .any(|link| link.is_outbound() && !link.is_dormant && is_same_relay(link))
             || self.dialled_at.contains_key(&contact.address)
         {
             return false;

@@ -218,7 +218,7 @@ impl Live {
             return;
         }
         context.claims.next_flush_at = (context.claims.next_flush_at + FLUSH_INTERVAL).max(now);
-        let silent_neighbour_count = context.control.count_silent_neighbours(now);
+        let silent_neighbour_count = context.control.count_silent_neighbours();
         for header in context.claims.poll_repeats(now, silent_neighbour_count) {
             self.update_channel(context, header.channel, |channel, context| {
                 context.send_claims(&mut channel.placement, &header)

@@ -64,7 +64,10 @@ pub struct TestRelay {
     pub side: usize,
     pub received_bytes: usize,
     pub dial_count: usize,
+    /// How long each input waits in a queue, while the timers run on time.
+    pub input_delay: Duration,
     inbox: VecDeque<Input>,
+    queue: VecDeque<(Instant, Input)>,
     peers: BTreeMap<ConnectionId, (usize, ConnectionId)>,
 }
 
@@ -78,13 +81,21 @@ impl TestRelay {
             side: 0,
             received_bytes: 0,
             dial_count: 0,
+            input_delay: Duration::ZERO,
             inbox: VecDeque::new(),
+            queue: VecDeque::new(),
             peers: BTreeMap::new(),
         }
     }
 
     fn process_inputs(&mut self, now: Now) {
-        while let Some(mut input) = self.inbox.pop_front() {
+        let due_at = now.instant + self.input_delay;
+        self.queue
+            .extend(self.inbox.drain(..).map(|input| (due_at, input)));
+        while let Some((_, mut input)) = self
+            .queue
+            .pop_front_if(|(due_at, _)| *due_at <= now.instant)
+        {
             if let Input::Message { message, .. } = &mut input {
                 self.received_bytes += measure_frame(message);
                 if self.drops_records

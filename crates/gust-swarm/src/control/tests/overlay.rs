@@ -52,6 +52,32 @@ fn records_reach_200_relays_while_a_fifth_drop_them() {
 }
 
 #[test]
+fn records_cross_overloaded_relays_in_three_queueing_delays() {
+    for delay in [4, 12].map(Duration::from_secs) {
+        let mut network = start_with_droppers(60);
+        network
+            .relays
+            .iter_mut()
+            .for_each(|relay| relay.input_delay = delay);
+        network.run_for(Duration::from_secs(5));
+        for floor in 1..=3 {
+            network.submit_record(7, create_revocation(0, floor));
+            network.run_for(delay * 3 + Duration::from_millis(300));
+            assert!(
+                is_revoked_everywhere(&network, floor),
+                "floor {floor}, delay {delay:?}"
+            );
+        }
+        assert!(
+            network
+                .relays
+                .iter()
+                .all(|relay| relay.plane.count_silent_neighbours() == 0)
+        );
+    }
+}
+
+#[test]
 fn a_small_side_of_a_partition_finds_itself_and_rejoins() {
     let mut network = TestNetwork::start(100);
     let side = [13, 41, 77];
