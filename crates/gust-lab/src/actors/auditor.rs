@@ -14,7 +14,7 @@ pub(super) struct Auditor {
     fetcher: Fetcher,
     /// The record, until the fetch ends.
     fetch: Option<Fetch>,
-    /// On a contested channel a sequence may name two segments, so the auditor asks for both.
+    /// If the fetcher reports that it cannot tell two branches apart, the auditor asks for both.
     is_fetching_rival: bool,
     is_fetcher_replaced: bool,
 }
@@ -40,7 +40,9 @@ impl Role for Auditor {
 
     fn advance(&mut self, now: Now, recorder: &mut Recorder) -> Option<Time> {
         let (fetch, environment) = (self.fetch.as_mut()?, recorder.environment.clone());
-        let result = match self.fetcher.poll_item(now)? {
+        let item = self.fetcher.poll_item(now)?;
+        let is_disputed = matches!(&item, FetchItem::Segment(segment) if segment.is_disputed);
+        let result = match item {
             FetchItem::Segment(segment) => Ok(segment
                 .parts
                 .iter()
@@ -53,7 +55,7 @@ impl Role for Auditor {
             fetch.rival_result = result.ok();
         } else {
             fetch.result = result;
-            if fetch.result.is_ok() && environment.plan.get_channel(fetch.channel).is_contested {
+            if is_disputed {
                 self.fetcher = start_fetcher(&environment, self.party, fetch, true, now);
                 (self.is_fetching_rival, self.is_fetcher_replaced) = (true, true);
                 return None;

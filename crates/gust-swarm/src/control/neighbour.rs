@@ -75,9 +75,6 @@ impl ControlPlane {
         };
         link.domain = Some(member.domain().clone());
         (link.last_heard_at, link.is_dormant) = (now.instant, false);
-        for replaced in self.overlay.find_replaced(connection) {
-            self.close_link(outbox, replaced);
-        }
         if self.is_isolated {
             return self.begin_catch_up(now, outbox);
         }

@@ -20,6 +20,8 @@ const MAX_INBOUND_COUNT: usize = 256;
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A dormant link is closed after this much silence.
 const DORMANT_TIMEOUT: Duration = Duration::from_secs(60);
+/// Established dormant links to one relay in one direction: one, and an abandoned replacement.
+const MAX_DORMANT_COUNT: usize = 2;
 /// Covers a handshake and a first answer, three round trips, on a 600 ms path.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The same for a substitute once the search budget is spent: the relays may be overloaded rather
@@ -164,43 +166,44 @@ impl Overlay {
             .saturating_sub(self.links.values().filter(is_heard).count())
     }
 
-    /// Makes the links that have timed out dormant, at most one for each relay and direction.
-    /// Returns the links to close.
+    /// Makes the links that have timed out dormant, and returns those to close.
     pub fn expire_links(&mut self, now: Instant) -> Vec<ConnectionId> {
-        let mut expired: Vec<_> = self
-            .links
-            .iter()
-            .filter(|(_, link)| now - link.last_heard_at >= link.get_timeout())
-            .map(|(&connection, _)| connection)
-            .collect();
-        expired.retain(|&connection| {
+        let mut connections: Vec<_> = self.links.keys().copied().collect();
+        connections.retain(|&connection| {
             let link = &self.links[&connection];
-            let is_kept = (link.is_established() || link.kind == LinkKind::Preferred)
-                && !self
-                    .links
-                    .values()
-                    .any(|other| other.is_dormant && other.is_parallel(link));
+            if now - link.last_heard_at < link.get_timeout() {
+                return self.is_needless_replacement(connection, link);
+            }
+            let is_kept = self.can_become_dormant(link);
             self.links
                 .entry(connection)
                 .and_modify(|link| link.is_dormant |= is_kept);
             !is_kept
         });
-        expired
+        connections
     }
 
-    /// Returns the links that the newly established `connection` replaces. The relay that dialled
-    /// chooses between two responsive links, so that the two ends never close one each.
-    pub fn find_replaced(&self, connection: ConnectionId) -> Vec<ConnectionId> {
-        let link = &self.links[&connection];
-        self.links
-            .iter()
-            .filter(|&(&id, other)| {
-                id != connection
-                    && other.is_parallel(link)
-                    && (other.is_outbound() || other.is_dormant)
-            })
-            .map(|(&id, _)| id)
-            .collect()
+    fn can_become_dormant(&self, link: &Link) -> bool {
+        let limit = if link.is_established() {
+            MAX_DORMANT_COUNT
+        } else {
+            usize::from(link.kind == LinkKind::Preferred)
+        };
+        let similar = self.links.values().filter(|other| {
+            other.is_dormant
+                && other.is_parallel(link)
+                && other.is_established() == link.is_established()
+        });
+        !link.is_dormant && similar.count() < limit
+    }
+
+    /// Returns whether an older link has recovered. That one stays, since records may be queued on it.
+    fn is_needless_replacement(&self, connection: ConnectionId, link: &Link) -> bool {
+        link.is_outbound()
+            && self
+                .links
+                .range(..connection)
+                .any(|(_, older)| older.is_responsive() && older.is_parallel(link))
     }
 
     /// Registers an inbound link, unless its relay is banned or there are too many. A relay may

@@ -33,7 +33,7 @@ pub(super) struct Holder {
     pub downloads: BTreeMap<u32, SegmentDownload>,
     /// Requests that the relay refused, or that another relay had to answer for it.
     pub fault_count: usize,
-    /// Whole segments whose `Sent` has yet to arrive. Any other `Sent` proves withheld parts.
+    /// Whole segments whose `Sent` has yet to arrive. Any other `Sent` is a fault.
     pub expected_sent_count: usize,
     progressed_at: Instant,
 }

@@ -12,6 +12,9 @@ pub(super) struct Evidence<'a> {
     pub next: Option<&'a SignedHeader>,
     pub retained_from_sequence: u64,
     pub has_home_quorum: bool,
+    pub has_silent_home: bool,
+    /// The lowest sequence that may be too new to be stored.
+    pub live_from_sequence: u64,
 }
 
 impl Evidence<'_> {
@@ -47,6 +50,18 @@ impl Evidence<'_> {
         }
     }
 
+    /// A broadcast without an end marker may have gone on beyond a partition, which a silent home
+    /// indicates.
+    fn explain_tail(&self, sequence: u64) -> MissingReason {
+        let has_answers =
+            self.has_home_quorum && (!self.has_silent_home || sequence >= self.live_from_sequence);
+        if has_answers || self.is_outside_broadcast(sequence) {
+            MissingReason::BeyondHead
+        } else {
+            MissingReason::Unreachable
+        }
+    }
+
     fn explain_sequence(&self, sequence: u64) -> MissingReason {
         let backlink = self
             .next
@@ -60,9 +75,9 @@ impl Evidence<'_> {
             MissingReason::NeverPublished
         } else if sequence < self.retained_from_sequence {
             MissingReason::Expired
-        } else if !is_published
-            && (self.has_home_quorum || (self.next.is_some() && backlink.is_none()))
-        {
+        } else if self.next.is_none() {
+            self.explain_tail(sequence)
+        } else if !is_published && (self.has_home_quorum || backlink.is_none()) {
             MissingReason::NeverPublished
         } else {
             MissingReason::Unreachable

@@ -1,5 +1,6 @@
 //! Fetches a range of saved segments from untrusted relays, and reads and writes recordings.
 
+mod branches;
 mod holder;
 mod missing;
 mod recording;
@@ -19,10 +20,12 @@ use gust_wire::{
     Node, Now, Outbox, SessionMessage,
 };
 
+pub use branches::BranchTracer;
 use holder::HolderState;
 pub use recording::{RecordingError, RecordingReader, RecordingWriter};
 use search::Search;
 pub use types::{FetchConfig, FetchItem, FetchedSegment, MissingRange, MissingReason};
+pub use window::is_link_broken;
 
 /// Resolution of the timeouts while a request is pending.
 const TICK_INTERVAL: Duration = Duration::from_millis(250);
@@ -144,13 +147,15 @@ impl RangeFetcher {
                 message: Message::Archive(ArchiveMessage::Sent { token }),
                 ..
             } => {
+                holder.send_message(outbox, ArchiveMessage::Received { token }.into());
                 if let Some(count) = holder.expected_sent_count.checked_sub(1) {
                     holder.expected_sent_count = count;
-                    return holder.send_message(outbox, ArchiveMessage::Received { token }.into());
+                    return;
                 }
-                Err(Rejection::Malformed(
-                    "the segment ended before its last part",
-                ))
+                // Another holder is asked at once. The parts may still follow, from the only copy.
+                holder.fault_count += 1;
+                self.needs_rescan = true;
+                Ok(())
             }
             Input::Message { message, .. } => self.handle_message(now.instant, index, message),
             Input::Connected { peer, .. } => {
@@ -294,12 +299,22 @@ impl RangeFetcher {
             .get_mut(&id.sequence)
             .filter(|slot| slot.segments.iter().all(|segment| segment.id != id))
         {
-            slot.segments.push(FetchedSegment {
+            let segment = FetchedSegment {
                 id,
                 parts,
                 relay,
                 is_link_broken: false,
-            });
+                rivals: Vec::new(),
+                is_disputed: false,
+            };
+            if let Some(proof) = slot
+                .segments
+                .iter()
+                .find_map(|other| segment.find_conflict(other))
+            {
+                self.control.apply_record(&ControlRecord::Conflict(proof))?;
+            }
+            slot.segments.push(segment);
             let holder = &mut self.search.holders[index];
             holder.fault_count = holder.fault_count.saturating_sub(1);
         }

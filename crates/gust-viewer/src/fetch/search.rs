@@ -165,6 +165,12 @@ impl Search {
 
     /// Returns whether enough homes answered that one of them must hold any saved segment.
     pub fn has_home_quorum(&self) -> bool {
+        let (answered_count, silent_count) = self.count_homes();
+        answered_count > 0 && silent_count < SAVED_DOMAIN_COUNT
+    }
+
+    /// Returns how many homes have answered, and how many have not.
+    pub fn count_homes(&self) -> (usize, usize) {
         let has_answered = |home: &&Advertisement| {
             self.holders.iter().any(|holder| {
                 holder
@@ -176,7 +182,7 @@ impl Search {
         };
         let homes = &self.order[..self.order.len().min(HOME_COUNT)];
         let answered_count = homes.iter().filter(has_answered).count();
-        answered_count > 0 && homes.len() - answered_count < SAVED_DOMAIN_COUNT
+        (answered_count, homes.len() - answered_count)
     }
 
     /// Returns the median of the relays' retention boundaries, which a minority cannot move.

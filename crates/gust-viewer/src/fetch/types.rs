@@ -33,6 +33,8 @@ pub struct FetchConfig {
     pub window_segments: usize,
     /// Where the channel forked, take the branch that the fewest domains saved instead of the most.
     pub prefers_rival: bool,
+    /// Return the first parts of a segment whose other parts are unreachable, instead of none.
+    pub allows_truncation: bool,
 }
 
 impl FetchConfig {
@@ -47,6 +49,7 @@ impl FetchConfig {
             is_pinned: viewer.is_pinned,
             window_segments: DEFAULT_WINDOW_SEGMENTS,
             prefers_rival: false,
+            allows_truncation: false,
             allows_proxy: true,
         }
     }
@@ -72,6 +75,10 @@ pub struct FetchedSegment {
     pub relay: RelayId,
     /// It follows the preceding segment within one broadcast, but does not link to it.
     pub is_link_broken: bool,
+    /// The verified segments that conflict with it, except those of a revoked key if its own is not.
+    pub rivals: Vec<FetchedSegment>,
+    /// The channel forked here, and this is not the only saved branch. It may be a thief's.
+    pub is_disputed: bool,
 }
 
 /// An inclusive range of sequences that is absent for one reason.
@@ -90,8 +97,10 @@ pub struct MissingRange {
 pub enum MissingReason {
     /// They are older than the relays' retention.
     Expired,
-    /// They lie between broadcasts or beyond the head.
+    /// They lie before or between broadcasts.
     NeverPublished,
+    /// They follow the newest segment that was found. Nothing signed proves that there are none.
+    BeyondHead,
     /// They were published, or too few holders answered to tell.
     Unreachable,
 }
@@ -101,6 +110,9 @@ impl fmt::Display for MissingRange {
         let explanation = match self.reason {
             MissingReason::Expired => "have expired: they are older than the relays' retention",
             MissingReason::NeverPublished => "were never published",
+            MissingReason::BeyondHead => {
+                "were not found: no relay that answered holds a segment this late"
+            }
             MissingReason::Unreachable => "are unreachable: no relay that holds them answered",
         };
         write!(

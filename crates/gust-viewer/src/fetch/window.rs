@@ -36,7 +36,7 @@ impl RangeFetcher {
         }
         let remaining = self.get_remaining();
         // In a fork, the homes' segment may be the rival of one that only substitutes hold.
-        self.search.is_wide |= self.control.is_compromised();
+        self.search.is_wide |= self.control.is_compromised() || self.may_be_forked(self.cursor);
         self.search.send_requests(now, outbox, &remaining);
         self.fill_window(now, outbox);
         let is_awaiting_download = self.is_awaiting_download();
@@ -71,6 +71,7 @@ impl RangeFetcher {
             search.is_wide
                 && search.is_settled()
                 && !self.is_awaiting_download()
+                && !self.is_awaiting_successor()
                 && !self.needs_new_search()
                 && !self.is_awaiting_publisher(now)
         };
@@ -78,14 +79,10 @@ impl RangeFetcher {
             return None;
         }
         let segments = self.slots.remove(&self.cursor).unwrap_or_default().segments;
-        let best = segments.into_iter().max_by_key(|segment| {
-            (
-                !self.control.is_revoked(segment.id.serial),
-                !self.breaks_link(segment),
-                self.rank_segment(segment.id),
-            )
-        });
-        let Some(mut segment) = best else {
+        let Some(segment) = self
+            .choose_segment(segments)
+            .filter(|segment| !self.is_truncated(segment))
+        else {
             let evidence = self.collect_evidence();
             let last_sequence = evidence
                 .next
@@ -96,7 +93,6 @@ impl RangeFetcher {
             self.slots = self.slots.split_off(&self.cursor);
             return Some(FetchItem::Missing(range));
         };
-        segment.is_link_broken = self.breaks_link(&segment);
         self.previous = segment.parts.last().map(|part| part.header.clone());
         self.cursor += 1;
         self.released_at = now;
@@ -117,7 +113,7 @@ impl RangeFetcher {
         self.cursor..=self.last_sequence
     }
 
-    /// A segment beyond the range is requested only to explain a gap at the end of it.
+    /// A segment beyond the range is requested only to explain a gap or a short segment at its end.
     fn fill_window(&mut self, now: Instant, outbox: &mut Outbox) {
         let (mut next_sequence, mut part_count) = (self.cursor, 0);
         let needs_rescan = std::mem::take(&mut self.needs_rescan);
@@ -132,7 +128,9 @@ impl RangeFetcher {
                 continue;
             }
             let is_in_window = |&sequence: &u64| {
-                index == 0 || (sequence <= self.last_sequence && part_count < MAX_WINDOW_PARTS)
+                index == 0
+                    || (index == 1 && self.needs_successor())
+                    || (sequence <= self.last_sequence && part_count < MAX_WINDOW_PARTS)
             };
             let Some(sequence) = self.find_next_sequence(next_sequence).filter(is_in_window) else {
                 return;
@@ -223,17 +221,59 @@ impl RangeFetcher {
         })
     }
 
-    /// Returns whether segment `id` could be released in place of those that are downloaded.
+    /// Returns whether segment `id` could replace or dispute those that are downloaded.
     fn is_improvement(&self, id: SegmentId) -> bool {
-        // Votes change when a download exposes a false claim, so the rival is known only after
-        // every branch has been requested.
-        let needs_every_branch = self.search.config.prefers_rival && id.is_complete;
         self.get_segments(id.sequence).iter().all(|segment| {
             segment.id != id
-                && (needs_every_branch
+                && (id.is_complete
+                    && (self.search.config.prefers_rival || !self.control.is_revoked(id.serial))
+                    || self.may_be_forked(id.sequence)
                     || self.breaks_link(segment)
                     || self.rank_segment(id) > self.rank_segment(segment.id))
         })
+    }
+
+    /// Returns whether the conflict proof implicates every downloaded segment of `sequence`.
+    fn may_be_forked(&self, sequence: u64) -> bool {
+        let serial = self
+            .get_segments(sequence)
+            .iter()
+            .map(|segment| segment.id.serial)
+            .max();
+        self.control
+            .proof()
+            .zip(serial)
+            .is_some_and(|(proof, serial)| {
+                serial <= proof.first.serial().max(proof.second.serial())
+            })
+    }
+
+    /// Returns whether only the next segment can show that the one at the cursor was cut short by
+    /// its publisher, and not by the loss of its holders.
+    fn needs_successor(&self) -> bool {
+        let segments = self.get_segments(self.cursor);
+        !self.search.config.allows_truncation
+            && !segments.is_empty()
+            && segments.iter().all(|segment| !segment.id.is_complete)
+    }
+
+    fn is_awaiting_successor(&self) -> bool {
+        self.needs_successor()
+            && self
+                .find_next_sequence(self.cursor + 1)
+                .is_some_and(|sequence| {
+                    self.get_segments(sequence).is_empty()
+                        && self.find_downloaders(sequence).next().is_some()
+                })
+    }
+
+    /// A broadcast that went on has completed each earlier segment.
+    fn is_truncated(&self, segment: &FetchedSegment) -> bool {
+        !self.search.config.allows_truncation
+            && !segment.id.is_complete
+            && self.find_next_segment(self.cursor).is_some_and(|next| {
+                next.parts[0].header.broadcast == segment.parts[0].header.broadcast
+            })
     }
 
     fn is_awaiting_download(&self) -> bool {
@@ -260,12 +300,10 @@ impl RangeFetcher {
                 .holders
                 .iter()
                 .flat_map(|holder| holder.get_claims(sequence));
-            let is_outranked =
-                self.control.proof().is_some() && claims.any(|id| self.is_improvement(id));
             segment.id.is_complete
                 && !self.control.is_revoked(segment.id.serial)
                 && !self.breaks_link(segment)
-                && !is_outranked
+                && !claims.any(|id| self.is_improvement(id))
         })
     }
 
@@ -274,7 +312,7 @@ impl RangeFetcher {
     }
 
     /// Orders the segments of one sequence. Of a fork's branches, the saved one has the most votes.
-    fn rank_segment(&self, id: SegmentId) -> impl Ord + use<> {
+    pub(super) fn rank_segment(&self, id: SegmentId) -> impl Ord + use<> {
         let extent = if id.is_complete {
             u16::MAX
         } else {
@@ -295,7 +333,7 @@ impl RangeFetcher {
         )
     }
 
-    fn breaks_link(&self, segment: &FetchedSegment) -> bool {
+    pub(super) fn breaks_link(&self, segment: &FetchedSegment) -> bool {
         self.previous
             .as_ref()
             .is_some_and(|previous| is_link_broken(previous, &segment.parts[0].header))
@@ -309,13 +347,16 @@ impl RangeFetcher {
                 .map(|segment| &segment.parts[0].header),
             retained_from_sequence: self.search.estimate_retained_from(),
             has_home_quorum: self.search.has_home_quorum(),
+            has_silent_home: self.search.count_homes().1 > 0,
+            live_from_sequence: (self.started_at.unix_ms / 1000)
+                .saturating_sub(LIVE_EDGE_TIMEOUT.as_secs()),
         }
     }
 }
 
 /// Returns whether `next` continues a broadcast from the sequence of `previous` without linking
 /// to it. A new broadcast may link elsewhere, as it does after a revocation.
-pub(super) fn is_link_broken(previous: &SignedHeader, next: &SignedHeader) -> bool {
+pub fn is_link_broken(previous: &SignedHeader, next: &SignedHeader) -> bool {
     next.position.sequence <= previous.position.sequence + 1
         && !next.is_broadcast_start()
         && previous.check_continuity(next) != Continuity::Linked

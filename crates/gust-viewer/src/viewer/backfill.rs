@@ -181,6 +181,7 @@ impl Session {
             self.channel(),
             first_sequence..=last_sequence,
         );
+        config.allows_truncation = true;
         config.window_segments = match pool.config.playback {
             Playback::Lossless => LOSSLESS_WINDOW_SEGMENTS,
             Playback::Paced | Playback::Reported => PLAYER_WINDOW_SEGMENTS,

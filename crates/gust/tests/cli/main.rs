@@ -3,6 +3,7 @@
 mod audit;
 mod catch_up;
 mod delivery;
+mod forked_fetch;
 mod harness;
 mod key_files;
 mod network;

@@ -286,7 +286,7 @@ fn each_failed_fetch_names_its_cause_and_leaves_the_output_unchanged() {
     let fetch_range = |sequences| run_fetch(&cluster, &cluster.channel, &sequences, &[]);
     assert_failure(fetch_range(first - 9000..=last), 1, "expired");
     assert_failure(fetch_range(first - 100..=first - 1), 1, "never published");
-    assert_failure(fetch_range(last + 1..=last + 100), 1, "never published");
+    assert_failure(fetch_range(last + 1..=last + 100), 1, "not found");
     assert_failure(fetch_range(last + 1..=first), 2, "greater than --to");
     (0..3).for_each(|index| cluster.kill_relay(index));
     assert_failure(fetch_range(sequences), 1, "unreachable");

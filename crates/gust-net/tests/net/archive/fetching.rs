@@ -2,8 +2,9 @@
 
 use std::ops::RangeInclusive;
 
+use gust_log::fixtures::{create_session_key, derive_key};
 use gust_log::{Hash, MAX_SEQUENCE, Payload};
-use gust_viewer::fetch::MissingReason::{Expired, NeverPublished, Unreachable};
+use gust_viewer::fetch::MissingReason::{BeyondHead, Expired, NeverPublished, Unreachable};
 use gust_viewer::fetch::{FetchConfig, FetchItem, MissingRange, MissingReason};
 use gust_wire::{ArchiveMessage, FetchMessage, MAX_PENDING_GETS, Message, SegmentId};
 
@@ -196,6 +197,55 @@ fn spliced_fork_is_flagged() {
 }
 
 #[test]
+fn segment_is_returned_short_only_if_its_broadcast_stopped_there() {
+    let mut network = VirtualNetwork::start(3);
+    let parts = sign_stream(1, START - 9..=START - 8, 0);
+    network.store_parts(&[0], &parts[..3]);
+    let sequences = START - 9..=START - 9;
+    assert_eq!(
+        collect_parts(&network.fetch_range(sequences.clone())),
+        parts[..3]
+    );
+    network.store_parts(&[0], &parts[5..]);
+    assert_eq!(
+        network.fetch_range(sequences.clone()),
+        [create_missing(sequences, Unreachable)]
+    );
+}
+
+#[test]
+fn silent_home_may_hide_the_rest_of_a_broadcast_unless_it_has_ended() {
+    for (is_end, silent_count, expected) in [
+        (false, 0, BeyondHead),
+        (false, 1, Unreachable),
+        (true, 3, BeyondHead),
+    ] {
+        let mut network = VirtualNetwork::start(10);
+        let (order, mut parts) = (
+            network.get_order(),
+            sign_stream(1, START - 20..=START - 20, 0),
+        );
+        let key = create_session_key(
+            &derive_key("channel", 0),
+            1,
+            parts[0].header.delegation.first_sequence..=parts[0].header.delegation.last_sequence,
+        );
+        let mut last = parts[4].header.content().clone();
+        last.flags.is_end = is_end;
+        parts[4].header = key.sign_record(last);
+        network.store_parts(&order[..5], &parts);
+        order[..silent_count]
+            .iter()
+            .for_each(|&index| network.cut_power(index));
+        network.start_fetch(network.configure_fetch(order[9], START - 20..=START - 10));
+        assert_eq!(
+            retain_missing(network.finish_fetch()),
+            [create_missing(START - 19..=START - 10, expected)]
+        );
+    }
+}
+
+#[test]
 fn each_absent_range_gets_its_own_reason() {
     let mut network = VirtualNetwork::start(10);
     let (order, parts) = (network.get_order(), sign_stream(1, SEQUENCES, 0));
@@ -205,7 +255,7 @@ fn each_absent_range_gets_its_own_reason() {
         create_missing(0..=retained_from - 1, Expired),
         create_missing(retained_from..=START - 100, NeverPublished),
         create_missing(START - 89..=START - 88, Unreachable),
-        create_missing(START + 1..=MAX_SEQUENCE, NeverPublished),
+        create_missing(START + 1..=MAX_SEQUENCE, BeyondHead),
     ];
     assert_eq!(retain_missing(network.fetch_range(0..=u64::MAX)), expected);
     assert_eq!(

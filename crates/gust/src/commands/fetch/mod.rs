@@ -1,19 +1,23 @@
 //! `gust fetch`: saves a range of segments as a recording.
 
+mod branch;
+
 use std::fs::File;
 use std::io;
 use std::path::PathBuf;
 
 use anyhow::{Context, anyhow, bail};
 use clap::Args;
-use gust_log::{ChannelControl, MAX_SEQUENCE, VerifiedPart};
+use gust_log::{ChannelControl, MAX_SEQUENCE, SignedHeader, VerifiedPart};
 use gust_net::client::Fetch;
 use gust_viewer::fetch::{
     FetchConfig, FetchItem, FetchedSegment, MissingRange, MissingReason, RecordingWriter,
+    is_link_broken,
 };
 use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
 use tokio::sync::mpsc;
 
+use self::branch::BranchSelector;
 use crate::exit::{UsageError, VerificationError};
 use crate::options::ViewerOptions;
 use crate::shutdown::ShutdownSignal;
@@ -38,7 +42,10 @@ pub struct FetchArgs {
     /// Accept only segments on the disk of --only-relay, which otherwise forwards requests for the rest
     #[arg(long, requires = "only_relay")]
     no_proxy: bool,
-    /// Where the channel forked, take the branch that the fewest domains saved instead of the most
+    /// Where the channel forked, take the branch that the most domains saved, which may be a thief's
+    #[arg(long, conflicts_with = "rival")]
+    majority: bool,
+    /// Where the channel forked, take the branch that the fewest domains saved, which may be a thief's
     #[arg(long)]
     rival: bool,
 }
@@ -48,6 +55,7 @@ struct Summary {
     segment_count: u64,
     payload_bytes: u64,
     lowest_serial: Option<u64>,
+    last_header: Option<SignedHeader>,
     broken_sequence: Option<u64>,
     unpublished: Vec<MissingRange>,
 }
@@ -60,14 +68,13 @@ pub async fn run_fetch(args: FetchArgs) -> anyhow::Result<()> {
         )));
     }
     let (link, config) = args.viewer.resolve_config()?;
-    let mut fetch = Fetch::start(
-        FetchConfig {
-            prefers_rival: args.rival,
-            allows_proxy: !args.no_proxy,
-            ..FetchConfig::new(&config, link.channel, args.from..=args.to)
-        },
-        Default::default(),
-    )?;
+    let config = FetchConfig {
+        prefers_rival: args.rival,
+        allows_proxy: !args.no_proxy,
+        ..FetchConfig::new(&config, link.channel, args.from..=args.to)
+    };
+    let selector = (!args.majority && !args.rival).then(|| BranchSelector::new(config.clone()));
+    let mut fetch = Fetch::start(config, Default::default())?;
     let mut shutdown = ShutdownSignal::new()?;
 
     let describe_failure = || format!("cannot write {}", args.output.display());
@@ -82,16 +89,17 @@ pub async fn run_fetch(args: FetchArgs) -> anyhow::Result<()> {
         .with_message("finding holders");
     progress.tick();
     let summary = tokio::select! {
-        summary = download_segments(&mut fetch, sender, progress) => summary?,
+        summary = download_segments(&mut fetch, selector, sender, progress) => summary?,
         () = shutdown.recv() => bail!("interrupted; {} is unchanged", args.output.display()),
     };
     let writer = writer.await?.with_context(describe_failure)?;
     if summary.segment_count == 0 {
-        bail!(
-            "sequences {} to {} were never published",
-            args.from,
-            args.to
-        );
+        let ranges: Vec<_> = summary
+            .unpublished
+            .iter()
+            .map(ToString::to_string)
+            .collect();
+        bail!(ranges.join("; "));
     }
     writer
         .finish(fetch.control().to_records())
@@ -109,13 +117,17 @@ pub async fn run_fetch(args: FetchArgs) -> anyhow::Result<()> {
 /// Stops early, without an error, if the writer has failed.
 async fn download_segments(
     fetch: &mut Fetch,
+    mut selector: Option<BranchSelector>,
     writer: mpsc::Sender<Vec<VerifiedPart>>,
     progress: ProgressBar,
 ) -> anyhow::Result<Summary> {
     let mut summary = Summary::default();
     while let Some(item) = fetch.next_item().await {
         match item {
-            FetchItem::Segment(segment) => {
+            FetchItem::Segment(mut segment) => {
+                if let Some(selector) = &mut selector {
+                    segment = selector.select_branch(segment).await?;
+                }
                 summary.add_segment(&segment);
                 if writer.send(segment.parts).await.is_err() {
                     break;
@@ -129,7 +141,12 @@ async fn download_segments(
                 ));
                 progress.inc(1);
             }
-            FetchItem::Missing(range) if range.reason == MissingReason::NeverPublished => {
+            FetchItem::Missing(range)
+                if matches!(
+                    range.reason,
+                    MissingReason::NeverPublished | MissingReason::BeyondHead
+                ) =>
+            {
                 summary.unpublished.push(range);
                 progress.dec_length(range.last_sequence - range.first_sequence + 1);
             }
@@ -176,9 +193,14 @@ impl Summary {
                 .serial
                 .min(self.lowest_serial.unwrap_or(u64::MAX)),
         );
+        let is_link_broken = self
+            .last_header
+            .as_ref()
+            .is_some_and(|last| is_link_broken(last, &segment.parts[0].header));
+        self.last_header = segment.parts.last().map(|part| part.header.clone());
         self.broken_sequence = self
             .broken_sequence
-            .or(segment.is_link_broken.then_some(segment.id.sequence));
+            .or(is_link_broken.then_some(segment.id.sequence));
     }
 
     fn report_defects(&self, control: &ChannelControl) -> anyhow::Result<()> {

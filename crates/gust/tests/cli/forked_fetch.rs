@@ -1,0 +1,145 @@
+//! Which branch `gust fetch` saves where a channel forked.
+
+use std::fs;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use gust_log::fixtures::{create_session_key, create_stream, derive_key};
+use gust_log::{LogWriter, Part, PartDraft, PartFlags, SessionKey};
+use gust_net::Driver;
+use gust_viewer::fetch::RecordingReader;
+use gust_wire::{ArchiveMessage, Command, Input, Instant, Message, Node, Now, Outbox};
+
+use crate::harness::{Cluster, TIMEOUT, assert_failure, assert_success, run_fetch};
+
+#[derive(Default)]
+struct Uploader {
+    outbox: Outbox,
+    receipt_count: usize,
+}
+
+impl Node for Uploader {
+    fn handle_input(&mut self, _: Now, input: Input) {
+        if let Input::Message {
+            message: Message::Archive(ArchiveMessage::Receipt(_)),
+            ..
+        } = input
+        {
+            self.receipt_count += 1;
+        }
+    }
+
+    fn handle_timeout(&mut self, _: Now) {}
+
+    fn poll_timeout(&self) -> Option<Instant> {
+        None
+    }
+
+    fn poll_command(&mut self) -> Option<Command> {
+        self.outbox.poll_command()
+    }
+}
+
+/// Stores `parts` on the first `relay_count` relays.
+#[tokio::main]
+async fn store_parts(cluster: &Cluster, relay_count: usize, parts: &[Part]) {
+    let (mut uploader, mut expected_count) = (Uploader::default(), 0);
+    for relay in &cluster.relays[..relay_count] {
+        let connection = uploader.outbox.connect(relay.address.parse().unwrap());
+        for part in parts.iter().cloned() {
+            let is_final = part.header.flags.is_last;
+            expected_count += usize::from(is_final);
+            uploader
+                .outbox
+                .send_control(connection, ArchiveMessage::Store { part, is_final });
+        }
+    }
+    let mut driver = Driver::new(uploader, Default::default());
+    while driver.node().receipt_count < expected_count {
+        tokio::time::timeout(TIMEOUT, driver.step()).await.unwrap();
+    }
+}
+
+/// Two branches of three sequences that one key signed.
+struct Fork {
+    cluster: Cluster,
+    sequence: u64,
+    parts: Vec<Part>,
+    rival: Vec<Part>,
+}
+
+impl Fork {
+    fn start(holder_count: usize, rival_holder_count: usize) -> Self {
+        let cluster = Cluster::start(5, 5);
+        let sequence = SystemTime::now()
+            .duration_since(UNIX_EPOCH)
+            .unwrap()
+            .as_secs()
+            - 100;
+        let [parts, rival] = [0, 1].map(|variant| {
+            create_stream(&create_key(1, sequence), sequence..=sequence + 2, variant)
+        });
+        store_parts(&cluster, holder_count, &parts);
+        store_parts(&cluster, rival_holder_count, &rival);
+        Self {
+            cluster,
+            sequence,
+            parts,
+            rival,
+        }
+    }
+
+    fn run_fetch(&self, arguments: &[&str]) -> std::process::Output {
+        let channel = self.parts[0].header.channel.to_string();
+        run_fetch(
+            &self.cluster,
+            &channel,
+            &(self.sequence..=self.sequence + 1),
+            arguments,
+        )
+    }
+
+    #[track_caller]
+    fn fetch_parts(&self, arguments: &[&str]) -> Vec<Part> {
+        assert_success(self.run_fetch(arguments));
+        let bytes = fs::read(self.cluster.path("recording")).unwrap();
+        let mut reader = RecordingReader::new(&bytes[..], self.parts[0].header.channel).unwrap();
+        std::iter::from_fn(|| Some(reader.read_part().unwrap()?.to_part())).collect()
+    }
+}
+
+fn create_key(serial: u64, first_sequence: u64) -> SessionKey {
+    create_session_key(
+        &derive_key("channel", 0),
+        serial,
+        first_sequence..=first_sequence + 2,
+    )
+}
+
+#[test]
+fn only_saved_branch_is_fetched() {
+    let fork = Fork::start(5, 1);
+    assert_eq!(fork.fetch_parts(&[]), fork.parts[..10]);
+    assert_eq!(fork.fetch_parts(&["--rival"]), fork.rival[..10]);
+}
+
+#[test]
+fn neither_saved_branch_is_fetched_until_a_later_key_vouches_for_one() {
+    let fork = Fork::start(3, 5);
+    assert_failure(fork.run_fetch(&[]), 3, "nothing shows which branch");
+    assert!(!fork.cluster.path("recording").exists());
+    assert_eq!(fork.fetch_parts(&["--majority"]), fork.rival[..10]);
+    assert_eq!(fork.fetch_parts(&["--rival"]), fork.parts[..10]);
+
+    let draft = PartDraft {
+        flags: PartFlags {
+            is_last: true,
+            ..Default::default()
+        },
+        ..Default::default()
+    };
+    let next = LogWriter::from_head(&fork.parts[14].header)
+        .append_part(&create_key(2, fork.sequence + 3), draft)
+        .unwrap();
+    store_parts(&fork.cluster, 3, &[next]);
+    assert_eq!(fork.fetch_parts(&[]), fork.parts[..10]);
+}
