@@ -80,7 +80,7 @@ impl Claims {
         }
     }
 
-    /// Returns the headers to claim again because a partition has healed.
+    /// Removes and returns the headers to claim again because a partition has healed.
     fn poll_repeats(&mut self, now: Instant, silent_neighbour_count: usize) -> Vec<SignedHeader> {
         let old_count = std::mem::replace(&mut self.silent_neighbour_count, silent_neighbour_count);
         if old_count >= PARTITION_NEIGHBOUR_COUNT && silent_neighbour_count < old_count {
@@ -91,8 +91,11 @@ impl Claims {
         }
         self.remaining_repeat_count -= 1;
         self.next_repeat_at = now + REPEAT_INTERVAL;
-        let pending = self.pending.iter().map(|claim| &claim.header);
-        self.unsettled.values().chain(pending).cloned().collect()
+        let pending = self.pending.drain(..).map(|claim| claim.header);
+        std::mem::take(&mut self.unsettled)
+            .into_values()
+            .chain(pending)
+            .collect()
     }
 }
 
@@ -108,15 +111,15 @@ impl Context {
             return Ok(false);
         }
         self.send_claims(placement, header);
+        Ok(true)
+    }
+
+    fn send_claims(&mut self, placement: &mut Placement, header: &SignedHeader) {
         self.claims.pending.push_back(PendingClaim {
             digest: compute_digest(header),
             header: header.clone(),
             expires_at: self.now.instant + CLAIM_LIFETIME,
         });
-        Ok(true)
-    }
-
-    fn send_claims(&mut self, placement: &mut Placement, header: &SignedHeader) {
         placement.update(&self.control, header.channel, HOME_COUNT);
         let homes: SmallVec<[Advertisement; HOME_COUNT]> = placement
             .get_relays(self.control.records().roster(), 0..HOME_COUNT)

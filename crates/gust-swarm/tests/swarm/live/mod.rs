@@ -1,6 +1,7 @@
 //! Live delivery on a network of relays in virtual time, with scripted publishers and viewers.
 
 mod admission;
+mod checkpoints;
 mod delivery;
 mod forks;
 mod freshness;
