@@ -161,11 +161,37 @@ fn properties_hold_when_the_busiest_relays_turn_malicious() {
     for behaviour in Behaviour::value_variants() {
         let report = simulate_attack(behaviour.to_possible_value().unwrap().get_name(), 1.0);
         assert!(report.passed, "{behaviour:?}: {report}");
+        // `split_view` acts only on a rival that publishes through it, as in the next test.
         assert!(
-            describe(&report) != harmless,
+            describe(&report) != harmless || *behaviour == Behaviour::SplitView,
             "{behaviour:?} changed nothing"
         );
     }
+}
+
+#[test]
+fn fork_that_colluders_show_only_to_viewers_is_proven() {
+    let [plain, split] = ["drop_control", "split_view"].map(|behaviour| {
+        let report = simulate(&format!(
+            "{BASE_SCENARIO}
+            [[events]]
+            at_s = 8
+            kind = 'malicious'
+            id = 'colluders'
+            target = {{ pick = 'busiest', count = 3 }}
+            behaviours = ['{behaviour}', 'drop_control']
+            [[events]]
+            at_s = 20
+            kind = 'leak_key'
+            channel = 1
+            mode = 'continue'
+            target = {{ of = 'colluders' }}"
+        ));
+        assert!(report.passed, "{behaviour}: {report}");
+        report.figures
+    });
+    assert!(split.proof_max_ms.is_some());
+    assert!(format!("{split:?}") != format!("{plain:?}"));
 }
 
 #[test]
