@@ -85,3 +85,100 @@ first proof. P5a is still judged on the true clock.
 - A viewer that joins a channel whose key is already revoked reports `stalled`, not `revoked`.
 - A forward step of the viewer's clock gives up to 0.7 s of `stalled`, until the next proof.
 - `gust fetch --from 0` fails, because the start of that range has expired.
+
+## On separate machines
+
+One machine has no wide-area delay and cannot lose power, so the check was repeated at `777813a` with
+new workloads and a new checker. The scripts are tied to the test machines and are not in the
+repository. All figures are from real processes in release builds.
+
+### Method
+
+A network with granted admission was set up as `docs/networks.md` and `docs/operators.md` say: 20 relays
+on 20 virtual machines in nine domains, and six client machines. Three sites had emulated round trips
+of 70, 120 and 180 ms, 0.1% loss and an MTU of 1,500. Traffic passed through tunnels that used the
+machines' own cores, and processors differed between machines.
+
+Each run lasted 262 s, with eight 2 Mbit/s channels, 528 viewer sessions and over 200 cold fetches.
+Four relays ran `gust-lab relay` and rotated through all 16 behaviours; one of them was honest for
+the first 35 s. Every channel had one to three malicious homes.
+
+| Second | Fault |
+|---|---|
+| 22-84, 132-178 | Every 3 s, an honest home is killed, paused, drained or emptied for 2 to 11 s |
+| Throughout | Three channels rotate keys every 7 to 30 s. One publisher is killed four times |
+| 32, 44 | One machine loses power, and another is paused for 12 s |
+| 45, 170 | `gust-lab equivocate`. A revocation clears the first fork |
+| 50, 180 | A live publisher's keys are revoked |
+| 70 | 90 cold viewers join one channel in 3 s |
+| 90-120 | One site is cut off. A thief publishes there while the key is revoked elsewhere, and a duplicated encoder starts there |
+| 152-167 | Packets from one site to another are dropped in one direction |
+| 186-191 | Every relay loses power, with one publisher that never returns |
+| 222 | Two honest homes of that channel lose their disks. Each site then fetches every channel whole |
+
+Publishers get numbered blocks from a fresh seed. The harness hashes and timestamps each viewer's
+output as it reads it, and the checker regenerates the blocks. Lag is measured from the input schedule,
+not taken from `lag_ms`. Recordings and proofs are verified by a second implementation, written from
+`docs/log-format.md` and `docs/storage.md`. Datagram probes and heartbeats measure when each fault
+held. The checker caught each of 16 doctored records, which cover P1 to P7.
+
+### Results
+
+Run 1 gave each relay one core, and those machines reached 86% CPU with the harness's polling. Runs 2
+and 3 gave them two, and reached 61%. Each run had new keys, and so other homes and fault targets.
+
+| Promise | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| P1, P2: wrong, revoked or reordered bytes, or silent gaps, in 4.6 to 4.7 GB played | 0 | 0 | 0 |
+| P3: fork to the last viewer's mark | 2.2 s | 1.8 s | 1.7 s |
+| P3: to the last relay's, polled each second | 2.8 s | 2.0 s | 2.3 s |
+| P3, P6: false marks, and records forgotten after a restart | 0 | 0 | 0 |
+| P4: saved segments fetched intact, counting repeats | 4,397 | 5,506 | 5,530 |
+| P4: saved segments lost | Two channels unchecked (27) | 0 | 0 |
+| P4: slowest fetch of six segments | 5.5 s | 4.6 s | 5.5 s |
+| P4: slowest save | 7.0 s | **Over 10 s** (31) | 2.9 s |
+| P5a: highest lag while `live` | 4.6 s | 4.7 s | 4.8 s |
+| P5b: time with an honest path and not live (28 to 30) | **4.0%** | **0.55%** | **0.45%** |
+| P5b: parts lost with an honest path | 0 | 0 | 0 |
+| P6: revocation to the last viewer | 2.2 s | 1.8 s | 1.7 s |
+| P6: to the last relay, polled each second | 4.6 s | 3.3 s | 3.3 s |
+| P7: growth of the streamer's traffic | 1.00 | 0.98 | 0.95 |
+| P8: unanswered `status` requests to one running honest relay, of over 8,000 | 0 | 0 | 0 |
+
+For a node that was cut off or down, P3 and P6 count from the start of its next 10 s of connection.
+The polling may itself help two branches to meet. Two-hour retention, a full disk, wrong clocks, RTMP
+and the browser player were not tested here.
+
+### Findings at `777813a`
+
+| | Observation | Seen | State |
+|---|---|---|---|
+| 26 | During a partition, `gust fetch` says that segments "were never published" although three domains on the publisher's side have saved them | Every run | Open |
+| 27 | With three malicious homes, a fetch whose range passes the signed end fails whole as "unreachable" | Every run | Open |
+| 28 | Some viewers are live only 5 to 8 s after all relays return, and up to 6 s after a partition heals. They play the backlog first. With one core it took up to 13.5 s | Every run | Open |
+| 29 | During the one-way cut, a relay that reached both sites gave its pinned viewers almost nothing for 15 s | Run 1, perhaps overload. One stall of 0.5 s in run 2 | Open |
+| 30 | After all relays restart, a pinned viewer receives 4 s batches, and alternates between `live` and `stalled` for 12 to 19 s | 12 of 12 viewers in runs 2 and 3 | Open |
+| 31 | After a home was killed, a publisher on a forked channel moved its push seven times in 11 s, and left two segments unsaved for over 10 s | Run 2 | Open |
+
+Finding 21 is common on these links: 412 to 1,236 `rejected` events a run blamed an honest relay for a
+replay, and 12 to 49 for a revoked key.
+
+The first checker was wrong in five ways, each corrected after reading the record:
+
+- It required a gap between a thief's part and the streamer's next position, where `flush` marks the break.
+- It took a `conflict` event about an already revoked key for a mark. Viewers log one and stay `live`.
+- It missed that the thief and the streamer signed the same positions, which makes a mark sound until the
+  revocation arrives.
+- It counted the documented interruption after a revocation, here under 1 s, as a P5b violation. The
+  share above still includes that time.
+- It required `gust relay doctor` to pass on a malicious relay.
+
+After run 1, a final fetch that fails on an unreachable range is repeated on either side of it, so
+that finding 27 cannot hide a lost segment.
+
+### Upgrades
+
+A one-machine check writes data with one build and opens it with another: relay configurations,
+certificates, segments and control records after SIGTERM and SIGKILL, every kind of key, a spool with
+unsaved segments, recordings, a proof, a grant file and a share link. Its 18 checks pass with `777813a`
+on both sides, and it fails if stored data is deleted in between.
