@@ -1,17 +1,29 @@
 //! Chooses the relays that stay connected for revocations and proofs, and replaces dead ones.
+//!
+//! Colluders name only each other, so a relay from a sample is only a substitute. A bootstrap relay
+//! or an earlier source may be the only honest one that the viewer knows, and is always redialled.
 
 use std::time::Duration;
 
 use gust_log::Advertisement;
-use gust_wire::{ConnectionId, Instant, Now, RelayQuery, SessionMessage, Transport};
+use gust_wire::{
+    CHECKPOINT_INTERVAL, ConnectionId, Instant, Now, RelayQuery, SessionMessage, Transport,
+};
 
 use super::link::Link;
 use super::pool::Pool;
 
-/// An idle link is pinged at this interval, which also keeps NAT mappings open.
-const PING_INTERVAL: Duration = Duration::from_secs(20);
+/// An idle link is pinged at this interval. The checkpoints in between reveal a restarted relay.
+const PING_INTERVAL: Duration = Duration::from_secs(15);
+/// The same while the channel has no checkpoints.
+const QUIET_PING_INTERVAL: Duration = Duration::from_secs(CHECKPOINT_INTERVAL + 1);
 /// The same on a compromised channel, where no missing media reveals that the links are dead.
 const URGENT_PING_INTERVAL: Duration = Duration::from_secs(2);
+/// Interval between dials of lost bootstrap relays and sources. It leaves 7 s of the 10 s in which
+/// a relay that returns must be heard.
+const RECONNECT_INTERVAL: Duration = Duration::from_secs(3);
+/// Links to earlier sources beyond the target. Further ones take the slots of lost bootstrap relays.
+const EXTRA_SOURCE_LINK_COUNT: usize = 2;
 /// Shortest interval between requests for more relays.
 const DISCOVERY_INTERVAL: Duration = Duration::from_millis(500);
 /// Entries requested from a relay that is the only one to ask.
@@ -26,11 +38,45 @@ pub(super) struct ControlLinks {
     /// The link that was asked for a sample, and the number of entries requested.
     discovery: Option<(ConnectionId, usize)>,
     next_discovery_at: Instant,
+    discovery_count: usize,
+    /// The first disconnected relays that delivered parts of this session, bootstrap relays aside.
+    past_sources: Vec<Advertisement>,
+    next_reconnect_at: Instant,
+    /// When the idle links were last shown a header.
+    pub shown_at: Instant,
 }
 
 impl ControlLinks {
-    pub fn handle_closed(&mut self, connection: ConnectionId) {
-        self.discovery.take_if(|(asked, _)| *asked == connection);
+    pub fn handle_closed(&mut self, link: &Link, target: usize) {
+        self.discovery
+            .take_if(|(asked, _)| *asked == link.connection);
+        if link.has_served
+            && link.feed.delivered_at.is_some()
+            && !link.is_bootstrap
+            && !self.is_past_source(link)
+            && self.past_sources.len() < target + EXTRA_SOURCE_LINK_COUNT
+        {
+            self.past_sources.extend(link.advertisement.clone());
+        }
+    }
+
+    /// Also discards the rest of the sample, which may come from a colluder.
+    pub fn handle_banned(&mut self, link: &Link) {
+        self.past_sources
+            .retain(|relay| Some(relay.id()) != link.relay());
+        if link.is_control() {
+            self.discovered = Vec::new();
+        }
+    }
+
+    pub fn end_session(&mut self) {
+        self.past_sources = Vec::new();
+    }
+
+    fn is_past_source(&self, link: &Link) -> bool {
+        self.past_sources
+            .iter()
+            .any(|relay| Some(relay.id()) == link.relay())
     }
 
     pub fn restart(&mut self) {
@@ -58,6 +104,8 @@ impl Pool {
     pub fn maintain_links(&mut self, now: Now, is_awaiting_record: bool) {
         let ping_interval = if is_awaiting_record {
             URGENT_PING_INTERVAL
+        } else if now.instant - self.control_links.shown_at >= QUIET_PING_INTERVAL {
+            QUIET_PING_INTERVAL
         } else {
             PING_INTERVAL
         };
@@ -78,6 +126,28 @@ impl Pool {
         while self.count_links(Link::is_control) < self.control_link_target()
             && self.add_control_link(now)
         {}
+        if now.instant >= self.control_links.next_reconnect_at {
+            self.control_links.next_reconnect_at = now.instant + RECONNECT_INTERVAL;
+            self.reconnect_known_relays(now);
+        }
+    }
+
+    fn reconnect_known_relays(&mut self, now: Now) {
+        let target = self.control_link_target();
+        while self.count_links(|link| link.is_bootstrap) < target.min(self.config.bootstrap.len())
+            && self.dial_bootstrap(now.instant)
+        {}
+        let bootstrap_count = self.count_links(|link| link.is_bootstrap && link.is_connected);
+        let source_count = target.saturating_sub(bootstrap_count) + EXTRA_SOURCE_LINK_COUNT;
+        for relay in self
+            .control_links
+            .past_sources
+            .clone()
+            .iter()
+            .take(source_count)
+        {
+            self.dial_relay(now, relay, None);
+        }
     }
 
     /// Dials an independently chosen relay, and returns whether one was available.
@@ -109,18 +179,23 @@ impl Pool {
         })
     }
 
-    /// Asks a random control link for a sample. Returns whether an answer is expected soon.
+    /// Asks the bootstrap relays in turn for a sample, or the other control links if none is
+    /// connected. Returns whether an answer is expected soon.
     fn request_relays(&mut self, now: Instant) -> bool {
         if now < self.control_links.next_discovery_at {
             return self.is_discovering();
         }
         self.control_links.discovery = None;
-        let is_askable = |link: &Link| link.is_control() && link.is_connected;
+        let has_bootstrap = self.count_links(|link| link.is_bootstrap && link.is_connected) > 0;
+        let is_askable = |link: &Link| {
+            link.is_control() && link.is_connected && link.is_bootstrap == has_bootstrap
+        };
         let askable_count = self.count_links(is_askable);
         if self.config.is_pinned || askable_count == 0 {
             return false;
         }
-        let choice = self.rng.usize(..askable_count);
+        self.control_links.discovery_count += 1;
+        let choice = self.control_links.discovery_count % askable_count;
         let Some((_, link)) = self.filter_links(is_askable).nth(choice) else {
             return false;
         };
@@ -157,11 +232,25 @@ impl Pool {
         }
     }
 
-    /// Closes one control link above the target.
+    /// Closes one control link above the target: a substitute, or a bootstrap relay if there are
+    /// enough others.
     pub fn drop_surplus_control_link(&mut self, now: Instant) {
-        let is_working = |link: &Link| link.is_control() && link.feed.has_answered;
-        if self.count_links(is_working) > self.control_link_target()
-            && let Some((index, _)) = self.filter_links(|link| !link.is_media()).last()
+        let is_working =
+            |link: &Link| link.is_control() && link.feed.has_answered && link.deadline.is_none();
+        let target = self.control_link_target();
+        if self.count_links(is_working) <= target {
+            return;
+        }
+        let has_surplus_bootstrap =
+            self.count_links(|link| is_working(link) && link.is_bootstrap) > target;
+        let surplus = self.filter_links(|link| {
+            is_working(link)
+                && !link.is_media()
+                && (has_surplus_bootstrap || !link.is_bootstrap)
+                && !self.control_links.is_past_source(link)
+        });
+        if let Some((index, _)) =
+            surplus.max_by_key(|(_, link)| (!link.is_bootstrap, !link.has_served))
         {
             self.close_link(now, index, Duration::ZERO);
         }

@@ -161,6 +161,7 @@ impl Viewer {
         };
         let channel = session.channel();
         session.stop_backfill(&mut self.pool);
+        self.pool.control_links.end_session();
         for link in &mut self.pool.links {
             link.has_switched = true;
             if std::mem::take(&mut link.feed).mode.is_some() {

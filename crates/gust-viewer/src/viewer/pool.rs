@@ -39,7 +39,7 @@ pub(super) struct Pool {
     pub links: Vec<Link>,
     pub rng: fastrand::Rng,
     bootstrap_addresses: Box<[AddressKey]>,
-    pub control_links: ControlLinks,
+    pub control_links: Box<ControlLinks>,
     /// Disconnected relays that once delivered parts, the oldest first.
     former_sources: Vec<Advertisement>,
     /// For bootstrap relays and former sources. Colluders can name any number of unreachable relays,
@@ -69,7 +69,7 @@ impl Pool {
             outbox: Outbox::default(),
             links: Vec::new(),
             rng,
-            control_links: ControlLinks::default(),
+            control_links: Box::default(),
             former_sources: Vec::new(),
             known_budget: DialBudget::new(KNOWN_DIAL_INTERVAL),
             learned_budget: DialBudget::new(LEARNED_DIAL_INTERVAL),
@@ -296,6 +296,7 @@ impl Pool {
             REDIAL_DELAY
         };
         self.links[index].has_served = false;
+        self.control_links.handle_banned(&self.links[index]);
         self.close_link(now, index, duration);
     }
 
@@ -306,7 +307,8 @@ impl Pool {
         }
         let link = self.links.remove(index);
         self.outbox.close(link.connection);
-        self.control_links.handle_closed(link.connection);
+        let target = self.control_link_target();
+        self.control_links.handle_closed(&link, target);
         if let Some(relay) = link.advertisement.filter(|_| link.has_served) {
             self.former_sources
                 .retain(|former| former.id() != relay.id());

@@ -229,6 +229,8 @@ impl Session {
         let is_awaited = |link: &Link| {
             let due_at = if link.is_connected {
                 link.feed.first_request_at + link.round_trip() * 2 + BUSY_INTERVAL
+            } else if link.has_switched {
+                now
             } else {
                 link.active_at + timeout
             };

@@ -82,6 +82,7 @@ impl Session {
     /// which only this viewer's media links carry still meets its rival.
     fn show_due_headers(&mut self, now: Instant, pool: &mut Pool) {
         while let Some(header) = self.chain_ends.poll_due(now) {
+            pool.control_links.shown_at = now;
             let is_current = is_checkpoint(&header) && !self.timeline.is_forgotten(header.position);
             show_header(pool, &header, |link| {
                 let is_following =
@@ -93,7 +94,11 @@ impl Session {
 }
 
 fn show_header(pool: &mut Pool, header: &VerifiedHeader, predicate: impl Fn(&Link) -> bool) {
-    for link in pool.links.iter_mut().filter(|link| link.feed.has_answered) {
+    for link in pool
+        .links
+        .iter_mut()
+        .filter(|link| link.advertisement.is_some())
+    {
         if predicate(link) {
             pool.outbox
                 .send_control(link.connection, LiveMessage::Witness(header.to_signed()));

@@ -1,6 +1,7 @@
 //! Tests of the viewer against scripted relays, in virtual time.
 
 mod control;
+mod control_links;
 mod delivery;
 mod freshness;
 mod harness;

@@ -1,0 +1,87 @@
+//! A viewer whose relays all withhold records and name only colluders, except one.
+
+use gust_viewer::{ViewerEvent, ViewerState};
+use gust_wire::{LiveMessage, ReferralReason, SubscriptionMode};
+
+use crate::harness::{Harness, create_revocation};
+
+const HONEST_BOOTSTRAP: usize = 4;
+const HONEST_SOURCE: usize = 5;
+
+fn create_colluders() -> Harness {
+    let mut harness = Harness::new(12, |_| {});
+    for relay in &mut harness.relays {
+        relay.sample.truncate(6);
+    }
+    harness
+}
+
+#[track_caller]
+fn assert_informed_by(harness: &mut Harness, index: usize) {
+    let record = create_revocation(2);
+    if harness
+        .list_subscribed(SubscriptionMode::Control)
+        .contains(&index)
+    {
+        harness.publish_record(index, record.clone());
+    } else {
+        harness.relays[index].records.push(record.clone());
+    }
+    harness.run_for(10_000);
+    assert!(
+        harness
+            .find_event(&ViewerEvent::Revocation(record))
+            .is_some()
+    );
+}
+
+#[test]
+fn bootstrap_relay_is_heard_within_10_seconds_of_its_return() {
+    for outage_ms in [1000, 15_000, 40_000] {
+        let mut harness = create_colluders();
+        harness.watch_for(3000);
+        harness.kill_relay(HONEST_BOOTSTRAP);
+        harness.run_for(outage_ms);
+        harness.relays[HONEST_BOOTSTRAP].is_frozen = false;
+        assert_informed_by(&mut harness, HONEST_BOOTSTRAP);
+    }
+}
+
+#[test]
+fn bootstrap_relay_that_returns_replaces_its_substitute() {
+    let mut harness = create_colluders();
+    harness.relays[HONEST_BOOTSTRAP].is_frozen = true;
+    harness.watch_for(10_000);
+    harness.relays[HONEST_BOOTSTRAP].is_frozen = false;
+    harness.run_for(15_000);
+    let connected = (0..12).filter(|&index| harness.find_connection(index).is_some());
+    assert_eq!(connected.collect::<Vec<_>>(), [0, 1, 2, 3, 4]);
+}
+
+#[test]
+fn former_source_is_heard_when_every_bootstrap_relay_colludes() {
+    let mut harness = create_colluders();
+    let source = harness.relays[HONEST_SOURCE].advertisement.clone();
+    harness.relays[HONEST_SOURCE].latency_ms = 10;
+    for relay in &mut harness.relays[..5] {
+        relay.referrals = Some(vec![source.clone()]);
+        relay.feed_delay_ms = 100;
+    }
+    harness.watch_for(3000);
+    assert_eq!(
+        harness.list_subscribed(SubscriptionMode::Push),
+        [HONEST_SOURCE]
+    );
+    let referral = LiveMessage::Referral {
+        channel: crate::harness::get_channel(),
+        reason: ReferralReason::Full,
+        relays: harness.relays[0].sample.clone(),
+    };
+    for relay in &mut harness.relays[..5] {
+        relay.referrals = Some(relay.sample.clone());
+    }
+    harness.send_from(HONEST_SOURCE, referral);
+    harness.run_for(15_000);
+    assert_eq!(harness.viewer.state(), ViewerState::Live);
+    assert_informed_by(&mut harness, HONEST_SOURCE);
+}
