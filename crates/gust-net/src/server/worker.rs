@@ -479,7 +479,8 @@ impl Worker {
                 if entry.connection.has_queued(Priority::Viewer) {
                     (entry.is_newcomer, entry.last_media_time) = (false, Some(now));
                 }
-                let is_deferrable = entry.is_newcomer || priority == Priority::Bulk;
+                let is_deferrable = priority == Priority::Bulk
+                    || (entry.is_newcomer && priority == Priority::Control);
                 let result = self.write_entry(slot, lowest_priority, now);
                 self.finish_update(slot, result);
                 let start = std::mem::replace(&mut now, Instant::now());
