@@ -59,7 +59,9 @@ pub struct EquivocateOptions {
 pub async fn run_relay(options: RelayOptions) -> anyhow::Result<()> {
     let config = RelayConfig::load(&options.config)?;
     let key = RelayIdentity::load(&config)?.key;
-    let mut relay = RunningRelay::start_with(&config, RelayEnvironment::open(&config)?, |relay| {
+    let mut environment = RelayEnvironment::open(&config)?;
+    environment.server_options.broadcast_encoder = super::encode_tampered_frame;
+    let mut relay = RunningRelay::start_with(&config, environment, |relay| {
         let colluders = vec![relay.advertisement().clone()];
         let mut relay = MaliciousRelay::new(relay);
         relay.start_attack(AttackSettings {

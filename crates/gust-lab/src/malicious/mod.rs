@@ -4,6 +4,7 @@ mod attack;
 mod commands;
 mod forgery;
 mod ingest;
+mod malformed;
 mod split_view;
 mod standing;
 mod tamper;
@@ -17,6 +18,7 @@ use self::attack::Attack;
 pub use self::attack::AttackSettings;
 pub use self::commands::{EquivocateOptions, RelayOptions, run_equivocate, run_relay};
 pub(crate) use self::ingest::IngestLinks;
+pub(crate) use self::malformed::{encode_invalid_frame, encode_tampered_frame};
 
 /// A relay that is honest until [`MaliciousRelay::start_attack`].
 pub struct MaliciousRelay {

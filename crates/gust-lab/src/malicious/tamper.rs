@@ -9,6 +9,7 @@ use rand::prelude::*;
 
 use super::attack::Attack;
 use super::forgery::{alter_header, alter_part, resize_part};
+use super::malformed::mark_part;
 use crate::inspect::{get_header, get_header_mut, get_part, get_part_mut};
 use crate::scenario::Behaviour;
 
@@ -143,6 +144,7 @@ impl Attack {
             Behaviour::Alter | Behaviour::Malformed => {
                 match get_part_mut(message) {
                     Some(part) if behaviour == Behaviour::Alter => alter_part(&mut self.rng, part),
+                    Some(part) if self.rng.random() => mark_part(&mut self.rng, part),
                     Some(part) => resize_part(&mut self.rng, part),
                     None => alter_header(get_header_mut(message)?),
                 }

@@ -12,7 +12,7 @@ use gust_net::files::{RelayKeyFile, TomlFile};
 use gust_net::relay::{RelayAddresses, RelayConfig};
 use gust_publisher::{Credentials, PublisherConfig};
 use gust_viewer::{StartAt, ViewerConfig, ViewerEvent, ViewerState};
-use gust_wire::{Admission, Network};
+use gust_wire::{Admission, FrameError, Network};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, Command};
 
@@ -127,6 +127,29 @@ async fn altering_relay_is_rejected() {
         ),
         "{event:?}"
     );
+}
+
+#[tokio::test]
+async fn invalid_frames_are_rejected() {
+    let directory = tempfile::tempdir().unwrap();
+    let (_relay, network) = start_relay(directory.path(), "malformed --share 0.2").await;
+    let (key, _) = start_channel(&network);
+    // A viewer bans the relay for its first invalid message, which may be of another kind.
+    let watch_until_invalid_frame = async || loop {
+        let mut watcher = Watcher::new(ViewerConfig::new(&network)).unwrap();
+        watcher.watch(key.delegation.channel, StartAt::Live);
+        let event = wait_for_event(&mut watcher, |event| {
+            matches!(event, ViewerEvent::Rejected { .. })
+        })
+        .await;
+        if matches!(event, ViewerEvent::Rejected { reason, .. } if reason == FrameError::Malformed.into())
+        {
+            break;
+        }
+    };
+    tokio::time::timeout(TEST_TIMEOUT, watch_until_invalid_frame())
+        .await
+        .unwrap();
 }
 
 #[tokio::test]

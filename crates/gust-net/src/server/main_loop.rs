@@ -396,7 +396,8 @@ impl<N: Node + 'static> MainLoop<N> {
                     message,
                     priority,
                 } => {
-                    let frame = OutgoingFrame::encode(&message);
+                    let bytes = (self.options.broadcast_encoder)(&message);
+                    let frame = OutgoingFrame::Encoded(Arc::new(bytes));
                     let find_worker = |&id| Some((id, self.routes.get(&id)?.worker));
                     self.pool.dispatch_broadcast(
                         connections.iter().filter_map(find_worker),

@@ -29,7 +29,7 @@ use std::thread;
 use std::time::Instant;
 
 use gust_log::SecretKey;
-use gust_wire::{Node, Now};
+use gust_wire::{Message, Node, Now, encode_frame};
 use mio::Waker;
 use rustls::ServerConfig;
 use socket2::SockRef;
@@ -113,6 +113,8 @@ pub struct ServerOptions {
     pub clock: Arc<dyn Clock>,
     /// Opens outgoing connections.
     pub dialer: Dialer<tokio::net::TcpStream>,
+    /// Encodes the message of a broadcast. Test doubles replace it to send invalid frames.
+    pub broadcast_encoder: fn(&Message) -> Vec<u8>,
     /// Cores to use. With 1, everything runs on the node's thread.
     pub core_count: usize,
     /// Connections that each thread holds before another thread starts.
@@ -130,6 +132,7 @@ impl Default for ServerOptions {
         Self {
             clock: Arc::new(SystemClock),
             dialer: Arc::new(|address| Box::pin(socket::connect_stream(address))),
+            broadcast_encoder: encode_frame,
             core_count: thread::available_parallelism().map_or(1, usize::from),
             // Writing a part to this many viewers takes about 5 ms.
             connections_per_thread: 256,

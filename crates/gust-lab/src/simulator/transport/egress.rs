@@ -8,6 +8,7 @@ use rand::prelude::*;
 use super::connection::{Connection, PACKET_LENGTH, Readiness};
 use super::{Frame, Packet, Transport, TransportEvent};
 use crate::actors::convert_to_instant;
+use crate::malicious::encode_invalid_frame;
 use crate::simulator::diagnosis::Hop;
 use crate::simulator::event::{EventKind, Scheduler};
 use crate::simulator::topology::{Path, Reachability};
@@ -50,6 +51,7 @@ impl Frame {
     pub(super) fn new(message: Message, hop: Option<Box<Hop>>) -> Self {
         Self {
             length: add_tls_overhead(measure_frame(&message)),
+            is_invalid: encode_invalid_frame(&message).is_some(),
             message: message.into(),
             hop,
         }

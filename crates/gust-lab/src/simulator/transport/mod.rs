@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use gust_check::{MILLISECOND, SECOND, Time};
 use gust_log::RelayId;
-use gust_wire::{CloseReason, Command, ConnectionId, Contact, Input, Message};
+use gust_wire::{CloseReason, Command, ConnectionId, Contact, Input, Message, decode_frame};
 
 use self::connection::{Connection, Remote};
 use self::cpu::Cpu;
@@ -22,6 +22,7 @@ use super::diagnosis::Hop;
 use super::event::{EventKind, Scheduler};
 use super::topology::{HostId, Link, Reachability};
 use crate::actors::Environment;
+use crate::malicious::encode_invalid_frame;
 use crate::workload::SeededRng;
 
 /// The real driver's limit on connecting.
@@ -68,6 +69,8 @@ pub(super) struct Frame {
     /// Shared, so that events stay small and a broadcast counts one reference per copy.
     message: Arc<Message>,
     length: u32,
+    /// The receiver gets the bytes of [`encode_invalid_frame`].
+    is_invalid: bool,
     /// Follows a part if the run is diagnosed.
     hop: Option<Box<Hop>>,
 }
@@ -260,10 +263,7 @@ impl Transport {
                 return Some(Input::Overflowed { connection });
             }
             TransportEvent::Failed(connection, reason) => {
-                self.connections
-                    .remove(&connection)?
-                    .send_reset(scheduler, connection);
-                return Some(Input::Closed { connection, reason });
+                return self.fail_connection(scheduler, connection, reason);
             }
             TransportEvent::ConnectionReady(connection) => {
                 self.resume_connection(scheduler, connection)
@@ -299,6 +299,18 @@ impl Transport {
             },
         )
         .send_reset(scheduler, connection);
+    }
+
+    fn fail_connection(
+        &mut self,
+        scheduler: &mut Scheduler,
+        connection: ConnectionId,
+        reason: CloseReason,
+    ) -> Option<Input> {
+        self.connections
+            .remove(&connection)?
+            .send_reset(scheduler, connection);
+        Some(Input::Closed { connection, reason })
     }
 
     fn connect(
@@ -380,6 +392,15 @@ impl Transport {
             Packet::Data(frame) => {
                 self.usage.received_bytes += u64::from(frame.length);
                 self.cpu.charge_read(scheduler.now, &frame);
+                if frame.is_invalid
+                    && let Err(error) = decode_frame(&encode_invalid_frame(&frame.message)?)
+                {
+                    return self.fail_connection(
+                        scheduler,
+                        id,
+                        CloseReason::InvalidFrame(error.into()),
+                    );
+                }
                 if let Some(mut hop) = frame.hop {
                     hop.delivery_time = scheduler.now;
                     self.received_hop = Some(hop);
