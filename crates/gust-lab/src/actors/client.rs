@@ -5,6 +5,7 @@ use std::sync::Arc;
 use gust_check::{ChannelRank, Fetch, Time};
 use gust_wire::{Command, ConnectionId, Input, Instant, Node, Now};
 
+use super::announcer::Announcer;
 use super::auditor::Auditor;
 use super::revoker::Revoker;
 use super::rival::Rival;
@@ -67,6 +68,18 @@ impl ClientActor {
             ClientTask::Revoke { channel, floor } => {
                 Box::new(Revoker::new(&environment, party, channel, floor, now))
             }
+            ClientTask::AnnounceRaid {
+                channels,
+                serial,
+                sequence,
+            } => Box::new(Announcer::new(
+                &environment,
+                party,
+                channels,
+                serial,
+                sequence,
+                now,
+            )),
             ClientTask::Fetch {
                 channel,
                 sequence,

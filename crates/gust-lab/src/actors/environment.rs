@@ -13,6 +13,7 @@ use rand::prelude::*;
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::scenario::EventKind;
 use crate::workload::{Offer, Party, Plan, derive_rng};
 
 /// The monotonic clock's reading at the start of load. Relays start earlier.
@@ -204,6 +205,14 @@ fn list_event_channels(plan: &Plan) -> FxHashSet<ChannelRank> {
         .flat_map(|event| {
             [
                 event.kind.get_channel(),
+                match event.kind {
+                    EventKind::Raid {
+                        from_channel,
+                        announced: true,
+                        ..
+                    } => from_channel,
+                    _ => None,
+                },
                 event.kind.get_target().and_then(|target| target.channel),
                 event.trigger.map(|trigger| trigger.channel),
             ]

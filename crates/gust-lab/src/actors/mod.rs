@@ -4,6 +4,7 @@
 //! Each actor is a [`gust_wire::Node`] whose monotonic clock is [`convert_to_instant`] of the
 //! harness's time. After each call, a backend drains its commands and then its [`Output`]s.
 
+mod announcer;
 mod auditor;
 mod client;
 mod environment;

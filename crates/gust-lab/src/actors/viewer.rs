@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use gust_check::{Digest, SECOND, SessionIndex, SessionLog, Time, ViewerRecord};
-use gust_log::RelayId;
+use gust_log::{ChannelId, RelayId};
 use gust_viewer::{Playback, StartAt, Viewer, ViewerConfig, ViewerEvent, ViewerState};
 use gust_wire::{Node, Now};
 
@@ -30,6 +30,8 @@ pub(super) struct ViewingClient {
     rewind_start: Option<(SessionIndex, StartAt)>,
     /// Recently recorded headers. Most arrive from several relays, and only the first counts.
     recent_headers: VecDeque<Digest>,
+    /// When the raid notice arrived that starts the next session.
+    notice_time: Option<Time>,
     is_crashed: bool,
     /// A restarted viewer remembers nothing, so the checker must see a new client.
     restart_time: Option<Time>,
@@ -45,6 +47,7 @@ impl ViewingClient {
             source: None,
             rewind_start: None,
             recent_headers: VecDeque::new(),
+            notice_time: None,
             is_crashed: false,
             restart_time: None,
         }
@@ -74,7 +77,7 @@ impl ViewingClient {
                     &recorder.environment,
                 );
             }
-            if time < planned.leave_time {
+            if time < planned.leave_time && self.notice_time.is_none() {
                 return;
             }
             self.end_session(time, recorder);
@@ -98,6 +101,7 @@ impl ViewingClient {
             .get_or_insert_with(|| create_viewer(environment, info.client, now));
         viewer.watch(now, environment.get_channel_id(info.channel), start);
         info.is_rewind = start != StartAt::Live;
+        info.join_time = self.notice_time.take().unwrap_or(info.join_time);
         if let Some(restart_time) = self.restart_time {
             info.join_time = info.join_time.max(restart_time);
             info.client = !info.client;
@@ -159,9 +163,13 @@ impl ViewingClient {
                     self.recent_headers.push_front(header);
                     ViewerRecord::Got { header }
                 }
-                ViewerEvent::Rejected { .. }
-                | ViewerEvent::Raid { .. }
-                | ViewerEvent::Warning(_) => continue,
+                ViewerEvent::Raid { target } => {
+                    if is_notice_awaited(&recorder.environment, log.info.session, target) {
+                        self.notice_time = Some(time);
+                    }
+                    continue;
+                }
+                ViewerEvent::Rejected { .. } | ViewerEvent::Warning(_) => continue,
             };
             recorder.record_viewer(log, time, record);
         }
@@ -179,6 +187,10 @@ impl Role for ViewingClient {
             self.follow_plan(now, recorder);
         }
         self.record_events(time, recorder);
+        if self.notice_time.is_some() {
+            self.follow_plan(now, recorder);
+            self.record_events(time, recorder);
+        }
         self.session.map(|_| self.deadline)
     }
 
@@ -206,6 +218,16 @@ impl Role for ViewingClient {
     fn finish(&mut self, now: Now, recorder: &mut Recorder) {
         self.end_session(convert_to_time(now.instant).min(self.deadline), recorder);
     }
+}
+
+fn is_notice_awaited(environment: &Environment, session: SessionIndex, target: ChannelId) -> bool {
+    let sessions = &environment.plan.sessions;
+    let next = sessions[session as usize]
+        .next_session
+        .map(|index| sessions[index as usize]);
+    next.is_some_and(|next| {
+        next.follows_notice && environment.get_channel_id(next.channel) == target
+    })
 }
 
 fn create_viewer(environment: &Environment, client: u32, now: Now) -> Viewer {

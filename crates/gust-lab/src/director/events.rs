@@ -19,7 +19,18 @@ impl Director {
         let fault = self.describe_fault(now, &event.kind, targets);
         let mut duration_s = event.for_s;
         match &event.kind {
-            EventKind::Raid { over_s, .. } => duration_s = Some(*over_s),
+            EventKind::Raid {
+                from_channel,
+                channel,
+                over_s,
+                announced,
+                ..
+            } => {
+                duration_s = Some(*over_s);
+                if let Some(from_channel) = from_channel.filter(|_| *announced) {
+                    self.spawn_announcer(now, index, [from_channel, *channel]);
+                }
+            }
             EventKind::Audit { sample, over_s } => {
                 duration_s = Some(*over_s);
                 self.schedule_audit(now, index, *sample as usize, convert_seconds(*over_s));
@@ -249,6 +260,22 @@ impl Director {
             party: Party::EventClient(event),
             site,
             task,
+        });
+    }
+
+    fn spawn_announcer(&mut self, now: Time, event: EventIndex, channels: [ChannelRank; 2]) {
+        let sequence = self.saved_sequences[channels[0] as usize - 1].iter().max();
+        let Some((&serial, &sequence)) = self.newest_serials.get(&channels[0]).zip(sequence) else {
+            return self.void_run(now, event, "the raiding channel has saved no segment");
+        };
+        self.actions.push_back(Action::Spawn {
+            party: Party::EventClient(event),
+            site: self.plan.get_channel(channels[0]).site,
+            task: Box::new(ClientTask::AnnounceRaid {
+                channels,
+                serial,
+                sequence,
+            }),
         });
     }
 

@@ -144,6 +144,13 @@ pub enum ClientTask {
         channel: ChannelRank,
         floor: KeySerial,
     },
+    /// The owner of the first of `channels` sends its viewers to the second. `serial` and
+    /// `sequence` are those of its broadcast.
+    AnnounceRaid {
+        channels: [ChannelRank; 2],
+        serial: KeySerial,
+        sequence: u64,
+    },
     /// An auditor at `site` fetches one saved segment.
     Fetch {
         channel: ChannelRank,

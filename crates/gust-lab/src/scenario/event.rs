@@ -42,6 +42,9 @@ pub enum EventKind {
         over_s: f64,
         /// `None` spreads the arrivals evenly.
         front_share: Option<f64>,
+        /// The moved viewers follow a signed notice.
+        #[serde(default)]
+        announced: bool,
     },
     Malicious {
         #[serde(default)]

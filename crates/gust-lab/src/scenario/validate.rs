@@ -195,12 +195,13 @@ impl Scenario {
                 new,
                 over_s,
                 front_share,
+                announced,
                 ..
             } => {
                 require(
-                    *moved == 0 || from_channel.is_some(),
+                    (*moved == 0 && !announced) || from_channel.is_some(),
                     "from_channel",
-                    "is required with `moved`",
+                    "is required with `moved` or `announced`",
                 )?;
                 self.check_channel("from_channel", *from_channel)?;
                 check_range("moved", *moved, VIEWER_COUNT)?;

@@ -30,6 +30,9 @@ pub struct SessionPlan {
     pub link_class: u8,
     /// The session is part of a raid.
     pub is_raider: bool,
+    /// The session starts when a raid notice arrives. Its predecessor's `leave_time` is the
+    /// deadline for that, and so later than `join_time`.
+    pub follows_notice: bool,
     /// The session plays from a random saved segment. Never set during the warm-up.
     pub is_rewind: bool,
     /// The scheduled start.
@@ -133,6 +136,7 @@ impl<'a> Planner<'a> {
             new,
             over_s,
             front_share,
+            announced,
         } = event.kind
         else {
             return;
@@ -158,7 +162,13 @@ impl<'a> Planner<'a> {
             } else {
                 RAID_FRONT..1.0
             });
-            let join_time = convert_seconds(event.at_s + fraction * over_s);
+            let follows_notice = announced && !movable_slots.is_empty();
+            let delay_s = if follows_notice {
+                0.0
+            } else {
+                fraction * over_s
+            };
+            let join_time = convert_seconds(event.at_s + delay_s);
             if join_time >= self.end_time {
                 continue;
             }
@@ -167,13 +177,18 @@ impl<'a> Planner<'a> {
             let session = SessionPlan {
                 channel,
                 is_raider: true,
+                follows_notice,
                 leave_time,
                 ..drawn
             };
             let slot = movable_slots.pop();
             let index = self.add_session(session, slot.map(|slot| self.slots[slot]));
             if let Some(slot) = slot {
-                self.slots[slot] = index;
+                let predecessor = std::mem::replace(&mut self.slots[slot], index);
+                if follows_notice {
+                    self.sessions[predecessor as usize].leave_time =
+                        leave_time.min(join_time + convert_seconds(over_s));
+                }
             }
         }
     }
@@ -227,6 +242,7 @@ impl<'a> Planner<'a> {
             site: self.rng.sample(&self.sites) as SiteIndex,
             link_class: self.rng.sample(&self.link_classes) as u8,
             is_raider: false,
+            follows_notice: false,
             is_rewind: false,
             join_time,
             leave_time: (join_time + stay).min(self.end_time),

@@ -206,3 +206,25 @@ fn random_fault_scenarios_have_no_violation() {
         }
     });
 }
+
+#[test]
+fn viewers_follow_a_raid_notice_on_their_open_connections() {
+    let report = simulate(&format!(
+        "{BASE_SCENARIO}
+        [[events]]
+        at_s = 10
+        kind = 'raid'
+        from_channel = 1
+        channel = 2
+        moved = 15
+        over_s = 4
+        announced = true"
+    ));
+    assert!(report.passed, "{report}");
+    let raiders = report
+        .cohorts
+        .iter()
+        .find(|cohort| cohort.name == "raiders");
+    let switch_ms = raiders.unwrap().figures.join_p99_ms.unwrap();
+    assert!(switch_ms < 300.0, "the switch took {switch_ms} ms");
+}
