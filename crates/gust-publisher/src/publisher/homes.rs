@@ -8,6 +8,7 @@ use gust_log::{Advertisement, ChannelId, HOME_COUNT, RelayId, SAVED_DOMAIN_COUNT
 use gust_wire::{ConnectionId, Contact, IngestMessage, Instant, Outbox, TokenBucket};
 use smallvec::SmallVec;
 
+use super::reputation::Reputation;
 use crate::discovery::REQUEST_TIMEOUT;
 
 /// Most accepted links. Each costs one header per part.
@@ -24,6 +25,8 @@ const PARTITION_DIAL_FACTOR: usize = 3;
 pub(super) const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_millis(1200);
 /// Such a link is dialled again after this long, since TCP recovers slowly from an outage.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
+/// Time for a substitute to subscribe to the homes and fetch the recent segments from them.
+pub(super) const TAKEOVER_DURATION: Duration = Duration::from_millis(1500);
 /// A substitute stays this long after it is no longer needed, to deliver its receipts.
 const SURPLUS_DURATION: Duration = Duration::from_secs(5);
 /// A home that failed to store a segment keeps its substitute for this long.
@@ -33,9 +36,11 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// Homes added when the stream does not reach other relays, and how long they stay.
 const EXTRA_HOME_STEP: usize = 2;
 const EXTRA_HOME_DURATION: Duration = Duration::from_secs(600);
-/// Faults after which a substitute is preferred to a home as the push home. The homes do not
-/// subscribe to a substitute until they miss parts.
-pub(super) const SUBSTITUTE_PENALTY: u32 = 2;
+/// Usable homes that must be free of suspicion. One suspected home is tolerated, because replacing
+/// it would add a copy of the stream to half of all channels.
+const MIN_TRUSTED_COUNT: usize = HOME_COUNT - 1;
+/// Suspicion adds only relays within this depth, where the swarm looks first.
+const MAX_TRUSTED_DEPTH: usize = 2 * HOME_COUNT;
 /// Challenges and header requests answered per second and home: three times what an honest home sends.
 const QUERY_RATE: u64 = 12;
 /// A home's requests replace the push home four times, then once in this many seconds.
@@ -50,8 +55,9 @@ pub(super) struct Home {
     pub accepted_at: Option<Instant>,
     /// Index in the storage order.
     pub rank: usize,
-    /// Failed turns as the push home, plus one if the previous link to the relay failed.
-    pub fault_count: u32,
+    pub reputation: Reputation,
+    /// The previous link to the relay failed.
+    pub is_redialled: bool,
     /// When the first part since its last timely acknowledgement was sent or announced.
     pub awaiting_since: Option<Instant>,
     pub storage_failed_at: Option<Instant>,
@@ -66,6 +72,21 @@ pub(super) struct Home {
 impl Home {
     pub fn is_accepted(&self) -> bool {
         self.accepted_at.is_some()
+    }
+
+    pub fn is_substitute(&self) -> bool {
+        self.rank >= HOME_COUNT
+    }
+
+    /// Returns whether the relay was still joining the other homes at `instant`.
+    pub fn is_joining(&self, instant: Instant) -> bool {
+        let duration = TAKEOVER_DURATION * u32::from(self.is_substitute());
+        self.accepted_at
+            .is_none_or(|accepted_at| instant < accepted_at + duration)
+    }
+
+    pub fn is_faultless(&self) -> bool {
+        self.reputation.fault_count() == 0 && !self.reputation.is_suspected()
     }
 
     pub fn is_responsive(&self, now: Instant) -> bool {
@@ -120,6 +141,7 @@ struct Quorum<'a> {
     /// `domains` without the substitutes that have not accepted yet. A partition hides whole
     /// domains, so a missing one is sought in all other domains at once.
     confirmed_domains: SmallVec<[&'a Arc<str>; 16]>,
+    suspected_count: usize,
 }
 
 impl Quorum<'_> {
@@ -141,7 +163,11 @@ impl Quorum<'_> {
 #[derive(Debug)]
 pub(super) struct Homes {
     channel: ChannelId,
+    /// Homes acknowledge parts but pass none on, so substitutes may soon be needed.
+    pub is_starved: bool,
     links: Vec<Home>,
+    /// Those of relays without a link.
+    reputations: BTreeMap<RelayId, Reputation>,
     backoffs: BTreeMap<RelayId, Backoff>,
     extra_count: usize,
     extra_until: Instant,
@@ -151,7 +177,9 @@ impl Homes {
     pub fn new(channel: ChannelId) -> Self {
         Self {
             channel,
+            is_starved: false,
             links: Vec::new(),
+            reputations: BTreeMap::new(),
             backoffs: BTreeMap::new(),
             extra_count: 0,
             extra_until: Instant::default(),
@@ -196,7 +224,7 @@ impl Homes {
         self.extra_count = (self.extra_count + EXTRA_HOME_STEP).min(HOME_COUNT);
         self.extra_until = now + EXTRA_HOME_DURATION;
         self.iter_accepted_mut()
-            .for_each(|home| home.fault_count += SUBSTITUTE_PENALTY + 1);
+            .for_each(|home| home.reputation.record_withholding(now));
     }
 
     /// Clears the failures of a relay that has stored a segment.
@@ -217,6 +245,7 @@ impl Homes {
             .extract_if(.., |home| home.connection == connection)
         {
             outbox.close(connection);
+            self.reputations.insert(home.relay.id(), home.reputation);
             let backoff = self.backoffs.entry(home.relay.id()).or_default();
             backoff.failure_count += 1;
             backoff.is_denied = is_denied;
@@ -254,6 +283,9 @@ impl Homes {
         while let Some(home) = self.links.iter().find(|home| home.is_expired(now)) {
             self.fail_link(now, home.connection, false, outbox);
         }
+        for home in &mut self.links {
+            home.reputation.expire_evidence(now);
+        }
         if now >= self.extra_until {
             self.extra_count = 0;
         }
@@ -266,11 +298,13 @@ impl Homes {
             let may_linger = home.is_accepted() && link_count <= MAX_LINGERING_LINK_COUNT;
             home.needed_at < now && !may_linger || now - home.needed_at >= SURPLUS_DURATION
         };
-        self.links
-            .extract_if(.., is_surplus)
-            .for_each(|home| outbox.close(home.connection));
-        self.backoffs
-            .retain(|&id, _| order.iter().any(|relay| relay.id() == id));
+        for home in self.links.extract_if(.., is_surplus) {
+            outbox.close(home.connection);
+            self.reputations.insert(home.relay.id(), home.reputation);
+        }
+        let is_listed = |id: &RelayId| order.iter().any(|relay| relay.id() == *id);
+        self.backoffs.retain(|id, _| is_listed(id));
+        self.reputations.retain(|id, _| is_listed(id));
         is_sufficient
     }
 
@@ -283,11 +317,16 @@ impl Homes {
         is_saturated: bool,
         outbox: &mut Outbox,
     ) -> bool {
-        let target_count = HOME_COUNT + self.extra_count;
+        let starved_count = EXTRA_HOME_STEP * usize::from(self.is_starved && !is_saturated);
+        let base_count = HOME_COUNT + self.extra_count.max(starved_count);
         let mut quorum = Quorum::default();
         let (mut accepted_count, mut pending_count) = (0, 0);
         let is_cut_off = self.iter_responsive(now).count() < SAVED_DOMAIN_COUNT;
         for (rank, relay) in order.iter().enumerate() {
+            let target_count = match rank {
+                ..MAX_TRUSTED_DEPTH => base_count.max(MIN_TRUSTED_COUNT + quorum.suspected_count),
+                _ => base_count,
+            };
             if quorum.is_complete(target_count) || accepted_count == MAX_ACCEPTED_COUNT {
                 return true;
             }
@@ -304,7 +343,7 @@ impl Homes {
             (home.rank, home.needed_at) = (rank, now);
             accepted_count += usize::from(home.is_accepted());
             let is_expected =
-                !home.is_accepted() && home.fault_count == 0 && now - home.opened_at < HEDGE_DELAY;
+                !home.is_accepted() && !home.is_redialled && now - home.opened_at < HEDGE_DELAY;
             // Late receipts say nothing about a home while the uplink is saturated.
             let is_usable =
                 home.is_responsive(now) && (is_saturated || home.is_storing(now) && !needs_receipt);
@@ -313,12 +352,13 @@ impl Homes {
                 !is_cut_off || rank < HOME_COUNT || pending_count % PARTITION_DIAL_FACTOR == 0;
             if is_expected && is_counted || is_usable {
                 quorum.domains.push(relay.domain());
+                quorum.suspected_count += usize::from(home.reputation.is_suspected());
             }
             if is_expected && rank < HOME_COUNT || is_usable {
                 quorum.confirmed_domains.push(relay.domain());
             }
         }
-        quorum.is_complete(target_count)
+        quorum.is_complete(base_count)
     }
 
     fn find_or_dial(
@@ -346,7 +386,8 @@ impl Homes {
             opened_at: now,
             accepted_at: None,
             rank: 0,
-            fault_count: backoff.failure_count.min(1),
+            reputation: self.reputations.remove(&relay.id()).unwrap_or_default(),
+            is_redialled: backoff.failure_count > 0,
             awaiting_since: None,
             storage_failed_at: None,
             next_offer_at: Instant::default(),

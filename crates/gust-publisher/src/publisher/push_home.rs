@@ -8,7 +8,8 @@ use std::time::Duration;
 use gust_log::{HOME_COUNT, RelayId};
 use gust_wire::{ConnectionId, Instant};
 
-use super::homes::{Home, Homes, SUBSTITUTE_PENALTY};
+use super::homes::Home;
+use super::reputation::Reputation;
 
 /// Time beyond a round trip in which a push home must acknowledge some part. It doubles with each
 /// failover in a series, in case the uplink is the cause.
@@ -28,8 +29,18 @@ const PERSISTENT_COMPLAINT_DURATION: Duration = Duration::from_secs(3);
 /// duration doubles each time that this does not help.
 const BACKLOG_TIMEOUT: Duration = Duration::from_millis(1500);
 const MAX_BACKLOG_DOUBLINGS: u32 = 4;
-/// Round-trip times within one step count as equal, and the rank decides.
-const ROUND_TRIP_STEP_MS: u128 = 30;
+/// One-way delays within one step count as equal, and the rank decides.
+const DELAY_STEP_MS: u128 = 15;
+/// Faults after which the next five relays of the storage order are preferred. The swarm does not
+/// look for a substitute until it misses parts.
+const SUBSTITUTE_PENALTY: u32 = 2;
+/// A home that withholds parts gets no further turn before the first substitutes have had one.
+const WITHHOLDING_PENALTY: u32 = SUBSTITUTE_PENALTY + 1;
+/// A push home is late if it forwards this much slower than its distance explains, and is replaced
+/// if that would gain as much.
+const MAX_EXCESS_DELAY: Duration = Duration::from_millis(100);
+/// It must be late for every part in this time, which a keyframe or a lost packet does not cause.
+const LATENESS_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// Returns whether `home` has reacted to its recent headers.
 pub(super) fn is_answering(now: Instant, home: &Home) -> bool {
@@ -42,6 +53,41 @@ pub(super) enum Forwarding {
     Seen,
     Untested,
     NotSeen,
+}
+
+/// Orders the candidates for a payload: the fewest faults first, and of those the fastest.
+pub(super) fn rank_candidate(
+    now: Instant,
+    home: &Home,
+    forwarding: Forwarding,
+) -> impl Ord + use<> {
+    let is_doubtful = forwarding == Forwarding::NotSeen || home.reputation.is_suspected();
+    let penalty = match forwarding {
+        Forwarding::Seen => 0,
+        _ => {
+            1 + SUBSTITUTE_PENALTY * (home.rank / HOME_COUNT) as u32
+                + WITHHOLDING_PENALTY * u32::from(is_doubtful)
+        }
+    };
+    (
+        penalty + home.reputation.fault_count() + u32::from(home.is_redialled),
+        !is_answering(now, home),
+        estimate_delay(home).as_millis() / DELAY_STEP_MS,
+        home.rank,
+    )
+}
+
+/// Returns the time until `home` passes on a part that it is sent.
+fn estimate_delay(home: &Home) -> Duration {
+    home.estimate_round_trip() / 2 + home.reputation.delay()
+}
+
+/// A series of parts that the push home forwarded late.
+#[derive(Clone, Copy, Debug)]
+struct Lateness {
+    started_at: Instant,
+    latest_at: Instant,
+    min_delay: Duration,
 }
 
 /// A series of requests for parts that the push home holds.
@@ -60,8 +106,13 @@ pub(super) struct PushHome {
     selected_at: Instant,
     /// Failovers since a push home last kept up.
     series_index: u32,
+    /// The previous push home passed on no part.
+    follows_failed_handover: bool,
     round_trip: Duration,
     acknowledged_at: Instant,
+    /// When another home last received a part from it.
+    forwarded_at: Option<Instant>,
+    lateness: Option<Lateness>,
     complaints: Option<Complaints>,
     behind_since: Option<Instant>,
     is_stalled: bool,
@@ -69,50 +120,54 @@ pub(super) struct PushHome {
 }
 
 impl PushHome {
-    /// Selects the nearest home among those with the fewest faults, preferring one that has been seen
-    /// to forward, and a slow one last.
-    pub fn select(
-        now: Instant,
-        homes: &Homes,
-        previous: Option<&Self>,
-        is_slow: impl Fn(&Home) -> bool,
-        judge_forwarding: impl Fn(&Home) -> Forwarding,
-    ) -> Option<Self> {
-        let home = homes.iter_responsive(now).min_by_key(|home| {
-            let penalty =
-                home.fault_count + SUBSTITUTE_PENALTY * u32::from(home.rank >= HOME_COUNT);
-            let is_silent = !is_answering(now, home);
-            (
-                is_slow(home),
-                penalty,
-                judge_forwarding(home) != Forwarding::Seen,
-                is_silent,
-                home.estimate_round_trip().as_millis() / ROUND_TRIP_STEP_MS,
-                home.rank,
-            )
-        })?;
-        Some(Self {
+    pub fn new(now: Instant, home: &Home, previous: Option<&Self>) -> Self {
+        Self {
             relay: home.relay.id(),
             connection: home.connection,
             selected_at: now,
             series_index: previous.map_or(0, |previous| previous.series_index + 1),
+            follows_failed_handover: previous
+                .is_some_and(|previous| previous.forwarded_at.is_none()),
             round_trip: home.estimate_round_trip(),
             acknowledged_at: now,
+            forwarded_at: None,
+            lateness: None,
             complaints: None,
             behind_since: None,
             is_stalled: false,
             is_withholding: false,
-        })
+        }
     }
 
     pub fn is_faulty(&self) -> bool {
         self.is_stalled || self.is_withholding
     }
 
-    /// Returns the faults that its replacement adds to the home. One that withholds parts gets no
-    /// second turn before the substitutes have had a first.
-    pub fn count_faults(&self) -> u32 {
-        1 + SUBSTITUTE_PENALTY * u32::from(self.is_withholding)
+    /// Returns whether the previous failover failed too, and this home has yet to pass a part on.
+    pub fn is_on_trial(&self, now: Instant) -> bool {
+        self.follows_failed_handover && self.forwarded_at.is_none() && !self.is_established(now)
+    }
+
+    pub fn is_late(&self) -> bool {
+        self.get_excess_delay().is_some()
+    }
+
+    /// Returns whether moving the push to `home` would gain enough time to pay for the handover.
+    pub fn is_slower_than(&self, home: &Home) -> bool {
+        let delay = self.round_trip / 2 + self.get_excess_delay().unwrap_or_default();
+        estimate_delay(home) + MAX_EXCESS_DELAY <= delay
+    }
+
+    pub fn update_reputation(&self, now: Instant, is_working: bool, reputation: &mut Reputation) {
+        if !is_working {
+            reputation.add_fault(now);
+        }
+        if self.is_withholding {
+            reputation.record_withholding(now);
+        }
+        if let Some(delay) = self.get_excess_delay() {
+            reputation.record_delay(now, delay);
+        }
     }
 
     pub fn is_behind(&self) -> bool {
@@ -121,6 +176,26 @@ impl PushHome {
 
     pub fn record_acknowledgement(&mut self, now: Instant) {
         self.acknowledged_at = now;
+    }
+
+    pub fn record_forwarding(&mut self, now: Instant) {
+        self.forwarded_at = Some(now);
+    }
+
+    /// Records that `peer` acknowledged a part that the push home acknowledged at `held_since`. The
+    /// two are assumed to be as far apart as the more distant one is from the publisher.
+    pub fn measure_delay(&mut self, now: Instant, held_since: Instant, peer: &Home) {
+        let peer_round_trip = peer.estimate_round_trip();
+        let distance = self.round_trip.max(peer_round_trip);
+        let delay = now - (held_since + (distance + peer_round_trip - self.round_trip) / 2);
+        let is_late = delay >= MAX_EXCESS_DELAY && self.is_established(held_since);
+        self.lateness = is_late.then(|| Lateness {
+            started_at: self.lateness.map_or(now, |series| series.started_at),
+            latest_at: now,
+            min_delay: self
+                .lateness
+                .map_or(delay, |series| series.min_delay.min(delay)),
+        });
     }
 
     /// Judges the upload. `oldest_sent_at` is the send time of the oldest unacknowledged part.
@@ -144,15 +219,20 @@ impl PushHome {
             || self.is_backlog_overdue(now);
     }
 
-    /// Judges a part that no other home holds, although this one has since `held_since`.
+    /// Judges a part that has not spread, although this home has held it since `held_since`.
+    /// `is_overtaken` means that another home has passed on a part that it received later.
     pub fn check_forwarding(
         &mut self,
         now: Instant,
         held_since: Instant,
         peer_round_trip: Duration,
+        is_overtaken: bool,
     ) {
+        // A backlog leaves one part after another.
+        let idle_since = held_since.max(self.forwarded_at.unwrap_or_default());
+        let is_overdue = now - idle_since >= FORWARDING_TIMEOUT + peer_round_trip;
         self.is_withholding |=
-            self.is_established(now) && now - held_since >= FORWARDING_TIMEOUT + peer_round_trip;
+            is_overdue && (self.is_established(now) || is_overtaken && self.forwarded_at.is_none());
     }
 
     /// Records that `home` had to request a part that the push home holds. This exposes a push home
@@ -176,8 +256,16 @@ impl PushHome {
         if !self.is_faulty() && (is_confirmed || is_persistent) && home.admit_complaint(now) {
             self.is_withholding = true;
             // A home must not attract the push by requesting parts.
-            home.fault_count += u32::from(!is_confirmed);
+            if !is_confirmed {
+                home.reputation.add_fault(now);
+            }
         }
+    }
+
+    fn get_excess_delay(&self) -> Option<Duration> {
+        self.lateness
+            .filter(|series| series.latest_at - series.started_at >= LATENESS_TIMEOUT)
+            .map(|series| series.min_delay)
     }
 
     fn is_backlog_overdue(&self, now: Instant) -> bool {

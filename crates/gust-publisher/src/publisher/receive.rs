@@ -1,21 +1,17 @@
 //! Handles what relays send to a publisher.
 
-use std::time::Duration;
-
-use gust_log::{ControlRecord, FreshnessStatement, HOME_COUNT, Hash, Rejection, SignedHeader};
+use gust_log::{ControlRecord, FreshnessStatement, Hash, Rejection, SignedHeader};
 use gust_wire::{
     ArchiveMessage, CloseReason, ConnectionId, ControlMessage, IngestMessage, Input, Instant,
     LiveMessage, Message, Now, ReferralReason, SessionMessage,
 };
 
 use super::broadcast::Broadcast;
+use super::homes::TAKEOVER_DURATION;
 use super::probe::MAX_HEADER_AGE;
 use super::startup::Startup;
 use super::{Phase, Publisher};
 use crate::{PublisherEvent, PublisherWarning};
-
-/// Time for a substitute to fetch the recent segments from other relays.
-const TAKEOVER_DURATION: Duration = Duration::from_millis(1500);
 
 impl Publisher {
     pub(super) fn route_input(&mut self, now: Now, input: Input) {
@@ -81,7 +77,7 @@ impl Publisher {
             Message::Session(SessionMessage::Draining) => home.is_draining = true,
             Message::Ingest(IngestMessage::Accepted { head, .. }) => {
                 let accepted_at = *home.accepted_at.get_or_insert(now.instant);
-                if home.rank >= HOME_COUNT {
+                if home.is_substitute() {
                     home.next_offer_at = accepted_at + TAKEOVER_DURATION;
                 }
                 head.map_or(Ok(()), |head| self.inspect_header(now, head))?;
@@ -97,24 +93,52 @@ impl Publisher {
             Message::Ingest(IngestMessage::Received { position, .. }) => self
                 .delivery
                 .handle_acknowledgement(now.instant, home, position),
-            Message::Archive(ArchiveMessage::Receipt(receipt)) => {
-                let copy_count = HOME_COUNT.min(self.discovery.directory.order().len());
-                let relay = home.relay.id();
-                home.has_sent_receipt = true;
-                self.spool.handle_receipt(
-                    now.instant,
-                    home,
-                    receipt,
-                    copy_count,
-                    &mut self.output,
-                )?;
-                self.homes.clear_backoff(relay);
-                self.start_offers(now.instant);
-            }
-            Message::Archive(ArchiveMessage::StoreRefused { sequence, .. }) => {
-                self.spool.handle_refusal(now.instant, home, sequence)
+            Message::Archive(message) => {
+                self.handle_archive_message(now.instant, connection, message)?
             }
             Message::Live(message) => self.handle_home_request(now, connection, message)?,
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn handle_archive_message(
+        &mut self,
+        now: Instant,
+        connection: ConnectionId,
+        message: ArchiveMessage,
+    ) -> Result<(), Rejection> {
+        let Some(home) = self.homes.get_mut(connection) else {
+            return Ok(());
+        };
+        match message {
+            ArchiveMessage::Receipt(receipt) => {
+                let relay = home.relay.id();
+                home.has_sent_receipt = true;
+                let segment = self
+                    .spool
+                    .handle_receipt(now, home, receipt, &mut self.output)?;
+                if let Some((segment, home)) = segment.zip(self.homes.get(connection)) {
+                    let outbox = &mut self.output.outbox;
+                    self.read_back
+                        .start_download(now, segment, home, &self.homes, outbox);
+                }
+                self.homes.clear_backoff(relay);
+                self.start_offers(now);
+            }
+            ArchiveMessage::StoreRefused { sequence, .. } => {
+                self.spool.handle_refusal(now, home, sequence)
+            }
+            ArchiveMessage::Data { request, part } => {
+                self.read_back.handle_answer(now, home, request, Some(part))
+            }
+            ArchiveMessage::NotHeld { request } => {
+                self.read_back.handle_answer(now, home, request, None)
+            }
+            ArchiveMessage::Sent { token } => {
+                let outbox = &mut self.output.outbox;
+                outbox.send_control(connection, ArchiveMessage::Received { token })
+            }
             _ => {}
         }
         Ok(())

@@ -119,7 +119,7 @@ fn a_substitute_gets_the_push_before_a_withholding_home_gets_it_again() {
     encoder.stream_for(3);
     encoder.network.set_behaviour(0..4, Behaviour::Withhold);
     encoder.stream_for(12);
-    assert_eq!(encoder.list_push_homes(), [0, 1, 3, 2, 5]);
+    assert_eq!(encoder.list_push_homes(), [0, 1, 5]);
 }
 
 #[test]

@@ -1,13 +1,19 @@
 //! Further copies of parts, for homes that request them.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
-use gust_log::{HOME_COUNT, Position};
+use gust_log::Position;
 use gust_wire::{Instant, Outbox};
 
-use super::{COPY_INTERVAL, COPY_TIMEOUT, Delivery, Entry, Transfer, judge_forwarding};
+use super::entry::{Entry, TransferKind, judge_forwarding};
+use super::{COPY_INTERVAL, COPY_TIMEOUT, Delivery};
 use crate::disk::measure_part;
 use crate::publisher::homes::{Home, Homes};
+use crate::publisher::push_home::{Forwarding, rank_candidate};
+
+/// A home gets one part that has not spread in this time, until it is seen to pass one on.
+const TRIAL_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Delivery {
     /// Queues the parts in `range` for `home`, at most once each.
@@ -22,7 +28,7 @@ impl Delivery {
             .as_ref()
             .map(|push_home| push_home.connection);
         let owes_acknowledgement = self.entries.iter().any(|entry| {
-            entry.recipients.contains(&home.connection) && !entry.holders.contains(&home.connection)
+            entry.was_sent_to(home.connection) && !entry.holders.contains(&home.connection)
         });
         // A slow home misses parts whoever pushes them, and further copies only fill its link.
         // Of the parts that have spread it gets one at a time, to show that it has recovered.
@@ -32,29 +38,30 @@ impl Delivery {
                 .entries
                 .iter()
                 .any(|entry| entry.requesters.contains(&home.connection));
+        home.awaiting_since = home
+            .awaiting_since
+            .filter(|_| owes_acknowledgement || !home.is_joining(now));
         for entry in &mut self.entries {
             // A substitute's backlog comes from the swarm, or from the spool if it stays unsaved.
-            let is_backlog =
-                Some(entry.signed_at) < home.accepted_at && entry.holders.len() > HOME_COUNT / 2;
+            let is_backlog = home.is_joining(entry.signed_at) && !entry.is_scarce();
             if range.contains(&entry.part.header.position)
                 && !is_backlog
                 && !entry.has_reached(home.connection)
                 && !entry.requesters.contains(&home.connection)
-                && (!is_slow
-                    || entry.holders.len() <= HOME_COUNT / 2
-                    || !std::mem::replace(&mut has_trial, true))
+                && (!is_slow || entry.is_scarce() || !std::mem::replace(&mut has_trial, true))
             {
                 entry.requesters.push(home.connection);
-                // A home cannot acknowledge a part that is still being uploaded.
+                // A home cannot acknowledge a part that is still being uploaded, or is withheld.
                 home.awaiting_since
-                    .take_if(|_| entry.held_since.is_none() && !owes_acknowledgement);
+                    .take_if(|_| entry.spread.is_none() && !owes_acknowledgement);
                 // A home that has just joined is not yet subscribed to the others.
-                let is_complaint = entry.push.is_some_and(|push| {
+                let is_complaint = entry.find_latest(TransferKind::Push).is_some_and(|push| {
                     Some(push.connection) == push_connection
                         && push
                             .acknowledged_at
                             .is_some_and(|instant| now - instant >= COPY_INTERVAL)
-                        && home.accepted_at <= Some(entry.signed_at)
+                        && !home.is_joining(entry.signed_at)
+                        && !home.reputation.is_suspected()
                 });
                 if let Some(push_home) =
                     self.push_home.as_mut().filter(|_| is_complaint && !is_slow)
@@ -66,7 +73,8 @@ impl Delivery {
     }
 
     /// Copies are clocked by their acknowledgements, with at most 200 ms of the stream in flight,
-    /// so that they take only what the uplink has to spare. Recent parts go first.
+    /// so that they take only what the uplink has to spare. Recent parts go first. Trials
+    /// have a limit of their own.
     pub(super) fn serve_requests(&mut self, now: Instant, homes: &Homes, outbox: &mut Outbox) {
         if self.entries.iter().all(|entry| entry.requesters.is_empty()) {
             return;
@@ -81,43 +89,73 @@ impl Delivery {
         let window_bytes =
             count_bytes(&|entry| !self.is_behind() && now - entry.signed_at < COPY_INTERVAL);
         let mut in_flight_bytes = count_bytes(&|entry| {
-            entry.copy.is_some_and(|copy| {
+            entry.find_latest(TransferKind::Copy).is_some_and(|copy| {
                 now - copy.sent_at < COPY_TIMEOUT && !entry.holders.contains(&copy.connection)
             })
         });
         let old_count = self.entries.partition_point(|entry| !entry.is_recent(now));
         for index in (old_count..self.entries.len()).chain(0..old_count) {
-            let entry = &self.entries[index];
-            let Some(held_since) = entry.held_since else {
-                continue;
-            };
-            let spreading_since = entry.copy.map_or(held_since, |copy| {
-                copy.acknowledged_at.unwrap_or(copy.sent_at + COPY_INTERVAL)
-            });
-            let requesters = entry
-                .requesters
-                .iter()
-                .filter_map(|&connection| homes.get(connection));
-            if in_flight_bytes <= window_bytes
-                && now - spreading_since >= COPY_INTERVAL
-                && let Some(&Home { connection, .. }) = requesters.min_by_key(|home| {
-                    (
-                        !home.is_responsive(now),
-                        home.fault_count,
-                        judge_forwarding(&self.entries, home.connection),
-                        home.rank,
-                    )
-                })
+            let has_window = in_flight_bytes <= window_bytes;
+            if let Some(home) = self.choose_requester(now, &self.entries[index], homes, has_window)
             {
                 let entry = &mut self.entries[index];
                 in_flight_bytes += measure_part(&entry.part) as usize;
-                entry.copy = Some(Transfer {
-                    connection,
-                    sent_at: now,
-                    acknowledged_at: None,
-                });
-                entry.send_payload(connection, outbox);
+                entry.send_payload(now, home.connection, TransferKind::Copy, outbox);
             }
         }
+    }
+
+    /// Returns the requester that most likely passes `entry` on, once the part has stopped spreading.
+    fn choose_requester<'a>(
+        &self,
+        now: Instant,
+        entry: &Entry,
+        homes: &'a Homes,
+        has_window: bool,
+    ) -> Option<&'a Home> {
+        let latest = entry
+            .transfers
+            .last()
+            .filter(|_| entry.held_since.is_some())?;
+        let uploaded_at = latest
+            .acknowledged_at
+            .unwrap_or(latest.sent_at + COPY_INTERVAL);
+        // A second trial with the same part would hide which home passed it on.
+        let is_trial = entry.spread.is_none() && latest.kind == TransferKind::Copy;
+        let interval = if is_trial {
+            TRIAL_INTERVAL
+        } else {
+            COPY_INTERVAL
+        };
+        if now - uploaded_at.max(entry.acknowledged_at) < interval {
+            return None;
+        }
+        let requesters = entry.requesters.iter();
+        requesters
+            .filter_map(|&connection| homes.get(connection))
+            .filter(|home| match entry.spread {
+                Some(_) => has_window && !home.reputation.is_suspected(),
+                None if judge_forwarding(&self.entries, now, home) == Forwarding::Seen => {
+                    has_window
+                }
+                None => !self.has_open_trial(now, home),
+            })
+            .min_by_key(|home| {
+                let forwarding = judge_forwarding(&self.entries, now, home);
+                (
+                    !home.is_responsive(now),
+                    rank_candidate(now, home, forwarding),
+                )
+            })
+    }
+
+    /// Different homes thus get different parts, and the part that spreads names the honest home.
+    fn has_open_trial(&self, now: Instant, home: &Home) -> bool {
+        let mut transfers = self
+            .entries
+            .iter()
+            .filter(|entry| entry.spread.is_none())
+            .filter_map(|entry| entry.find_transfer(home.connection));
+        transfers.any(|transfer| now - transfer.sent_at < TRIAL_INTERVAL)
     }
 }

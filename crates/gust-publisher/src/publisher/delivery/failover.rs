@@ -1,0 +1,122 @@
+//! Gathers the evidence on the push home from the recent parts, and replaces it.
+
+use std::time::Duration;
+
+use gust_wire::{ConnectionId, Instant};
+
+use super::entry::judge_forwarding;
+use super::{COPY_INTERVAL, Delivery, iter_pushed};
+use crate::publisher::homes::{Home, Homes};
+use crate::publisher::push_home::{Forwarding, PushHome, is_answering, rank_candidate};
+
+/// No part has spread for this long only if the first failover has failed too.
+const STARVATION_TIMEOUT: Duration = Duration::from_millis(900);
+
+impl Delivery {
+    /// Returns whether homes acknowledge the parts but pass none on.
+    pub fn is_starved(&self, now: Instant) -> bool {
+        let spread_times = self.entries.iter().filter_map(|entry| entry.spread);
+        let spread_at = spread_times.map(|spread| spread.seen_at).max();
+        self.entries.iter().any(|entry| {
+            entry.held_since > spread_at
+                && entry
+                    .held_since
+                    .is_some_and(|instant| now - instant >= STARVATION_TIMEOUT)
+        })
+    }
+
+    /// Replaces the push home if it is missing, faulty or slower than another home.
+    pub(super) fn update_push_home(&mut self, now: Instant, homes: &mut Homes) {
+        let is_working = self.check_push_home(now, homes);
+        let current = self.push_home.as_ref();
+        if is_working && !current.is_some_and(PushHome::is_late) {
+            return;
+        }
+        let is_eligible = |home: &&Home| {
+            !is_working
+                || !home.is_substitute()
+                    && home.is_faultless()
+                    && !self.slow_homes.contains_key(&home.relay.id())
+                    && current.is_some_and(|push_home| push_home.is_slower_than(home))
+        };
+        let candidates = homes.iter_responsive(now).filter(is_eligible);
+        let best = candidates.min_by_key(|home| {
+            (
+                self.slow_homes.contains_key(&home.relay.id()),
+                rank_candidate(now, home, judge_forwarding(&self.entries, now, home)),
+            )
+        });
+        if is_working && best.is_none() {
+            return;
+        }
+        self.push_home = best.map(|home| PushHome::new(now, home, current));
+        if best.is_some_and(Home::is_substitute) {
+            // The substitute must stay for as long as the homes that it bypasses are not retried.
+            for home in homes.iter_accepted_mut() {
+                if judge_forwarding(&self.entries, now, home) == Forwarding::NotSeen {
+                    home.reputation.record_withholding(now);
+                }
+            }
+        }
+    }
+
+    /// Returns whether the push home works, and records its fault if it does not.
+    fn check_push_home(&mut self, now: Instant, homes: &mut Homes) -> bool {
+        let Some(connection) = self.push_home.as_ref().map(|home| home.connection) else {
+            return false;
+        };
+        let overtaken_at = self.find_overtaking_time(now, connection);
+        let iter_peers = || {
+            homes
+                .iter_responsive(now)
+                .filter(|home| home.connection != connection)
+        };
+        let has_answering_peer = iter_peers().any(|home| is_answering(now, home));
+        let peer_round_trip = iter_peers()
+            .map(Home::estimate_round_trip)
+            .min()
+            .unwrap_or_default();
+        let has_peers_since = iter_peers()
+            .filter_map(|home| home.accepted_at)
+            .min()
+            .unwrap_or(now);
+        let (Some(push_home), Some(home)) = (&mut self.push_home, homes.get_mut(connection)) else {
+            return false;
+        };
+        let mut oldest_sent_at = None;
+        for (entry, push) in iter_pushed(&self.entries, connection) {
+            match push.acknowledged_at {
+                None => oldest_sent_at = oldest_sent_at.or(Some(push.sent_at)),
+                Some(instant) if instant > has_peers_since && entry.spread.is_none() => {
+                    let is_overtaken = Some(instant) < overtaken_at;
+                    push_home.check_forwarding(now, instant, peer_round_trip, is_overtaken)
+                }
+                Some(_) => {}
+            }
+        }
+        // Each acknowledgement opens the window for an instant.
+        let is_window_full = self
+            .window_full_at
+            .is_some_and(|instant| now - instant < COPY_INTERVAL);
+        push_home.check_progress(now, oldest_sent_at, is_window_full, has_answering_peer);
+        let is_working = home.is_responsive(now) && !push_home.is_faulty();
+        push_home.update_reputation(now, is_working, &mut home.reputation);
+        if !is_working && has_answering_peer && push_home.is_behind() {
+            self.slow_homes.insert(push_home.relay, now);
+        }
+        is_working
+    }
+
+    /// Returns the latest time at which a home other than `connection` received a part that it has
+    /// since passed on.
+    fn find_overtaking_time(&self, now: Instant, connection: ConnectionId) -> Option<Instant> {
+        let times = self.entries.iter().filter_map(|entry| {
+            let spread = entry
+                .spread
+                .filter(|spread| now - spread.seen_at >= COPY_INTERVAL)?;
+            let forwarder = spread.forwarder.filter(|&other| other != connection)?;
+            entry.find_transfer(forwarder)?.acknowledged_at
+        });
+        times.max()
+    }
+}
