@@ -4,16 +4,13 @@
 //! state is a second safeguard. No private key is stored.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use gust_log::{BroadcastId, Link, Part};
-use gust_wire::{Contact, SegmentId};
+use gust_wire::Contact;
 use serde::{Deserialize, Serialize};
 
 /// Spool bytes charged for a part's header and delegation.
 const PART_OVERHEAD_BYTES: usize = 600;
-/// The lowest rate that is expected of a segment's upload or download: 2 Mbit/s.
-const MIN_TRANSFER_BYTES_PER_MS: u64 = 250;
 
 /// What a publisher remembers between runs.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,24 +83,6 @@ impl SpooledSegment {
             byte_count: parts.iter().map(measure_part).sum(),
             ..Self::from_part(parts.last()?)
         })
-    }
-
-    pub(crate) fn has_payload(&self) -> bool {
-        self.byte_count > (u64::from(self.last.position.part) + 1) * PART_OVERHEAD_BYTES as u64
-    }
-
-    pub(crate) fn to_id(self) -> SegmentId {
-        SegmentId {
-            sequence: self.last.position.sequence,
-            serial: self.key_serial,
-            is_complete: self.has_last_part,
-            last_part: self.last.position.part,
-            last_hash: self.last.hash,
-        }
-    }
-
-    pub(crate) fn estimate_transfer_time(&self) -> Duration {
-        Duration::from_millis(self.byte_count / MIN_TRANSFER_BYTES_PER_MS)
     }
 
     pub(crate) fn from_part(part: &Part) -> Self {

@@ -224,7 +224,7 @@ impl Homes {
         self.extra_count = (self.extra_count + EXTRA_HOME_STEP).min(HOME_COUNT);
         self.extra_until = now + EXTRA_HOME_DURATION;
         self.iter_accepted_mut()
-            .for_each(|home| home.reputation.record_withholding(now));
+            .for_each(|home| home.reputation.record_suspicion(now));
     }
 
     /// Clears the failures of a relay that has stored a segment.

@@ -6,7 +6,6 @@ mod homes;
 mod output;
 mod probe;
 mod push_home;
-mod read_back;
 mod receive;
 mod reputation;
 mod segmenter;
@@ -24,7 +23,6 @@ use self::delivery::Delivery;
 use self::homes::Homes;
 use self::output::Output;
 use self::probe::Prober;
-use self::read_back::ReadBack;
 use self::segmenter::Segmenter;
 use self::spool::Spool;
 use self::startup::Startup;
@@ -78,7 +76,6 @@ pub struct Publisher {
     delivery: Delivery,
     spool: Spool,
     prober: Prober,
-    read_back: ReadBack,
     output: Output,
     rng: Rng,
     /// The clocks at the previous call, to detect a pause or suspend.
@@ -128,7 +125,6 @@ impl Publisher {
             delivery: Delivery::default(),
             spool: Spool::new(now.instant, channel, config.max_spool_bytes, &segments),
             prober: Prober::new(channel, rng.fork()),
-            read_back: ReadBack::new(channel),
             output: Output::default(),
             rng,
             last_call: now,
@@ -246,7 +242,6 @@ impl Publisher {
 
     fn handle_tick(&mut self, now: Instant) {
         let is_saturated = self.delivery.is_saturated(now);
-        self.read_back.expire_downloads(now, &mut self.homes);
         self.homes.is_starved = self.delivery.is_starved(now);
         let (channel, outbox) = (self.channel(), &mut self.output.outbox);
         let has_enough_relays =
@@ -274,7 +269,6 @@ impl Publisher {
             ),
             _ => {}
         }
-        self.spool.copy_count = HOME_COUNT.min(self.discovery.directory.order().len());
         self.spool
             .handle_tick(now, &mut self.homes, &mut self.output);
         self.start_offers(now);

@@ -163,7 +163,7 @@ impl PushHome {
             reputation.add_fault(now);
         }
         if self.is_withholding {
-            reputation.record_withholding(now);
+            reputation.record_suspicion(now);
         }
         if let Some(delay) = self.get_excess_delay() {
             reputation.record_delay(now, delay);

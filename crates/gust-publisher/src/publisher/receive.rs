@@ -1,6 +1,6 @@
 //! Handles what relays send to a publisher.
 
-use gust_log::{ControlRecord, FreshnessStatement, Hash, Rejection, SignedHeader};
+use gust_log::{ControlRecord, FreshnessStatement, HOME_COUNT, Hash, Rejection, SignedHeader};
 use gust_wire::{
     ArchiveMessage, CloseReason, ConnectionId, ControlMessage, IngestMessage, Input, Instant,
     LiveMessage, Message, Now, ReferralReason, SessionMessage,
@@ -93,52 +93,31 @@ impl Publisher {
             Message::Ingest(IngestMessage::Received { position, .. }) => self
                 .delivery
                 .handle_acknowledgement(now.instant, home, position),
-            Message::Archive(message) => {
-                self.handle_archive_message(now.instant, connection, message)?
+            // A relay that stores nothing can sign on the header alone, ahead of the honest homes.
+            Message::Archive(ArchiveMessage::Receipt(receipt))
+                if self.delivery.is_unacknowledged(home, receipt.last)
+                    && !self.spool.is_overdue(receipt.last.position.sequence) =>
+            {
+                home.reputation.record_suspicion(now.instant)
             }
-            Message::Live(message) => self.handle_home_request(now, connection, message)?,
-            _ => {}
-        }
-        Ok(())
-    }
-
-    fn handle_archive_message(
-        &mut self,
-        now: Instant,
-        connection: ConnectionId,
-        message: ArchiveMessage,
-    ) -> Result<(), Rejection> {
-        let Some(home) = self.homes.get_mut(connection) else {
-            return Ok(());
-        };
-        match message {
-            ArchiveMessage::Receipt(receipt) => {
+            Message::Archive(ArchiveMessage::Receipt(receipt)) => {
+                let copy_count = HOME_COUNT.min(self.discovery.directory.order().len());
                 let relay = home.relay.id();
                 home.has_sent_receipt = true;
-                let segment = self
-                    .spool
-                    .handle_receipt(now, home, receipt, &mut self.output)?;
-                if let Some((segment, home)) = segment.zip(self.homes.get(connection)) {
-                    let outbox = &mut self.output.outbox;
-                    self.read_back
-                        .start_download(now, segment, home, &self.homes, outbox);
-                }
+                self.spool.handle_receipt(
+                    now.instant,
+                    home,
+                    receipt,
+                    copy_count,
+                    &mut self.output,
+                )?;
                 self.homes.clear_backoff(relay);
-                self.start_offers(now);
+                self.start_offers(now.instant);
             }
-            ArchiveMessage::StoreRefused { sequence, .. } => {
-                self.spool.handle_refusal(now, home, sequence)
+            Message::Archive(ArchiveMessage::StoreRefused { sequence, .. }) => {
+                self.spool.handle_refusal(now.instant, home, sequence)
             }
-            ArchiveMessage::Data { request, part } => {
-                self.read_back.handle_answer(now, home, request, Some(part))
-            }
-            ArchiveMessage::NotHeld { request } => {
-                self.read_back.handle_answer(now, home, request, None)
-            }
-            ArchiveMessage::Sent { token } => {
-                let outbox = &mut self.output.outbox;
-                outbox.send_control(connection, ArchiveMessage::Received { token })
-            }
+            Message::Live(message) => self.handle_home_request(now, connection, message)?,
             _ => {}
         }
         Ok(())

@@ -7,16 +7,12 @@ use gust_wire::Instant;
 /// How long faults, suspicion and a measured delay count against a relay. Retrying a set of
 /// withholding homes delays the stream by about 2 s.
 const EVIDENCE_LIFETIME: Duration = Duration::from_secs(600);
-/// A relay that failed a read-back may only have been busy, and is tested again after this long.
-const RETEST_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Reputation {
     fault_count: u32,
     faulted_at: Option<Instant>,
-    withheld_at: Option<Instant>,
-    /// Whether it returned the segment in its latest read-back, and when.
-    read_back: Option<(bool, Instant)>,
+    suspected_at: Option<Instant>,
     /// Its excess forwarding delay as the push home, and when that was measured.
     delay: Option<(Duration, Instant)>,
 }
@@ -30,29 +26,9 @@ impl Reputation {
         self.faulted_at
     }
 
-    /// Returns whether the relay acknowledged data and then did not supply it.
+    /// Returns whether the relay withheld a part, or signed a receipt for one that it did not hold.
     pub fn is_suspected(&self) -> bool {
-        self.withheld_at.is_some() || matches!(self.read_back, Some((false, _)))
-    }
-
-    /// Returns whether the relay passed a read-back and has withheld nothing.
-    pub fn is_serving(&self) -> bool {
-        self.has_read_back() && !self.is_suspected()
-    }
-
-    pub fn has_read_back(&self) -> bool {
-        self.read_back.is_some()
-    }
-
-    pub fn needs_read_back(&self, now: Instant) -> bool {
-        self.read_back.is_none_or(|(has_passed, instant)| {
-            now - instant
-                >= if has_passed {
-                    EVIDENCE_LIFETIME
-                } else {
-                    RETEST_INTERVAL
-                }
-        })
+        self.suspected_at.is_some()
     }
 
     pub fn delay(&self) -> Duration {
@@ -64,12 +40,8 @@ impl Reputation {
         self.faulted_at = Some(now);
     }
 
-    pub fn record_withholding(&mut self, now: Instant) {
-        self.withheld_at = Some(now);
-    }
-
-    pub fn record_read_back(&mut self, now: Instant, has_passed: bool) {
-        self.read_back = Some((has_passed, now));
+    pub fn record_suspicion(&mut self, now: Instant) {
+        self.suspected_at = Some(now);
     }
 
     pub fn record_delay(&mut self, now: Instant, delay: Duration) {
@@ -81,7 +53,7 @@ impl Reputation {
         if self.faulted_at.take_if(is_expired).is_some() {
             self.fault_count = 0;
         }
-        self.withheld_at.take_if(is_expired);
+        self.suspected_at.take_if(is_expired);
         self.delay.take_if(|(_, instant)| is_expired(instant));
     }
 }

@@ -25,8 +25,6 @@ pub enum Behaviour {
     /// Requests every part from the publisher, repeatedly.
     RequestAll,
     DiskFull,
-    /// Forwards parts and signs receipts, but serves no stored segment.
-    DiscardSegments,
     OmitReceipts,
     ForgeReceipts,
     NotAdmitting,
@@ -181,16 +179,6 @@ impl TestNetwork {
                     self.acknowledge_segment(index, sequence, true);
                 }
                 return;
-            }
-            Message::Archive(ArchiveMessage::Get {
-                request, sequence, ..
-            }) if behaviour != Behaviour::DiscardSegments => {
-                let positions = Position::new(sequence, 0)..Position::new(sequence + 1, 0);
-                let parts = self.relays[index].parts.range(positions);
-                for part in parts.map(|(_, (part, _))| part.clone()).collect::<Vec<_>>() {
-                    self.send_reply(connection, ArchiveMessage::Data { request, part });
-                }
-                ArchiveMessage::Sent { token: 0 }.into()
             }
             _ => return,
         };

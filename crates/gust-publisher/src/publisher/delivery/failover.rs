@@ -54,7 +54,7 @@ impl Delivery {
             // The substitute must stay for as long as the homes that it bypasses are not retried.
             for home in homes.iter_accepted_mut() {
                 if judge_forwarding(&self.entries, now, home) == Forwarding::NotSeen {
-                    home.reputation.record_withholding(now);
+                    home.reputation.record_suspicion(now);
                 }
             }
         }

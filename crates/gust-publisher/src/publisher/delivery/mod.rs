@@ -102,8 +102,15 @@ impl Delivery {
 
     /// Returns when the header `link` was signed, if it is a recent one of this publisher.
     pub fn find_signing_time(&self, link: Link) -> Option<Instant> {
-        let entry = &self.entries[self.find_index(link.position)?];
-        (entry.part.header.link() == link).then_some(entry.signed_at)
+        self.find_entry(link).map(|entry| entry.signed_at)
+    }
+
+    /// Returns whether `home` has yet to acknowledge the recent part `link`, which an honest relay
+    /// does before it stores the part.
+    pub fn is_unacknowledged(&self, home: &Home, link: Link) -> bool {
+        self.find_entry(link).is_some_and(|entry| {
+            home.accepted_at <= Some(entry.signed_at) && !entry.holders.contains(&home.connection)
+        })
     }
 
     pub fn handle_acknowledgement(&mut self, now: Instant, home: &mut Home, position: Position) {
@@ -226,6 +233,11 @@ impl Delivery {
             }
             is_queued = entry.holders.is_empty();
         }
+    }
+
+    fn find_entry(&self, link: Link) -> Option<&Entry> {
+        Some(&self.entries[self.find_index(link.position)?])
+            .filter(|entry| entry.part.header.link() == link)
     }
 
     fn find_index(&self, position: Position) -> Option<usize> {

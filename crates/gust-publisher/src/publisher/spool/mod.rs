@@ -6,8 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use gust_log::{
-    ChannelId, HOME_COUNT, Link, Part, Rejection, SAVED_DOMAIN_COUNT, Signed, StorageReceipt,
-    count_domains,
+    ChannelId, Link, Part, Rejection, SAVED_DOMAIN_COUNT, Signed, StorageReceipt, count_domains,
 };
 use gust_wire::Instant;
 
@@ -39,8 +38,6 @@ struct Segment {
     /// It was saved before its receipts were overdue.
     is_saved_live: bool,
     receipts: Vec<Receipt>,
-    /// One of the receipts is from a relay that passed a read-back.
-    has_serving_holder: bool,
     retry_at: Instant,
     failure_count: u32,
     refusal_count: u32,
@@ -56,7 +53,6 @@ impl Segment {
             is_saved: false,
             is_saved_live: false,
             receipts: Vec::new(),
-            has_serving_holder: false,
             retry_at: Instant::default(),
             failure_count: 0,
             refusal_count: 0,
@@ -65,12 +61,6 @@ impl Segment {
 
     fn is_overdue_by(&self, now: Instant, duration: Duration) -> bool {
         self.due_at.is_some_and(|due_at| now >= due_at + duration)
-    }
-
-    fn is_replicated(&self, copy_count: usize) -> bool {
-        self.is_saved
-            && (self.has_serving_holder || !self.content.has_payload())
-            && self.receipts.len() >= copy_count
     }
 
     fn is_held_by(&self, home: &Home) -> bool {
@@ -88,8 +78,6 @@ impl Segment {
 /// The index of the spool. The parts themselves are on disk.
 #[derive(Debug)]
 pub(super) struct Spool {
-    /// Receipts with which a segment leaves the spool: five, unless the network is smaller.
-    pub copy_count: usize,
     channel: ChannelId,
     segments: BTreeMap<u64, Segment>,
     offers: Vec<Offer>,
@@ -118,7 +106,6 @@ impl Spool {
             )
         };
         Self {
-            copy_count: HOME_COUNT,
             channel,
             segments: recovered.iter().map(create_entry).collect(),
             offers: Vec::new(),
@@ -146,6 +133,13 @@ impl Spool {
 
     pub fn last_receipt_at(&self) -> Instant {
         self.last_receipt_at
+    }
+
+    /// Returns whether the segment may have been offered, and so stored outside live delivery.
+    pub fn is_overdue(&self, sequence: u64) -> bool {
+        self.segments
+            .get(&sequence)
+            .is_none_or(|segment| segment.is_overdue)
     }
 
     pub fn lost_count(&self) -> usize {
@@ -199,14 +193,15 @@ impl Spool {
         }
     }
 
-    /// Records a receipt. Returns its segment if the receipt is new.
+    /// Records a receipt. The segment leaves the spool once it is saved with `copy_count` copies.
     pub fn handle_receipt(
         &mut self,
         now: Instant,
         home: &Home,
         record: Signed<StorageReceipt>,
+        copy_count: usize,
         output: &mut Output,
-    ) -> Result<Option<SpooledSegment>, Rejection> {
+    ) -> Result<(), Rejection> {
         let sequence = record.last.position.sequence;
         let is_expected = |segment: &&mut Segment| {
             record.relay == home.relay.id()
@@ -215,7 +210,7 @@ impl Spool {
                 && !segment.is_held_by(home)
         };
         let Some(segment) = self.segments.get_mut(&sequence).filter(is_expected) else {
-            return Ok(None);
+            return Ok(());
         };
         record.verify_signature(record.relay)?;
         self.last_receipt_at = now;
@@ -226,7 +221,6 @@ impl Spool {
             domain: home.relay.domain().clone(),
         };
         segment.receipts.push(receipt.clone());
-        segment.has_serving_holder |= home.reputation.is_serving();
         output.emit_event(PublisherEvent::Receipt(receipt));
         if !segment.is_saved
             && count_domains(segment.receipts.iter().map(|receipt| &receipt.domain))
@@ -240,11 +234,10 @@ impl Spool {
                 receipts: segment.receipts.clone(),
             });
         }
-        let content = segment.content;
-        if segment.is_replicated(self.copy_count) {
+        if segment.is_saved && segment.receipts.len() >= copy_count {
             self.remove_segment(sequence, output);
         }
-        Ok(Some(content))
+        Ok(())
     }
 
     /// Relays refuse the segments of revoked keys.
@@ -264,15 +257,8 @@ impl Spool {
     pub fn handle_tick(&mut self, now: Instant, homes: &mut Homes, output: &mut Output) {
         self.expire_offers(now, homes);
         self.mark_overdue(now, homes, output);
-        for segment in self.segments.values_mut() {
-            segment.has_serving_holder = segment.has_serving_holder
-                || homes
-                    .iter_accepted()
-                    .any(|home| home.reputation.is_serving() && segment.is_held_by(home));
-        }
         for sequence in self.select_sequences(|segment| {
-            segment.is_replicated(self.copy_count)
-                || segment.is_saved && segment.is_overdue_by(now, MAX_SAVED_AGE)
+            segment.is_saved && segment.is_overdue_by(now, MAX_SAVED_AGE)
         }) {
             self.remove_segment(sequence, output);
         }

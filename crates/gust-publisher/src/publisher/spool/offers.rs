@@ -17,8 +17,9 @@ const MAX_OFFER_COUNT: usize = 2;
 const SPARE_OFFER_INTERVAL: Duration = Duration::from_secs(5);
 /// Segments that can still be saved within 10 s.
 const RECENT_SEGMENT_COUNT: u64 = 9;
-/// Time for a receipt after an offer, in addition to its transfer.
+/// Time for a receipt after an offer, in addition to its transfer at the next constant's rate.
 const OFFER_TIMEOUT: Duration = Duration::from_secs(2);
+const MIN_OFFER_BYTES_PER_MS: u64 = 250;
 /// A home gets no offer for this long after it failed to store a segment.
 const HOME_RETRY_DELAY: Duration = Duration::from_secs(3);
 /// Each failed offer delays a segment's next one by this much more, up to the next constant, so
@@ -58,7 +59,7 @@ impl Spool {
                 {
                     continue;
                 }
-                let is_paced = is_spare && segment.is_saved_live && segment.has_serving_holder;
+                let is_paced = is_spare && segment.is_saved_live;
                 if is_paced && now < self.next_spare_offer_at {
                     continue;
                 }
@@ -66,7 +67,8 @@ impl Spool {
                 while self.offers.len() < max_count
                     && let Some(connection) = self.choose_home(now, segment, homes, needs_domain)
                 {
-                    let transfer_time = segment.content.estimate_transfer_time();
+                    let transfer_time =
+                        Duration::from_millis(segment.content.byte_count / MIN_OFFER_BYTES_PER_MS);
                     self.offers.push(Offer {
                         sequence,
                         connection,
@@ -158,21 +160,17 @@ impl Spool {
             .receipts
             .iter()
             .map(|receipt| &receipt.domain)
-            .chain(offered.clone().map(|home| home.relay.domain()));
+            .chain(offered.map(|home| home.relay.domain()));
         let is_satisfied = if needs_domain {
             count_domains(domains.clone()) >= SAVED_DOMAIN_COUNT
         } else {
             domains.clone().count() >= HOME_COUNT
         };
-        // Five receipts are not enough if all five may be false.
-        let needs_serving =
-            !needs_domain && !segment.has_serving_holder && offered.clone().next().is_none();
-        if is_satisfied && !needs_serving {
+        if is_satisfied {
             return None;
         }
         homes
             .iter_responsive(now)
-            .filter(|home| !is_satisfied || home.reputation.is_serving())
             .filter(|home| now >= home.next_offer_at && !segment.is_held_by(home))
             .filter(|home| {
                 self.offers
@@ -186,7 +184,6 @@ impl Spool {
                 (
                     home.next_offer_at.max(segment.due_at.unwrap_or(now)),
                     !home.is_storing(now),
-                    home.reputation.is_suspected(),
                     home.rank,
                 )
             })
