@@ -22,7 +22,8 @@ impl ClockQuery {
     /// Starts the query.
     pub fn new(now: Now, network: &Network, channel: ChannelId, seed: u64) -> Self {
         Self {
-            discovery: Discovery::new(channel, network, fastrand::Rng::with_seed(seed)),
+            discovery: Discovery::new(channel, network, fastrand::Rng::with_seed(seed))
+                .with_wide_search(),
             outbox: Outbox::default(),
             next_tick_at: now.instant,
         }
@@ -52,7 +53,7 @@ impl Node for ClockQuery {
     fn handle_timeout(&mut self, now: Now) {
         self.next_tick_at = now.instant + TICK_INTERVAL;
         self.discovery
-            .maintain_lookups(now.instant, true, &mut self.outbox);
+            .maintain_lookups(now.instant, false, &mut self.outbox);
     }
 
     fn poll_timeout(&self) -> Option<Instant> {

@@ -4,13 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use gust_log::{
-    Advertisement, ChannelId, ControlRecord, Denial, PublicKey, RankKey, Rejection, Signed,
-    compute_storage_order, count_domains,
+    Advertisement, ChannelId, ControlRecord, Denial, PublicKey, Rejection, Signed, count_domains,
 };
-use gust_wire::MAX_RELAYS_PER_MESSAGE;
+use gust_wire::{StorageOrder, merge_relays};
 
-/// Entries kept of the storage order.
-pub(crate) const MAX_ORDER_LENGTH: usize = MAX_RELAYS_PER_MESSAGE;
 /// Entries kept of the random sample.
 const MAX_SAMPLE_LENGTH: usize = 24;
 
@@ -18,9 +15,8 @@ const MAX_SAMPLE_LENGTH: usize = 24;
 /// a rank, so one honest answer yields the true order.
 #[derive(Debug)]
 pub(crate) struct Directory {
-    channel: ChannelId,
     authorities: Arc<[PublicKey]>,
-    order: Vec<Advertisement>,
+    order: StorageOrder,
     sample: Vec<Advertisement>,
     denials: BTreeMap<PublicKey, Signed<Denial>>,
 }
@@ -28,9 +24,8 @@ pub(crate) struct Directory {
 impl Directory {
     pub fn new(channel: ChannelId, authorities: Arc<[PublicKey]>) -> Self {
         Self {
-            channel,
+            order: StorageOrder::new(channel, authorities.clone()),
             authorities,
-            order: Vec::new(),
             sample: Vec::new(),
             denials: BTreeMap::new(),
         }
@@ -56,27 +51,13 @@ impl Directory {
 
     /// Verifies `relays` and ranks them in the storage order.
     pub fn extend_order(&mut self, relays: Vec<Advertisement>) -> Result<(), Rejection> {
-        let relays = self.verify_new(relays, &self.order)?;
-        if !relays.is_empty() {
-            merge_relays(&mut self.order, relays);
-            let keys: Vec<_> = self
-                .order
-                .iter()
-                .map(|relay| RankKey::from(relay.certificate.content()))
-                .collect();
-            let indices = compute_storage_order(self.channel, &keys, MAX_ORDER_LENGTH);
-            self.order = indices
-                .iter()
-                .map(|&index| self.order[index].clone())
-                .collect();
-        }
-        Ok(())
+        self.order.add_relays(self.remove_denied(relays))
     }
 
     /// Verifies `relays` and adds them to the sample, displacing its oldest entries.
     pub fn extend_sample(&mut self, relays: Vec<Advertisement>) -> Result<(), Rejection> {
-        let relays = self.verify_new(relays, &self.sample)?;
-        merge_relays(&mut self.sample, relays);
+        let relays = self.remove_denied(relays);
+        merge_relays(&mut self.sample, relays, &self.authorities)?;
         self.sample
             .drain(..self.sample.len().saturating_sub(MAX_SAMPLE_LENGTH));
         Ok(())
@@ -93,37 +74,20 @@ impl Directory {
         }
         ControlRecord::Denial(denial.clone()).verify(&self.authorities)?;
         self.denials.insert(denial.subject, denial.clone());
-        for relays in [&mut self.order, &mut self.sample] {
-            relays.retain(|relay| !denial.is_denied || relay.id() != denial.subject.into());
+        if denial.is_denied {
+            self.order.remove_relay(denial.subject.into());
+            self.sample
+                .retain(|relay| relay.id() != denial.subject.into());
         }
         Ok(denial.is_denied)
     }
 
-    /// Returns the entries of `relays` that are not denied and are newer than those in `known`.
-    fn verify_new(
-        &self,
-        mut relays: Vec<Advertisement>,
-        known: &[Advertisement],
-    ) -> Result<Vec<Advertisement>, Rejection> {
-        relays.truncate(MAX_RELAYS_PER_MESSAGE);
+    fn remove_denied(&self, mut relays: Vec<Advertisement>) -> Vec<Advertisement> {
         relays.retain(|relay| {
             self.denials
                 .get(&relay.id().into())
                 .is_none_or(|denial| !denial.is_denied)
-                && !known
-                    .iter()
-                    .any(|entry| entry.id() == relay.id() && entry.serial >= relay.serial)
         });
         relays
-            .iter()
-            .try_for_each(|relay| relay.verify(&self.authorities))?;
-        Ok(relays)
-    }
-}
-
-fn merge_relays(known: &mut Vec<Advertisement>, relays: Vec<Advertisement>) {
-    for relay in relays {
-        known.retain(|entry| entry.id() != relay.id());
-        known.push(relay);
     }
 }

@@ -6,18 +6,17 @@ use std::time::Duration;
 use fastrand::Rng;
 use gust_log::{ChannelId, HOME_COUNT, Rejection, RelayId};
 use gust_wire::{
-    ConnectionId, Contact, ControlMessage, Input, Instant, Message, Network, Outbox, RelayQuery,
-    SessionMessage, Transport,
+    ConnectionId, Contact, ControlMessage, Input, Instant, MAX_RELAYS_PER_MESSAGE,
+    MIN_SEARCH_WIDTH, Message, Network, Outbox, RelayQuery, SEARCH_STEP_DURATION, SessionMessage,
+    Transport, compute_search_width,
 };
 
 use crate::clock::ClockCheck;
-use crate::directory::{Directory, MAX_ORDER_LENGTH};
+use crate::directory::Directory;
 
-/// Lookups at once during a search. With a fifth of the relays malicious, 0.03% reach no honest one.
-const SEARCH_WIDTH: usize = 5;
 /// Complete answers that end the first search.
 const MIN_ANSWER_COUNT: usize = 3;
-/// Entries of the storage order that the first of each [`SEARCH_WIDTH`] lookups requests, so that
+/// Entries of the storage order that the first of each [`MIN_SEARCH_WIDTH`] lookups requests, so that
 /// substitutes are known before a partition: as deep as relays search for them.
 const LONG_QUERY_LENGTH: usize = 6 * HOME_COUNT;
 /// Entries that the other lookups request.
@@ -26,8 +25,8 @@ const SHORT_QUERY_LENGTH: usize = 2 * HOME_COUNT;
 const SAMPLE_QUERY_LENGTH: usize = 4;
 /// Time for a handshake and one request on a slow path.
 pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
-/// Interval between the first rounds of a search. It doubles up to the next constant.
-const MIN_SEARCH_INTERVAL: Duration = Duration::from_millis(125);
+/// Interval between the rounds of a search: a quarter of its age, within these limits.
+const MIN_SEARCH_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_SEARCH_INTERVAL: Duration = Duration::from_secs(2);
 /// Interval between the single lookups that follow changes of the roster.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(10);
@@ -52,7 +51,10 @@ pub(crate) struct Discovery {
     /// Up to [`MIN_ANSWER_COUNT`] synchronized relays that have answered.
     answered: Vec<Lookup>,
     last_round_at: Option<Instant>,
-    search_interval: Duration,
+    /// The relay that answered last. While most are down, it is the one most likely to answer.
+    responder: Option<Contact>,
+    search_started_at: Option<Instant>,
+    initial_search_age: Duration,
     rng: Rng,
 }
 
@@ -67,8 +69,18 @@ impl Discovery {
             lookup_count: 0,
             answered: Vec::new(),
             last_round_at: None,
-            search_interval: MIN_SEARCH_INTERVAL,
+            responder: None,
+            search_started_at: None,
+            initial_search_age: Duration::ZERO,
             rng,
+        }
+    }
+
+    /// Skips the narrow first step of the search, for a rare command that must not wait.
+    pub fn with_wide_search(self) -> Self {
+        Self {
+            initial_search_age: SEARCH_STEP_DURATION,
+            ..self
         }
     }
 
@@ -91,7 +103,7 @@ impl Discovery {
         self.clock_check = ClockCheck::default();
         self.answered.clear();
         self.last_round_at = None;
-        self.search_interval = MIN_SEARCH_INTERVAL;
+        self.search_started_at = None;
     }
 
     /// Brings the next lookup forward.
@@ -107,22 +119,32 @@ impl Discovery {
         self.lookups
             .extract_if(.., is_expired)
             .for_each(|lookup| outbox.close(lookup.connection));
+        let age = self.initial_search_age + (now - *self.search_started_at.get_or_insert(now));
         let (width, interval) = match (self.is_complete(), needs_relays) {
-            (false, _) => (SEARCH_WIDTH, self.search_interval),
+            (false, _) => (
+                compute_search_width(age),
+                (age / 4).clamp(MIN_SEARCH_INTERVAL, MAX_SEARCH_INTERVAL),
+            ),
             (true, true) => (2, MAX_SEARCH_INTERVAL),
             (true, false) => (1, REFRESH_INTERVAL),
         };
         if self
             .last_round_at
-            .is_some_and(|instant| now - instant < interval)
+            .map(|instant| now - instant)
+            .is_some_and(|elapsed| {
+                elapsed < interval && width <= compute_search_width(age.saturating_sub(elapsed))
+            })
         {
             return;
         }
         self.last_round_at = Some(now);
-        self.search_interval = (self.search_interval * 2).min(MAX_SEARCH_INTERVAL);
+        let is_exhausted = needs_relays && !self.directory.order().is_empty();
+        if let Some(contact) = self.responder.take_if(|_| is_exhausted) {
+            self.start_lookup(now, contact, MAX_RELAYS_PER_MESSAGE, outbox);
+        }
         for _ in self.lookups.len()..width {
-            let order_length = match self.lookup_count % SEARCH_WIDTH {
-                _ if needs_relays && self.is_complete() => MAX_ORDER_LENGTH,
+            let order_length = match self.lookup_count % MIN_SEARCH_WIDTH {
+                _ if is_exhausted || width > MIN_SEARCH_WIDTH => MAX_RELAYS_PER_MESSAGE,
                 0 => LONG_QUERY_LENGTH,
                 _ => SHORT_QUERY_LENGTH,
             };
@@ -188,7 +210,12 @@ impl Discovery {
                 self.directory.extend_order(relays)?;
                 let lookup = self.lookups.remove(index);
                 outbox.close(lookup.connection);
-                if is_synchronized && self.answered.len() < MIN_ANSWER_COUNT {
+                self.responder = Some(lookup.contact.clone());
+                let is_new = self
+                    .answered
+                    .iter()
+                    .all(|other| other.contact != lookup.contact);
+                if is_synchronized && is_new && self.answered.len() < MIN_ANSWER_COUNT {
                     self.answered.push(lookup);
                 }
             }

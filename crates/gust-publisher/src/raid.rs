@@ -6,12 +6,12 @@ use fastrand::Rng;
 use gust_log::{Delegated, HOME_COUNT, RaidNotice, RelayId};
 use gust_wire::{
     Command, ConnectionId, Contact, Input, Instant, LiveMessage, Message, Network, Node, Now,
-    Outbox, SessionMessage,
+    Outbox, SessionMessage, compute_search_width,
 };
 
 use crate::discovery::{Discovery, REQUEST_TIMEOUT};
 
-/// Relays that get the notice: the homes and their first substitutes.
+/// Relays that always get the notice: the homes and their first substitutes.
 const TARGET_COUNT: usize = 2 * HOME_COUNT;
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -30,6 +30,8 @@ pub struct RaidSender {
     discovery: Discovery,
     targets: Vec<Target>,
     delivered_count: usize,
+    /// When the first notice was sent.
+    started_at: Option<Instant>,
     next_tick_at: Instant,
     outbox: Outbox,
 }
@@ -38,10 +40,12 @@ impl RaidSender {
     /// Starts looking for the homes. `seed` selects the bootstrap relays.
     pub fn new(now: Now, network: &Network, notice: Delegated<RaidNotice>, seed: u64) -> Self {
         Self {
-            discovery: Discovery::new(notice.channel, network, Rng::with_seed(seed)),
+            discovery: Discovery::new(notice.channel, network, Rng::with_seed(seed))
+                .with_wide_search(),
             notice,
             targets: Vec::new(),
             delivered_count: 0,
+            started_at: None,
             next_tick_at: now.instant,
             outbox: Outbox::default(),
         }
@@ -52,17 +56,33 @@ impl RaidSender {
         self.delivered_count
     }
 
-    /// Returns whether every home has received the notice or failed.
+    /// Returns whether every home and substitute has received the notice or failed.
     pub fn is_finished(&self) -> bool {
         self.discovery.is_complete()
+            && (self.delivered_count >= HOME_COUNT
+                || self.targets.len() >= self.discovery.directory.order().len())
             && self
                 .targets
                 .iter()
                 .all(|target| target.connection.is_none())
     }
 
+    /// Walks the storage order as the publisher does, until five relays have answered.
     fn send_notices(&mut self, now: Instant) {
-        for relay in self.discovery.directory.order().iter().take(TARGET_COUNT) {
+        let depth = match self.started_at {
+            Some(instant) if self.delivered_count < HOME_COUNT => {
+                compute_search_width(now - instant)
+            }
+            _ => 0,
+        };
+        for relay in self
+            .discovery
+            .directory
+            .order()
+            .iter()
+            .take(depth.max(TARGET_COUNT))
+        {
+            self.started_at.get_or_insert(now);
             if self.targets.iter().all(|target| target.relay != relay.id()) {
                 let connection = self.outbox.connect(Contact::from_relay(relay));
                 self.outbox
@@ -109,6 +129,7 @@ impl Node for RaidSender {
         self.next_tick_at = now.instant + TICK_INTERVAL;
         self.discovery
             .maintain_lookups(now.instant, false, &mut self.outbox);
+        self.send_notices(now.instant);
         for target in &mut self.targets {
             if let Some(connection) = target
                 .connection

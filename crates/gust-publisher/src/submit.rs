@@ -10,6 +10,7 @@ use gust_log::{
 use gust_wire::{
     Command, ConnectionId, Contact, ControlMessage, Input, Instant, MAX_RELAYS_PER_MESSAGE,
     Message, Network, Node, Now, Outbox, RelayQuery, SessionMessage, SubmitRefusal,
+    compute_search_width,
 };
 
 use crate::discovery::select_tls_contacts;
@@ -79,6 +80,7 @@ pub struct Submitter {
     authorities: Arc<[PublicKey]>,
     candidates: Vec<Candidate>,
     result: Option<Result<SubmitProgress, SubmitError>>,
+    started_at: Instant,
     next_tick_at: Instant,
     outbox: Outbox,
 }
@@ -141,6 +143,7 @@ impl Submitter {
                 .map(|contact| Candidate::new(contact, None))
                 .collect(),
             result: None,
+            started_at: now.instant,
             next_tick_at: now.instant,
             outbox: Outbox::default(),
         };
@@ -258,10 +261,18 @@ impl Submitter {
         } else {
             expected.len()
         } < TARGET_RELAY_COUNT;
+        // Retries stay staggered, so that one of them soon notices a healed partition.
+        let is_searching =
+            !is_saved && expected.len() < compute_search_width(now - self.started_at);
         let adds_domain = |candidate: &Candidate| !expected.contains(&candidate.domain.as_ref());
+        let is_needed = |candidate: &Candidate| {
+            needs_relay
+                || needs_domain && adds_domain(candidate)
+                || is_searching && candidate.attempt_count == 0
+        };
         self.candidates.iter().enumerate()
             .filter(|(_, candidate)| matches!(candidate.attempt, Attempt::Idle { retry_at } if retry_at <= now))
-            .filter(|(_, candidate)| needs_relay || needs_domain && adds_domain(candidate))
+            .filter(|(_, candidate)| is_needed(candidate))
             .min_by_key(|(_, candidate)| (candidate.attempt_count, !adds_domain(candidate)))
             .map(|(index, _)| index)
     }

@@ -3,6 +3,7 @@
 //! Every role is a [`Node`], so the same state machine runs on sockets, in the simulator and in
 //! a browser. `docs/wire-protocol.md` specifies the encoding.
 
+mod discovery;
 mod frame;
 mod link;
 mod message;
@@ -12,6 +13,9 @@ mod rate;
 mod segment;
 mod time;
 
+pub use discovery::{
+    MIN_SEARCH_WIDTH, SEARCH_STEP_DURATION, StorageOrder, compute_search_width, merge_relays,
+};
 pub use frame::{
     FRAME_PREFIX_LENGTH, FrameError, MAX_FRAME_LENGTH, decode_frame, encode_frame,
     get_frame_length, measure_frame,

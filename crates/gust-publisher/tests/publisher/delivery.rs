@@ -245,3 +245,16 @@ fn homes_that_block_the_channel_do_not_stop_it() {
     encoder.stream_for(5);
     encoder.assert_lossless_finish();
 }
+
+#[test]
+fn a_start_with_27_of_30_relays_paused_saves_within_8_s() {
+    let mut encoder = Encoder::start_with(TestNetwork::with_three_survivors(), |_| {});
+    for _ in 0..8 {
+        (encoder.network, encoder.disk) =
+            (TestNetwork::with_three_survivors(), MemoryDisk::default());
+        encoder.parts.clear();
+        encoder.restart_publisher();
+        encoder.stream_for(8);
+        assert!(encoder.publisher.status().saved_through.is_some());
+    }
+}

@@ -1,6 +1,6 @@
 //! Virtual time and connections between one client and the scripted relays.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use gust_log::fixtures::{create_relay, derive_key};
@@ -46,6 +46,7 @@ pub struct TestNetwork {
     pub control: ChannelControl,
     pub connections: BTreeMap<ConnectionId, usize>,
     pub uplink_bytes_per_second: u64,
+    pub bootstrap_count: usize,
     /// Every message that the client has sent.
     pub sent_messages: Vec<Message>,
     uplink_free_at: Instant,
@@ -82,6 +83,7 @@ impl TestNetwork {
             control: ChannelControl::new(get_channel()),
             connections: BTreeMap::new(),
             uplink_bytes_per_second: 100_000_000,
+            bootstrap_count: 5,
             sent_messages: Vec::new(),
             uplink_free_at: Instant::default(),
             events: BTreeMap::new(),
@@ -89,7 +91,21 @@ impl TestNetwork {
         }
     }
 
-    /// The bootstrap relays are the last five of the storage order.
+    /// Returns 30 bootstrap relays, of which only three in distinct domains answer. They rank as
+    /// late as possible.
+    pub fn with_three_survivors() -> Self {
+        let mut network = Self::new(30, 3);
+        network.bootstrap_count = 30;
+        let mut domains = BTreeSet::new();
+        for relay in network.relays.iter_mut().rev() {
+            if !domains.insert(relay.advertisement.domain().clone()) {
+                relay.behaviour = Behaviour::Silent;
+            }
+        }
+        network
+    }
+
+    /// The bootstrap relays are the last of the storage order.
     pub fn to_description(&self) -> Network {
         Network {
             authorities: [derive_key("authority", 0).public_key()].into(),
@@ -98,7 +114,7 @@ impl TestNetwork {
                 .relays
                 .iter()
                 .rev()
-                .take(5)
+                .take(self.bootstrap_count)
                 .map(|relay| Contact::from_relay(&relay.advertisement))
                 .collect(),
         }

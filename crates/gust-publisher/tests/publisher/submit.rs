@@ -99,10 +99,7 @@ fn a_small_or_refusing_network_fails_at_once() {
     );
 }
 
-#[test]
-fn a_raid_notice_reaches_the_homes_that_answer() {
-    let mut network = TestNetwork::new(20, 5);
-    network.set_behaviour([0], Behaviour::Silent);
+fn run_raid_sender(network: &mut TestNetwork, seconds: u64) -> RaidSender {
     let key = create_session_key(&get_identity(), 1, 1..=1);
     let notice = key.sign_record(RaidNotice {
         channel: get_channel(),
@@ -111,6 +108,33 @@ fn a_raid_notice_reaches_the_homes_that_answer() {
         target: derive_key("target", 0).public_key().into(),
     });
     let mut sender = RaidSender::new(network.now, &network.to_description(), notice, 1);
-    run_node(&mut network, &mut sender, 5);
+    run_node(network, &mut sender, seconds);
+    sender
+}
+
+#[test]
+fn a_raid_notice_reaches_the_homes_that_answer() {
+    let mut network = TestNetwork::new(20, 5);
+    network.set_behaviour([0], Behaviour::Silent);
+    let sender = run_raid_sender(&mut network, 5);
     assert_eq!((sender.is_finished(), sender.delivered_count()), (true, 9));
+}
+
+#[test]
+fn a_raid_notice_and_a_revocation_reach_the_last_three_of_thirty_relays() {
+    let sender = run_raid_sender(&mut TestNetwork::with_three_survivors(), 3);
+    assert_eq!(sender.delivered_count(), 3);
+    let submitter = run_submitter(&mut TestNetwork::with_three_survivors(), 2);
+    assert_eq!(submitter.progress().domain_count, 3);
+}
+
+#[test]
+fn the_clock_is_checked_against_the_last_three_of_thirty_relays() {
+    for seed in 0..10 {
+        let mut network = TestNetwork::with_three_survivors();
+        let mut query =
+            ClockQuery::new(network.now, &network.to_description(), get_channel(), seed);
+        run_node(&mut network, &mut query, 1);
+        assert_eq!(query.find_unix_ms(network.now), Some(network.now.unix_ms));
+    }
 }
