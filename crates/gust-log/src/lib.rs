@@ -37,7 +37,7 @@ pub use membership::{
     Advertisement, ChannelGrant, Denial, MAX_ADDRESS_LENGTH, RelayAdvertisement, RelayCertificate,
     is_valid_address,
 };
-pub use notice::{RaidNotice, StorageReceipt};
+pub use notice::{RaidNotice, StorageEndorsement, StorageReceipt};
 pub use part::{Part, Payload};
 pub use placement::{
     HOME_COUNT, MAX_RANK_WEIGHT_MBIT, RankKey, SAVED_DOMAIN_COUNT, compute_rank_order,

@@ -50,3 +50,35 @@ impl SessionRecord for RaidNotice {
         self.sequence
     }
 }
+
+/// Asks relays to store a segment whose key was revoked before it was saved. Signed by an unrevoked
+/// session key. It does not make the segment playable.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StorageEndorsement {
+    /// The channel.
+    pub channel: ChannelId,
+    /// Hash of the signer's delegation.
+    pub delegation_hash: Hash,
+    /// Any sequence that the signer's delegation covers.
+    pub sequence: u64,
+    /// The segment's highest part.
+    pub last: Link,
+}
+
+impl Record for StorageEndorsement {
+    const DOMAIN_TAG: &'static str = "gust/storage-endorsement";
+}
+
+impl SessionRecord for StorageEndorsement {
+    fn channel(&self) -> ChannelId {
+        self.channel
+    }
+
+    fn delegation_hash(&self) -> Hash {
+        self.delegation_hash
+    }
+
+    fn sequence(&self) -> u64 {
+        self.sequence
+    }
+}

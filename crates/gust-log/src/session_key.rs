@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Delegated, Delegation, SecretKey, SessionRecord, Signed};
+use crate::{Delegated, Delegation, Link, SecretKey, SessionRecord, Signed, StorageEndorsement};
 
 /// A session key with its delegation.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -23,6 +23,16 @@ impl SessionKey {
             record: Signed::sign(content, &self.secret_key),
             delegation: self.delegation.clone(),
         }
+    }
+
+    /// Endorses the storage of the segment whose highest part is `last`.
+    pub fn endorse_segment(&self, last: Link) -> Delegated<StorageEndorsement> {
+        self.sign_record(StorageEndorsement {
+            channel: self.delegation.channel,
+            delegation_hash: self.delegation.hash(),
+            sequence: self.delegation.first_sequence,
+            last,
+        })
     }
 }
 

@@ -37,7 +37,7 @@ pub enum PublisherEvent {
     Conflict(ConflictProof),
     /// A condition that the streamer should know about began. The publisher keeps running.
     Warning(PublisherWarning),
-    /// The last event. `Ok` means that the end marker and all before it are saved or revoked.
+    /// The last event. `Ok` means that the end marker and all before it are saved.
     Stopped(Result<(), PublishError>),
 }
 
@@ -54,7 +54,7 @@ pub struct Receipt {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the error messages document the variants")]
 pub enum AbandonReason {
-    #[error("its session key is revoked")]
+    #[error("its session key is revoked, and the relays refuse it")]
     Revoked,
     #[error("the spool is full, and relays in fewer than 3 domains hold it")]
     SpoolFull,

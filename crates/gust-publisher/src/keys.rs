@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use gust_log::{Delegation, SecretKey, SessionKey, Signed, delegate_key};
+use gust_log::{
+    Delegated, Delegation, Link, SecretKey, SessionKey, Signed, StorageEndorsement, delegate_key,
+};
 
 use crate::{Credentials, MAX_KEY_LIFETIME, PublishError};
 
@@ -64,6 +66,19 @@ impl KeyRing {
                 Err(PublishError::KeyRevoked)
             }
             _ => Ok(()),
+        }
+    }
+
+    /// Endorses the segment that ends at `last` with a key that `floor` does not revoke.
+    pub fn endorse_segment(&self, last: Link, floor: u64) -> Delegated<StorageEndorsement> {
+        match &self.credentials {
+            Credentials::Session(key) => key.endorse_segment(last),
+            // A finished broadcast has no current key. This one covers no playable sequence.
+            Credentials::Identity(identity) => {
+                let seed = blake3::derive_key("gust publisher endorser", &self.ratchet.to_seed());
+                delegate_key(identity, SecretKey::from_seed(seed), 0..=0, floor, floor)
+                    .endorse_segment(last)
+            }
         }
     }
 

@@ -31,8 +31,8 @@ link_weights = [1]
 "#;
 
 /// Seeds of the scenario generator that each found a fault.
-const REGRESSION_SEEDS: [u32; 16] = [
-    43, 52, 145, 150, 180, 269, 393, 419, 566, 681, 687, 759, 830, 864, 914, 926,
+const REGRESSION_SEEDS: [u32; 17] = [
+    43, 52, 145, 150, 180, 269, 393, 419, 566, 681, 687, 759, 830, 864, 914, 921, 926,
 ];
 
 fn simulate(text: &str) -> Report {

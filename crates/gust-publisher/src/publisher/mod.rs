@@ -207,7 +207,7 @@ impl Publisher {
         self.run_step(now, |publisher| {
             publisher
                 .spool
-                .handle_disk_response(response, &mut publisher.output)
+                .handle_disk_response(response, &publisher.keys, &mut publisher.output)
         });
     }
 

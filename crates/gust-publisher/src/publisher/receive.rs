@@ -216,7 +216,7 @@ impl Publisher {
         self.output
             .emit_event(PublisherEvent::Revocation(record.clone()));
         self.delivery.remove_revoked(floor);
-        self.spool.remove_revoked(floor, &mut self.output);
+        self.spool.apply_floor(now, floor);
         // The homes were right not to acknowledge the revoked parts.
         self.homes
             .iter_accepted_mut()

@@ -123,6 +123,30 @@ fn a_substitute_gets_the_push_before_a_withholding_home_gets_it_again() {
 }
 
 #[test]
+fn five_homes_that_stop_forwarding_together_cost_under_2_s() {
+    let mut encoder = start_on_narrow_uplink();
+    encoder.network.set_behaviour(0..5, Behaviour::Withhold);
+    let (latency_ms, copy_count) = measure_stream(&mut encoder, 30);
+    assert!(
+        latency_ms < 2000 && copy_count < 1.3,
+        "{latency_ms} ms, {copy_count} copies"
+    );
+    assert_eq!(encoder.list_push_homes(), [0, 1, 5]);
+}
+
+#[test]
+fn the_push_leaves_a_home_that_forwards_late_and_tries_each_home_once() {
+    for (late_count, expected) in [(1, &[0, 1][..]), (5, &[0, 1, 2, 3, 4])] {
+        let mut encoder = start_on_narrow_uplink();
+        encoder
+            .network
+            .set_behaviour(0..late_count, Behaviour::DelaySlightly);
+        encoder.stream_for(40);
+        assert_eq!(encoder.list_push_homes(), expected);
+    }
+}
+
+#[test]
 fn five_withholding_homes_are_bypassed() {
     let mut encoder = start_on_narrow_uplink();
     encoder.network.set_behaviour(0..5, Behaviour::Collude);

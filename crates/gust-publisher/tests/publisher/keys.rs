@@ -9,6 +9,7 @@ use gust_wire::*;
 
 use crate::encoder::Encoder;
 use crate::network::{TestNetwork, create_revocation, get_channel, get_identity};
+use crate::relay::Behaviour;
 
 fn list_delegations(encoder: &Encoder) -> Vec<Signed<Delegation>> {
     let mut delegations: Vec<_> = encoder
@@ -203,4 +204,38 @@ fn the_streamer_is_told_once_of_a_foreign_header_and_of_a_conflict() {
             }
         ]
     );
+}
+
+#[test]
+fn segments_that_are_unsaved_at_a_revocation_are_still_saved() {
+    for is_finished in [false, true] {
+        let mut encoder = Encoder::start();
+        encoder.stream_for(3);
+        encoder.network.set_behaviour(0..20, Behaviour::Silent);
+        encoder.stream_for(5);
+        if is_finished {
+            encoder.finish_stream();
+        }
+        let revocation = create_revocation(encoder.network.now.unix_ms);
+        encoder.network.flood_record(revocation);
+        encoder.network.set_behaviour(0..20, Behaviour::Honest);
+        encoder.assert_lossless_finish();
+    }
+}
+
+#[test]
+fn the_next_session_key_saves_what_a_revoked_one_left_in_the_spool() {
+    let mut encoder = start_with_session_key(0, 100);
+    encoder.stream_for(3);
+    encoder.network.set_behaviour(0..20, Behaviour::Silent);
+    encoder.stream_for(3);
+    encoder.network.flood_record(create_revocation(6));
+    encoder.network.set_behaviour(0..20, Behaviour::Honest);
+    encoder.run_for(Duration::from_secs(1));
+    assert_eq!(encoder.get_result(), Some(Err(PublishError::KeyRevoked)));
+    let sequence = encoder.network.now.unix_ms / 1000;
+    let key = create_session_key(&get_identity(), 6, sequence..=sequence + 100);
+    encoder.config.credentials = Credentials::Session(key);
+    encoder.restart_publisher();
+    encoder.assert_lossless_finish();
 }

@@ -22,11 +22,15 @@ pub enum Behaviour {
     Collude,
     /// Forwards parts a second late.
     Delay,
+    /// Forwards parts just inside the failover timeout.
+    DelaySlightly,
     /// Requests every part from the publisher, repeatedly.
     RequestAll,
     DiskFull,
     OmitReceipts,
     ForgeReceipts,
+    /// Forwards parts, but signs each receipt before it acknowledges the last part.
+    SignReceiptsEarly,
     NotAdmitting,
 }
 
@@ -35,6 +39,7 @@ pub struct ScriptedRelay {
     pub behaviour: Behaviour,
     pub clock_offset_ms: i64,
     pub publisher: Option<ConnectionId>,
+    endorsed_sequence: Option<u64>,
     /// Each part with its arrival time in Unix milliseconds.
     pub parts: BTreeMap<Position, (Part, u64)>,
 }
@@ -46,6 +51,7 @@ impl ScriptedRelay {
             behaviour: Behaviour::Honest,
             clock_offset_ms: 0,
             publisher: None,
+            endorsed_sequence: None,
             parts: BTreeMap::new(),
         }
     }
@@ -172,8 +178,19 @@ impl TestNetwork {
                     Event::Overdue(connection, header.position),
                 );
             }
+            Message::Archive(ArchiveMessage::Endorse(endorsement)) => {
+                endorsement.verify(channel).unwrap();
+                assert!(!self.control.is_revoked(endorsement.serial()));
+                return self.relays[index].endorsed_sequence =
+                    Some(endorsement.last.position.sequence);
+            }
             Message::Archive(ArchiveMessage::Store { part, is_final }) => {
                 let sequence = part.header.position.sequence;
+                if self.control.is_revoked(part.header.serial())
+                    && self.relays[index].endorsed_sequence != Some(sequence)
+                {
+                    return;
+                }
                 self.insert_part(index, part);
                 if is_final {
                     self.acknowledge_segment(index, sequence, true);
@@ -210,6 +227,9 @@ impl TestNetwork {
             return;
         }
         self.insert_part(index, part.clone());
+        if behaviour == Behaviour::SignReceiptsEarly {
+            self.acknowledge_segment(index, position.sequence, false);
+        }
         self.send_to_publisher(
             index,
             IngestMessage::Received {
@@ -222,6 +242,7 @@ impl TestNetwork {
             _ if is_swapped => return,
             Behaviour::Withhold => return,
             Behaviour::Delay => Duration::from_secs(1),
+            Behaviour::DelaySlightly => Duration::from_millis(250),
             _ => ONE_WAY_DELAY,
         };
         for other in (0..self.relays.len()).filter(|&other| other != index) {

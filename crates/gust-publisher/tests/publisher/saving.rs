@@ -192,3 +192,21 @@ fn a_lost_spool_file_is_reported_and_fails_the_run() {
         reason: AbandonReason::Unreadable
     }));
 }
+
+#[test]
+fn every_segment_reaches_an_honest_relay_although_five_homes_sign_false_receipts() {
+    let mut encoder = Encoder::start();
+    encoder
+        .network
+        .set_behaviour(0..5, Behaviour::SignReceiptsEarly);
+    encoder.stream_for(5);
+    assert!(measure_stream(&mut encoder, 10).1 < 1.15);
+    encoder.assert_lossless_finish();
+    let substitutes = &encoder.network.relays[5..];
+    for position in encoder.parts.iter().map(|part| part.header.position) {
+        let is_held = substitutes
+            .iter()
+            .any(|relay| relay.parts.contains_key(&position));
+        assert!(is_held, "{position}");
+    }
+}

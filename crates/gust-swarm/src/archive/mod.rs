@@ -272,6 +272,9 @@ impl Archive {
             ArchiveMessage::Store { part, is_final } => {
                 self.handle_store(context, connection, part, is_final)?
             }
+            ArchiveMessage::Endorse(endorsement) => {
+                self.handle_endorsement(context, connection, endorsement)?
+            }
             ArchiveMessage::List {
                 channel,
                 first_sequence,

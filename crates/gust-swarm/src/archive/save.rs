@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use gust_log::{
-    CLOCK_TOLERANCE_SECONDS, ChannelId, ChannelVerifier, Part, Rejection, Signed, SignedHeader,
-    StorageReceipt, VerifiedPart,
+    CLOCK_TOLERANCE_SECONDS, ChannelId, ChannelVerifier, Delegated, Part, Rejection, Signed,
+    SignedHeader, StorageEndorsement, StorageReceipt, VerifiedPart,
 };
 use gust_wire::{ArchiveMessage, ConnectionId, Instant, Now, SegmentId};
 
@@ -44,6 +44,36 @@ struct Upload {
     parts: Vec<Part>,
     byte_count: u64,
     updated_at: Instant,
+    endorsement: Option<Delegated<StorageEndorsement>>,
+}
+
+impl Upload {
+    fn new(now: Instant, channel: ChannelId) -> Self {
+        Self {
+            verifier: ChannelVerifier::new(channel),
+            parts: Vec::new(),
+            byte_count: 0,
+            updated_at: now,
+            endorsement: None,
+        }
+    }
+
+    fn is_continued_by(&self, part: &Part) -> bool {
+        match (self.parts.last(), &self.endorsement) {
+            (Some(last), _) => is_linked(last, part),
+            (None, endorsement) => endorsement
+                .as_ref()
+                .is_some_and(|endorsement| endorsement.channel == part.header.channel),
+        }
+    }
+
+    /// Returns whether a key that `floor` does not revoke signed or endorsed `last`.
+    fn is_authorized(&self, last: &SignedHeader, floor: u64) -> bool {
+        last.serial() >= floor
+            || self.endorsement.as_ref().is_some_and(|endorsement| {
+                endorsement.serial() >= floor && endorsement.last == last.link()
+            })
+    }
 }
 
 #[derive(Debug)]
@@ -124,6 +154,20 @@ impl Archive {
         }
     }
 
+    pub(super) fn handle_endorsement(
+        &mut self,
+        context: &ArchiveContext,
+        connection: ConnectionId,
+        endorsement: Delegated<StorageEndorsement>,
+    ) -> Result<(), Rejection> {
+        let mut upload = Upload::new(context.now.instant, endorsement.channel);
+        endorsement.verify(endorsement.channel)?;
+        upload.endorsement = Some(endorsement);
+        self.saves.take_upload(connection);
+        self.saves.uploads.insert(connection, upload);
+        Ok(())
+    }
+
     pub(super) fn handle_store(
         &mut self,
         context: &mut ArchiveContext,
@@ -133,21 +177,17 @@ impl Archive {
     ) -> Result<(), Rejection> {
         let (channel, position) = (part.header.channel, part.header.position);
         let is_final = is_final || part.header.flags.is_last;
-        let continued = self.saves.take_upload(connection).filter(|upload| {
-            upload
-                .parts
-                .last()
-                .is_some_and(|last| is_linked(last, &part))
-        });
-        let mut upload = continued.unwrap_or_else(|| Upload {
-            verifier: ChannelVerifier::new(channel),
-            parts: Vec::new(),
-            byte_count: 0,
-            updated_at: context.now.instant,
-        });
+        let mut upload = self
+            .saves
+            .take_upload(connection)
+            .filter(|upload| upload.is_continued_by(&part))
+            .unwrap_or_else(|| Upload::new(context.now.instant, channel));
+        // Saved segments, and parts that were live before a revocation, are kept without this check.
+        let floor = context.control.records().floor(channel);
         let is_acceptable = upload.parts.len() == usize::from(position.part)
             && self.saves.upload_bytes < MAX_UPLOAD_BYTES
             && position.sequence <= context.now.unix_ms / 1000 + CLOCK_TOLERANCE_SECONDS
+            && (!is_final || upload.is_authorized(&part.header, floor))
             && self.is_storage_candidate(context, channel);
         if !is_acceptable {
             if is_final {
@@ -243,15 +283,12 @@ impl Archive {
         for part in &parts {
             self.compare_header(&part.header);
         }
-        // Saved segments, and parts that were live before the revocation, are kept as evidence.
-        let is_revoked = matches!(origin, Origin::Upload(_))
-            && id.serial < context.control.records().floor(channel);
         let has_capacity = has_variant_capacity(
             id,
             self.list_variants(channel, id.sequence)
                 .filter(|&other| other != id),
         );
-        if is_revoked || !has_capacity || !self.is_accepting(context.now) {
+        if !has_capacity || !self.is_accepting(context.now) {
             return self.send_refusal(context, channel, id.sequence, &[origin]);
         }
         let token = self.saves.next_token;

@@ -1,6 +1,9 @@
 //! Saving, fetching and repair of segments.
 
-use gust_log::{Advertisement, ChannelId, Hash, Part, RelayId, Signed, StorageReceipt};
+use gust_log::{
+    Advertisement, ChannelId, Delegated, Hash, Part, RelayId, Signed, StorageEndorsement,
+    StorageReceipt,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::SegmentId;
@@ -62,6 +65,8 @@ pub enum ArchiveMessage {
     },
     /// The pending requests for `relay` will not be answered.
     ProxyFailed { relay: RelayId },
+    /// Precedes the first `Store` of a segment whose key is revoked, which is otherwise refused.
+    Endorse(Delegated<StorageEndorsement>),
 }
 
 /// A relay's unverified claim of what it holds.

@@ -1,5 +1,6 @@
 //! Receipts, refusals, stored heads, late rivals and expiry.
 
+use gust_log::fixtures::{create_session_key, derive_key};
 use gust_log::{Link, Part, Payload};
 use gust_swarm::archive::{DiskError, DiskRequest, DiskResponse};
 use gust_viewer::fetch::{FetchItem, MissingReason};
@@ -170,6 +171,39 @@ fn invalid_uploads_store_nothing() {
             "{name}"
         );
     }
+}
+
+#[test]
+fn revoked_segment_is_stored_only_if_an_unrevoked_key_endorses_it() {
+    let mut network = VirtualNetwork::start(3);
+    network.revoke_keys(2);
+    let [parts, rival] = [0, 1].map(|variant| sign_stream(1, START..=START, variant));
+    let last = parts[4].header.link();
+    let create_key =
+        |channel, serial| create_session_key(&derive_key("channel", channel), serial, 0..=0);
+    let mut forged_key = create_key(0, 2);
+    forged_key.secret_key = derive_key("forger", 0);
+    let cases = [
+        ("revoked", create_key(0, 1), last, 0),
+        ("forged", forged_key, last, 0),
+        ("other channel", create_key(1, 2), last, 0),
+        ("other segment", create_key(0, 2), rival[4].header.link(), 0),
+        ("valid", create_key(0, 2), last, 1),
+    ];
+    for (name, key, link, expected_count) in cases {
+        let upload = parts.iter().map(|part| ArchiveMessage::Store {
+            part: part.clone(),
+            is_final: false,
+        });
+        let endorsement = ArchiveMessage::Endorse(key.endorse_segment(link));
+        let replies = network.send_messages(0, [endorsement].into_iter().chain(upload));
+        let stored_count = network.get_relay(0).archive_stats().segment_count as usize;
+        let counts = [collect_receipts(&replies).len(), stored_count];
+        assert_eq!(counts, [expected_count; 2], "{name}");
+    }
+    let replies = network.send_messages(0, [IngestMessage::Publish(get_channel())]);
+    let (channel, head) = (get_channel(), None);
+    assert!(replies.contains(&IngestMessage::Accepted { channel, head }.into()));
 }
 
 #[test]

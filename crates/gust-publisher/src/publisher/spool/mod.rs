@@ -38,6 +38,8 @@ struct Segment {
     /// It was saved before its receipts were overdue.
     is_saved_live: bool,
     receipts: Vec<Receipt>,
+    /// Receipts from relays that were not suspected.
+    trusted_count: usize,
     retry_at: Instant,
     failure_count: u32,
     refusal_count: u32,
@@ -53,6 +55,7 @@ impl Segment {
             is_saved: false,
             is_saved_live: false,
             receipts: Vec::new(),
+            trusted_count: 0,
             retry_at: Instant::default(),
             failure_count: 0,
             refusal_count: 0,
@@ -61,6 +64,10 @@ impl Segment {
 
     fn is_overdue_by(&self, now: Instant, duration: Duration) -> bool {
         self.due_at.is_some_and(|due_at| now >= due_at + duration)
+    }
+
+    fn is_revoked(&self, floor: u64) -> bool {
+        self.content.key_serial < floor
     }
 
     fn is_held_by(&self, home: &Home) -> bool {
@@ -79,12 +86,14 @@ impl Segment {
 #[derive(Debug)]
 pub(super) struct Spool {
     channel: ChannelId,
+    /// The revocation floor.
+    floor: u64,
     segments: BTreeMap<u64, Segment>,
     offers: Vec<Offer>,
     byte_count: u64,
     max_bytes: u64,
     highest_saved: Option<u64>,
-    /// Unrevoked segments that left the spool without being saved.
+    /// Segments that left the spool without being saved.
     lost_count: usize,
     last_receipt_at: Instant,
     has_warned: bool,
@@ -107,6 +116,7 @@ impl Spool {
         };
         Self {
             channel,
+            floor: 0,
             segments: recovered.iter().map(create_entry).collect(),
             offers: Vec::new(),
             byte_count: recovered.iter().map(|content| content.byte_count).sum(),
@@ -193,7 +203,8 @@ impl Spool {
         }
     }
 
-    /// Records a receipt. The segment leaves the spool once it is saved with `copy_count` copies.
+    /// Records a receipt. The segment leaves the spool once it is saved with `copy_count` copies,
+    /// unless all their holders are suspected.
     pub fn handle_receipt(
         &mut self,
         now: Instant,
@@ -221,6 +232,7 @@ impl Spool {
             domain: home.relay.domain().clone(),
         };
         segment.receipts.push(receipt.clone());
+        segment.trusted_count += usize::from(!home.reputation.is_suspected());
         output.emit_event(PublisherEvent::Receipt(receipt));
         if !segment.is_saved
             && count_domains(segment.receipts.iter().map(|receipt| &receipt.domain))
@@ -234,16 +246,18 @@ impl Spool {
                 receipts: segment.receipts.clone(),
             });
         }
-        if segment.is_saved && segment.receipts.len() >= copy_count {
+        if segment.is_saved && segment.receipts.len() >= copy_count && segment.trusted_count > 0 {
             self.remove_segment(sequence, output);
         }
         Ok(())
     }
 
-    /// Relays refuse the segments of revoked keys.
-    pub fn remove_revoked(&mut self, floor: u64, output: &mut Output) {
-        for sequence in self.select_sequences(|segment| segment.content.key_serial < floor) {
-            self.abandon_segment(sequence, AbandonReason::Revoked, output);
+    /// Records a revocation, which cuts the open segment short if it covers that segment's key.
+    pub fn apply_floor(&mut self, now: Instant, floor: u64) {
+        self.floor = floor;
+        let newest = self.segments.values().next_back();
+        if newest.is_some_and(|segment| segment.is_revoked(floor)) {
+            self.close_segment(now);
         }
     }
 
@@ -261,6 +275,11 @@ impl Spool {
             segment.is_saved && segment.is_overdue_by(now, MAX_SAVED_AGE)
         }) {
             self.remove_segment(sequence, output);
+        }
+        for sequence in self.select_sequences(|segment| {
+            segment.is_revoked(self.floor) && segment.refusal_count >= MAX_REFUSAL_COUNT
+        }) {
+            self.abandon_segment(sequence, AbandonReason::Revoked, output);
         }
         let late = self
             .iter_unsaved()
@@ -317,13 +336,10 @@ impl Spool {
             if !segment.is_saved {
                 output.request_disk(DiskRequest::SyncSegment(sequence));
             }
-            // Homes that withheld the segment must not get the others replaced.
-            let suspected = homes
-                .iter_accepted()
-                .filter(|home| home.reputation.is_suspected() && segment.is_held_by(home));
-            let receipt_count = segment.receipts.len() - suspected.count();
             for home in homes.iter_accepted_mut() {
-                if receipt_count >= 2
+                // Homes that withheld the segment must not get the others replaced.
+                if segment.trusted_count >= 2
+                    && !segment.is_revoked(self.floor)
                     && home.accepted_at <= segment.opened_at
                     && !segment.is_held_by(home)
                 {
@@ -339,7 +355,7 @@ impl Spool {
             .get(&sequence)
             .is_some_and(|segment| !segment.is_saved)
         {
-            self.lost_count += usize::from(reason != AbandonReason::Revoked);
+            self.lost_count += 1;
             output.emit_event(PublisherEvent::Abandoned { sequence, reason });
         }
         self.remove_segment(sequence, output);

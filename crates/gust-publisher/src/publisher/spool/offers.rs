@@ -6,6 +6,7 @@ use gust_log::{HOME_COUNT, SAVED_DOMAIN_COUNT, count_domains};
 use gust_wire::{ArchiveMessage, ConnectionId, Instant, Priority};
 
 use super::{Segment, Spool};
+use crate::keys::KeyRing;
 use crate::publisher::homes::{Home, Homes};
 use crate::publisher::output::Output;
 use crate::{AbandonReason, DiskRequest, DiskResponse};
@@ -59,7 +60,7 @@ impl Spool {
                 {
                     continue;
                 }
-                let is_paced = is_spare && segment.is_saved_live;
+                let is_paced = is_spare && segment.is_saved_live && segment.trusted_count > 0;
                 if is_paced && now < self.next_spare_offer_at {
                     continue;
                 }
@@ -105,7 +106,12 @@ impl Spool {
     }
 
     /// Sends a segment that was read from disk to the homes that it is offered to.
-    pub fn handle_disk_response(&mut self, response: DiskResponse, output: &mut Output) {
+    pub fn handle_disk_response(
+        &mut self,
+        response: DiskResponse,
+        keys: &KeyRing,
+        output: &mut Output,
+    ) {
         let DiskResponse { sequence, parts } = response;
         let Some(segment) = self.segments.get(&sequence) else {
             return;
@@ -120,6 +126,12 @@ impl Spool {
             .filter(|offer| offer.sequence == sequence && !offer.is_sent)
         {
             offer.is_sent = true;
+            if segment.is_revoked(self.floor) {
+                let message = ArchiveMessage::Endorse(keys.endorse_segment(last, self.floor));
+                output
+                    .outbox
+                    .send(offer.connection, message, Priority::Bulk);
+            }
             for part in &parts {
                 let message = ArchiveMessage::Store {
                     part: part.clone(),
@@ -160,17 +172,19 @@ impl Spool {
             .receipts
             .iter()
             .map(|receipt| &receipt.domain)
-            .chain(offered.map(|home| home.relay.domain()));
+            .chain(offered.clone().map(|home| home.relay.domain()));
         let is_satisfied = if needs_domain {
             count_domains(domains.clone()) >= SAVED_DOMAIN_COUNT
         } else {
             domains.clone().count() >= HOME_COUNT
         };
-        if is_satisfied {
+        let needs_trusted = !needs_domain && segment.trusted_count + offered.count() == 0;
+        if is_satisfied && !needs_trusted {
             return None;
         }
         homes
             .iter_responsive(now)
+            .filter(|home| !is_satisfied || !home.reputation.is_suspected())
             .filter(|home| now >= home.next_offer_at && !segment.is_held_by(home))
             .filter(|home| {
                 self.offers
@@ -184,6 +198,7 @@ impl Spool {
                 (
                     home.next_offer_at.max(segment.due_at.unwrap_or(now)),
                     !home.is_storing(now),
+                    home.reputation.is_suspected(),
                     home.rank,
                 )
             })
