@@ -147,10 +147,12 @@ impl TestNetwork {
                 .into()
             }
             Message::Live(LiveMessage::Subscribe(Subscription { mode, .. })) => {
-                let honest = self
-                    .relays
-                    .iter()
-                    .filter(|relay| relay.behaviour == Behaviour::Honest);
+                let honest = self.relays.iter().filter(|relay| {
+                    matches!(
+                        relay.behaviour,
+                        Behaviour::Honest | Behaviour::DelaySlightly
+                    )
+                });
                 let head = honest
                     .filter_map(ScriptedRelay::get_head)
                     .max_by_key(|head| head.position);

@@ -14,8 +14,12 @@ use crate::publisher::push_home::Forwarding;
 /// A shorter part is announced only if it has not reached a second home after
 /// [`super::COPY_INTERVAL`]. Headers to ten homes would otherwise cost five times a 32 kbit/s stream.
 const SMALL_PART_LENGTH: usize = 2000;
-/// Time after a recipient's acknowledgement in which a nearby home fetches the part from it.
-const TRIAL_DURATION: Duration = Duration::from_millis(400);
+/// Time after a recipient's acknowledgement in which another home fetches the part from it, beyond
+/// the round trips for the announcement, the request and TCP slow start.
+const TRIAL_TIMEOUT: Duration = Duration::from_millis(150);
+const TRIAL_ROUND_TRIP_COUNT: u32 = 3;
+/// A push home on trial gets the parts up to this age.
+const TRIAL_BACKLOG: Duration = Duration::from_millis(400);
 
 type Connections = SmallVec<[ConnectionId; HOME_COUNT]>;
 
@@ -108,7 +112,7 @@ impl Entry {
     pub fn needs_push(&self, now: Instant, connection: ConnectionId, is_on_trial: bool) -> bool {
         let is_needed = match self.spread {
             _ if self.holders.is_empty() => true,
-            _ if is_on_trial && now - self.signed_at >= TRIAL_DURATION => false,
+            _ if is_on_trial && now - self.signed_at >= TRIAL_BACKLOG => false,
             None => true,
             Some(_) => self.is_scarce() && self.is_recent(now),
         };
@@ -180,6 +184,7 @@ impl Entry {
 
 /// Judges `home` by the latest upload since its last fault that has had time to spread from it.
 pub(super) fn judge_forwarding(entries: &VecDeque<Entry>, now: Instant, home: &Home) -> Forwarding {
+    let timeout = TRIAL_TIMEOUT + TRIAL_ROUND_TRIP_COUNT * home.estimate_round_trip();
     let judge_entry = |entry: &Entry| {
         let transfer = entry.find_transfer(home.connection)?;
         let held_since = transfer
@@ -188,9 +193,7 @@ pub(super) fn judge_forwarding(entries: &VecDeque<Entry>, now: Instant, home: &H
         let spread_at = entry.spread.map_or(now, |spread| spread.seen_at);
         match entry.spread.and_then(|spread| spread.forwarder) {
             Some(forwarder) if forwarder == home.connection => Some((spread_at, Forwarding::Seen)),
-            _ if spread_at - held_since >= TRIAL_DURATION => {
-                Some((held_since, Forwarding::NotSeen))
-            }
+            _ if spread_at - held_since >= timeout => Some((held_since, Forwarding::NotSeen)),
             _ => None,
         }
     };

@@ -25,19 +25,21 @@ impl Delivery {
         })
     }
 
-    /// Replaces the push home if it is missing, faulty or slower than another home.
+    /// Replaces the push home if it is missing, faulty, suspected or slower than another home.
     pub(super) fn update_push_home(&mut self, now: Instant, homes: &mut Homes) {
         let is_working = self.check_push_home(now, homes);
         let current = self.push_home.as_ref();
-        if is_working && !current.is_some_and(PushHome::is_late) {
+        let is_suspected = current
+            .and_then(|push_home| homes.get(push_home.connection))
+            .is_some_and(|home| home.reputation.is_suspected());
+        if is_working && !is_suspected && !current.is_some_and(PushHome::is_late) {
             return;
         }
         let is_eligible = |home: &&Home| {
-            !is_working
-                || !home.is_substitute()
-                    && home.is_faultless()
-                    && !self.slow_homes.contains_key(&home.relay.id())
-                    && current.is_some_and(|push_home| push_home.is_slower_than(home))
+            let is_faster = !home.is_substitute()
+                && current.is_some_and(|push_home| push_home.is_slower_than(home));
+            let is_healthy = home.is_faultless() && !self.slow_homes.contains_key(&home.relay.id());
+            !is_working || is_healthy && (is_suspected || is_faster)
         };
         let candidates = homes.iter_responsive(now).filter(is_eligible);
         let best = candidates.min_by_key(|home| {

@@ -138,6 +138,7 @@ impl Delivery {
                 None if judge_forwarding(&self.entries, now, home) == Forwarding::Seen => {
                     has_window
                 }
+                None if home.reputation.is_suspected() && entry.is_recent(now) => false,
                 None => !self.has_open_trial(now, home),
             })
             .min_by_key(|home| {
