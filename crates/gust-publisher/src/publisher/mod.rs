@@ -255,12 +255,9 @@ impl Publisher {
                 self.discovery.request_refresh(now);
                 startup.poll_heads(now, IngestMessage::Publish(channel), &self.homes, outbox)
             }
-            // Relays need not acknowledge or forward the parts of a compromised channel.
-            _ if self.control.is_compromised() => self
-                .homes
-                .iter_accepted_mut()
-                .for_each(|home| home.awaiting_since = None),
-            Phase::Live(_) if is_saturated => self.prober.finish_round(now, outbox),
+            Phase::Live(_) if is_saturated || self.control.is_compromised() => {
+                self.prober.finish_round(now, outbox)
+            }
             Phase::Live(_) => self.prober.handle_tick(
                 now,
                 self.discovery.directory.sample(),
@@ -317,6 +314,11 @@ impl Publisher {
     }
 
     fn send_parts(&mut self, now: Instant) {
+        if self.control.is_compromised() {
+            return self
+                .delivery
+                .send_parts_once(now, &mut self.homes, &mut self.output.outbox);
+        }
         if let Some(relay) = self
             .delivery
             .send_parts(now, &mut self.homes, &mut self.output.outbox)

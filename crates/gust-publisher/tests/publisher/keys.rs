@@ -239,3 +239,24 @@ fn the_next_session_key_saves_what_a_revoked_one_left_in_the_spool() {
     encoder.restart_publisher();
     encoder.assert_lossless_finish();
 }
+
+#[test]
+fn a_compromised_channel_is_saved_in_time_and_keeps_its_push_home() {
+    let mut encoder = Encoder::start();
+    encoder.network.uplink_bytes_per_second = 1_500_000;
+    encoder.stream_for(3);
+    let first = encoder.parts[0].header.clone();
+    let (key, sequence) = (
+        encoder.publisher.session_key().unwrap(),
+        first.position.sequence,
+    );
+    let second = create_stream(key, sequence..=sequence, 1).remove(0).header;
+    encoder
+        .network
+        .flood_record(ControlRecord::Conflict(ConflictProof { first, second }));
+    for _ in 0..30 {
+        encoder.stream_for(1);
+        assert!(encoder.publisher.status().unsaved_segment_count <= 6);
+    }
+    assert_eq!(encoder.list_push_homes().len(), 1);
+}

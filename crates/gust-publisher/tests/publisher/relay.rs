@@ -225,6 +225,7 @@ impl TestNetwork {
         if behaviour == Behaviour::Silent
             || is_swapped && behaviour == Behaviour::RequestAll
             || self.control.is_revoked(part.header.serial())
+            || self.control.is_compromised()
         {
             return;
         }

@@ -17,12 +17,13 @@ impl Delivery {
     pub fn is_starved(&self, now: Instant) -> bool {
         let spread_times = self.entries.iter().filter_map(|entry| entry.spread);
         let spread_at = spread_times.map(|spread| spread.seen_at).max();
-        self.entries.iter().any(|entry| {
-            entry.held_since > spread_at
-                && entry
-                    .held_since
-                    .is_some_and(|instant| now - instant >= STARVATION_TIMEOUT)
-        })
+        self.push_home.is_some()
+            && self.entries.iter().any(|entry| {
+                entry.held_since > spread_at
+                    && entry
+                        .held_since
+                        .is_some_and(|instant| now - instant >= STARVATION_TIMEOUT)
+            })
     }
 
     /// Replaces the push home if it is missing, faulty, suspected or slower than another home.

@@ -12,7 +12,7 @@ use gust_wire::{ConnectionId, Instant, LiveMessage, Outbox, Priority};
 
 use self::entry::{Entry, Transfer, TransferKind};
 use super::homes::{ACKNOWLEDGEMENT_TIMEOUT, Home, Homes};
-use super::push_home::PushHome;
+use super::push_home::{Forwarding, PushHome, rank_candidate};
 
 /// Older parts can no longer play live. They reach the relays from the spool instead.
 const PART_LIFETIME: Duration = Duration::from_secs(5);
@@ -151,12 +151,9 @@ impl Delivery {
         homes: &mut Homes,
         outbox: &mut Outbox,
     ) -> Option<RelayId> {
-        let expired_count = self
-            .entries
-            .partition_point(|entry| now - entry.signed_at >= PART_LIFETIME);
-        self.entries.drain(..expired_count);
-        self.update_slow_homes(now, homes);
+        self.expire_entries(now);
         self.is_window_full = false;
+        self.update_slow_homes(now, homes);
         if self.entries.is_empty() {
             self.push_home = None;
             return None;
@@ -170,6 +167,38 @@ impl Delivery {
         self.announce_headers(now, homes, outbox);
         self.serve_requests(now, homes, outbox);
         (Some(relay) != previous_relay).then_some(relay)
+    }
+
+    /// Sends each new part once and judges no home, for a compromised channel. Relays drop the parts
+    /// of which they hold a rival, and a failover would only take the uplink from the spool.
+    pub fn send_parts_once(&mut self, now: Instant, homes: &mut Homes, outbox: &mut Outbox) {
+        self.expire_entries(now);
+        (self.push_home, self.is_window_full) = (None, false);
+        let best = homes.iter_responsive(now).min_by_key(|home| {
+            (
+                !home.is_storing(now),
+                rank_candidate(now, home, Forwarding::Untested),
+            )
+        });
+        let connection = best.map(|home| home.connection);
+        for entry in &mut self.entries {
+            if let Some(connection) = connection
+                && entry.transfers.is_empty()
+            {
+                entry.send_payload(now, connection, TransferKind::Push, outbox);
+                entry.send_headers(now, homes, outbox);
+            }
+        }
+        homes
+            .iter_accepted_mut()
+            .for_each(|home| home.awaiting_since = None);
+    }
+
+    fn expire_entries(&mut self, now: Instant) {
+        let expired_count = self
+            .entries
+            .partition_point(|entry| now - entry.signed_at >= PART_LIFETIME);
+        self.entries.drain(..expired_count);
     }
 
     /// A transfer is overdue once a much later one has been acknowledged, which rules out the uplink.
