@@ -16,6 +16,7 @@ mod link;
 mod pace;
 mod pool;
 mod pushed;
+mod raid;
 mod receive;
 mod referrals;
 mod repair;
@@ -38,6 +39,7 @@ use gust_wire::{
 use self::clock::PublisherClock;
 use self::events::EventQueue;
 use self::pool::{Pool, REDIAL_DELAY};
+use self::raid::Raid;
 use self::search::REJECTION_BACKOFF;
 use self::session::{Session, Urgency};
 pub use self::status::{ChannelState, ChannelStatus, StatusQuery};
@@ -75,10 +77,11 @@ impl Viewer {
 
     /// Starts a session, ending the current one. Connections and revocation state are kept.
     pub fn watch(&mut self, now: Now, channel: ChannelId, start: StartAt) {
-        let is_raid = self
-            .session
-            .as_ref()
-            .is_some_and(|session| session.raid_target.as_deref() == Some(&channel));
+        let raid = (self.session.as_ref())
+            .and_then(|session| session.raid.as_ref())
+            .filter(|raid| raid.target() == channel);
+        let is_raid = raid.is_some();
+        let has_records = raid.is_some_and(|raid| raid.has_records(now.instant, &self.pool));
         let previous_source = self.pool.find_source();
         self.end_session();
         let control = self.controls.remove(&channel);
@@ -93,6 +96,7 @@ impl Viewer {
         let session = self
             .session
             .insert(Session::new(now, control, timeline, start));
+        session.has_records = has_records;
         session.subscribe_open_links(now, &mut self.pool, previous_source.filter(|_| is_raid));
         self.advance_session(now, Urgency::Maintain);
     }
@@ -161,6 +165,7 @@ impl Viewer {
         };
         let channel = session.channel();
         session.stop_backfill(&mut self.pool);
+        self.finish_raid(session.raid.take());
         self.pool.control_links.end_session();
         for link in &mut self.pool.links {
             link.has_switched = true;
@@ -176,9 +181,18 @@ impl Viewer {
         self.events.remove_media();
     }
 
+    fn finish_raid(&mut self, raid: Option<Box<Raid>>) {
+        for record in raid.map_or_else(Vec::new, |raid| raid.finish(&mut self.pool).to_records()) {
+            self.restore_record(&record)
+                .expect("the raid has verified its records");
+        }
+    }
+
     fn advance_session(&mut self, now: Now, urgency: Urgency) {
         if let Some(session) = &mut self.session {
             session.advance(now, urgency, &mut self.pool, &mut self.events);
+            let raid = session.superseded_raid.take();
+            self.finish_raid(raid);
         }
     }
 
@@ -234,6 +248,9 @@ fn handle_message(
         return Err(Rejection::Malformed("the first message is not Welcome"));
     }
     link.deadline = None;
+    if let Some(raid) = &mut session.raid {
+        raid.observe_message(link.connection, &message)?;
+    }
     match message {
         Message::Live(message) => {
             return session.handle_live_message(now, index, message, pool, events);

@@ -2,7 +2,7 @@
 
 use gust_log::{
     Advertisement, ControlRecord, Delegated, FreshnessStatement, Hash, Part, PathStep, Position,
-    RaidNotice, Rejection, SignedHeader, VerifiedHeader,
+    Rejection, SignedHeader, VerifiedHeader,
 };
 use gust_wire::{ControlMessage, LiveMessage, Now, ReferralReason, SubscriptionMode};
 
@@ -11,10 +11,7 @@ use super::pool::Pool;
 use super::search::REJECTION_BACKOFF;
 use super::session::{Session, Urgency};
 use super::window::Delivery;
-use crate::ViewerEvent;
 
-/// A raid notice further than this many sequences from the head is a replay.
-const MAX_RAID_DISTANCE: u64 = 10;
 /// Successive subscriptions can overlap by this many sequences without a replay being reported.
 const MAX_REORDER_SEQUENCES: u64 = 2;
 
@@ -87,7 +84,7 @@ impl Session {
             } => {
                 self.handle_freshness(now, nonce, &path, &statement)?;
             }
-            LiveMessage::Raid(notice) => self.handle_raid(now, &notice, events)?,
+            LiveMessage::Raid(notice) => self.handle_raid(now, notice, pool)?,
             _ => {}
         }
         Ok(urgency)
@@ -327,35 +324,6 @@ impl Session {
         }
         clock.insert_proof(now.instant, challenged_at, statement);
         self.wake_at = now.instant;
-        Ok(())
-    }
-
-    fn handle_raid(
-        &mut self,
-        now: Now,
-        notice: &Delegated<RaidNotice>,
-        events: &mut EventQueue,
-    ) -> Result<(), Rejection> {
-        if self.raid_target.as_deref() == Some(&notice.target) || notice.target == self.channel() {
-            return Ok(());
-        }
-        notice.verify(self.channel())?;
-        if self.control.is_revoked(notice.serial()) {
-            return Err(Rejection::Revoked);
-        }
-        let is_current = self.timeline.window.head().is_some_and(|head| {
-            self.timeline.is_fresh(now, &head.header)
-                && head.position.sequence.abs_diff(notice.sequence) <= MAX_RAID_DISTANCE
-        });
-        if !is_current {
-            return Err(Rejection::Replayed);
-        }
-        if self.has_records && !self.control.is_compromised() && !self.timeline.is_rewinding() {
-            self.raid_target = Some(Box::new(notice.target));
-            events.push(ViewerEvent::Raid {
-                target: notice.target,
-            });
-        }
         Ok(())
     }
 }

@@ -10,6 +10,7 @@ use super::chain_ends::ChainEnds;
 use super::events::EventQueue;
 use super::link::Link;
 use super::pool::Pool;
+use super::raid::Raid;
 use super::repair::{DELIVERY_TIMEOUT, Repair};
 use super::search::{Health, Round, Search};
 use super::supply::{Request, Supply};
@@ -74,7 +75,9 @@ pub(super) struct Session {
     pub has_revoked_key: bool,
     /// The lowest header that was ahead of the clock, kept for comparison.
     pub premature_header: Option<VerifiedHeader>,
-    pub raid_target: Option<Box<ChannelId>>,
+    pub raid: Option<Box<Raid>>,
+    /// A raid that a later notice replaced, until the viewer has taken its records.
+    pub superseded_raid: Option<Box<Raid>>,
     pub warning: Option<ViewerWarning>,
     /// When a part was last released, or the release was last paused.
     pub released_at: Instant,
@@ -105,7 +108,8 @@ impl Session {
             has_records: false,
             has_revoked_key: false,
             premature_header: None,
-            raid_target: None,
+            raid: None,
+            superseded_raid: None,
             warning: None,
             released_at: now.instant,
             connected_at: now.instant,
@@ -170,6 +174,7 @@ impl Session {
             self.has_records = self.has_records || self.have_records_arrived(now.instant, pool);
             self.update_state(now, events);
         }
+        self.report_raid(now.instant, events);
         self.release_parts(now, pool, events);
         if is_maintenance_due {
             self.maintain_delivery(now, pool, events);
@@ -177,6 +182,7 @@ impl Session {
         let live_deadline = self.update_state(now, events);
         let deadlines = [
             live_deadline,
+            self.raid.as_deref().and_then(Raid::report_at),
             self.get_drain_deadline(now.instant, events),
             self.get_repair_deadline(now, pool),
         ];
@@ -228,7 +234,7 @@ impl Session {
         };
         let is_awaited = |link: &Link| {
             let due_at = if link.is_connected {
-                link.feed.first_request_at + link.round_trip() * 2 + BUSY_INTERVAL
+                link.feed.first_request_at + compute_records_timeout(link)
             } else if link.has_switched {
                 now
             } else {
@@ -405,4 +411,9 @@ impl Session {
 /// Converts `millis` to a duration, which is zero if it is negative.
 fn convert_millis(millis: i64) -> Duration {
     Duration::from_millis(millis.max(0) as u64)
+}
+
+/// Returns how long a connected control link has to answer a subscription with its records.
+pub(super) fn compute_records_timeout(link: &Link) -> Duration {
+    link.round_trip() * 2 + BUSY_INTERVAL
 }

@@ -1,8 +1,8 @@
 //! Joining, referrals, failover and back-pressure.
 
-use gust_log::fixtures::{create_relay, create_session_key, create_stream, derive_key};
-use gust_log::{LogWriter, Part, PartDraft, PartFlags, Position, RaidNotice};
-use gust_viewer::{GapReason, Playback, StartAt, ViewerEvent, ViewerState, ViewerWarning};
+use gust_log::fixtures::{create_relay, derive_key};
+use gust_log::{LogWriter, Part, PartDraft, PartFlags, Position};
+use gust_viewer::{GapReason, Playback, ViewerEvent, ViewerState, ViewerWarning};
 use gust_wire::{LiveMessage, Message, ReferralReason, SessionMessage, SubscriptionMode};
 
 use crate::harness::{BASE, Harness, JOIN_MS, create_key, create_parts, get_channel};
@@ -39,7 +39,7 @@ pub fn append_end(mut parts: Vec<Part>) -> Vec<Part> {
 }
 
 #[track_caller]
-fn assert_uninterrupted(harness: &Harness) {
+pub fn assert_uninterrupted(harness: &Harness) {
     assert_eq!(harness.list_gaps(), []);
     assert_eq!(harness.viewer.state(), ViewerState::Live);
     assert!(!harness.has_state(ViewerState::Stalled));
@@ -503,45 +503,6 @@ fn paused_viewer_resumes_without_a_gap() {
     harness.run_for(1000);
     assert_eq!(harness.list_gaps(), []);
     assert_eq!(harness.viewer.state(), ViewerState::Live);
-}
-
-#[test]
-fn raid_is_followed_on_the_open_connections() {
-    let mut harness = Harness::start_live(|_| {});
-    let key = create_session_key(&derive_key("identity", 1), 1, BASE..=BASE + 600);
-    let target = key.delegation.channel;
-    for relay in &mut harness.relays {
-        relay.parts.extend(create_stream(&key, BASE..=BASE + 30, 0));
-        relay.keys.push(key.clone());
-    }
-    let signer = create_key(1);
-    let create_notice = |sequence| {
-        let delegation_hash = signer.delegation.hash();
-        LiveMessage::Raid(signer.sign_record(RaidNotice {
-            channel: get_channel(),
-            delegation_hash,
-            sequence,
-            target,
-        }))
-    };
-    harness.send_from(0, create_notice(BASE + 2));
-    harness.run_for(100);
-    assert_eq!(harness.find_event(&ViewerEvent::Raid { target }), None);
-    harness.send_from(0, create_notice(BASE + 23));
-    harness.run_for(10);
-    let notice_ms = harness.find_event(&ViewerEvent::Raid { target }).unwrap();
-    harness.events.clear();
-    harness.viewer.watch(harness.now(), target, StartAt::Live);
-    harness.run_for(3000);
-    assert_uninterrupted(&harness);
-    assert!(harness.list_plays()[0].0 - notice_ms <= 120);
-    assert!(
-        harness
-            .list_plays()
-            .iter()
-            .all(|(_, play)| play.part.header.channel == target)
-    );
-    assert_eq!(harness.dialled.len(), 5);
 }
 
 #[test]

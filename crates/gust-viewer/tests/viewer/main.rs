@@ -6,4 +6,5 @@ mod delivery;
 mod freshness;
 mod harness;
 mod integrity;
+mod raid;
 mod relay;

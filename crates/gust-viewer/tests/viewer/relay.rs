@@ -136,6 +136,12 @@ impl Relay {
                 .filter(|part| mode == SubscriptionMode::Push && part.header.position >= first);
             replies.extend(backlog.map(|part| Message::from(LiveMessage::Part(part.clone()))));
         }
+        let has_other_channel = subscriber
+            .as_ref()
+            .is_some_and(|current| current.subscription.channel != channel);
+        if has_other_channel && mode == SubscriptionMode::Control {
+            return replies;
+        }
         *subscriber = Some(Subscriber {
             subscription,
             sent_until_ms: self.get_horizon_ms(time_ms),

@@ -1,0 +1,178 @@
+//! A raid notice. The viewer plays on while its relays fetch the target and send its records, so
+//! that the switch itself takes one round trip to the source.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use gust_log::{ChannelControl, ChannelId, Delegated, RaidNotice, Rejection};
+use gust_wire::{
+    ConnectionId, ControlMessage, Instant, LiveMessage, Message, Now, Start, Subscription,
+    SubscriptionMode,
+};
+
+use super::events::EventQueue;
+use super::link::Link;
+use super::pool::Pool;
+use super::session::{Session, compute_records_timeout};
+use crate::ViewerEvent;
+
+/// A raid notice further than this many sequences from the head is a replay.
+const MAX_RAID_DISTANCE: u64 = 10;
+/// From the notice to [`ViewerEvent::Raid`]. A relay needs about six round trips to fetch the
+/// target, and the spread keeps its viewers from requesting their backlogs at once.
+const PREPARATION_MS: Range<u64> = 1000..2000;
+
+/// A verified notice, and what the control links have said about its target.
+#[derive(Debug)]
+pub(super) struct Raid {
+    notice: Delegated<RaidNotice>,
+    control: ChannelControl,
+    received_at: Instant,
+    /// When the application is told, until it has been.
+    report_at: Option<Instant>,
+    /// The links that subscribe to the target's records, and whether each has answered.
+    subscriptions: Vec<(ConnectionId, bool)>,
+}
+
+impl Raid {
+    fn start(now: Instant, notice: Delegated<RaidNotice>, pool: &mut Pool) -> Self {
+        let subscription = Subscription {
+            channel: notice.target,
+            mode: SubscriptionMode::Control,
+            start: Start::Keyframe,
+            is_insisting: false,
+            is_browser: false,
+        };
+        let mut subscriptions = Vec::new();
+        for link in pool
+            .links
+            .iter_mut()
+            .filter(|link| link.is_control() && link.is_connected)
+        {
+            link.has_switched = true;
+            pool.outbox
+                .send_control(link.connection, LiveMessage::Subscribe(subscription));
+            subscriptions.push((link.connection, false));
+        }
+        Self {
+            control: ChannelControl::new(notice.target),
+            notice,
+            received_at: now,
+            report_at: Some(now + Duration::from_millis(pool.rng.u64(PREPARATION_MS))),
+            subscriptions,
+        }
+    }
+
+    pub fn target(&self) -> ChannelId {
+        self.notice.target
+    }
+
+    pub fn report_at(&self) -> Option<Instant> {
+        self.report_at
+    }
+
+    /// Takes what `message` says about the target.
+    pub fn observe_message(
+        &mut self,
+        connection: ConnectionId,
+        message: &Message,
+    ) -> Result<(), Rejection> {
+        let target = self.target();
+        match message {
+            Message::Control(ControlMessage::Records(records)) => {
+                for record in records
+                    .iter()
+                    .filter(|record| record.channel() == Some(target))
+                {
+                    self.control.apply_record(record)?;
+                }
+            }
+            Message::Live(LiveMessage::Subscribed { channel, .. }) if *channel == target => {
+                for (subscribed, has_answered) in &mut self.subscriptions {
+                    *has_answered |= *subscribed == connection;
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Returns whether most control links have sent the target's records, and the others have had
+    /// the time that a join gives them.
+    pub fn has_records(&self, now: Instant, pool: &Pool) -> bool {
+        let has_answered = |link: &Link| self.subscriptions.contains(&(link.connection, true));
+        let is_overdue = |link: &Link| {
+            self.subscriptions.contains(&(link.connection, false))
+                && now >= self.received_at + compute_records_timeout(link)
+        };
+        pool.count_links(has_answered) * 2 > pool.control_link_target()
+            && pool
+                .count_links(|link| link.is_control() && !has_answered(link) && !is_overdue(link))
+                == 0
+    }
+
+    /// Ends the subscriptions, and returns the records that they brought.
+    pub fn finish(self, pool: &mut Pool) -> ChannelControl {
+        for &(connection, _) in &self.subscriptions {
+            if pool.find_index(connection).is_some() {
+                pool.outbox
+                    .send_control(connection, LiveMessage::Unsubscribe(self.target()));
+            }
+        }
+        self.control
+    }
+}
+
+impl Session {
+    pub fn handle_raid(
+        &mut self,
+        now: Now,
+        notice: Delegated<RaidNotice>,
+        pool: &mut Pool,
+    ) -> Result<(), Rejection> {
+        let is_superseded = self.raid.as_ref().is_some_and(|raid| {
+            raid.target() == notice.target || raid.notice.sequence >= notice.sequence
+        });
+        if is_superseded || notice.target == self.channel() {
+            return Ok(());
+        }
+        notice.verify(self.channel())?;
+        if self.control.is_revoked(notice.serial()) {
+            return Err(Rejection::Revoked);
+        }
+        let is_current = self.timeline.window.head().is_some_and(|head| {
+            self.timeline.is_fresh(now, &head.header)
+                && head.position.sequence.abs_diff(notice.sequence) <= MAX_RAID_DISTANCE
+        });
+        if !is_current {
+            return Err(Rejection::Replayed);
+        }
+        if !self.timeline.is_rewinding() {
+            let raid = Box::new(Raid::start(now.instant, notice, pool));
+            self.superseded_raid = self.raid.replace(raid);
+        }
+        Ok(())
+    }
+
+    /// Tells the application of a prepared raid. An application may stop at `Ended`, so the end
+    /// of the broadcast cuts the preparation short.
+    pub fn report_raid(&mut self, now: Instant, events: &mut EventQueue) {
+        let Some(raid) = &mut self.raid else {
+            return;
+        };
+        let is_ending = self
+            .timeline
+            .window
+            .head()
+            .is_some_and(|head| head.header.flags.is_end);
+        let is_due = |report_at: &mut Instant| self.has_records && (now >= *report_at || is_ending);
+        if raid.report_at.take_if(is_due).is_some()
+            && !self.control.is_compromised()
+            && !self.control.is_revoked(raid.notice.serial())
+        {
+            events.push(ViewerEvent::Raid {
+                target: raid.target(),
+            });
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! Following a raid notice.
+
+use gust_log::fixtures::{create_session_key, create_stream, derive_key};
+use gust_log::{ChannelId, ControlRecord, RaidNotice, Revocation, Signed};
+use gust_viewer::{StartAt, ViewerEvent, ViewerState};
+use gust_wire::{ControlMessage, LiveMessage};
+
+use crate::delivery::append_end;
+use crate::harness::{BASE, Harness, create_key, create_parts, create_revocation, get_channel};
+
+/// Starts a live viewer whose relays also carry the returned channel.
+fn start_with_target() -> (Harness, ChannelId) {
+    let mut harness = Harness::start_live(|_| {});
+    let key = create_session_key(&derive_key("identity", 1), 1, BASE..=BASE + 600);
+    for relay in &mut harness.relays {
+        relay.parts.extend(create_stream(&key, BASE..=BASE + 30, 0));
+        relay.keys.push(key.clone());
+    }
+    (harness, key.delegation.channel)
+}
+
+fn create_notice(sequence: u64, target: ChannelId) -> LiveMessage {
+    let signer = create_key(1);
+    LiveMessage::Raid(signer.sign_record(RaidNotice {
+        channel: get_channel(),
+        delegation_hash: signer.delegation.hash(),
+        sequence,
+        target,
+    }))
+}
+
+/// Runs until the viewer reports the raid, follows it, and returns the time of the report.
+fn follow_raid(harness: &mut Harness, target: ChannelId) -> u64 {
+    let report_ms = (0..201).find_map(|_| {
+        harness.run_for(10);
+        harness.find_event(&ViewerEvent::Raid { target })
+    });
+    assert_eq!(harness.viewer.state(), ViewerState::Live);
+    harness.events.clear();
+    harness.viewer.watch(harness.now(), target, StartAt::Live);
+    harness.run_for(3000);
+    report_ms.expect("no raid was reported within 2 s")
+}
+
+#[test]
+fn raid_is_followed_on_the_open_connections() {
+    let (mut harness, target) = start_with_target();
+    harness.send_from(0, create_notice(BASE + 23, target));
+    let report_ms = follow_raid(&mut harness, target);
+    crate::delivery::assert_uninterrupted(&harness);
+    let plays = harness.list_plays();
+    assert!(
+        plays[0].0 - report_ms <= 60,
+        "the switch took {} ms",
+        plays[0].0 - report_ms
+    );
+    assert!(
+        plays
+            .iter()
+            .all(|(_, play)| play.part.header.channel == target)
+    );
+    assert_eq!(harness.dialled.len(), 5);
+}
+
+#[test]
+fn revocation_of_the_target_during_the_preparation_is_kept() {
+    let (mut harness, target) = start_with_target();
+    harness.send_from(0, create_notice(BASE + 23, target));
+    harness.run_for(300);
+    let revocation = Signed::sign(
+        Revocation {
+            channel: target,
+            floor: 2,
+        },
+        &derive_key("identity", 1),
+    );
+    harness.send_from(
+        4,
+        ControlMessage::Records(vec![ControlRecord::Revocation(revocation)]),
+    );
+    follow_raid(&mut harness, target);
+    assert_eq!(harness.list_plays().len(), 0);
+}
+
+#[test]
+fn replayed_notice_is_not_reported() {
+    let (mut harness, target) = start_with_target();
+    harness.send_from(0, create_notice(BASE + 2, target));
+    harness.run_for(3000);
+    assert_eq!(harness.find_event(&ViewerEvent::Raid { target }), None);
+}
+
+#[test]
+fn notice_whose_key_is_revoked_during_the_preparation_is_not_reported() {
+    let (mut harness, target) = start_with_target();
+    harness.send_from(0, create_notice(BASE + 23, target));
+    harness.run_for(300);
+    harness.send_from(4, ControlMessage::Records(vec![create_revocation(2)]));
+    harness.run_for(3000);
+    assert_eq!(harness.find_event(&ViewerEvent::Raid { target }), None);
+}
+
+#[test]
+fn raid_is_reported_before_the_end_of_the_broadcast() {
+    let (mut harness, target) = start_with_target();
+    for relay in &mut harness.relays {
+        relay.parts = append_end(create_parts(1, 0..=23, 0));
+    }
+    harness.run_for(500);
+    harness.send_from(0, create_notice(BASE + 23, target));
+    harness.run_for(3000);
+    let [raid_index, end_index] = [
+        ViewerEvent::Raid { target },
+        ViewerEvent::State(ViewerState::Ended),
+    ]
+    .map(|expected| {
+        harness
+            .events
+            .iter()
+            .position(|(_, event)| *event == expected)
+            .unwrap()
+    });
+    assert!(raid_index < end_index);
+}
