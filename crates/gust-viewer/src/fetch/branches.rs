@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use gust_log::{ChannelControl, ConflictProof, Hash, SAVED_DOMAIN_COUNT, is_conflict};
+use gust_log::{ChannelControl, ConflictProof, Hash, is_conflict};
 use gust_wire::SegmentId;
 
 use super::{FetchedSegment, RangeFetcher};
@@ -28,34 +28,23 @@ impl RangeFetcher {
             self.can_dispute(other.id.serial, &best) && best.find_conflict(other).is_some()
         });
         best.rivals = segments;
-        best.is_disputed = self.is_disputed(&best);
+        best.is_disputed = !best.rivals.is_empty() || self.has_proven_rival(&best);
         Some(best)
     }
 
-    /// A segment prevails if it is saved and no rival is. A link to the preceding segment proves
-    /// nothing, since the thief may have signed that one too.
-    fn is_disputed(&self, segment: &FetchedSegment) -> bool {
+    fn has_proven_rival(&self, segment: &FetchedSegment) -> bool {
         let proven_headers = self
             .control
             .proof()
             .into_iter()
             .flat_map(|proof| [&proof.first, &proof.second]);
-        let has_proven_rival = proven_headers
+        proven_headers
             .filter(|header| self.can_dispute(header.serial(), segment))
             .any(|header| {
                 segment
                     .parts
                     .iter()
                     .any(|part| is_conflict(&part.header, header))
-            });
-        if segment.rivals.is_empty() && !has_proven_rival {
-            return false;
-        }
-        let (domain_count, home_count) = self.search.count_votes(segment.id);
-        domain_count < SAVED_DOMAIN_COUNT
-            || segment.rivals.iter().any(|rival| {
-                let (rival_domain_count, rival_home_count) = self.search.count_votes(rival.id);
-                rival_domain_count >= SAVED_DOMAIN_COUNT || rival_home_count >= home_count
             })
     }
 

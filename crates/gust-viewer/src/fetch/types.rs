@@ -77,7 +77,7 @@ pub struct FetchedSegment {
     pub is_link_broken: bool,
     /// The verified segments that conflict with it, except those of a revoked key if its own is not.
     pub rivals: Vec<FetchedSegment>,
-    /// The channel forked here, and this is not the only saved branch. It may be a thief's.
+    /// The channel forked here, so it may be a thief's, however many relays hold it.
     pub is_disputed: bool,
 }
 

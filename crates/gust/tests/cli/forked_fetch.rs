@@ -116,15 +116,8 @@ fn create_key(serial: u64, first_sequence: u64) -> SessionKey {
 }
 
 #[test]
-fn only_saved_branch_is_fetched() {
-    let fork = Fork::start(5, 1);
-    assert_eq!(fork.fetch_parts(&[]), fork.parts[..10]);
-    assert_eq!(fork.fetch_parts(&["--rival"]), fork.rival[..10]);
-}
-
-#[test]
-fn neither_saved_branch_is_fetched_until_a_later_key_vouches_for_one() {
-    let fork = Fork::start(3, 5);
+fn neither_branch_is_fetched_until_a_later_key_vouches_for_one() {
+    let fork = Fork::start(1, 5);
     assert_failure(fork.run_fetch(&[]), 3, "nothing shows which branch");
     assert!(!fork.cluster.path("recording").exists());
     assert_eq!(fork.fetch_parts(&["--majority"]), fork.rival[..10]);
