@@ -26,6 +26,8 @@ const RECONNECT_INTERVAL: Duration = Duration::from_secs(3);
 const EXTRA_SOURCE_LINK_COUNT: usize = 2;
 /// Shortest interval between requests for more relays.
 const DISCOVERY_INTERVAL: Duration = Duration::from_millis(500);
+/// Each sample that names no new relay doubles that interval, up to this many times.
+const MAX_DISCOVERY_DOUBLINGS: u8 = 6;
 /// Entries requested from a relay that is the only one to ask.
 const MAX_DISCOVERED_COUNT: usize = 8;
 
@@ -39,6 +41,7 @@ pub(super) struct ControlLinks {
     discovery: Option<(ConnectionId, usize)>,
     next_discovery_at: Instant,
     discovery_count: usize,
+    discovery_doublings: u8,
     /// The first disconnected relays that delivered parts of this session, bootstrap relays aside.
     past_sources: Vec<Advertisement>,
     next_reconnect_at: Instant,
@@ -50,6 +53,9 @@ impl ControlLinks {
     pub fn handle_closed(&mut self, link: &Link, target: usize) {
         self.discovery
             .take_if(|(asked, _)| *asked == link.connection);
+        if link.is_connected && std::mem::take(&mut self.discovery_doublings) > 0 {
+            self.next_discovery_at = Instant::default();
+        }
         if link.has_served
             && link.feed.delivered_at.is_some()
             && !link.is_bootstrap
@@ -216,7 +222,9 @@ impl Pool {
         };
         self.outbox.send_control(connection, request);
         self.control_links.discovery = Some((connection, count));
-        self.control_links.next_discovery_at = now + DISCOVERY_INTERVAL * askable_count as u32;
+        self.control_links.next_discovery_at = now
+            + DISCOVERY_INTERVAL
+                * (askable_count as u32).max(1 << self.control_links.discovery_doublings);
         true
     }
 
@@ -227,6 +235,16 @@ impl Pool {
             .discovery
             .take_if(|(asked, _)| *asked == connection)
         {
+            let is_linked = |relay: &Advertisement| {
+                self.links
+                    .iter()
+                    .any(|link| link.relay() == Some(relay.id()))
+            };
+            self.control_links.discovery_doublings = if relays.iter().all(is_linked) {
+                (self.control_links.discovery_doublings + 1).min(MAX_DISCOVERY_DOUBLINGS)
+            } else {
+                0
+            };
             self.control_links.discovered = relays.into_iter().take(count).collect();
             self.control_links.discovered.shrink_to_fit();
         }

@@ -222,6 +222,39 @@ fn every_control_relay_is_shown_the_head_within_8_seconds() {
 }
 
 #[test]
+fn last_header_before_a_gap_is_shown_to_every_relay() {
+    let mut harness = Harness::start_live(|_| {});
+    let parts = harness.relays[0].parts.clone();
+    let last = &parts[25 * 5 + 2].header;
+    harness.set_parts(&[&parts[..=25 * 5 + 2], &parts[27 * 5..]].concat());
+    harness.run_for(7000);
+    for index in 0..5 {
+        assert!(
+            harness
+                .sent
+                .contains(&(index, LiveMessage::Witness(last.clone()).into()))
+        );
+    }
+}
+
+#[test]
+fn branch_that_avoids_checkpoints_is_shown_within_7_seconds() {
+    let mut harness = Harness::start_live(|_| {});
+    let mut parts = harness.relays[0].parts[..=24 * 5].to_vec();
+    let (mut writer, key) = (LogWriter::from_head(&parts[24 * 5].header), create_key(1));
+    for _ in 0..50 {
+        let draft = PartDraft {
+            capture_time_ms: parts.last().unwrap().header.capture_time_ms + 200,
+            ..Default::default()
+        };
+        parts.push(writer.append_part(&key, draft).unwrap());
+    }
+    harness.set_parts(&parts);
+    harness.run_for(7500);
+    assert!(harness.sent.iter().any(|sent| matches!(sent, (4, Message::Live(LiveMessage::Witness(header))) if header.position.part > 0)));
+}
+
+#[test]
 fn jump_does_not_pull_the_viewer_off_a_running_broadcast() {
     for (playback, offset) in [
         (Playback::Lossless, 30),

@@ -1,7 +1,7 @@
 //! A viewer whose relays all withhold records and name only colluders, except one.
 
 use gust_viewer::{ViewerEvent, ViewerState};
-use gust_wire::{LiveMessage, ReferralReason, SubscriptionMode};
+use gust_wire::{LiveMessage, Message, ReferralReason, SessionMessage, SubscriptionMode};
 
 use crate::harness::{Harness, create_revocation};
 
@@ -84,4 +84,14 @@ fn former_source_is_heard_when_every_bootstrap_relay_colludes() {
     harness.run_for(15_000);
     assert_eq!(harness.viewer.state(), ViewerState::Live);
     assert_informed_by(&mut harness, HONEST_SOURCE);
+}
+
+#[test]
+fn viewer_of_a_small_network_rarely_asks_for_more_relays() {
+    let mut harness = Harness::new(2, |_| {});
+    harness.watch_for(60_000);
+    let requests = harness.sent.iter().filter(|(_, message)| {
+        matches!(message, Message::Session(SessionMessage::GetRelays { .. }))
+    });
+    assert!(requests.count() <= 8);
 }
