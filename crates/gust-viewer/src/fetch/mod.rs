@@ -243,7 +243,7 @@ impl RangeFetcher {
                 if holder.is_awaiting_relays =>
             {
                 holder.is_awaiting_relays = false;
-                self.search.add_relays(relays)?;
+                self.search.order.add_relays(relays)?;
             }
             Message::Control(ControlMessage::Channel { records, .. }) => {
                 for record in records.iter().filter(|record| record.channel().is_some()) {

@@ -1,22 +1,17 @@
 //! Discovery of holders: bootstrap relays, then the homes, then further ranks and pointers.
 
-use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use gust_log::{
-    Advertisement, HOME_COUNT, RankKey, Rejection, RelayId, SAVED_DOMAIN_COUNT,
-    compute_storage_order, count_domains,
-};
+use gust_log::{Advertisement, ChannelId, HOME_COUNT, SAVED_DOMAIN_COUNT, count_domains};
 use gust_wire::{
-    ConnectionId, Contact, ControlMessage, Instant, MAX_LISTING_LENGTH, Outbox, RelayQuery,
-    SegmentId, SessionMessage,
+    ConnectionId, Contact, ControlMessage, Instant, MAX_LISTING_LENGTH, MAX_RELAYS_PER_MESSAGE,
+    MIN_SEARCH_WIDTH, Outbox, RelayQuery, SegmentId, SessionMessage, StorageOrder,
+    compute_search_width,
 };
 
 use super::FetchConfig;
 use super::holder::{Holder, HolderState, Origin};
 
-/// Bootstrap relays asked at once. One honest answer reveals the true storage order.
-const BOOTSTRAP_COUNT: usize = 5;
 /// Ranks that a wide search asks. They include an old home unless the roster has grown tenfold.
 const WIDE_SEARCH_DEPTH: usize = 20;
 
@@ -29,9 +24,9 @@ pub(super) struct Search {
     pub first_sequence: u64,
     pub is_wide: bool,
     unused_bootstrap: Vec<Contact>,
-    relays: BTreeMap<RelayId, Advertisement>,
-    /// The storage order of `relays`.
-    order: Vec<Advertisement>,
+    pub order: StorageOrder,
+    /// Bootstrap relays asked at once. It grows while most relays are silent.
+    width: usize,
 }
 
 impl Search {
@@ -41,13 +36,13 @@ impl Search {
         fastrand::Rng::with_seed(seed).shuffle(&mut unused_bootstrap);
         Self {
             first_sequence: *config.sequences.start(),
+            order: StorageOrder::new(config.channel, config.authorities.clone()),
             config,
             holders: Vec::new(),
             started_at: now,
             is_wide: false,
             unused_bootstrap,
-            relays: BTreeMap::new(),
-            order: Vec::new(),
+            width: MIN_SEARCH_WIDTH,
         }
     }
 
@@ -58,12 +53,13 @@ impl Search {
         outbox: &mut Outbox,
         remaining: &RangeInclusive<u64>,
     ) {
+        self.update_width(now, outbox);
         while self
             .holders
             .iter()
             .filter(|holder| holder.origin == Origin::Bootstrap && holder.is_usable())
             .count()
-            < BOOTSTRAP_COUNT
+            < self.width
             && let Some(contact) = self.unused_bootstrap.pop()
         {
             self.add_holder(
@@ -74,7 +70,7 @@ impl Search {
             );
         }
         let depth = if self.is_wide {
-            WIDE_SEARCH_DEPTH
+            WIDE_SEARCH_DEPTH.max(self.width)
         } else {
             HOME_COUNT
         };
@@ -122,33 +118,16 @@ impl Search {
             let holder = &mut self.holders[index];
             holder.proxy = holder.proxy.map(|previous| proxy.unwrap_or(previous));
             if holder.state != HolderState::Banned && !holder.is_searching() {
-                query_holder(&self.config, now, outbox, remaining, holder);
+                query_holder(
+                    self.config.channel,
+                    self.width,
+                    now,
+                    outbox,
+                    remaining,
+                    holder,
+                );
             }
         }
-    }
-
-    pub fn add_relays(&mut self, relays: Vec<Advertisement>) -> Result<(), Rejection> {
-        for relay in relays.into_iter().take(WIDE_SEARCH_DEPTH) {
-            if self
-                .relays
-                .get(&relay.id())
-                .is_none_or(|known| known.serial < relay.serial)
-            {
-                relay.verify(&self.config.authorities)?;
-                self.relays.insert(relay.id(), relay);
-            }
-        }
-        let relays: Vec<_> = self.relays.values().collect();
-        let rank_keys: Vec<_> = relays
-            .iter()
-            .map(|relay| RankKey::from(relay.certificate.content()))
-            .collect();
-        let indices = compute_storage_order(self.config.channel, &rank_keys, WIDE_SEARCH_DEPTH);
-        self.order = indices
-            .into_iter()
-            .map(|index| relays[index].clone())
-            .collect();
-        Ok(())
     }
 
     /// Returns whether every contacted relay has answered or failed.
@@ -223,6 +202,33 @@ impl Search {
             .min()
     }
 
+    fn update_width(&mut self, now: Instant, outbox: &mut Outbox) {
+        let width = compute_search_width(now - self.started_at);
+        let first_holders = self.holders.iter().take(self.width);
+        let silent_count = first_holders
+            .clone()
+            .filter(|holder| holder.relay.is_none())
+            .count();
+        if width <= self.width || silent_count * 2 <= first_holders.count() {
+            return;
+        }
+        self.width = width;
+        for holder in &mut self.holders {
+            if holder.origin == Origin::Bootstrap
+                && holder.relay.is_some()
+                && !holder.is_awaiting_relays
+            {
+                request_order(
+                    now,
+                    outbox,
+                    self.config.channel,
+                    MAX_RELAYS_PER_MESSAGE,
+                    holder,
+                );
+            }
+        }
+    }
+
     /// Returns the connection through which a pinned fetch reaches what its relay does not hold.
     fn find_proxy(&self) -> Option<ConnectionId> {
         self.holders
@@ -262,31 +268,44 @@ impl Search {
             return;
         }
 
-        query_holder(&self.config, now, outbox, remaining, &mut holder);
+        query_holder(
+            self.config.channel,
+            self.width,
+            now,
+            outbox,
+            remaining,
+            &mut holder,
+        );
         self.holders.push(holder);
     }
 }
 
 fn query_holder(
-    config: &FetchConfig,
+    channel: ChannelId,
+    width: usize,
     now: Instant,
     outbox: &mut Outbox,
     remaining: &RangeInclusive<u64>,
     holder: &mut Holder,
 ) {
-    let channel = config.channel;
     holder.send_request(now, outbox, ControlMessage::GetChannel(channel));
     if holder.origin == Origin::Bootstrap {
-        let query = RelayQuery::StorageOrder { channel, offset: 0 };
-        holder.send_request(
-            now,
-            outbox,
-            SessionMessage::GetRelays {
-                query,
-                count: WIDE_SEARCH_DEPTH as u16,
-            },
-        );
-        holder.is_awaiting_relays = true;
+        request_order(now, outbox, channel, WIDE_SEARCH_DEPTH.max(width), holder);
     }
     holder.request_listing(now, outbox, channel, *remaining.start(), *remaining.end());
+}
+
+fn request_order(
+    now: Instant,
+    outbox: &mut Outbox,
+    channel: ChannelId,
+    count: usize,
+    holder: &mut Holder,
+) {
+    let (query, count) = (
+        RelayQuery::StorageOrder { channel, offset: 0 },
+        count as u16,
+    );
+    holder.send_request(now, outbox, SessionMessage::GetRelays { query, count });
+    holder.is_awaiting_relays = true;
 }

@@ -13,8 +13,8 @@ use gust_wire::{
 use super::link::Link;
 use super::pool::Pool;
 
-/// An idle link is pinged at this interval. The checkpoints in between reveal a restarted relay.
-const PING_INTERVAL: Duration = Duration::from_secs(15);
+/// An idle link is pinged with every third checkpoint. The two in between reveal a restarted relay.
+const PING_INTERVAL: Duration = Duration::from_secs(3 * CHECKPOINT_INTERVAL - 2);
 /// The same while the channel has no checkpoints.
 const QUIET_PING_INTERVAL: Duration = Duration::from_secs(CHECKPOINT_INTERVAL + 1);
 /// The same on a compromised channel, where no missing media reveals that the links are dead.
@@ -46,7 +46,7 @@ pub(super) struct ControlLinks {
     past_sources: Vec<Advertisement>,
     next_reconnect_at: Instant,
     /// When the idle links were last shown a header.
-    pub shown_at: Instant,
+    shown_at: Instant,
 }
 
 impl ControlLinks {
@@ -108,21 +108,11 @@ impl Pool {
 
     /// Closes unresponsive links, pings idle ones and replaces lost control links.
     pub fn maintain_links(&mut self, now: Now, is_awaiting_record: bool) {
-        let ping_interval = if is_awaiting_record {
-            URGENT_PING_INTERVAL
-        } else if now.instant - self.control_links.shown_at >= QUIET_PING_INTERVAL {
-            QUIET_PING_INTERVAL
-        } else {
-            PING_INTERVAL
-        };
         self.close_overdue_links(now.instant);
-        for index in 0..self.links.len() {
-            let link = &self.links[index];
-            if link.deadline.is_none() && now.instant - link.active_at >= ping_interval {
-                self.outbox
-                    .send_control(link.connection, SessionMessage::Ping);
-                self.expect_reply(now.instant, index);
-            }
+        if is_awaiting_record {
+            self.ping_idle_links(now.instant, URGENT_PING_INTERVAL);
+        } else if now.instant - self.control_links.shown_at >= QUIET_PING_INTERVAL {
+            self.ping_idle_links(now.instant, QUIET_PING_INTERVAL);
         }
         if is_awaiting_record
             && self.count_links(|link| link.is_connected) < self.control_link_target()
@@ -135,6 +125,23 @@ impl Pool {
         if now.instant >= self.control_links.next_reconnect_at {
             self.control_links.next_reconnect_at = now.instant + RECONNECT_INTERVAL;
             self.reconnect_known_relays(now);
+        }
+    }
+
+    /// Sends the pings that are due with a header that was just shown, so that they share its packet.
+    pub fn handle_header_shown(&mut self, now: Instant) {
+        self.control_links.shown_at = now;
+        self.ping_idle_links(now, PING_INTERVAL);
+    }
+
+    fn ping_idle_links(&mut self, now: Instant, ping_interval: Duration) {
+        for index in 0..self.links.len() {
+            let link = &self.links[index];
+            if link.deadline.is_none() && now - link.active_at >= ping_interval {
+                self.outbox
+                    .send_control(link.connection, SessionMessage::Ping);
+                self.expect_reply(now, index);
+            }
         }
     }
 

@@ -82,7 +82,7 @@ impl Session {
     /// which only this viewer's media links carry still meets its rival.
     fn show_due_headers(&mut self, now: Instant, pool: &mut Pool) {
         while let Some(header) = self.chain_ends.poll_due(now) {
-            pool.control_links.shown_at = now;
+            pool.handle_header_shown(now);
             let is_current = is_checkpoint(&header) && !self.timeline.is_forgotten(header.position);
             show_header(pool, &header, |link| {
                 let is_following =

@@ -246,6 +246,29 @@ fn silent_home_may_hide_the_rest_of_a_broadcast_unless_it_has_ended() {
 }
 
 #[test]
+fn segments_are_found_in_time_when_27_of_30_relays_are_silent() {
+    let mut network = VirtualNetwork::start(30);
+    let (order, parts) = (
+        network.get_order(),
+        sign_stream(1, START - 20..=START - 20, 0),
+    );
+    network.store_parts(&order[29..], &parts);
+    let mut config = network.configure_fetch(order[27], START - 20..=START - 20);
+    config.bootstrap.extend(
+        order[..27]
+            .iter()
+            .map(|&index| gust_wire::Contact::from_relay(network.get_relay(index).advertisement())),
+    );
+    order[..27]
+        .iter()
+        .for_each(|&index| network.cut_power(index));
+    let started_at = network.now.instant;
+    network.start_fetch(config);
+    assert_eq!(collect_parts(&network.finish_fetch()), parts);
+    assert!((network.now.instant - started_at).as_secs() < 5);
+}
+
+#[test]
 fn each_absent_range_gets_its_own_reason() {
     let mut network = VirtualNetwork::start(10);
     let (order, parts) = (network.get_order(), sign_stream(1, SEQUENCES, 0));
