@@ -45,6 +45,8 @@ pub(super) struct Backfill {
     needs_retry: bool,
     /// Some relay answered, so a miss is not the viewer's own outage.
     has_answer: bool,
+    /// The fetch began while no header was arriving.
+    began_in_outage: bool,
 }
 
 impl Session {
@@ -74,6 +76,11 @@ impl Session {
             }
             return;
         };
+        if backfill.began_in_outage && !is_tail_unknown && self.released_at < backfill.started_at {
+            // Its connections are waiting out timeouts although the network is back.
+            self.stop_backfill(pool);
+            return self.maintain_backfill(now, pool, events);
+        }
         let is_retry_due =
             backfill.needs_retry && now.instant - backfill.started_at >= RETRY_INTERVAL;
         let is_exhausted =
@@ -193,6 +200,7 @@ impl Session {
             parts: VecDeque::new(),
             needs_retry: false,
             has_answer: false,
+            began_in_outage: self.is_tail_unknown(now),
         }));
     }
 

@@ -134,7 +134,7 @@ impl Pool {
         self.ping_idle_links(now, PING_INTERVAL);
     }
 
-    fn ping_idle_links(&mut self, now: Instant, ping_interval: Duration) {
+    pub fn ping_idle_links(&mut self, now: Instant, ping_interval: Duration) {
         for index in 0..self.links.len() {
             let link = &self.links[index];
             if link.deadline.is_none() && now - link.active_at >= ping_interval {

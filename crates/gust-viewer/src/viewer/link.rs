@@ -261,7 +261,8 @@ impl Link {
 
     /// Returns whether headers or parts are requested, or will be once the handshake finishes.
     pub fn is_media(&self) -> bool {
-        self.feed.mode > Some(SubscriptionMode::Control) || !self.is_control()
+        self.feed.mode > Some(SubscriptionMode::Control)
+            || !self.is_control() && self.feed.refusal.is_none()
     }
 }
 

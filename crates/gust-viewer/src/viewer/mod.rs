@@ -26,6 +26,7 @@ mod state;
 mod status;
 mod supply;
 mod timeline;
+mod timer_lag;
 mod window;
 mod witness;
 

@@ -294,7 +294,8 @@ impl Session {
         link.feed.is_carrier = false;
         link.feed.refusal = Some(reason);
         link.feed.head = Position::default();
-        if !link.is_control() {
+        // Parts that it has queued are still on their way.
+        if !link.is_control() && !link.feed.is_delivering(now.instant) {
             pool.close_link(now.instant, index, REJECTION_BACKOFF);
         }
     }

@@ -25,11 +25,13 @@ const TRANSFER_SLACK: Duration = Duration::from_millis(120);
 const REORDER_TIMEOUT: Duration = Duration::from_millis(100);
 /// A relay keeps a request for parts that it lacks for 2.5 s. A little earlier it may be asked again.
 const REQUEST_LIFETIME: Duration = Duration::from_secs(2);
-/// Requested bytes beyond which a relay is asked for no more until it delivers.
-const PROBE_BYTES: u32 = 200_000;
+/// Requested parts beyond which a relay is asked for no more until it delivers.
+const PROBE_PART_COUNT: u32 = 3;
 /// A supplier that is yet to deliver is not waited for if another relay should be this much sooner.
 const MIN_OVERTAKE_GAIN: Duration = Duration::from_millis(350);
-/// A source that has been silent this long beyond a part's duration gets no `DELIVERY_TIMEOUT`.
+/// The timeout of a supplier that has been silent for `SILENCE_TIMEOUT` beyond a part's duration. Its
+/// upstream may be recovering together with the announcer's.
+const SILENT_SUPPLIER_TIMEOUT: Duration = Duration::from_millis(200);
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(450);
 /// Longest extension of a timeout while the viewer's own link is busy.
 const MAX_BUSY_EXTENSION: Duration = Duration::from_millis(1500);
@@ -46,7 +48,7 @@ pub(super) struct Repair {
 struct PartRequest {
     connection: ConnectionId,
     positions: RangeInclusive<Position>,
-    byte_count: u32,
+    part_count: u32,
     sent_at: Instant,
 }
 
@@ -62,47 +64,8 @@ impl Repair {
         let (ranges, now) = (timeline.list_missing(now), now.instant);
         self.remove_finished_requests(now, pool, &ranges);
         let sent_count = self.requests.len();
-        let mut deadline = self.mark_overdue_suppliers(now, pool, &ranges, timeline);
-        let mut probe_limit = None;
-        for missing in &ranges {
-            let suppliers = || self.iter_suppliers(pool, missing);
-            let probe_limit = *probe_limit.get_or_insert_with(|| {
-                suppliers()
-                    .filter(|(link, _)| link.feed.is_overdue)
-                    .count()
-                    .max(1)
-            });
-            let Some(index) = self.find_supplier(now, pool, missing) else {
-                continue;
-            };
-            let link = &pool.links[index];
-            let arrival_at = now + link.estimate_response_time() + MIN_OVERTAKE_GAIN;
-            let is_on_its_way = suppliers().any(|(supplier, asked_at)| {
-                let is_overtaken = link.feed.failure_count == 0
-                    && arrival_at < asked_at + supplier.estimate_response_time();
-                !supplier.has_failed(asked_at, missing) && !is_overtaken
-            });
-            if is_on_its_way {
-                continue;
-            }
-            let is_probed = |link: &Link| {
-                !link.feed.is_delivering(now) && !link.feed.is_overdue && self.has_request(link)
-            };
-            let is_new_probe = !link.feed.is_delivering(now) && !self.has_request(link);
-            let is_first = missing.positions == ranges[0].positions;
-            if self.requests.len() >= MAX_REQUEST_COUNT
-                || is_new_probe
-                    && !is_first
-                    && (link.feed.is_overdue || pool.count_links(is_probed) >= probe_limit)
-            {
-                break;
-            }
-            deadline = deadline
-                .into_iter()
-                .chain([now + link.estimate_response_time() + TRANSFER_SLACK])
-                .min();
-            self.add_request(now, link, missing, sent_count);
-        }
+        self.mark_overdue_suppliers(now, pool, &ranges, timeline);
+        self.assign_ranges(now, pool, &ranges);
         for request in &self.requests[sent_count..] {
             let (first, last) = request.positions.clone().into_inner();
             pool.outbox.send_control(
@@ -114,7 +77,7 @@ impl Repair {
                 },
             );
         }
-        deadline
+        self.mark_overdue_suppliers(now, pool, &ranges, timeline)
     }
 
     /// Records that the link at `index` sent the part of `header`, which `is_new` unless it was held
@@ -156,7 +119,8 @@ impl Repair {
                 let has_failed = feed.is_overdue
                     || feed.failed_at > request.sent_at
                         && feed.highest_part > *request.positions.end();
-                feed.has_head() && (now - request.sent_at < REQUEST_LIFETIME || !has_failed)
+                (feed.has_head() || feed.is_delivering(now))
+                    && (now - request.sent_at < REQUEST_LIFETIME || !has_failed)
             };
             pool.find_index(request.connection).is_some_and(is_pending)
                 && ranges.iter().any(|missing| request.covers(missing))
@@ -164,6 +128,53 @@ impl Repair {
         if self.requests.is_empty() {
             self.requests.shrink_to_fit();
         }
+    }
+
+    /// Adds a request for each of `ranges` that is not on its way, as far as the probes allow.
+    fn assign_ranges(&mut self, now: Instant, pool: &Pool, ranges: &[Missing]) {
+        let Some(first) = ranges.first() else {
+            return;
+        };
+        let sent_count = self.requests.len();
+        let overdue_count = self
+            .iter_suppliers(pool, first)
+            .filter(|(link, _)| link.feed.is_overdue)
+            .count();
+        for (index, missing) in ranges.iter().enumerate() {
+            let link = self.find_supplier(now, pool, missing);
+            let Some(link) = link.filter(|link| !self.is_on_its_way(now, pool, missing, link))
+            else {
+                continue;
+            };
+            let is_new_probe = !link.feed.is_delivering(now) && !self.has_request(link);
+            let probe_count = pool.count_links(|link| {
+                !link.feed.is_delivering(now) && !link.feed.is_overdue && self.has_request(link)
+            });
+            let may_probe =
+                index == 0 || !link.feed.is_overdue && probe_count < overdue_count.max(1);
+            if self.requests.len() >= MAX_REQUEST_COUNT || is_new_probe && !may_probe {
+                break;
+            }
+            self.add_request(now, link, missing, sent_count);
+        }
+    }
+
+    /// Returns whether some supplier should deliver `missing` about as soon as `candidate` could.
+    fn is_on_its_way(
+        &self,
+        now: Instant,
+        pool: &Pool,
+        missing: &Missing,
+        candidate: &Link,
+    ) -> bool {
+        let arrival_at = now + candidate.estimate_response_time() + MIN_OVERTAKE_GAIN;
+        self.iter_suppliers(pool, missing)
+            .any(|(supplier, asked_at)| {
+                let is_overtaken = candidate.feed.failure_count == 0
+                    && (supplier.feed.is_overdue
+                        || arrival_at < asked_at + supplier.estimate_response_time());
+                !supplier.has_failed(asked_at, missing) && !is_overtaken
+            })
     }
 
     /// Judges each supplier by the first range that it owes, since the others are queued behind that.
@@ -197,14 +208,14 @@ impl Repair {
         timeline: &Timeline,
     ) -> Instant {
         let feed = &link.feed;
-        if !feed.has_head() {
+        if !feed.has_head() && feed.delivered_at < Some(asked_at) {
             // It has nothing in flight.
             return missing.seen_at.max(asked_at + link.round_trip()) + REORDER_TIMEOUT;
         }
         let started_at = missing.seen_at.max(asked_at);
         let answered_at = missing.seen_at.max(asked_at + link.round_trip());
         if answered_at - link.active_at >= timeline.pace.part_duration() + SILENCE_TIMEOUT {
-            return answered_at + TRANSFER_SLACK;
+            return answered_at + SILENT_SUPPLIER_TIMEOUT;
         }
         let has_skipped = feed.highest_part > *missing.positions.end();
         let timeout = if has_skipped {
@@ -216,18 +227,23 @@ impl Repair {
         let deadline = (missing.seen_at + timeout)
             .max(asked_at + link.estimate_response_time() + TRANSFER_SLACK)
             + self.downlink.get_backoff(started_at);
-        let idle_at = self.downlink.get_idle_time();
+
         match feed
             .delivered_at
             .filter(|&delivered_at| delivered_at > started_at)
         {
             _ if has_skipped && !self.has_request(link) => deadline,
             // Suppliers that are together faster than the stream never time out, however long the queue.
-            Some(delivered_at) if !has_skipped => {
-                deadline.max(idle_at.min(delivered_at + MAX_BUSY_EXTENSION))
-            }
-            None if self.downlink.is_fast() => deadline,
-            _ => idle_at.clamp(deadline, deadline + MAX_BUSY_EXTENSION),
+            Some(delivered_at) if !has_skipped => deadline.max(
+                self.downlink
+                    .get_pace_deadline()
+                    .min(delivered_at + MAX_BUSY_EXTENSION),
+            ),
+
+            _ => self
+                .downlink
+                .busy_until()
+                .clamp(deadline, deadline + MAX_BUSY_EXTENSION),
         }
     }
 
@@ -260,26 +276,31 @@ impl Repair {
         });
         if let Some(request) = adjacent {
             request.positions = *request.positions.start()..=*missing.positions.end();
-            request.byte_count += missing.estimate_bytes();
+            request.part_count += missing.estimate_part_count();
         } else {
             self.requests.push(PartRequest {
                 connection,
                 positions: missing.positions.clone(),
-                byte_count: missing.estimate_bytes(),
+                part_count: missing.estimate_part_count(),
                 sent_at: now,
             });
         }
     }
 
     /// Returns the announcer of `missing` that should deliver it soonest, of those not yet asked.
-    fn find_supplier(&self, now: Instant, pool: &Pool, missing: &Missing) -> Option<usize> {
+    fn find_supplier<'a>(
+        &self,
+        now: Instant,
+        pool: &'a Pool,
+        missing: &Missing,
+    ) -> Option<&'a Link> {
         let first = *missing.positions.start();
-        let sum_bytes = |link: &Link| -> u32 {
+        let count_parts = |link: &Link| -> u32 {
             // Requests for later parts must not keep a relay from being asked for an earlier one.
             let earlier = self
                 .iter_requests(link)
                 .filter(|request| *request.positions.start() < first);
-            earlier.map(|request| request.byte_count).sum()
+            earlier.map(|request| request.part_count).sum()
         };
         pool.filter_links(|link| {
             link.feed.head >= first
@@ -287,10 +308,10 @@ impl Repair {
                 && !self
                     .iter_requests(link)
                     .any(|request| request.covers(missing))
-                && (link.feed.is_delivering(now) || sum_bytes(link) < PROBE_BYTES)
+                && (link.feed.is_delivering(now) || count_parts(link) < PROBE_PART_COUNT)
         })
         .min_by_key(|(_, link)| link.estimate_cost(now))
-        .map(|(index, _)| index)
+        .map(|(_, link)| link)
     }
 
     fn iter_requests(&self, link: &Link) -> impl Iterator<Item = &PartRequest> {

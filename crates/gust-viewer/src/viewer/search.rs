@@ -117,6 +117,7 @@ impl Search {
     /// Adds or drops media links as `health` requires.
     pub fn maintain_links(&mut self, health: Health, mut round: Round) {
         let now = round.now.instant;
+        round.close_refused_links();
         self.starved_period
             .take_if(|(_, latest)| now - *latest > RECOVERY_DURATION);
         if let Health::Starved(wait) = health {
@@ -147,6 +148,10 @@ impl Search {
         let retry_interval = (RETRY_INTERVAL + overtime).min(SLOW_RETRY_INTERVAL);
         round.insist_on_control_links(stage.insisting_count, retry_interval);
         if stage.insisting_count == usize::MAX {
+            // A relay that lost power closes no connection.
+            round
+                .pool
+                .ping_idle_links(round.now.instant, answer_timeout + SAMPLING_DURATION);
             round.add_control_links(answer_timeout + SAMPLING_DURATION);
         }
         // Relays from one referrer may collude, so at first other referrers get time to answer.
@@ -239,6 +244,16 @@ impl Round<'_> {
         }
     }
 
+    /// Closes the referred links that declined while they were still sending requested parts.
+    fn close_refused_links(&mut self) {
+        let now = self.now.instant;
+        let is_refused =
+            |link: &Link| !link.is_control() && !link.is_media() && !self.repair.has_request(link);
+        while let Some(index) = self.pool.links.iter().position(is_refused) {
+            self.pool.close_link(now, index, REJECTION_BACKOFF);
+        }
+    }
+
     fn count_promising_links(&self, answer_timeout: Duration) -> usize {
         let awaited = self.timeline.find_awaited(self.now);
         self.pool.count_links(|link| {
@@ -292,6 +307,7 @@ impl Round<'_> {
             |link: &Link| awaited.is_some_and(|slot| link.feed.head >= slot.position);
         let closable = self.pool.filter_links(|link| {
             predicate(link)
+                && (link.is_connected || link.deadline <= Some(now))
                 && (self.has_had_time(link, timeout)
                     || !link.is_media() && now - link.dialled_at >= timeout)
                 && !link.feed.is_delivering(now)
@@ -357,7 +373,7 @@ impl Round<'_> {
         let idle = self.pool.filter_links(|link| {
             let is_due = self.now.instant - link.feed.requested_at >= interval
                 || is_insisting && !link.feed.is_insisting;
-            link.is_connected && !link.is_media() && is_due && predicate(link)
+            link.is_control() && link.is_connected && !link.is_media() && is_due && predicate(link)
         });
         let Some((index, _)) = idle.min_by_key(|(_, link)| link.feed.requested_at) else {
             return false;

@@ -15,6 +15,7 @@ use super::repair::{DELIVERY_TIMEOUT, Repair};
 use super::search::{Health, Round, Search};
 use super::supply::{Request, Supply};
 use super::timeline::Timeline;
+use super::timer_lag::TimerLag;
 use crate::{StartAt, ViewerState, ViewerWarning};
 
 /// Maintenance intervals: while something is unresolved, while that has lasted long, and otherwise.
@@ -65,8 +66,9 @@ pub(super) struct Session {
     pub state: ViewerState,
     /// When the links are next reviewed.
     pub wake_at: Instant,
-    /// When they are reviewed if no further header arrives.
-    pub silent_at: Option<Instant>,
+    /// The same, or earlier if no further header arrives.
+    timer_due_at: Instant,
+    pub timer_lag: TimerLag,
     /// Only headers are requested, for a status query.
     pub is_query: bool,
     /// The control links have sent the channel's records, or have had time to.
@@ -103,7 +105,8 @@ impl Session {
             start,
             state: ViewerState::Starting,
             wake_at: now.instant,
-            silent_at: None,
+            timer_due_at: now.instant,
+            timer_lag: TimerLag::default(),
             is_query: false,
             has_records: false,
             has_revoked_key: false,
@@ -144,8 +147,13 @@ impl Session {
         let is_control = pool.links[index].is_control();
         let is_likely_refused =
             is_control && pool.links.iter().any(|link| link.feed.refusal.is_some());
+        // A backlog that is known to be missing is requested in probes.
+        let has_backlog =
+            self.timeline.last_header().is_some() && self.timeline.find_awaited(now).is_some();
         let request = match pool.find_source() {
-            None if !is_likely_refused && self.needs_source(now, false) => Request::PUSH,
+            None if !is_likely_refused && !has_backlog && self.needs_source(now, false) => {
+                Request::PUSH
+            }
             Some(_)
                 if is_control
                     && self.state == ViewerState::Live
@@ -168,6 +176,7 @@ impl Session {
     ) {
         let is_maintenance_due = urgency == Urgency::Maintain || now.instant >= self.get_timeout();
         self.timeline.clock.observe_time(now);
+        self.timer_lag.record_wakeup(now.instant, self.timer_due_at);
         events.now = now.instant;
         if is_maintenance_due {
             pool.maintain_links(now, self.control.is_compromised());
@@ -191,14 +200,14 @@ impl Session {
             .flatten()
             .filter(|&deadline| deadline > now.instant);
         self.wake_at = deadlines.fold(self.wake_at, Instant::min);
-        self.silent_at = self
+        let silent_at = self
             .get_silence_deadline(now)
             .filter(|&deadline| deadline > now.instant);
+        self.timer_due_at = self.wake_at.min(silent_at.unwrap_or(self.wake_at));
     }
 
     pub fn get_timeout(&self) -> Instant {
-        self.silent_at
-            .map_or(self.wake_at, |silent_at| silent_at.min(self.wake_at))
+        self.timer_due_at.min(self.wake_at)
     }
 
     fn release_parts(&mut self, now: Now, pool: &mut Pool, events: &mut EventQueue) {

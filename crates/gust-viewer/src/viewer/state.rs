@@ -21,12 +21,14 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_millis(4700);
 impl Session {
     /// Emits the state if it changed. While it is `Live`, returns the earliest time that can end.
     pub fn update_state(&mut self, now: Now, events: &mut EventQueue) -> Option<Instant> {
+        let margin_ms = self.timer_lag.get_margin(now.instant).as_millis() as i64;
         let limit_ms = match self.state {
             ViewerState::Live => MAX_LIVE_LAG_MS,
             _ => RESUME_LIVE_LAG_MS,
         };
         let live_lag_ms = self
             .get_proven_lag_ms(now, events)
+            .map(|lag_ms| lag_ms + margin_ms)
             .filter(|&lag_ms| lag_ms < limit_ms);
         let state = self.compute_state(now.instant, live_lag_ms.is_some(), events);
         if std::mem::replace(&mut self.state, state) != state {

@@ -19,7 +19,7 @@ use super::timeline::Timeline;
 const MAX_FAILURE_COUNT: u8 = 2;
 /// A standby that is on average this much earlier than the source gets a trial. It bounds what a
 /// relay gains by delivering just inside the timeout.
-const MIN_GAIN: Duration = Duration::from_millis(120);
+const MIN_GAIN: Duration = Duration::from_millis(170);
 /// Interval before the first such trial. Each lost one quadruples it, since headers always arrive
 /// earlier than parts on a slow link.
 const MIN_TRIAL_INTERVAL: Duration = Duration::from_millis(1500);

@@ -7,8 +7,10 @@ use gust_wire::Instant;
 
 /// Released headers kept for comparison with a slower relay's: 1.4 s of 200 ms parts.
 const RETAINED_HEADER_COUNT: usize = 7;
-/// Most headers without a part. Beyond it the older ones go, since the archive repeats them.
-const MAX_HEADER_COUNT: usize = 30;
+/// Most headers without a part: 4 s of a 12 Mbit/s stream. Parts repeat the evicted ones.
+const MAX_HEADER_COUNT: usize = 100;
+/// Capacity kept after a burst.
+const IDLE_CAPACITY: usize = 16;
 /// Most unreleased parts, and their most bytes: a keyframe interval of 12 s at 20 Mbit/s.
 const MAX_PART_COUNT: usize = 1024;
 const MAX_HELD_BYTES: usize = 32 << 20;
@@ -67,15 +69,17 @@ impl Window {
         };
         self.slots.insert(index, slot);
         if self.slots.len() - self.part_count > MAX_HEADER_COUNT {
-            self.evict_header();
+            self.evict_header(index);
         }
         now
     }
 
-    /// Keeps the lowest headers, which date the wait for the next part, and the highest.
-    fn evict_header(&mut self) {
+    /// Keeps the lowest headers, which date the wait for the next part, the highest, and the one at
+    /// `new_index`, whose part may be about to be attached.
+    fn evict_header(&mut self, new_index: usize) {
         let indices = 0..self.slots.len();
-        let mut indices = indices.filter(|&index| self.slots[index].delivery.is_none());
+        let mut indices =
+            indices.filter(|&index| index != new_index && self.slots[index].delivery.is_none());
         if let Some(index) = indices.nth(MAX_HEADER_COUNT / 2) {
             self.slots.remove(index);
         }
@@ -116,6 +120,9 @@ impl Window {
                 self.part_count -= 1;
                 self.held_bytes -= delivery.part.payload.len();
             }
+        }
+        if self.slots.len() * 4 < self.slots.capacity() {
+            self.slots.shrink_to(IDLE_CAPACITY);
         }
     }
 

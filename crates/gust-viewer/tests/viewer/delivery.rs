@@ -9,7 +9,7 @@ use crate::harness::{BASE, Harness, JOIN_MS, create_key, create_parts, get_chann
 use crate::relay::Filter;
 
 /// Delays each part by `get_delay_ms(count of earlier parts)`, or drops it on `None`.
-fn delay_parts(get_delay_ms: impl Fn(u64) -> Option<u64> + 'static) -> Option<Filter> {
+pub fn delay_parts(get_delay_ms: impl Fn(u64) -> Option<u64> + 'static) -> Option<Filter> {
     let mut counter = 0..;
     Some(Box::new(move |message| match message {
         Message::Live(LiveMessage::Part(_)) => {

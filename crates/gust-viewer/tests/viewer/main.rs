@@ -7,4 +7,5 @@ mod freshness;
 mod harness;
 mod integrity;
 mod raid;
+mod recovery;
 mod relay;

@@ -26,10 +26,10 @@ pub(in crate::viewer) struct Missing {
 }
 
 impl Missing {
-    pub fn estimate_bytes(&self) -> u32 {
+    pub fn estimate_part_count(&self) -> u32 {
         let (first, last) = (self.positions.start(), self.positions.end());
         let part_count = u32::from(last.part.saturating_sub(first.part)) + 1;
-        self.part_length * part_count.min(TYPICAL_PART_COUNT)
+        part_count.min(TYPICAL_PART_COUNT)
     }
 }
 

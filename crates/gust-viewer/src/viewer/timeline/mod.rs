@@ -44,8 +44,8 @@ pub(super) struct Timeline {
     pub pace: Pace,
     playback: Playback,
     started_at: Instant,
-    /// When `last` was released.
-    released_at: Instant,
+    /// When a part was last released, or late ones were skipped.
+    advanced_at: Instant,
     /// The position to release next, or `None` while seeking an entry point at the live edge.
     next: Option<Position>,
     /// The lowest position that no play or gap covers, once the session has a first position.
@@ -71,7 +71,7 @@ impl Timeline {
             display: Display::new(playback),
             playback,
             started_at: now.instant,
-            released_at: now.instant,
+            advanced_at: now.instant,
             next: first,
             uncovered: first,
             gap_reason: GapReason::Unavailable,
@@ -130,7 +130,7 @@ impl Timeline {
             events.push(ViewerEvent::Gap(gap));
         }
         self.display.handle_release(now.instant, &header);
-        self.released_at = now.instant;
+        self.advanced_at = now.instant;
         self.advance_past(header);
         let lag_ms = lag_ms.max(0) as u64;
         events.push(ViewerEvent::Play(Play {
@@ -188,7 +188,10 @@ impl Timeline {
             .find_held_keyframe(now, following)
             .or_else(|| self.find_skip_target(now, next))
         {
-            self.skip_to(entry, GapReason::Late);
+            if entry > next {
+                self.advanced_at = now.instant;
+                self.skip_to(entry, GapReason::Late);
+            }
         }
         self.next
     }
@@ -229,7 +232,7 @@ impl Timeline {
     /// The hole is then probably upstream of every relay.
     fn find_held_keyframe(&self, now: Now, following: &Slot) -> Option<Position> {
         if self.is_lossless()
-            || now.instant - following.seen_at.max(self.released_at) < HOLE_TIMEOUT
+            || now.instant - following.seen_at.max(self.advanced_at) < HOLE_TIMEOUT
         {
             return None;
         }
@@ -246,12 +249,15 @@ impl Timeline {
     /// Returns the newest keyframe if a player has waited too long for `next`.
     fn find_skip_target(&self, now: Now, next: Position) -> Option<Position> {
         let last = self.last.as_ref()?;
-        // After a skip, the header of the target may be unknown, but `last` no longer dates it.
-        let following = self.window.iter_from(next).next();
-        let following =
-            following.filter(|slot| slot.position == next || self.uncovered < Some(next));
-        let expected = following.map_or(last, |slot| &slot.header);
-        if self.is_lossless() || !self.is_late(now, expected) {
+        let is_late = match self.window.get_slot(next) {
+            Some(slot) => self.is_late(now, &slot.header),
+            // After a skip, `last` no longer dates the part.
+            None if self.gap_reason == GapReason::Late => {
+                now.instant - self.advanced_at >= HOLE_TIMEOUT
+            }
+            None => self.is_late(now, last),
+        };
+        if self.is_lossless() || !is_late {
             return None;
         }
         let mut slots = self.window.iter_from(next);

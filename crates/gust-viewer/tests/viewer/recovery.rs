@@ -1,0 +1,172 @@
+//! Bounds on recovery from malicious relays, holes and a starved process.
+
+use gust_log::{Position, Rejection};
+use gust_viewer::{Playback, ViewerEvent, ViewerState};
+use gust_wire::{LiveMessage, Node, SubscriptionMode};
+
+use crate::delivery::{assert_uninterrupted, delay_parts};
+use crate::harness::{BASE, Harness, get_channel};
+
+#[test]
+fn announcers_that_withhold_are_probed_in_few_rounds() {
+    let mut harness = Harness::new(5, |config| config.playback = Playback::Paced);
+    for relay in &mut harness.relays {
+        relay.latency_ms += 30;
+    }
+    harness.watch_for(5000);
+    for relay in &mut harness.relays[..4] {
+        relay.filter = delay_parts(|_| None);
+    }
+    harness.run_for(8000);
+    assert_uninterrupted(&harness);
+    let latency_ms = harness.get_max_latency_ms(8000);
+    assert!(latency_ms <= 2000, "{latency_ms} ms");
+    assert_eq!(harness.list_subscribed(SubscriptionMode::Push), [4]);
+    assert!(harness.received_part_count <= harness.list_plays().len() + 2);
+}
+
+#[test]
+fn source_that_keeps_pace_seconds_behind_is_replaced() {
+    let mut harness = Harness::new(5, |_| {});
+    for relay in &mut harness.relays {
+        relay.feed_delay_ms = 2500;
+    }
+    harness.watch_for(5000);
+    harness.relays[4].feed_delay_ms = 0;
+    harness.run_for(3000);
+    assert!(harness.get_max_latency_ms(1000) <= 300);
+}
+
+#[test]
+fn player_loses_only_the_rest_of_a_segment_to_a_hole_at_every_relay() {
+    let mut harness = Harness::start_live(|config| config.playback = Playback::Paced);
+    let parts = harness.relays[0].parts.clone();
+    harness.set_parts(&[&parts[..127], &parts[128..]].concat());
+    harness.run_for(10_000);
+    let gaps = harness.list_gaps();
+    let gaps: Vec<_> = gaps
+        .iter()
+        .map(|gap| (gap.first, gap.last.sequence))
+        .collect();
+    assert_eq!(gaps, [(Position::new(BASE + 25, 2), BASE + 25)]);
+    assert!(!harness.has_state(ViewerState::Stalled));
+}
+
+#[test]
+fn player_resumes_after_a_long_run_of_headers_without_parts() {
+    let mut harness = Harness::start_live(|config| config.playback = Playback::Paced);
+    for relay in &mut harness.relays {
+        relay.filter = delay_parts(|_| None);
+    }
+    harness.run_for(40_000);
+    harness.relays[3].filter = None;
+    harness.run_for(5000);
+    assert_eq!(harness.viewer.state(), ViewerState::Live);
+}
+
+#[test]
+fn regroup_keeps_the_source_until_the_named_relay_delivers() {
+    for is_honest in [true, false] {
+        let mut harness = Harness::new(6, |_| {});
+        harness.watch_for(3000);
+        harness.relays[5].filter = delay_parts(move |_| is_honest.then_some(0));
+        let relays = vec![harness.relays[5].advertisement.clone()];
+        harness.send_from(
+            0,
+            LiveMessage::Regroup {
+                channel: get_channel(),
+                relays,
+            },
+        );
+        harness.run_for(3000);
+        let expected = if is_honest { 5 } else { 0 };
+        assert_eq!(harness.list_subscribed(SubscriptionMode::Push), [expected]);
+        assert!(harness.get_max_latency_ms(3000) <= 270);
+    }
+}
+
+#[test]
+fn only_a_part_that_a_relay_pushes_twice_is_a_replay() {
+    let mut harness = Harness::start_live(|_| {});
+    harness.run_for(3000);
+    // Part 90 precedes the session. A relay forwards such parts when a new upstream sends them.
+    for (index, is_replay) in [(90, false), (105, true)] {
+        let part = harness.relays[0].parts[index].clone();
+        harness.send_from(0, LiveMessage::Part(part));
+        harness.run_for(500);
+        assert_eq!(harness.has_rejection(Rejection::Replayed), is_replay);
+    }
+}
+
+#[test]
+fn unreachable_referrals_do_not_delay_the_end_of_an_eclipse() {
+    let mut harness = Harness::new(40, |config| config.playback = Playback::Paced);
+    harness.watch_for(3000);
+    let unreachable: Vec<_> = harness.relays[5..]
+        .iter()
+        .map(|relay| relay.advertisement.clone())
+        .collect();
+    for (index, relay) in harness.relays.iter_mut().enumerate() {
+        relay.is_frozen = index > 0;
+    }
+    harness.relays[0].parts.clear();
+    for relays in unreachable.chunks(5).cycle().take(60) {
+        let (channel, reason) = (get_channel(), gust_wire::ReferralReason::Full);
+        harness.send_from(
+            0,
+            LiveMessage::Referral {
+                channel,
+                reason,
+                relays: relays.to_vec(),
+            },
+        );
+        harness.run_for(500);
+    }
+    assert!(
+        harness.dialled.len() <= 75,
+        "{} dials",
+        harness.dialled.len()
+    );
+    for relay in &mut harness.relays[..5] {
+        relay.is_frozen = false;
+    }
+    harness.run_for(2500);
+    assert_eq!(harness.viewer.state(), ViewerState::Live);
+}
+
+#[test]
+fn starved_process_ends_live_in_time() {
+    for interval_ms in [700, 1100, 1500, 1900] {
+        let mut harness = Harness::start_live(|_| {});
+        let capture_ms = harness
+            .list_plays()
+            .last()
+            .unwrap()
+            .1
+            .part
+            .header
+            .capture_time_ms;
+        while !std::iter::from_fn(|| harness.viewer.poll_event())
+            .any(|event| event == ViewerEvent::State(ViewerState::Stalled))
+        {
+            harness.elapsed_ms += interval_ms;
+            harness.viewer.handle_timeout(harness.now());
+        }
+        let lag_ms = harness.get_true_time_ms() - capture_ms;
+        assert!(
+            lag_ms <= 5000,
+            "scheduled every {interval_ms} ms: {lag_ms} ms"
+        );
+    }
+}
+
+#[test]
+fn pinned_viewer_redials_a_relay_that_lost_power() {
+    let mut harness = Harness::start_live(|config| {
+        config.playback = Playback::Paced;
+        *config = config.clone().with_only_relay(config.bootstrap[0].clone())
+    });
+    harness.relays[0].is_frozen = true;
+    harness.run_for(6500);
+    assert_eq!(harness.dialled, [0, 0]);
+}
