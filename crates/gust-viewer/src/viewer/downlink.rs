@@ -7,11 +7,13 @@ use std::time::Duration;
 
 use gust_wire::Instant;
 
-/// Parts that arrive at this percentage of the stream's rate may be filling the link. An honest
-/// path carries at least 150%.
-const BUSY_RATE_PERCENT: u32 = 120;
-/// How far arrivals can be behind or ahead of that rate. It bounds how long a change goes unnoticed.
+/// Suppliers must deliver a backlog at this percentage of the stream's rate, less `MAX_OFFSET`.
+const MIN_RATE_PERCENT: u32 = 120;
 const MAX_OFFSET: Duration = Duration::from_millis(300);
+/// Parts that arrive at this rate may be filling the link: an honest path carries at least 150%.
+/// After a burst, the link counts as busy for at most `MAX_LEAD` longer.
+const BUSY_RATE_PERCENT: u32 = 135;
+const MAX_LEAD: Duration = Duration::from_millis(100);
 /// Parts that get `MAX_OFFSET` ahead of this rate show that the link is not the bottleneck.
 const FAST_RATE_PERCENT: u32 = 200;
 /// Each duplicate adds half of its media duration to every timeout, up to the maximum. The addition
@@ -21,11 +23,10 @@ const BACKOFF_DECAY_RATIO: u32 = 20;
 
 #[derive(Debug, Default)]
 pub(super) struct Downlink {
-    /// When the parts so far would have arrived at the busy rate: without carrying over a lead, and
-    /// without carrying over a deficit.
+    /// When the parts so far would have arrived at the lowest rate, but at most the latest arrival.
     paced_at: Instant,
+    /// When they would have arrived at the busy and the fast rate, each starting at its arrival.
     busy_until: Instant,
-    /// The latter at the fast rate.
     fast_until: Instant,
     backoff_ends_at: Instant,
 }
@@ -33,10 +34,11 @@ pub(super) struct Downlink {
 impl Downlink {
     /// Records a part of `media_duration` at the stream's mean rate, from any relay.
     pub fn record_part(&mut self, now: Instant, media_duration: Duration) {
-        let transfer_time = media_duration * 100 / BUSY_RATE_PERCENT;
+        let transfer_time = media_duration * 100 / MIN_RATE_PERCENT;
         let finished_at = self.paced_at.max(now - MAX_OFFSET * 2) + transfer_time;
         self.paced_at = self.paced_at.max(finished_at.min(now));
-        self.busy_until = self.busy_until.clamp(now, now + MAX_OFFSET) + transfer_time;
+        self.busy_until =
+            self.busy_until.clamp(now, now + MAX_LEAD) + media_duration * 100 / BUSY_RATE_PERCENT;
         if self.fast_until - now >= MAX_OFFSET {
             self.backoff_ends_at = now;
         }
@@ -58,9 +60,12 @@ impl Downlink {
         self.paced_at + MAX_OFFSET + self.get_backoff(self.paced_at) / 2
     }
 
-    /// Returns when the link has shown that it has room, unless more parts arrive.
-    pub fn busy_until(&self) -> Instant {
-        self.busy_until
+    /// Postpones `deadline` while other parts may be filling the link.
+    pub fn extend_deadline(&self, deadline: Instant) -> Instant {
+        self.busy_until.clamp(
+            deadline,
+            deadline + MAX_OFFSET + self.get_backoff(deadline) * 2,
+        )
     }
 
     /// Returns the addition to a timeout that starts at `time`.

@@ -18,7 +18,8 @@ const COLD_FEED_DELAY: Duration = Duration::from_millis(400);
 const ACTIVITY_DURATION: Duration = Duration::from_millis(1200);
 /// A longer time since a relay last announced a part counts against it.
 const USUAL_SILENCE: Duration = Duration::from_millis(200);
-/// What each recent failure adds to a relay's expected delivery time.
+/// What each recent failure adds to a relay's expected delivery time. So does not having delivered
+/// lately, and not holding payloads, since the network then carries a feed for one viewer.
 const FAILURE_COST: Duration = Duration::from_millis(400);
 /// The same for a relay that has delivered nothing since it failed. Every other relay is asked first.
 const OVERDUE_COST: Duration = Duration::from_secs(3);
@@ -213,7 +214,9 @@ impl Link {
     /// Returns the response time with penalties. The relay with the lowest is asked first.
     pub fn estimate_cost(&self, now: Instant) -> Duration {
         let feed = &self.feed;
-        let risk_count = u32::from(feed.failure_count) + u32::from(!feed.is_delivering(now));
+        let risk_count = u32::from(feed.failure_count)
+            + u32::from(!feed.is_delivering(now))
+            + u32::from(!feed.is_warm);
         self.estimate_response_time()
             + feed.lateness()
             + (now - feed.head_at).saturating_sub(USUAL_SILENCE) * 2

@@ -33,9 +33,12 @@ const MIN_OVERTAKE_GAIN: Duration = Duration::from_millis(350);
 /// upstream may be recovering together with the announcer's.
 const SILENT_SUPPLIER_TIMEOUT: Duration = Duration::from_millis(200);
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(450);
-/// Longest extension of a timeout while the viewer's own link is busy.
-const MAX_BUSY_EXTENSION: Duration = Duration::from_millis(1500);
-/// Most outstanding requests. Each covers at most one segment or one run of known headers.
+/// A supplier that keeps delivering in order may be this late. Its uplink is probably at a peak, and
+/// fetching its parts twice would spread that to other relays.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(650);
+/// Longest pause of a supplier while the others fill the viewer's link.
+const MAX_PAUSE: Duration = Duration::from_millis(1500);
+/// Most outstanding requests. A relay accepts a burst of 80.
 const MAX_REQUEST_COUNT: usize = 64;
 
 #[derive(Debug, Default)]
@@ -172,7 +175,8 @@ impl Repair {
             .any(|(supplier, asked_at)| {
                 let is_overtaken = candidate.feed.failure_count == 0
                     && (supplier.feed.is_overdue
-                        || arrival_at < asked_at + supplier.estimate_response_time());
+                        || candidate.feed.is_warm
+                            && arrival_at < asked_at + supplier.estimate_response_time());
                 !supplier.has_failed(asked_at, missing) && !is_overtaken
             })
     }
@@ -233,17 +237,17 @@ impl Repair {
             .filter(|&delivered_at| delivered_at > started_at)
         {
             _ if has_skipped && !self.has_request(link) => deadline,
-            // Suppliers that are together faster than the stream never time out, however long the queue.
-            Some(delivered_at) if !has_skipped => deadline.max(
-                self.downlink
+            Some(delivered_at) if !has_skipped => {
+                let queue_deadline =
+                    (delivered_at + timeout).min(missing.seen_at + MAX_QUEUE_DELAY);
+                // Suppliers that are together faster than the stream never time out.
+                let pace_deadline = self
+                    .downlink
                     .get_pace_deadline()
-                    .min(delivered_at + MAX_BUSY_EXTENSION),
-            ),
-
-            _ => self
-                .downlink
-                .busy_until()
-                .clamp(deadline, deadline + MAX_BUSY_EXTENSION),
+                    .min(delivered_at + MAX_PAUSE);
+                deadline.max(queue_deadline).max(pace_deadline)
+            }
+            _ => self.downlink.extend_deadline(deadline),
         }
     }
 

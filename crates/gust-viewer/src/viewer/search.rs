@@ -42,6 +42,10 @@ const STAGES: [(Duration, Stage); 3] = [
         },
     ),
 ];
+/// The stages begin this much later while a relay that announced the awaited part is within its time
+/// to deliver it, and this much later in a join, which begins with a handshake and a referral.
+const SUPPLIER_GRACE_PERIOD: Duration = Duration::from_millis(900);
+const JOIN_GRACE_PERIOD: Duration = Duration::from_millis(300);
 /// After this long, the channel is probably offline or the network overloaded. The search then
 /// narrows, and each relay gets half of the further time to answer, up to the maximum.
 const URGENT_DURATION: Duration = Duration::from_secs(8);
@@ -140,6 +144,7 @@ impl Search {
 
     /// `overtime` is the duration of the search beyond `URGENT_DURATION`.
     fn widen_search(&mut self, wait: Duration, overtime: Duration, round: &mut Round) {
+        let wait = wait.saturating_sub(round.get_grace_period());
         let stage = STAGES
             .iter()
             .rfind(|(start, _)| wait >= *start && overtime.is_zero());
@@ -155,7 +160,7 @@ impl Search {
             round.add_control_links(answer_timeout + SAMPLING_DURATION);
         }
         // Relays from one referrer may collude, so at first other referrers get time to answer.
-        let origin_limit = if wait < RETRY_INTERVAL {
+        let origin_limit = if wait < RETRY_INTERVAL - JOIN_GRACE_PERIOD {
             MEDIA_LINK_TARGET
         } else {
             usize::MAX
@@ -254,6 +259,21 @@ impl Round<'_> {
         }
     }
 
+    fn get_grace_period(&self) -> Duration {
+        let has_supplier = self.timeline.find_awaited(self.now).is_some_and(|_| {
+            self.pool.links.iter().any(|link| {
+                link.feed.has_head()
+                    && !link.feed.is_overdue
+                    && (link.is_source() || self.repair.has_request(link))
+            })
+        });
+        if has_supplier {
+            SUPPLIER_GRACE_PERIOD
+        } else {
+            JOIN_GRACE_PERIOD * u32::from(self.timeline.last_header().is_none())
+        }
+    }
+
     fn count_promising_links(&self, answer_timeout: Duration) -> usize {
         let awaited = self.timeline.find_awaited(self.now);
         self.pool.count_links(|link| {
@@ -343,6 +363,7 @@ impl Round<'_> {
                     (
                         self.is_late(link),
                         self.is_poor(link),
+                        !link.feed.is_warm,
                         Some(link.origin) == source_origin,
                         self.get_lateness(link) + link.estimate_response_time() / 2,
                     )

@@ -18,14 +18,18 @@ use super::timeline::Timeline;
 /// A source that has failed this often lately is replaced although it has resumed.
 const MAX_FAILURE_COUNT: u8 = 2;
 /// A standby that is on average this much earlier than the source gets a trial. It bounds what a
-/// relay gains by delivering just inside the timeout.
+/// relay gains by delivering just inside the timeout. A standby without payloads must gain twice this.
 const MIN_GAIN: Duration = Duration::from_millis(170);
-/// Interval before the first such trial. Each lost one quadruples it, since headers always arrive
+/// A relay that the source recommended wins its trial even if it is this much later.
+const MAX_REGROUP_LOSS: Duration = Duration::from_millis(250);
+/// Interval before the first trial for lateness. Each lost one quadruples it, since headers always arrive
 /// earlier than parts on a slow link.
 const MIN_TRIAL_INTERVAL: Duration = Duration::from_millis(1500);
 const MAX_LOST_TRIAL_COUNT: u8 = 3;
 /// Time for a relay to win its trial, after its first part is expected.
-const TRIAL_DURATION: Duration = Duration::from_millis(600);
+const TRIAL_DURATION: Duration = Duration::from_millis(500);
+/// Further round trips in which TCP slow start reaches the stream's rate and clears its queue.
+const CATCH_UP_ROUND_TRIP_COUNT: u32 = 4;
 /// Headers that a standby must have sent before its lateness counts.
 const MIN_SAMPLE_COUNT: u8 = 3;
 /// A relay that is not a source and sends this many duplicates in a row, each this far behind the
@@ -117,7 +121,7 @@ impl Supply {
                 .map(|slot| now.instant - slot.seen_at);
             is_new
                 || source.is_leaving(now.instant)
-                    && delay.is_some_and(|delay| delay <= source.lateness() + MIN_GAIN)
+                    && delay.is_some_and(|delay| delay <= source.lateness() + MAX_REGROUP_LOSS)
         } else {
             is_new
                 && (source.is_overdue
@@ -175,7 +179,11 @@ impl Supply {
 
     fn end_lost_trial(&mut self, now: Now, pool: &mut Pool, index: usize, timeline: &Timeline) {
         let link = &mut pool.links[index];
-        if now.instant - link.feed.requested_at >= link.estimate_response_time() + TRIAL_DURATION {
+        if now.instant - link.feed.requested_at
+            >= link.estimate_response_time()
+                + link.round_trip() * CATCH_UP_ROUND_TRIP_COUNT
+                + TRIAL_DURATION
+        {
             link.feed.is_recommended = false;
             self.challenger = None;
             self.lost_trial_count = (self.lost_trial_count + 1).min(MAX_LOST_TRIAL_COUNT);
@@ -195,7 +203,10 @@ impl Supply {
             // Distance alone is no reason: every viewer would move to the near relays and fill them.
             let distance = source.round_trip().saturating_sub(link.round_trip()) / 2;
             now - self.changed_at >= interval
-                && source.feed.lateness() > link.feed.lateness() + MIN_GAIN + distance
+                && source.feed.lateness()
+                    > link.feed.lateness()
+                        + MIN_GAIN * if link.feed.is_warm { 1 } else { 2 }
+                        + distance
         };
         pool.filter_links(|link| {
             link.is_standby()
