@@ -284,7 +284,9 @@ impl Session {
         self.show_head(now.instant, pool);
 
         self.update_warning(now, pool, events);
-        let is_settled = health == Health::Healthy && self.state == ViewerState::Live;
+        let is_settled = health == Health::Healthy
+            && self.state == ViewerState::Live
+            && !self.supply.is_moving(now.instant, pool);
         self.wake_at = now.instant
             + match self.state {
                 _ if is_settled && self.backfill.is_none() => IDLE_INTERVAL,

@@ -159,6 +159,12 @@ impl Supply {
         }
     }
 
+    /// Returns whether a trial is running or the source has asked for one.
+    pub fn is_moving(&self, now: Instant, pool: &Pool) -> bool {
+        self.challenger.is_some()
+            || pool.count_links(|link| link.is_source() && link.feed.is_leaving(now)) > 0
+    }
+
     /// Asks every relay that pushes for headers instead.
     pub fn demote_sources(&mut self, now: Now, pool: &mut Pool, timeline: &Timeline) {
         while let Some(index) = pool.find_source() {
