@@ -89,6 +89,8 @@ pub(super) struct Feed {
     pub pushed_parts: PushedParts,
     /// When the relay last sent a part that was missing.
     pub delivered_at: Option<Instant>,
+    /// The same for a part that was requested.
+    pub repaired_at: Option<Instant>,
     /// Consecutive duplicates, far behind the edge, while the relay was not a source.
     pub stale_part_count: u8,
     /// Low bits of the first sequence of the broadcast of `head`. Another broadcast resets `head`.

@@ -103,6 +103,12 @@ impl Repair {
             if !link.feed.is_delivering(now) {
                 self.downlink.record_backlog_start(now + link.round_trip());
             }
+            if self
+                .iter_requests(link)
+                .any(|request| request.positions.contains(&header.position))
+            {
+                link.feed.repaired_at = Some(now);
+            }
             link.feed.delivered_at = Some(now);
             link.feed.is_overdue = false;
         } else {
@@ -232,12 +238,15 @@ impl Repair {
             .max(asked_at + link.estimate_response_time() + TRANSFER_SLACK)
             + self.downlink.get_backoff(started_at);
 
-        match feed
-            .delivered_at
-            .filter(|&delivered_at| delivered_at > started_at)
-        {
+        // Pushed parts can overtake requested ones. Only the latter then show progress.
+        let progressed_at = if has_skipped {
+            feed.repaired_at
+        } else {
+            feed.delivered_at
+        };
+        match progressed_at.filter(|&progressed_at| progressed_at >= started_at) {
             _ if has_skipped && !self.has_request(link) => deadline,
-            Some(delivered_at) if !has_skipped => {
+            Some(delivered_at) => {
                 let queue_deadline =
                     (delivered_at + timeout).min(missing.seen_at + MAX_QUEUE_DELAY);
                 // Suppliers that are together faster than the stream never time out.
