@@ -6,7 +6,7 @@ use std::time::Duration;
 use gust_log::{Advertisement, ChannelId};
 use gust_wire::{
     ArchiveMessage, ConnectionId, Contact, Instant, Listing, MAX_LISTING_LENGTH,
-    MAX_LISTING_POINTERS, Message, Outbox, SegmentDownload, SegmentId,
+    MAX_LISTING_POINTERS, Message, Outbox, SEARCH_STEP_DURATION, SegmentDownload, SegmentId,
 };
 
 /// A relay that owes an answer and makes no progress for this long has failed.
@@ -176,6 +176,11 @@ impl Holder {
     pub fn deadline(&self) -> Option<Instant> {
         (self.is_searching() || !self.downloads.is_empty())
             .then(|| self.progressed_at + RESPONSE_TIMEOUT)
+    }
+
+    /// Returns whether the relay has failed, or has not introduced itself in the usual time.
+    pub fn is_silent(&self, now: Instant) -> bool {
+        self.relay.is_none() && now - self.progressed_at >= SEARCH_STEP_DURATION
     }
 
     pub fn is_searching(&self) -> bool {

@@ -203,13 +203,18 @@ impl Search {
     }
 
     fn update_width(&mut self, now: Instant, outbox: &mut Outbox) {
-        let width = compute_search_width(now - self.started_at);
-        let first_holders = self.holders.iter().take(self.width);
-        let silent_count = first_holders
-            .clone()
-            .filter(|holder| holder.relay.is_none())
+        // Refused connections settle a search before any time has passed.
+        let width = if self.is_wide && self.is_settled() {
+            MAX_RELAYS_PER_MESSAGE
+        } else {
+            compute_search_width(now - self.started_at)
+        };
+        let silent_count = self
+            .holders
+            .iter()
+            .filter(|holder| holder.is_silent(now))
             .count();
-        if width <= self.width || silent_count * 2 <= first_holders.count() {
+        if width <= self.width || silent_count * 2 <= self.holders.len() {
             return;
         }
         self.width = width;
