@@ -69,3 +69,27 @@ proof.
   dials a second, which adds to the load. The search now has a budget, after which it dials twice a
   second and waits 10 s. Half of a revoker's attempts also wait 15 s instead of 5 s. Neither change
   has been measured under that overload.
+
+## Overload
+
+Limiting dials was not enough. A relay also closed every link after 3 s of silence, and no replacement
+finished in its 2 s, so an overloaded network lost its overlay and the records queued on it. A link that
+times out now stays open for 60 s while it is replaced.
+
+The first version closed the old link once its replacement was established. With every input queued for
+12 s, that discarded records in transit. The older link now wins if it recovers. In memory, with input
+queues of 4 and 12 s, a revocation crosses 60 relays in three queueing delays
+(`records_cross_overloaded_relays_in_three_queueing_delays`).
+
+## The roofline of a catch-up
+
+One signature check took 47 microseconds, so 150,000 take 7.1 s: 93% of the 7.6 s above. Only a cheaper
+check adds slack. Real processes, three runs each, one variant after another, on a shared machine whose
+load average fell from 59 to 26 meanwhile:
+
+| Check | Microseconds, best of 41 | Whole set |
+|---|---|---|
+| `verify_strict` | 47 | 13.5, 12.5, 11.6 s |
+| The same rule without decompressing `R` | 41 | 11.6, 10.4, 10.8 s |
+| That, with the AVX-512 backend of curve25519-dalek | 27 | 7.6, 7.6, 7.4 s |
+| aws-lc | 32 | Not tried: browsers would run another implementation of the rule |

@@ -39,4 +39,4 @@ A viewer showed its head to one relay every 4 s, and to a relay that does not ca
 
 The viewer now shows its head to every idle relay each 7 s, and the relay decides. With up to 256 relays it reports every header, on links that stay open. Above that it reports two a second, the earlier mean rate. At 250 viewers per relay it is shown about 107 a second, so one viewer's header is reported about once in two minutes by one of three relays (calculated). The eight small scenarios pass in the simulator with a 5 s interval, and `raid.toml` has an overhead of 1.086.
 
-The bound of 10 s is still missed in large networks. A cheap route to the homes, such as batches over the control overlay, has not been tried.
+That still missed the bound of 10 s in large networks. [fork-detection.md](fork-detection.md) describes its replacement.

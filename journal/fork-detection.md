@@ -1,0 +1,52 @@
+# Making forks meet in a large network
+
+## Problem
+
+Colluders can serve a rival branch to one viewer of a small channel. That viewer's honest relays do not carry the channel, so its header must reach a home. At the target scale a relay has 1,250 control subscribers on about 800 channels (calculated), whose homes are half of all relays. Dialling them was limited to two headers a second, so one header got through about once in two minutes.
+
+`scenarios/split-view.toml` reproduces it with 300 relays and 75,000 viewers. Its first version passed before the fix: every forked channel had some viewer with an honest standby. The victims must first be eclipsed, and the thief must continue the same broadcast, or the missing freshness proof sends the viewer to an honest relay.
+
+## Options
+
+Costs are per relay at the target scale, and calculated. Only the last option was built.
+
+| Option | Cost | Misses a victim that has one honest relay |
+|---|---|---|
+| Rely on the freshness proof's head | None | Always: the thief signs those too |
+| A carrier from each referrer | Three more header streams per viewer | 20% |
+| Flood a signed checkpoint of every channel | 2.4 MB/s, 6,000 signatures a second | Never |
+| Five paths over the control overlay | Each relay computes the whole overlay graph | About 4% |
+| Whole headers over a two-hop grid, ten paths | 1.3 MB/s, a tenth of a small relay | 0.07% |
+| **Digests over two hops, five paths** | 35 KB/s, about 80 more dialled links | 0.6% |
+
+Over all viewers, five paths miss 0.071%. No design that ends at the homes can miss fewer than 0.064%, the share with five malicious relays or five malicious homes. Ten paths were therefore not worth twice the links.
+
+Fixed checkpoints make the rest cheap. All viewers of a channel show the same header, so a relay drops duplicates by comparing bytes, and a home answers with one look-up. A claim is unsigned, but a false one only comes back to its sender. Digests have 16 bytes because a streamer who signs both branches could find a collision in 8.
+
+## Measurements
+
+Simulated, one run each. CPU is the simulator's cost model, which now charges a shown checkpoint one signature in 16, as the relay does.
+
+| Scenario | Branches meet, before / after | Overhead | Relay CPU-s per GB |
+|---|---|---|---|
+| `split-view` | 5 of 12 forks miss the 10 s / all within 4.6 s | 1.150 / 1.149 | 27.7 / 26.0 |
+| `raid` | 0 / 62 ms | 1.084 / 1.083 | 3.00 / 2.72 |
+| `control-spread` | 1 / 8 ms | 1.057 / 1.053 | 13.7 / 12.8 |
+| `forks` | 487 / 487 ms | 2.258 / 2.281 | 102.6 / 100.7 |
+| `leak-partition` | 1 / 1 ms | 1.617 / 1.617 | 17.8 / 20.8 |
+
+The calculated worst case is about 9 s: 6 s until a header is shown, two batches of 750 ms, two dials and seven one-way trips.
+
+## A viewer that never got the proof
+
+In the first full-size simulation one viewer, with four malicious bootstrap relays, learned of the revocation but never of the proof. `scenarios/control-links.toml` gives that pattern 20 times among 6,000 viewers. The original session was not traced.
+
+A viewer that lost a bootstrap link for any reason replaced it from a sample, and never dialled it again. Colluders' samples name only colluders. If the viewer did redial while starved, it later closed the newest surplus link, which was that one. The revocation still arrives, because the new key's delegation carries the floor inside the media.
+
+Bootstrap relays are now always redialled and never give way to a substitute. The same holds for the first two dropped sources of a session, which cover a viewer whose bootstrap relays all collude. They cost 0.15 connections per viewer, of 6.4, after 50 s of `gusthaven-60`, and up to two in a long session. `control-links` passes seeds 1 to 6; the last proof arrives 3.0 to 6.4 s after a crashed relay returns (simulated).
+
+## Which branch a fetch returns
+
+A fetch returned the branch that the most domains had received, with a warning. The first fix still accepted a branch that three domains held if its rival had fewer. Random scenario 864 refuted it: a thief who signs three seconds ahead takes every home first, and the streamer's segment was saved on one honest relay and two liars. Holders' votes show nothing.
+
+Only a hash chain from a later key that the proof does not implicate now decides. A link from a new broadcast does not count, because a restarted publisher links to whichever head the relays report. A revocation starts a new broadcast without a link, so a fork that was revoked before the next rotation stays undecided. The fetch then fails, and `--majority` or `--rival` saves either branch as evidence.
