@@ -6,8 +6,8 @@ use std::time::Duration;
 use gust_log::PublicKey;
 use gust_wire::{Contact, Network, Transport};
 
-/// The other bootstrap relays are polled.
-const DEFAULT_CONTROL_RELAY_COUNT: u8 = 3;
+/// With a fifth of the relays malicious, 0.03% of viewers draw five malicious ones.
+const DEFAULT_CONTROL_RELAY_COUNT: u8 = 5;
 
 /// Settings that last for the life of a [`crate::Viewer`].
 #[derive(Clone, Debug)]

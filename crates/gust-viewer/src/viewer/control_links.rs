@@ -24,8 +24,6 @@ const URGENT_PING_INTERVAL: Duration = Duration::from_secs(2);
 const RECONNECT_INTERVAL: Duration = Duration::from_secs(3);
 /// Links to earlier sources beyond the target. Further ones take the slots of lost bootstrap relays.
 const EXTRA_SOURCE_LINK_COUNT: usize = 2;
-/// One more bootstrap relay is asked for records at this interval, and closed after its answer.
-const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Shortest interval between requests for more relays.
 const DISCOVERY_INTERVAL: Duration = Duration::from_millis(500);
 /// Each sample that names no new relay doubles that interval, up to this many times.
@@ -47,7 +45,6 @@ pub(super) struct ControlLinks {
     /// The first disconnected relays that delivered parts of this session, bootstrap relays aside.
     past_sources: Vec<Advertisement>,
     next_reconnect_at: Instant,
-    next_poll_at: Instant,
     /// When the idle links were last shown a header.
     shown_at: Instant,
 }
@@ -125,10 +122,6 @@ impl Pool {
         while self.count_links(Link::is_control) < self.control_link_target()
             && self.add_control_link(now)
         {}
-        if now.instant >= self.control_links.next_poll_at {
-            self.control_links.next_poll_at = now.instant + POLL_INTERVAL;
-            self.dial_bootstrap(now.instant);
-        }
         if now.instant >= self.control_links.next_reconnect_at {
             self.control_links.next_reconnect_at = now.instant + RECONNECT_INTERVAL;
             self.reconnect_known_relays(now);
