@@ -8,6 +8,7 @@ mod harness;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::path::Path;
+use std::process::Output;
 use std::sync::mpsc;
 use std::time::{Instant, UNIX_EPOCH};
 
@@ -15,7 +16,7 @@ use gust_log::fixtures::{create_session_key, derive_key};
 use gust_log::{BroadcastId, ChannelId, LogWriter, Part, PartDraft, PartFlags, Payload};
 use gust_store::{SegmentStore, StoreOptions};
 use gust_swarm::archive::{DiskRequest, DiskResponse};
-use harness::{Cluster, assert_success};
+use harness::{Cluster, assert_success, run_fetch};
 
 const RUN_COUNT: usize = 5;
 /// Sequences per file, as with the default retention.
@@ -137,26 +138,15 @@ fn time_fetch(sequences: RangeInclusive<u64>) -> anyhow::Result<()> {
     (0..5).for_each(|index| cluster.wait_until_ready(index));
 
     let channel = ChannelId::from(derive_key("identity", 0).public_key()).to_string();
-    let [from, to] = [sequences.start(), sequences.end()].map(u64::to_string);
-    let measure_rate = |arguments: &[&str]| {
+    let measure_rate = |run_command: &dyn Fn() -> Output| {
         let start = Instant::now();
-        assert_success(cluster.run(arguments));
+        assert_success(run_command());
         1000.0 / start.elapsed().as_secs_f64()
     };
     for _ in 0..RUN_COUNT {
-        let fetch_rate = measure_rate(&[
-            "fetch",
-            &channel,
-            "--network",
-            "network.toml",
-            "--from",
-            &from,
-            "--to",
-            &to,
-            "--output",
-            "recording",
-        ]);
-        let verify_rate = measure_rate(&["verify", "recording", "--channel", &channel]);
+        let fetch_rate = measure_rate(&|| run_fetch(&cluster, &channel, &sequences, &[]));
+        let verify_rate =
+            measure_rate(&|| cluster.run(&["verify", "recording", "--channel", &channel]));
         anyhow::ensure!(cluster.path("recording").metadata()?.len() > 1_000_000_000);
         std::fs::remove_file(cluster.path("recording"))?;
         println!("1 GB: fetch {fetch_rate:.0} MB/s, verify {verify_rate:.0} MB/s");

@@ -15,7 +15,7 @@ const MAX_PERMANENT_LOSSES: u32 = 2;
 
 /// Returns the text of the scenario for `seed`. It stays within the promises' assumptions: at most
 /// a fifth of the relays are malicious, and at most two disks are lost.
-pub fn generate_scenario(seed: u32) -> String {
+pub fn generate_scenario(seed: u32, judges_all_properties: bool) -> String {
     let mut generator = Generator {
         rng: derive_rng(seed.into(), "scenario", 0),
         events: Vec::new(),
@@ -39,6 +39,12 @@ pub fn generate_scenario(seed: u32) -> String {
     }
     generator.add_event(56.0, None, toml! { kind = "audit" sample = 15 over_s = 2 });
     scenario.insert("events".into(), generator.events.into());
+    let criteria = if judges_all_properties {
+        toml! { live_share_min = 0 cohort_live_share_min = 0 }
+    } else {
+        toml! { properties = ["P1", "P2", "P3", "P4", "P5a", "P6"] }
+    };
+    scenario.insert("pass".into(), criteria.into());
     scenario.to_string()
 }
 
@@ -94,9 +100,6 @@ impl Generator {
             link_rtt_ms = [40, 10]
             link_weights = [1, 1]
             rewind_share = 0.05
-
-            [pass]
-            properties = ["P1", "P2", "P3", "P4", "P5a", "P6"]
         }
     }
 

@@ -3,7 +3,7 @@
 mod generate;
 
 use std::fmt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
@@ -26,6 +26,9 @@ pub struct ExploreOptions {
     /// The seed of the first scenario.
     #[arg(long, default_value_t = 0)]
     first_seed: u32,
+    /// Also judge the 5 s limits of P5b and P8, and P7. Random faults may leave too little capacity for them.
+    #[arg(long)]
+    all_properties: bool,
     /// Receives the scenario and the report of each seed with a violation.
     #[arg(long, value_name = "DIRECTORY")]
     output: PathBuf,
@@ -53,20 +56,14 @@ pub fn simulate_scenario(text: &str, options: &SimulatorOptions) -> anyhow::Resu
     ))
 }
 
-/// Runs one scenario per core at a time, and prints each seed's first violation.
+/// Runs one scenario per core at a time, and prints each seed's first violation of each property.
 pub fn explore_seeds(options: &ExploreOptions) -> anyhow::Result<Summary> {
     let progress = ProgressBar::new(options.count.into());
     let started_count = AtomicU32::new(0);
     let run_worker = || -> anyhow::Result<Vec<Report>> {
         std::iter::repeat_with(|| started_count.fetch_add(1, Ordering::Relaxed))
             .take_while(|index| *index < options.count)
-            .map(|index| {
-                explore_seed(
-                    options.first_seed.wrapping_add(index),
-                    &options.output,
-                    &progress,
-                )
-            })
+            .map(|index| explore_seed(options.first_seed.wrapping_add(index), options, &progress))
             .collect()
     };
     // Not rayon's workers: one that waits for a simulation's own pool would start further seeds.
@@ -88,17 +85,23 @@ pub fn explore_seeds(options: &ExploreOptions) -> anyhow::Result<Summary> {
 
 fn explore_seed(
     seed: u32,
-    output_directory: &Path,
+    options: &ExploreOptions,
     progress: &ProgressBar,
 ) -> anyhow::Result<Report> {
-    let text = generate_scenario(seed);
+    let text = generate_scenario(seed, options.all_properties);
     let report = simulate_scenario(&text, &SimulatorOptions::default())
         .with_context(|| format!("seed {seed}"))?;
-    if let Some(violation) = report.violations.first() {
-        let directory = output_directory.join(seed.to_string());
+    if !report.violations.is_empty() {
+        let directory = options.output.join(seed.to_string());
         write_report(&report, &directory)?;
         std::fs::write(directory.join("scenario.toml"), text)?;
-        progress.suspend(|| println!("seed {seed}: {:?} {violation}", violation.property));
+    }
+    for result in &report.properties {
+        let mut violations = report.violations.iter();
+        if let Some(violation) = violations.find(|violation| violation.property == result.property)
+        {
+            progress.suspend(|| println!("seed {seed}: {:?} {violation}", violation.property));
+        }
     }
     progress.inc(1);
     Ok(report)

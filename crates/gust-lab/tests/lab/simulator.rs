@@ -85,8 +85,10 @@ fn seed_reproduces_a_run_with_any_thread_count() {
                 threads: count.try_into().ok(),
                 ..SimulatorOptions::default()
             };
-            serde_json::to_string(&simulate_scenario(&generate_scenario(seed), &options).unwrap())
-                .unwrap()
+            serde_json::to_string(
+                &simulate_scenario(&generate_scenario(seed, false), &options).unwrap(),
+            )
+            .unwrap()
         });
         assert!(single == several, "the reports of seed {seed} differ");
     }
@@ -199,7 +201,7 @@ fn random_fault_scenarios_have_no_violation() {
     std::thread::scope(|scope| {
         for seed in (0..24).chain(REGRESSION_SEEDS) {
             scope.spawn(move || {
-                let report = simulate(&generate_scenario(seed));
+                let report = simulate(&generate_scenario(seed, false));
                 assert!(report.violations.is_empty(), "{report}");
                 assert!(report.figures.played_bytes > 0, "{report}");
             });

@@ -6,6 +6,7 @@ use std::io::Write;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
+use std::time::Duration;
 
 use gust_net::client::Publication;
 use gust_net::files::TomlFile;
@@ -343,4 +344,28 @@ fn a_raid_notice_reaches_a_viewer() {
     wait_until_following(&viewer, &publisher);
     assert_success(cluster.run(&raid));
     assert_eq!(viewer.wait_for_events("raid", 1)["target"], target);
+}
+
+#[test]
+fn every_command_works_while_27_of_30_relays_are_paused() {
+    let cluster = Cluster::start(30, 3);
+    (3..30).for_each(|index| cluster.signal_relay(index, Signal::STOP));
+    let publisher = cluster.spawn_publisher("publisher", SYNTHETIC);
+    wait_until("a saved segment", Duration::from_secs(15), || {
+        !publisher.read_events("saved").is_empty()
+    });
+    let sequence = list_sequences(&publisher, "saved").pop_first().unwrap();
+    assert_success(run_fetch(
+        &cluster,
+        &cluster.channel,
+        &(sequence..=sequence),
+        &[],
+    ));
+    let run_command = |arguments: &[&str]| {
+        assert_success(cluster.run(&[arguments, &["--network", "network.toml"]].concat()))
+    };
+    assert!(run_command(&["status", &cluster.channel]).contains("state: live"));
+    let target = assert_success(cluster.run(&["key", "generate", "--output", "target.key"]));
+    run_command(&["raid", &target, "--identity", "identity.key"]);
+    assert_success(cluster.run(REVOKE));
 }
