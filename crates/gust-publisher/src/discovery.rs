@@ -51,6 +51,7 @@ pub(crate) struct Discovery {
     /// Up to [`MIN_ANSWER_COUNT`] synchronized relays that have answered.
     answered: Vec<Lookup>,
     last_round_at: Option<Instant>,
+    next_records_at: Instant,
     /// The relay that answered last. While most are down, it is the one most likely to answer.
     responder: Option<Contact>,
     search_started_at: Option<Instant>,
@@ -69,6 +70,7 @@ impl Discovery {
             lookup_count: 0,
             answered: Vec::new(),
             last_round_at: None,
+            next_records_at: Instant::default(),
             responder: None,
             search_started_at: None,
             initial_search_age: Duration::ZERO,
@@ -106,10 +108,15 @@ impl Discovery {
         self.search_started_at = None;
     }
 
-    /// Brings the next lookup forward.
-    pub fn request_refresh(&mut self, now: Instant) {
-        self.last_round_at
-            .take_if(|instant| now - *instant >= MAX_SEARCH_INTERVAL);
+    /// Asks one more relay for its time and the channel's control records.
+    pub fn request_records(&mut self, now: Instant, outbox: &mut Outbox) {
+        if now >= self.next_records_at
+            && self.is_complete()
+            && let Some(contact) = self.choose_contact()
+        {
+            self.next_records_at = now + MAX_SEARCH_INTERVAL;
+            self.start_lookup(now, contact, 0, outbox);
+        }
     }
 
     /// Expires lookups and starts those that are due. `needs_relays` means that the known part of
@@ -138,6 +145,7 @@ impl Discovery {
             return;
         }
         self.last_round_at = Some(now);
+        self.next_records_at = now + MAX_SEARCH_INTERVAL;
         let is_exhausted = needs_relays && !self.directory.order().is_empty();
         if let Some(contact) = self.responder.take_if(|_| is_exhausted) {
             self.start_lookup(now, contact, MAX_RELAYS_PER_MESSAGE, outbox);
@@ -267,7 +275,7 @@ impl Discovery {
             offset: 0,
         };
         for (query, count) in [
-            (RelayQuery::Random, SAMPLE_QUERY_LENGTH),
+            (RelayQuery::Random, SAMPLE_QUERY_LENGTH.min(order_length)),
             (order_query, order_length),
         ] {
             outbox.send_control(

@@ -252,7 +252,7 @@ impl Publisher {
         match &mut self.phase {
             Phase::Starting(startup) => {
                 // A start that takes long may lack clock samples.
-                self.discovery.request_refresh(now);
+                self.discovery.request_records(now, outbox);
                 startup.poll_heads(now, IngestMessage::Publish(channel), &self.homes, outbox)
             }
             Phase::Live(_) if is_saturated || self.control.is_compromised() => {
@@ -326,7 +326,7 @@ impl Publisher {
             self.output
                 .emit_event(PublisherEvent::PushHomeChanged(relay));
             // Homes that drop parts may be hiding a revocation.
-            self.discovery.request_refresh(now);
+            self.discovery.request_records(now, &mut self.output.outbox);
         }
     }
 

@@ -6,7 +6,7 @@ use gust_log::*;
 use gust_publisher::*;
 use gust_wire::*;
 
-use crate::encoder::{CHUNK_LENGTH, Encoder};
+use crate::encoder::{CHUNK_LENGTH, Encoder, PART_DURATION};
 use crate::network::{TestNetwork, get_channel};
 use crate::relay::Behaviour;
 
@@ -281,4 +281,25 @@ fn a_start_with_27_of_30_relays_paused_saves_within_8_s() {
         encoder.stream_for(8);
         assert!(encoder.publisher.status().saved_through.is_some());
     }
+}
+
+#[test]
+fn a_32_kbit_stream_on_six_times_its_rate_survives_four_withholding_homes() {
+    let mut encoder = Encoder::start();
+    encoder.network.uplink_bytes_per_second = 24_000;
+    for index in 0..100 {
+        if index == 20 {
+            encoder.network.set_behaviour(0..4, Behaviour::Withhold);
+        }
+        let chunk = encoder.create_chunk(800);
+        encoder.push_chunk(chunk);
+        encoder.run_for(PART_DURATION);
+        assert!(encoder.publisher.status().unsaved_segment_count <= 4);
+    }
+    let is_needless_header = |message: &Message| {
+        matches!(message, Message::Live(LiveMessage::Header(header))
+            if header.position.part > 0 && !header.flags.is_last)
+    };
+    assert!(!encoder.network.sent_messages.iter().any(is_needless_header));
+    encoder.assert_lossless_finish();
 }

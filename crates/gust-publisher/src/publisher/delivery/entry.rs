@@ -11,8 +11,8 @@ use super::PART_LIFETIME;
 use crate::publisher::homes::{Home, Homes};
 use crate::publisher::push_home::Forwarding;
 
-/// A shorter part is announced only if it has not reached a second home after
-/// [`super::COPY_INTERVAL`]. Headers to ten homes would otherwise cost five times a 32 kbit/s stream.
+/// A shorter part is announced only by the last header of its segment. Headers to ten homes would
+/// otherwise cost five times a 32 kbit/s stream.
 const SMALL_PART_LENGTH: usize = 2000;
 /// Time after a recipient's acknowledgement in which another home fetches the part from it, beyond
 /// the round trips for the announcement, the request and TCP slow start.
@@ -146,7 +146,7 @@ impl Entry {
     pub fn send_headers(&mut self, now: Instant, homes: &mut Homes, outbox: &mut Outbox) {
         self.is_announced = true;
         for home in homes.iter_accepted_mut() {
-            if self.was_sent_to(home.connection) || self.is_small() && self.holders.len() >= 2 {
+            if self.was_sent_to(home.connection) || self.is_small() {
                 continue;
             }
             outbox.send(

@@ -255,9 +255,6 @@ impl Delivery {
                 if is_queued && now - push.sent_at < MAX_ANNOUNCEMENT_DELAY {
                     return;
                 }
-                if entry.is_small() && now - push.sent_at < COPY_INTERVAL {
-                    continue;
-                }
                 entry.send_headers(now, homes, outbox);
             }
             is_queued = entry.holders.is_empty();
