@@ -105,6 +105,17 @@ fn build_scenario(options: &BenchOptions) -> String {
         .map(describe_relay)
         .collect::<Vec<_>>()
         .join(", ");
+    // Input that merely stops leaves its last segment open until an idle part closes it, 400 ms or
+    // more later. That wait is no part of a save.
+    let describe_end = |rank| {
+        format!(
+            r#"{{ at_s = {duration_s}, kind = "stream_stop", mode = "end", channel = {rank} }}"#
+        )
+    };
+    let events = (1..=*channels)
+        .map(describe_end)
+        .collect::<Vec<_>>()
+        .join(", ");
     format!(
         r#"
         name = "bench"
@@ -113,6 +124,7 @@ fn build_scenario(options: &BenchOptions) -> String {
         warmup_s = {WARMUP_S}
         drain_s = 1
         relays = [{relays}]
+        events = [{events}]
         network = {{ sites = ["local"], rtt_ms = [[0]] }}
 
         [channels]

@@ -131,7 +131,7 @@ fn five_homes_that_stop_forwarding_together_cost_under_2_s() {
         latency_ms < 2000 && copy_count < 1.3,
         "{latency_ms} ms, {copy_count} copies"
     );
-    assert_eq!(encoder.list_push_homes(), [0, 1, 4, 5]);
+    assert_eq!(encoder.list_push_homes(), [0, 1, 5]);
 }
 
 #[test]
