@@ -2,16 +2,22 @@
 
 use std::fmt;
 use std::str::FromStr;
+use std::sync::LazyLock;
 
-use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
+use curve25519_dalek::constants::EIGHT_TORSION;
+use ed25519_dalek::{Signature, Signer, SigningKey, Verifier, VerifyingKey};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::rejection::ensure;
 use crate::{Hash, Rejection};
 
 /// `did:key:` followed by the multibase prefix of base58btc.
 const DID_KEY_PREFIX: &str = "did:key:z";
 /// The multicodec `ed25519-pub`, as a varint.
 const ED25519_MULTICODEC: [u8; 2] = [0xed, 0x01];
+/// The canonical encodings of the points of small order.
+static SMALL_ORDER_POINTS: LazyLock<[[u8; 32]; 8]> =
+    LazyLock::new(|| EIGHT_TORSION.map(|point| point.compress().0));
 
 /// An Ed25519 private key. It is erased on drop, and serializes as its seed in hexadecimal.
 #[derive(Clone)]
@@ -66,10 +72,15 @@ impl SecretKey {
 
 impl PublicKey {
     /// The only signature check in Gust: cofactorless, rejecting small-order keys and `R` values.
+    /// It equals `verify_strict` without decompressing `R`, whose encoding must be canonical to verify.
     pub(crate) fn verify_hash(&self, hash: &Hash, signature: &[u8; 64]) -> Result<(), Rejection> {
-        VerifyingKey::from_bytes(&self.0)
-            .and_then(|key| key.verify_strict(&hash.0, &Signature::from_bytes(signature)))
-            .map_err(|_| Rejection::BadSignature)
+        let signature = Signature::from_bytes(signature);
+        let is_valid = VerifyingKey::from_bytes(&self.0).is_ok_and(|key| {
+            !key.is_weak()
+                && !SMALL_ORDER_POINTS.contains(signature.r_bytes())
+                && key.verify(&hash.0, &signature).is_ok()
+        });
+        ensure(is_valid, Rejection::BadSignature)
     }
 }
 
@@ -203,3 +214,24 @@ impl_text_serde!(RelayId);
 impl_text_serde!(ChannelId);
 impl_key_conversions!(RelayId);
 impl_key_conversions!(ChannelId);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn signature_with_a_small_order_r_is_rejected() {
+        let key = SecretKey::from_seed([7; 32]);
+        let s: Hash = "37e5f9a59074eb258a9ed68f3bc5be63009b51aa0889e66ea3d328c6ad413909"
+            .parse()
+            .unwrap();
+        let signature = Signature::from_components(SMALL_ORDER_POINTS[0], s.0);
+        assert!(key.0.verify(&[0; 32], &signature).is_ok());
+        assert!(key.0.verify_strict(&[0; 32], &signature).is_err());
+        assert!(
+            key.public_key()
+                .verify_hash(&Hash([0; 32]), &signature.to_bytes())
+                .is_err()
+        );
+    }
+}
