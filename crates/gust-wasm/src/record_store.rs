@@ -3,8 +3,11 @@
 
 use data_encoding::BASE64;
 use gust_log::{ChannelControl, ChannelId, ControlRecord};
-use gust_wire::{ControlMessage, Message, PROTOCOL_NAME, decode_frame, encode_frame};
+use gust_wire::{ControlMessage, Message, decode_frame, encode_frame};
 use wasm_bindgen::prelude::*;
+
+/// Names version 1 of the stored format, which is independent of the wire protocol's version.
+const KEY_PREFIX: &str = "gust.1/records";
 
 #[wasm_bindgen]
 extern "C" {
@@ -43,5 +46,5 @@ fn read_records(channel: ChannelId) -> Option<Vec<ControlRecord>> {
 }
 
 fn format_key(channel: ChannelId) -> String {
-    format!("{PROTOCOL_NAME}/records/{channel}")
+    format!("{KEY_PREFIX}/{channel}")
 }
