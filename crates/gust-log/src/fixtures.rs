@@ -10,6 +10,24 @@ use crate::{
 
 thread_local! {
     static IS_SIGNING_ELIDED: Cell<bool> = const { Cell::new(false) };
+    static RANKING_WORK: Cell<[usize; 2]> = const { Cell::new([0; 2]) };
+}
+
+/// Returns how many relays this thread has scanned and shortlisted for rank orders since the
+/// previous call, so that a simulation can charge for that work.
+pub fn take_ranking_work() -> [usize; 2] {
+    RANKING_WORK.take()
+}
+
+pub(crate) fn record_ranking(scanned_count: usize, shortlisted_count: usize) {
+    RANKING_WORK.with(|work| {
+        work.update(|[scanned, shortlisted]| {
+            [
+                scanned.saturating_add(scanned_count),
+                shortlisted.saturating_add(shortlisted_count),
+            ]
+        })
+    });
 }
 
 /// Makes [`Signed::sign`] on this thread skip Ed25519, for simulations that never encode records.

@@ -98,41 +98,46 @@ fn take_groups(
     total_count: usize,
 ) -> (Vec<usize>, Vec<Candidate>) {
     let seed = hash_to_u64(&channel.0);
-    let take_from_best = |limit| {
-        let mut candidates = select_best(seed, relays, limit);
+    let take_within = |score_bound| {
+        let mut candidates = score_relays(seed, relays, score_bound);
         let has_all_relays = candidates.len() == relays.len();
+        if !has_all_relays && candidates.len() < total_count {
+            return None;
+        }
         let mut order = Vec::new();
         while order.len() < grouped_count.min(relays.len()) {
             order.extend(take_group(&mut candidates, relays, has_all_relays)?);
         }
         Some((order, candidates))
     };
-    take_from_best(total_count.max(HOME_COUNT).saturating_add(SHORTLIST_MARGIN))
-        .or_else(|| take_from_best(relays.len()))
+    take_within(estimate_score_bound(relays, total_count))
+        .or_else(|| take_within(u64::MAX))
         .expect("a group can always be taken from all relays")
 }
 
-/// Returns the best `limit` or more relays, unsorted. The score is a uniform draw divided by the
-/// weight, and the lowest ranks first.
-fn select_best(seed: u64, relays: &[RankKey], limit: usize) -> Vec<Candidate> {
-    let capacity = limit.saturating_mul(2);
-    let mut candidates = Vec::with_capacity(capacity.min(relays.len()));
-    let mut score_bound = u64::MAX;
+/// Returns a score that more than `count` relays almost surely reach.
+fn estimate_score_bound(relays: &[RankKey], count: usize) -> u64 {
+    let count = (count.min(relays.len()) + SHORTLIST_MARGIN) as u64;
+    let total_weight: u64 = relays.iter().map(|relay| u64::from(relay.weight)).sum();
+    (u64::MAX / total_weight.max(1)).saturating_mul(count + 3 * count.isqrt())
+}
+
+/// Returns the relays whose score is at most `score_bound`. The score is a uniform draw divided by
+/// the weight, and the lowest ranks first.
+fn score_relays(seed: u64, relays: &[RankKey], score_bound: u64) -> Vec<Candidate> {
+    let mut candidates = Vec::new();
     for (index, relay) in relays.iter().enumerate() {
         let (draw, weight) = (mix_bits(seed ^ relay.salt), u64::from(relay.weight));
         // A multiplication rejects nearly every relay, and costs far less than the division.
-        if u128::from(draw) > u128::from(score_bound) * u128::from(weight) {
-            continue;
-        }
-        candidates.push(Candidate {
-            score: draw / weight,
-            index,
-        });
-        if candidates.len() == capacity {
-            score_bound = candidates.select_nth_unstable(limit - 1).1.score;
-            candidates.truncate(limit);
+        if draw <= score_bound.saturating_mul(weight) {
+            candidates.push(Candidate {
+                score: draw / weight,
+                index,
+            });
         }
     }
+    #[cfg(feature = "fixtures")]
+    crate::fixtures::record_ranking(relays.len(), candidates.len());
     candidates
 }
 
@@ -159,16 +164,16 @@ fn take_group(
             best => best.or_else(|| find_best(candidates, |_| true)),
         };
         let Some(best) = best else { break };
-        group.push(candidates.swap_remove(best).index);
+        group.push(candidates.remove(best).index);
     }
     Some(group)
 }
 
 fn find_best(candidates: &[Candidate], is_eligible: impl Fn(usize) -> bool) -> Option<usize> {
-    let mut best: Option<(usize, Candidate)> = None;
+    let mut best: Option<(usize, u64)> = None;
     for (offset, &candidate) in candidates.iter().enumerate() {
-        if best.is_none_or(|(_, best)| candidate < best) && is_eligible(candidate.index) {
-            best = Some((offset, candidate));
+        if best.is_none_or(|(_, score)| candidate.score < score) && is_eligible(candidate.index) {
+            best = Some((offset, candidate.score));
         }
     }
     best.map(|(offset, _)| offset)
