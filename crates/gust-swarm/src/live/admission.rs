@@ -4,7 +4,6 @@ use gust_log::HOME_COUNT;
 use gust_wire::{LiveMessage, ReferralReason, Subscription, SubscriptionMode};
 
 use super::channel::Channel;
-use super::feed::Feed;
 use super::load::get_rate;
 use super::placement::get_tier_ranks;
 use super::subscribers::{Group, Peer, Role, Subscriber};
@@ -13,24 +12,31 @@ use crate::relay::Context;
 /// Random relays to which each viewer subscribes. They make a relay's subscribers a sample of the
 /// audience.
 const SUBSCRIPTIONS_PER_VIEWER: usize = 5;
-/// Viewers for each relay that carries a channel. Relay-to-relay traffic is about its inverse.
-pub(super) const VIEWERS_PER_CARRIER: usize = 30;
-/// A carrier takes new viewers until the swarm is this many times too narrow for its rank.
-const CARRIER_HYSTERESIS: usize = 2;
+/// Viewers that the homes serve alone.
+const HOME_AUDIENCE: usize = 150;
+/// Viewers for each further relay that carries a channel. Relay-to-relay traffic is about its inverse.
+const VIEWERS_PER_CARRIER: usize = 100;
+/// Fewest viewers that are worth a stream to a relay outside the swarm.
+pub(super) const MIN_CARRIER_VIEWER_COUNT: usize = 6;
 /// Share of the capacity up to which new viewers are admitted.
-pub(super) const NEW_VIEWER_PERCENT: u64 = 95;
-/// The same if the viewer would be the only one here, and so costs the network two streams.
-const LONE_VIEWER_PERCENT: u64 = 85;
+pub(super) const NEW_VIEWER_PERCENT: u64 = 97;
+/// The least such share for a viewer that asks five relays at once, and loses little by a referral.
+const UNREFERRED_VIEWER_PERCENT: u64 = 90;
+/// The same for a viewer that insists after a referral, and so has found no other source.
+const STARVED_VIEWER_PERCENT: u64 = 98;
 /// The same for a standby viewer whose source has failed.
 const STANDBY_VIEWER_PERCENT: u64 = 99;
 /// The same for relays, each of which stands for many viewers. Their parts go first at a peak.
-const RELAY_PERCENT: u64 = 103;
+const RELAY_PERCENT: u64 = 105;
 /// Share of its capacity that a home gives to the viewers of one channel.
-const HOME_VIEWER_PERCENT: u64 = 25;
+const HOME_VIEWER_PERCENT: u64 = 40;
 
 /// Returns how many ranks should carry a channel of which one relay sees `viewer_count` viewers.
+/// The first of them is no evidence: without it the relay would not consider the channel.
 pub(super) fn compute_swarm_width(viewer_count: usize, relay_count: usize) -> usize {
-    (viewer_count * relay_count / (SUBSCRIPTIONS_PER_VIEWER * VIEWERS_PER_CARRIER)).min(relay_count)
+    let audience = viewer_count.saturating_sub(1) * relay_count / SUBSCRIPTIONS_PER_VIEWER;
+    let overflow = audience.saturating_sub(HOME_AUDIENCE);
+    (HOME_COUNT + overflow.div_ceil(VIEWERS_PER_CARRIER)).min(relay_count.max(HOME_COUNT))
 }
 
 impl Channel {
@@ -138,7 +144,13 @@ impl Channel {
             return Err(ReferralReason::Full);
         }
         let is_new_viewer = peer.relay.is_none() && previous_mode == SubscriptionMode::Control;
-        if is_new_viewer && !subscription.is_insisting && !self.is_in_swarm(context) {
+        let is_established = !self.subscribers.has_shrunk()
+            && self.subscribers.group_size(Group::PushViewers) >= MIN_CARRIER_VIEWER_COUNT;
+        if is_new_viewer
+            && !subscription.is_insisting
+            && !is_established
+            && !self.is_in_swarm(context)
+        {
             return Err(ReferralReason::NotCarried);
         }
         self.placement.update(&context.control, self.id, HOME_COUNT);
@@ -156,17 +168,24 @@ impl Channel {
                     && roster.len() >= get_tier_ranks(1).end
                     && rate * self.subscribers.group_size(Group::PushViewers) as u64
                         >= load.get_capacity_share(HOME_VIEWER_PERCENT);
-                let is_lone = subscription.is_insisting
-                    && self
-                        .feed
-                        .as_ref()
-                        .is_none_or(|feed| feed.fetching_since.is_none());
-                fits_within(if is_lone {
-                    LONE_VIEWER_PERCENT
-                } else {
-                    NEW_VIEWER_PERCENT
-                }) && !is_reserved
-                    && !(is_lone && context.repair_budget.is_spent(context.now.instant))
+                let is_sampled = self
+                    .subscribers
+                    .get(peer.connection)
+                    .is_some_and(|subscriber| subscriber.is_sampled);
+                let percent = match (subscription.is_insisting, is_sampled) {
+                    (true, true) => STARVED_VIEWER_PERCENT,
+                    (false, _) if !self.placement.is_home() => {
+                        UNREFERRED_VIEWER_PERCENT.max(context.peer_loads.get_shed_percent())
+                    }
+                    _ => NEW_VIEWER_PERCENT,
+                };
+                let is_fetching = self
+                    .feed
+                    .as_ref()
+                    .is_some_and(|feed| feed.fetching_since.is_some());
+                fits_within(percent)
+                    && !is_reserved
+                    && (is_fetching || !context.repair_budget.is_spent(context.now.instant))
             }
         };
         has_capacity.then_some(()).ok_or(ReferralReason::Full)
@@ -178,23 +197,21 @@ impl Channel {
         if feed.is_some_and(|feed| feed.has_publisher() || feed.expected_viewers.is_some()) {
             return true;
         }
-        let factor = if feed.is_some_and(Feed::is_attached) {
-            CARRIER_HYSTERESIS
-        } else {
-            1
-        };
-        let viewer_count = self.subscribers.project_viewer_count(context.now.instant);
-        let width = compute_swarm_width(
-            viewer_count * factor,
-            context.control.records().roster().len(),
-        )
-        .max(HOME_COUNT);
+        let width = self.estimate_width(context);
         self.placement.update(&context.control, self.id, width);
         let width = width
             * self
                 .placement
-                .compute_reach(context.control.advertisement());
+                .compute_reach(context.control.advertisement(), width);
         self.placement.update(&context.control, self.id, width);
         self.placement.own_rank() < width
+    }
+
+    /// Returns how many ranks should carry the channel.
+    pub fn estimate_width(&mut self, context: &Context) -> usize {
+        compute_swarm_width(
+            self.subscribers.project_viewer_count(context.now.instant),
+            context.control.records().roster().len(),
+        )
     }
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use gust_log::{Position, VerifiedPart};
 use gust_wire::{Instant, LiveMessage, Priority, SessionMessage, Start, SubscriptionMode};
+use rustc_hash::FxHashSet;
 
 use super::feed::Carrier;
 use super::repair::REQUEST_LIFETIME;
@@ -13,7 +14,7 @@ use super::subscribers::Peer;
 /// A link whose queue and round trip exceed this is congested.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(800);
 /// Waiting requests of one channel. Beyond it a requester asks again.
-const MAX_WAITING_COUNT: usize = 256;
+const MAX_WAITING_COUNT: usize = 8192;
 
 /// A standby's request for parts that the relay did not hold yet.
 #[derive(Debug)]
@@ -62,13 +63,15 @@ impl Carrier<'_> {
             if peer.relay.is_none() || self.feed.window.is_evicted(first) {
                 self.send_unavailable(peer, first);
             }
-            if self.feed.waiting_requests.len() < MAX_WAITING_COUNT {
-                self.feed.waiting_requests.push(WaitingRequest {
-                    peer,
-                    positions: first..=last,
-                    expires_at: self.now + REQUEST_LIFETIME,
-                });
-            }
+        }
+        if !self.feed.window.has_parts(first, last)
+            && self.feed.waiting_requests.len() < MAX_WAITING_COUNT
+        {
+            self.feed.waiting_requests.push(WaitingRequest {
+                peer,
+                positions: first..=last,
+                expires_at: self.now + REQUEST_LIFETIME,
+            });
         }
         self.send_parts(peer, first, last);
         if self
@@ -85,19 +88,18 @@ impl Carrier<'_> {
         self.feed
             .waiting_requests
             .retain(|request| self.now < request.expires_at);
-        let mut served = Vec::new();
+        let mut served = FxHashSet::default();
         for WaitingRequest {
             peer, positions, ..
         } in &self.feed.waiting_requests
         {
             if positions.contains(&part.header.position)
-                && !served.contains(&peer.connection)
                 && self
                     .subscribers
                     .get(peer.connection)
                     .is_some_and(|subscriber| subscriber.mode == SubscriptionMode::Headers)
+                && served.insert(peer.connection)
             {
-                served.push(peer.connection);
                 self.context.load.record_backlog(part.payload.len() as u64);
                 self.context.outbox.send(
                     peer.connection,

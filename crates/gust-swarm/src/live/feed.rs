@@ -6,6 +6,7 @@ use gust_log::{ChannelId, ChannelVerifier, Position, VerifiedHeader};
 use gust_wire::{ConnectionId, Instant};
 
 use super::backlog::WaitingRequest;
+use super::balance::Advice;
 use super::congestion::Backoff;
 use super::freshness::Challenges;
 use super::health::Health;
@@ -51,8 +52,7 @@ pub(super) struct Feed {
     pub announced: Option<Position>,
     /// The measured media rate.
     pub bytes_per_second: Option<u64>,
-    /// When the need to regroup was last checked.
-    pub regrouped_at: Instant,
+    pub advice: Advice,
     /// When the timers next run.
     pub wake_at: Instant,
     reviewed_at: Instant,
@@ -90,7 +90,7 @@ impl Feed {
             expected_viewers: None,
             bytes_per_second: None,
             wake_at: now + REVIEW_INTERVAL,
-            regrouped_at: now,
+            advice: Advice::new(now),
             reviewed_at: now,
             measured_at: now,
             needed_at: now,
@@ -211,6 +211,13 @@ impl Carrier<'_> {
         let (now, feed) = (self.now, &mut *self.feed);
         for upstream in &mut feed.upstreams {
             upstream.decay_penalty(now - feed.reviewed_at);
+            if upstream.is_prompt(now)
+                && let Some(round_trip) = self.context.links.round_trip(upstream.connection)
+            {
+                self.context
+                    .peer_loads
+                    .record_service(now, &upstream.relay, round_trip);
+            }
         }
         feed.reviewed_at = now;
         feed.expected_viewers

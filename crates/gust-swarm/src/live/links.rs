@@ -78,10 +78,6 @@ impl Links {
         self.links.contains_key(&connection)
     }
 
-    pub fn connections(&self) -> impl Iterator<Item = ConnectionId> {
-        self.links.keys().copied()
-    }
-
     pub fn get_relay(&self, connection: ConnectionId) -> Option<RelayId> {
         Some(self.links.get(&connection)?.relay)
     }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::cpu_load::CpuLoad;
+use super::admission::NEW_VIEWER_PERCENT;
 use super::feed::Feed;
 use super::subscribers::{Group, Subscribers};
 
@@ -13,6 +14,17 @@ const HEADER_BYTES_PER_SECOND: u64 = 3000;
 
 /// Half of what a segment with a keyframe adds to a channel's mean. Queues absorb the rest.
 const RATE_DEVIATION_PERCENT: u64 = 20;
+
+/// The CPU utilization that counts as a full relay. The rest absorbs keyframes and handshakes.
+const FULL_CPU_PERCENT: u64 = 80;
+/// With fewer viewers a busy CPU has another cause, which referring viewers would not relieve.
+const MIN_CPU_BOUND_VIEWER_COUNT: usize = 16;
+
+/// Headroom beyond any share of the capacity, so that a small relay can take a few viewers at once.
+const RESERVE_BYTES_PER_SECOND: u64 = 6 * DEFAULT_BYTES_PER_SECOND;
+const MAX_RESERVE_PERCENT: u64 = 12;
+/// Viewers are shed only to a relay that stays this much less busy, so that they do not move back.
+const MIN_LOAD_DIFFERENCE_PERCENT: u64 = 2;
 
 /// What one channel takes of a relay's resources.
 #[derive(Clone, Copy, Debug, Default)]
@@ -95,6 +107,19 @@ impl Load {
         self.estimate_peak() + rate <= self.get_capacity_share(percent)
     }
 
+    /// Returns the bytes a second by which the load and the reserve exceed `percent` of the capacity.
+    pub(super) fn compute_excess(&self, percent: u64) -> u64 {
+        (self.estimate_peak() + compute_reserve(self.capacity_bytes_per_second))
+            .saturating_sub(self.get_capacity_share(percent))
+    }
+
+    /// Returns the load up to which this relay may fill its peers.
+    pub(super) fn compute_target_percent(&self) -> u64 {
+        (self.compute_excess(0) * 100 / self.capacity_bytes_per_second.max(1))
+            .min(NEW_VIEWER_PERCENT)
+            .saturating_sub(MIN_LOAD_DIFFERENCE_PERCENT)
+    }
+
     /// Returns the peak load as a share of the capacity.
     pub(super) fn compute_percent(&self) -> u8 {
         (self.estimate_peak() * 100 / self.capacity_bytes_per_second.max(1))
@@ -133,6 +158,11 @@ impl Load {
 pub(super) fn get_rate(feed: Option<&Feed>) -> u64 {
     feed.and_then(|feed| feed.bytes_per_second)
         .unwrap_or(DEFAULT_BYTES_PER_SECOND)
+}
+
+/// Returns the bytes a second that balancing keeps free on a relay of `capacity` bytes a second.
+pub(super) fn compute_reserve(capacity: u64) -> u64 {
+    RESERVE_BYTES_PER_SECOND.min(capacity * MAX_RESERVE_PERCENT / 100)
 }
 
 /// Converts Mbit/s to bytes a second.

@@ -2,6 +2,7 @@
 
 mod admission;
 mod backlog;
+mod balance;
 mod channel;
 mod claim_routes;
 mod claims;
@@ -69,6 +70,7 @@ pub(crate) struct Live {
     /// An entry is stale unless it equals its channel's `timer_at`.
     timers: BinaryHeap<Reverse<(Instant, ChannelId)>>,
     deferred: Deferred,
+    shedding: balance::Shedding,
 }
 
 impl Live {
@@ -129,6 +131,7 @@ impl Live {
         {
             self.close_link(context, connection, LinkFailure::Unreachable);
         }
+        self.shed_load(context);
         context.retry_reports();
         self.maintain_claims(context);
         self.expire_deferred(context);

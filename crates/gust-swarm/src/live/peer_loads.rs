@@ -1,54 +1,155 @@
-//! The load that linked relays report, which steers referrals.
+//! What a relay knows first-hand of its upstreams: whether they deliver, and how busy they are.
 
 use std::time::Duration;
 
-use gust_log::RelayId;
+use gust_log::{Advertisement, MAX_RANK_WEIGHT_MBIT, RelayId};
 use gust_wire::Instant;
 use rustc_hash::FxHashMap;
 
 use super::admission::NEW_VIEWER_PERCENT;
-use super::load::Load;
+use super::load::{Load, compute_reserve, convert_mbit};
+use super::placement::MAX_WEIGHT_FACTOR;
 
 /// Loads below this are not reported, and are all treated alike. Otherwise a malicious relay,
 /// which its viewers leave, would attract the most referrals.
-const MIN_REPORTED_PERCENT: u8 = 65;
+const MIN_REPORTED_PERCENT: u8 = 60;
 const REPORT_LIFETIME: Duration = Duration::from_secs(6);
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);
-/// A rise by this much is reported at once.
-const SIGNIFICANT_PERCENT: u8 = 6;
+/// A change by this much is reported at once.
+const SIGNIFICANT_PERCENT: u8 = 3;
+/// A peer counts as delivering for this long after its last prompt announcement.
+const SERVICE_LIFETIME: Duration = Duration::from_millis(1200);
+/// A relay sheds viewers once its load exceeds its peers' mean by this much.
+const SHED_MARGIN_PERCENT: u64 = 3;
+/// Below this load no relay sheds viewers, since no queue forms.
+const MIN_SHED_PERCENT: u64 = 78;
+/// Above this load a relay sheds viewers whatever its peers' mean, to keep room for newcomers.
+const MAX_SHED_PERCENT: u64 = NEW_VIEWER_PERCENT - 3;
+/// A peer within this round trip is probably as near to the relay's viewers as the relay is.
+const NEARBY_ROUND_TRIP: Duration = Duration::from_millis(60);
+/// Such a peer is chosen this many times as often.
+const NEARBY_FACTOR: u64 = 8;
 
-/// A relay speaks only for itself, so a false report can only send viewers away from it.
+/// A relay speaks only for itself. A false report can send viewers away from it, or attract a
+/// bounded share for as long as it delivers.
 #[derive(Debug, Default)]
 pub(crate) struct PeerLoads {
-    reports: FxHashMap<RelayId, (u8, Instant)>,
+    peers: FxHashMap<RelayId, PeerLoad>,
+    /// The mean load of the peers that deliver, weighted by capacity.
+    level_percent: u64,
     own_report: (u8, Instant),
+}
+
+#[derive(Debug, Default)]
+struct PeerLoad {
+    report: Option<(u8, Instant)>,
+    /// When it last announced a part promptly, in any channel.
+    served_at: Option<Instant>,
+    capacity_bytes_per_second: u64,
+    is_nearby: bool,
 }
 
 impl PeerLoads {
     pub fn record_report(&mut self, now: Instant, relay: RelayId, percent: u8) {
-        self.reports.insert(relay, (percent, now));
+        self.peers.entry(relay).or_default().report = Some((percent, now));
     }
 
     /// Returns this relay's load if a report is due.
     pub fn poll_report(&mut self, now: Instant, load: &Load) -> Option<u8> {
         let (percent, (reported_percent, reported_at)) = (load.compute_percent(), self.own_report);
         let is_due = now - reported_at >= REPORT_INTERVAL
-            || percent.saturating_sub(reported_percent) >= SIGNIFICANT_PERCENT;
-        (is_due && percent > MIN_REPORTED_PERCENT).then(|| {
+            || percent.abs_diff(reported_percent) >= SIGNIFICANT_PERCENT;
+        (is_due && percent.max(reported_percent) > MIN_REPORTED_PERCENT).then(|| {
             self.own_report = (percent, now);
             percent
         })
     }
 
+    /// Returns the report that a newly connected relay has missed.
+    pub fn get_own_report(&self) -> Option<u8> {
+        Some(self.own_report.0).filter(|&percent| percent > MIN_REPORTED_PERCENT)
+    }
+
+    /// Records that `relay` is a prompt upstream of some channel.
+    pub(super) fn record_service(
+        &mut self,
+        now: Instant,
+        relay: &Advertisement,
+        round_trip: Duration,
+    ) {
+        let peer = self.peers.entry(relay.id()).or_default();
+        peer.served_at = Some(now);
+        peer.capacity_bytes_per_second = convert_mbit(relay.certificate.weight_mbit)
+            .min(convert_mbit(MAX_RANK_WEIGHT_MBIT) * MAX_WEIGHT_FACTOR);
+        peer.is_nearby = round_trip < NEARBY_ROUND_TRIP;
+    }
+
+    /// Recomputes the peers' mean load, and removes the peers of which nothing is known any more.
+    pub(super) fn update_level(&mut self, now: Instant) {
+        self.peers.retain(|_, peer| {
+            peer.is_serving(now) || peer.get_percent(now) > MIN_REPORTED_PERCENT.into()
+        });
+        let (mut weighted_sum, mut capacity) = (0, 0);
+        for peer in self.peers.values().filter(|peer| peer.is_serving(now)) {
+            weighted_sum += peer.capacity_bytes_per_second * peer.get_percent(now).min(100);
+            capacity += peer.capacity_bytes_per_second;
+        }
+        self.level_percent = weighted_sum.checked_div(capacity).unwrap_or(100);
+    }
+
+    /// Returns the load above which this relay sheds viewers.
+    pub(super) fn get_shed_percent(&self) -> u64 {
+        (self.level_percent + SHED_MARGIN_PERCENT).clamp(MIN_SHED_PERCENT, MAX_SHED_PERCENT)
+    }
+
     /// Returns the share of its capacity that `relay` can still give to new viewers.
     pub(super) fn estimate_spare_percent(&self, now: Instant, relay: RelayId) -> u64 {
+        let peer = self.peers.get(&relay);
+        NEW_VIEWER_PERCENT
+            .saturating_sub(peer.map_or(MIN_REPORTED_PERCENT.into(), |peer| peer.get_percent(now)))
+    }
+
+    /// Returns the bytes a second that bring `relay` to a load of `percent`, if it delivers.
+    pub(super) fn estimate_spare(&self, now: Instant, relay: RelayId, percent: u64) -> Option<u64> {
+        self.peers.get(&relay)?.estimate_spare(now, percent)
+    }
+
+    /// Returns the peers that deliver and have `min_spare` bytes a second below a load of
+    /// `percent`, each with a weight for a random choice.
+    pub(super) fn weigh_peers(
+        &self,
+        now: Instant,
+        percent: u64,
+        min_spare: u64,
+    ) -> impl Iterator<Item = (u64, RelayId)> {
+        self.peers.iter().filter_map(move |(&id, peer)| {
+            let spare = peer.estimate_spare(now, percent)?;
+            let factor = if peer.is_nearby { NEARBY_FACTOR } else { 1 };
+            (spare >= min_spare).then_some((spare * factor, id))
+        })
+    }
+}
+
+impl PeerLoad {
+    fn is_serving(&self, now: Instant) -> bool {
+        self.served_at
+            .is_some_and(|served_at| now - served_at < SERVICE_LIFETIME)
+    }
+
+    fn get_percent(&self, now: Instant) -> u64 {
         let report = self
-            .reports
-            .get(&relay)
-            .filter(|(_, received_at)| now - *received_at < REPORT_LIFETIME);
-        let percent = report
-            .map_or(0, |&(percent, _)| percent)
-            .max(MIN_REPORTED_PERCENT);
-        NEW_VIEWER_PERCENT.saturating_sub(percent.into())
+            .report
+            .filter(|&(_, received_at)| now - received_at < REPORT_LIFETIME);
+        report
+            .map_or(0, |(percent, _)| percent)
+            .max(MIN_REPORTED_PERCENT)
+            .into()
+    }
+
+    fn estimate_spare(&self, now: Instant, percent: u64) -> Option<u64> {
+        let capacity = self.capacity_bytes_per_second;
+        let spare = capacity * percent.saturating_sub(self.get_percent(now)) / 100;
+        self.is_serving(now)
+            .then(|| spare.saturating_sub(compute_reserve(capacity)))
     }
 }

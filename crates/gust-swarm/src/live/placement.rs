@@ -10,9 +10,9 @@ use crate::control::{ControlPlane, Roster};
 const TIER_FACTOR: usize = 4;
 
 /// Limits the viewers that an inflated weight attracts.
-pub(super) const MAX_REACH: usize = 4;
+pub(super) const MAX_REACH: usize = 8;
 /// Limits a weight to this multiple of the typical one, for the same reason.
-const MAX_WEIGHT_FACTOR: u64 = 16;
+pub(super) const MAX_WEIGHT_FACTOR: u64 = 16;
 
 /// A prefix of the rank order. It is valid until the roster changes.
 #[derive(Debug, Default)]
@@ -56,19 +56,22 @@ impl Placement {
         self.own_rank.map_or(usize::MAX, |rank| rank as usize)
     }
 
-    /// Returns by what factor the swarm is wider for `relay` than for a typical one. Ranking caps
+    /// Returns by what factor a swarm of `width` ranks is wider for `relay` than for a typical one. Ranking caps
     /// weights, so a large relay would otherwise stay mostly idle.
-    pub fn compute_reach(&self, relay: &Advertisement) -> usize {
+    pub fn compute_reach(&self, relay: &Advertisement, width: usize) -> usize {
+        if width <= HOME_COUNT {
+            return 1;
+        }
         ((relay.certificate.weight_mbit / self.typical_weight_mbit.max(1)) as usize)
             .clamp(1, MAX_REACH)
     }
 
     /// Returns the capacity that `relay` has for viewers. Serving as a home and a parent takes about
-    /// half of the capped weight.
+    /// two thirds of the capped weight.
     pub fn compute_viewer_capacity(&self, relay: &Advertisement) -> u64 {
         let typical = u64::from(self.typical_weight_mbit.max(1));
         let weight = u64::from(relay.certificate.weight_mbit).clamp(1, typical * MAX_WEIGHT_FACTOR);
-        weight - weight.min(typical) / 2
+        weight - weight.min(typical) * 2 / 3
     }
 
     pub fn get_relay<'a>(&self, roster: &'a Roster, rank: usize) -> Option<&'a Advertisement> {

@@ -1,22 +1,21 @@
 //! Chooses the relays to which a viewer is sent.
 
-use std::time::Duration;
-
-use gust_log::{Advertisement, HOME_COUNT};
+use gust_log::Advertisement;
 use gust_wire::{LiveMessage, ReferralReason, SubscriptionMode};
 
-use super::admission::{VIEWERS_PER_CARRIER, compute_swarm_width};
+use super::admission::{MIN_CARRIER_VIEWER_COUNT, NEW_VIEWER_PERCENT};
 use super::channel::Channel;
+use super::load::get_rate;
 use super::placement::MAX_REACH;
-use super::subscribers::{Group, Peer, Role, Subscriber};
+use super::subscribers::{Peer, Role, Subscriber};
 use crate::relay::Context;
 
 /// Relays named in a referral. Each costs about 250 bytes.
 const REFERRAL_SIZE: usize = 3;
+/// The same from a full relay, whose viewer has already lost time.
+const FULL_REFERRAL_SIZE: usize = 5;
 /// Most ranks that are examined in one draw.
 const MAX_SAMPLE_SIZE: usize = 128;
-/// Period of the advice to regroup. A viewer moves its source and its standby one at a time.
-const REGROUP_INTERVAL: Duration = Duration::from_secs(5);
 
 impl Channel {
     /// Sends a referral, and leaves the subscription in `Control` mode.
@@ -63,76 +62,55 @@ impl Channel {
         );
     }
 
-    /// Advises the few viewers that a shrunken audience has left here to move to lower ranks.
-    pub fn regroup_viewers(&mut self, context: &mut Context) {
-        let now = context.now.instant;
-        let Some(feed) = self
-            .feed
-            .as_mut()
-            .filter(|feed| now - feed.regrouped_at >= REGROUP_INTERVAL)
-        else {
-            return;
-        };
-        feed.regrouped_at = now;
-        if !self.subscribers.has_shrunk()
-            || self.subscribers.group_size(Group::PushViewers) >= VIEWERS_PER_CARRIER / 2
-            || self.is_in_swarm(context)
-        {
-            return;
-        }
-        let viewers = self.subscribers.iter().filter(|(_, subscriber)| {
-            subscriber.role == Role::Viewer && subscriber.receives_media()
-        });
-        for (connection, viewer) in viewers.collect::<Vec<_>>() {
-            let relays = self.choose_relays(context, ReferralReason::NotCarried, viewer.is_browser);
-            context.outbox.send_control(
-                connection,
-                LiveMessage::Regroup {
-                    channel: self.id,
-                    relays,
-                },
-            );
-        }
-    }
-
-    /// Draws from the swarm, and widens it until enough relays are eligible.
+    /// Names the relays that are known to deliver the channel, then relays drawn from its swarm.
     fn choose_relays(
         &mut self,
         context: &mut Context,
         reason: ReferralReason,
         is_browser: bool,
     ) -> Vec<Advertisement> {
-        // The subscriber that is being referred is here whatever the audience, so it is no evidence.
-        let viewer_count = self
-            .subscribers
-            .project_viewer_count(context.now.instant)
-            .saturating_sub(1);
         let relay_count = context.control.records().roster().len();
-        let mut width = compute_swarm_width(viewer_count, relay_count).max(HOME_COUNT);
+        let mut width = self.estimate_width(context);
+        let (mut relays, mut size) = (Vec::new(), REFERRAL_SIZE);
         if reason == ReferralReason::Full {
-            // A full relay shows that the swarm must be wider than its own rank.
-            let own_rank = Some(self.placement.own_rank()).filter(|&rank| rank < relay_count);
-            let reach = self
-                .placement
-                .compute_reach(context.control.advertisement());
-            width = width.max(own_rank.unwrap_or(0) / reach) * 3 / 2;
+            // A full relay shows that the swarm must be wider.
+            (width, size) = (width * 3 / 2, FULL_REFERRAL_SIZE);
+            relays = self.choose_known_relays(context);
+            relays.retain(|relay| !is_browser || relay.browser_url.is_some());
         }
         loop {
-            let relays = self.draw_relays(context, width, is_browser);
-            if relays.len() == REFERRAL_SIZE || width >= relay_count {
+            self.draw_relays(context, width, is_browser, size, &mut relays);
+            if relays.len() == size || width >= relay_count {
                 return relays;
             }
             width = width * 3 / 2;
         }
     }
 
-    /// Draws eligible relays from a swarm of `width` ranks, in proportion to their capacity.
+    /// Returns carriers with room. If there is none, a peer with room becomes one.
+    fn choose_known_relays(&mut self, context: &mut Context) -> Vec<Advertisement> {
+        let Some(mut carrier) = self.get_carrier(context) else {
+            return Vec::new();
+        };
+        let mut carriers = carrier.find_carriers(NEW_VIEWER_PERCENT);
+        if carriers.is_empty() {
+            let min_spare = get_rate(Some(carrier.feed)) * MIN_CARRIER_VIEWER_COUNT as u64;
+            return Vec::from_iter(carrier.add_overflow_relay(NEW_VIEWER_PERCENT, min_spare));
+        }
+        std::iter::from_fn(|| remove_weighted(&mut context.rng, &mut carriers))
+            .take(REFERRAL_SIZE)
+            .collect()
+    }
+
+    /// Fills `relays` up to `size` from a swarm of `width` ranks, in proportion to their capacity.
     fn draw_relays(
         &mut self,
         context: &mut Context,
         width: usize,
         is_browser: bool,
-    ) -> Vec<Advertisement> {
+        size: usize,
+        relays: &mut Vec<Advertisement>,
+    ) {
         let Context {
             now,
             control,
@@ -149,9 +127,10 @@ impl Channel {
             .step_by(step)
             .filter_map(|rank| {
                 let relay = self.placement.get_relay(roster, rank)?;
-                let reach = (width * self.placement.compute_reach(relay)).min(roster.len());
+                let reach = (width * self.placement.compute_reach(relay, width)).min(roster.len());
                 let is_eligible = rank < reach
                     && relay.id() != own_id
+                    && !relays.contains(relay)
                     && (!is_browser || relay.browser_url.is_some())
                     && !links.is_suspected(relay.id());
                 // A relay that is in more swarms takes less of each.
@@ -166,15 +145,16 @@ impl Channel {
                 })
             })
             .collect();
-        std::iter::from_fn(|| remove_weighted(rng, &mut candidates))
-            .take(REFERRAL_SIZE)
-            .cloned()
-            .collect()
+        let drawn = std::iter::from_fn(|| remove_weighted(rng, &mut candidates));
+        relays.extend(drawn.take(size - relays.len()).cloned());
     }
 }
 
 /// Removes a random candidate, each with a probability in proportion to its weight.
-fn remove_weighted<T>(rng: &mut fastrand::Rng, candidates: &mut Vec<(u64, T)>) -> Option<T> {
+pub(super) fn remove_weighted<T>(
+    rng: &mut fastrand::Rng,
+    candidates: &mut Vec<(u64, T)>,
+) -> Option<T> {
     let total: u64 = candidates.iter().map(|&(weight, _)| weight).sum();
     let (point, mut sum) = (rng.u64(..total.max(1)), 0);
     let index = candidates.iter().position(|&(weight, _)| {

@@ -11,8 +11,9 @@ use rustc_hash::FxHashMap;
 const SURGE_PERIOD: Duration = Duration::from_secs(2);
 /// Arrivals in one period that are no sign of a surge, beside a sixteenth of the subscribers.
 const ORDINARY_ARRIVAL_COUNT: usize = 2;
-/// A surge is expected to continue for this many periods: a raid lasts about 10 s.
-const SURGE_PERIOD_COUNT: usize = 5;
+/// Each arrival in a surge stands for this many viewers. A raid lasts about five periods, and joins
+/// are fastest if it spreads over three times the usual width.
+const SURGE_FACTOR: usize = 15;
 /// An audience has shrunk once it is this many times smaller than its peak.
 const SHRINK_FACTOR: u32 = 3;
 
@@ -122,7 +123,7 @@ impl Subscribers {
         let arrival_count = self.arrival_counts[0].max(self.arrival_counts[1]) as usize;
         viewer_count
             + arrival_count.saturating_sub(ORDINARY_ARRIVAL_COUNT + viewer_count / 16)
-                * SURGE_PERIOD_COUNT
+                * SURGE_FACTOR
     }
 
     /// Returns whether the sample has fallen too far from its peak for chance.

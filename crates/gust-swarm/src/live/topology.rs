@@ -144,11 +144,15 @@ impl Carrier<'_> {
             .project_viewer_count(self.now)
             .max(expected_count);
         let relay_count = self.context.control.records().roster().len();
-        let edge =
-            (compute_swarm_width(viewer_count.saturating_sub(1), relay_count) * 2).max(HOME_COUNT);
+        let width = compute_swarm_width(viewer_count, relay_count);
+        let reach = self
+            .placement
+            .compute_reach(self.context.control.advertisement(), width);
         self.placement
-            .update(&self.context.control, self.channel, edge + 1);
-        self.feed.search.tier = get_tier(self.placement.own_rank().min(edge));
+            .update(&self.context.control, self.channel, width * reach);
+        // A large relay serves as many viewers as `reach` others, so it attaches nearer to the homes.
+        let rank = self.placement.own_rank();
+        self.feed.search.tier = get_tier((rank / reach).clamp(rank.min(HOME_COUNT), width));
     }
 
     /// Removes the edges that could close a cycle of relays fetching for each other.

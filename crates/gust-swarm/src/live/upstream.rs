@@ -21,6 +21,11 @@ const SEQUENCE_DURATION: Duration = Duration::from_secs(1);
 /// Cost of an upstream that leaves challenges unanswered while others answer them.
 const UNANSWERED_CHALLENGE_COST: Duration = Duration::from_millis(500);
 
+/// Above this expected delay, distance alone does not explain an upstream's lateness.
+const MAX_PROMPT_DELAY: Duration = Duration::from_millis(200);
+/// A prompt upstream has announced a part within the longest part's duration.
+const MAX_PROMPT_SILENCE: Duration = Duration::from_millis(1100);
+
 /// Why a relay subscribes to another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum UpstreamKind {
@@ -107,6 +112,13 @@ impl Upstream {
 
     pub fn is_delivering(&self, now: Instant) -> bool {
         self.delivered_at != Instant::default() && now - self.delivered_at < DELIVERY_MEMORY
+    }
+
+    /// Returns whether the upstream announces each part about as early as any other.
+    pub fn is_prompt(&self, now: Instant) -> bool {
+        self.head.is_some()
+            && now - self.announced_at < MAX_PROMPT_SILENCE
+            && self.expected_delay() < MAX_PROMPT_DELAY
     }
 
     pub fn add_penalty(&mut self, penalty: Duration) {

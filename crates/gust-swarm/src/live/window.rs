@@ -110,6 +110,18 @@ impl Window {
             .filter_map(|slot| slot.part.as_ref())
     }
 
+    /// Returns whether every part from `first` to `last` is held.
+    pub fn has_parts(&self, first: Position, last: Position) -> bool {
+        let mut expected = first;
+        for part in self.parts_from(first) {
+            if part.header.position != expected || expected > last {
+                break;
+            }
+            expected = part.header.next_position();
+        }
+        expected > last
+    }
+
     /// Returns the position of the oldest held part.
     pub fn oldest_position(&self) -> Option<Position> {
         self.slots

@@ -261,6 +261,11 @@ impl Relay {
             .get(id)
             .ok_or(Rejection::NotAdmitted)?;
         self.sessions.promote_to_relay(connection);
+        if let Some(percent) = self.context.peer_loads.get_own_report() {
+            self.context
+                .outbox
+                .send_control(connection, SessionMessage::Load { percent });
+        }
         Ok(())
     }
 
@@ -306,13 +311,8 @@ impl Relay {
         let now = self.context.now.instant;
         self.live.handle_tick(&mut self.context, TICK_INTERVAL);
         if let Some(percent) = self.context.peer_loads.poll_report(now, &self.context.load) {
-            let connections = self
-                .sessions
-                .relay_connections()
-                .chain(self.context.links.connections())
-                .collect();
             self.context.outbox.broadcast(
-                connections,
+                self.sessions.relay_connections().collect(),
                 SessionMessage::Load { percent },
                 Priority::Control,
             );

@@ -35,6 +35,8 @@ pub struct RelayStats {
     pub referrals_total: u64,
     /// Subscriptions referred elsewhere for lack of capacity.
     pub refusals_total: u64,
+    /// Viewers advised to move to another relay.
+    pub regroups_total: u64,
     /// Changes of a channel's push upstream.
     pub failovers_total: u64,
     /// Conflict proofs that this relay constructed.

@@ -212,7 +212,7 @@ fn referred_viewers_do_not_widen_the_swarm() {
     let mut network = TestNetwork::new(40);
     let mut encoder = network.add_encoder(0..5, 0);
     for _ in 0..200 {
-        network.add_viewer(30);
+        network.subscribe_client(30, SubscriptionMode::Headers, Start::Keyframe, true);
     }
     let viewer = ask_relay(&mut network, 30);
     network.stream_for(&mut encoder, 1);
