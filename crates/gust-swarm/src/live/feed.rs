@@ -193,7 +193,7 @@ impl Carrier<'_> {
         if self.is_needed() {
             self.feed.needed_at = now;
         } else if now - self.feed.needed_at >= LINGER_DURATION {
-            self.detach_upstreams();
+            self.leave_swarm();
             return !self.feed.publishers.is_empty() || self.feed.witnessed.is_recent(now);
         }
         self.repair_window();
@@ -207,16 +207,27 @@ impl Carrier<'_> {
         true
     }
 
+    /// Empties the window, whose head would be stale by the time that another subscriber arrives.
+    fn leave_swarm(&mut self) {
+        if self.feed.is_attached() {
+            let headers = std::mem::take(&mut self.feed.window).into_headers();
+            self.context
+                .header_history
+                .insert_headers(self.now, headers);
+            (self.feed.fetching_since, self.feed.announced) = (None, None);
+        }
+        self.detach_upstreams();
+    }
+
     fn review_feed(&mut self) {
         let (now, feed) = (self.now, &mut *self.feed);
         for upstream in &mut feed.upstreams {
             upstream.decay_penalty(now - feed.reviewed_at);
-            if upstream.is_prompt(now)
-                && let Some(round_trip) = self.context.links.round_trip(upstream.connection)
-            {
+            if upstream.is_prompt(now) {
+                let factor = self.context.links.weigh_proximity(&upstream.relay);
                 self.context
                     .peer_loads
-                    .record_service(now, &upstream.relay, round_trip);
+                    .record_service(now, &upstream.relay, factor);
             }
         }
         feed.reviewed_at = now;

@@ -1,6 +1,7 @@
 //! Outbound connections to other relays. One link carries every channel shared with its peer.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use gust_log::{Advertisement, ChannelId, RelayId};
@@ -25,10 +26,15 @@ const FAILURE_MEMORY: Duration = Duration::from_secs(10);
 const MISBEHAVIOUR_MEMORY: Duration = Duration::from_secs(600);
 /// Shortest interval between dials of such a relay.
 const MISBEHAVIOUR_REDIAL_INTERVAL: Duration = Duration::from_secs(30);
+/// A relay within this round trip is probably as near to this relay's viewers as this relay is.
+const NEARBY_ROUND_TRIP: Duration = Duration::from_millis(60);
+/// Viewers are sent to such a relay this many times as often.
+const NEARBY_FACTOR: u64 = 8;
 
 #[derive(Debug)]
 struct Link {
     relay: RelayId,
+    domain: Arc<str>,
     channels: BTreeSet<ChannelId>,
     /// `None` until the handshake has finished.
     round_trip: Option<Duration>,
@@ -70,6 +76,8 @@ pub(crate) struct Links {
     links: FxHashMap<ConnectionId, Link>,
     connections: FxHashMap<RelayId, ConnectionId>,
     suspicions: FxHashMap<RelayId, Suspicion>,
+    /// The smoothed round-trip time of the handshakes with each failure domain.
+    domain_round_trips: FxHashMap<Arc<str>, Duration>,
     dial_budget: DialBudget,
 }
 
@@ -89,6 +97,20 @@ impl Links {
 
     pub(super) fn round_trip_to(&self, relay: RelayId) -> Option<Duration> {
         self.round_trip(*self.connections.get(&relay)?)
+    }
+
+    /// Returns the round-trip time to `relay`, or else to other relays of its failure domain.
+    pub(super) fn estimate_round_trip(&self, relay: &Advertisement) -> Option<Duration> {
+        self.round_trip_to(relay.id())
+            .or_else(|| self.domain_round_trips.get(relay.domain()).copied())
+    }
+
+    /// Returns the factor by which `relay` is preferred for this relay's viewers.
+    pub(super) fn weigh_proximity(&self, relay: &Advertisement) -> u64 {
+        match self.estimate_round_trip(relay) {
+            Some(round_trip) if round_trip < NEARBY_ROUND_TRIP => NEARBY_FACTOR,
+            _ => 1,
+        }
     }
 
     /// Returns whether a dial or probe has gone unanswered for longer than any path takes.
@@ -132,6 +154,7 @@ impl Links {
             outbox.send_control(connection, SessionMessage::Hello(own.clone()));
             let link = Link {
                 relay: relay.id(),
+                domain: relay.domain().clone(),
                 channels: BTreeSet::new(),
                 round_trip: None,
                 heard_at: now,
@@ -213,7 +236,12 @@ impl Links {
         };
         let handshake_duration = now - link.heard_at;
         // TCP and TLS take one round trip each. A longer time is queueing or loss, not distance.
-        link.round_trip = Some(handshake_duration.min(REPLY_TIMEOUT) / 2);
+        let round_trip = handshake_duration.min(REPLY_TIMEOUT) / 2;
+        link.round_trip = Some(round_trip);
+        self.domain_round_trips
+            .entry(link.domain.clone())
+            .and_modify(|smoothed| *smoothed = (*smoothed * 3 + round_trip.min(*smoothed * 2)) / 4)
+            .or_insert(round_trip);
         link.reply_timeout = link
             .reply_timeout
             .min(handshake_duration * 2)

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use super::cpu_load::CpuLoad;
 use super::admission::NEW_VIEWER_PERCENT;
+use super::cpu_load::CpuLoad;
 use super::feed::Feed;
 use super::subscribers::{Group, Subscribers};
 
@@ -14,11 +14,6 @@ const HEADER_BYTES_PER_SECOND: u64 = 3000;
 
 /// Half of what a segment with a keyframe adds to a channel's mean. Queues absorb the rest.
 const RATE_DEVIATION_PERCENT: u64 = 20;
-
-/// The CPU utilization that counts as a full relay. The rest absorbs keyframes and handshakes.
-const FULL_CPU_PERCENT: u64 = 80;
-/// With fewer viewers a busy CPU has another cause, which referring viewers would not relieve.
-const MIN_CPU_BOUND_VIEWER_COUNT: usize = 16;
 
 /// Headroom beyond any share of the capacity, so that a small relay can take a few viewers at once.
 const RESERVE_BYTES_PER_SECOND: u64 = 6 * DEFAULT_BYTES_PER_SECOND;

@@ -25,10 +25,6 @@ const SHED_MARGIN_PERCENT: u64 = 3;
 const MIN_SHED_PERCENT: u64 = 78;
 /// Above this load a relay sheds viewers whatever its peers' mean, to keep room for newcomers.
 const MAX_SHED_PERCENT: u64 = NEW_VIEWER_PERCENT - 3;
-/// A peer within this round trip is probably as near to the relay's viewers as the relay is.
-const NEARBY_ROUND_TRIP: Duration = Duration::from_millis(60);
-/// Such a peer is chosen this many times as often.
-const NEARBY_FACTOR: u64 = 8;
 
 /// A relay speaks only for itself. A false report can send viewers away from it, or attract a
 /// bounded share for as long as it delivers.
@@ -46,7 +42,7 @@ struct PeerLoad {
     /// When it last announced a part promptly, in any channel.
     served_at: Option<Instant>,
     capacity_bytes_per_second: u64,
-    is_nearby: bool,
+    proximity_factor: u64,
 }
 
 impl PeerLoads {
@@ -75,13 +71,13 @@ impl PeerLoads {
         &mut self,
         now: Instant,
         relay: &Advertisement,
-        round_trip: Duration,
+        proximity_factor: u64,
     ) {
         let peer = self.peers.entry(relay.id()).or_default();
         peer.served_at = Some(now);
         peer.capacity_bytes_per_second = convert_mbit(relay.certificate.weight_mbit)
             .min(convert_mbit(MAX_RANK_WEIGHT_MBIT) * MAX_WEIGHT_FACTOR);
-        peer.is_nearby = round_trip < NEARBY_ROUND_TRIP;
+        peer.proximity_factor = proximity_factor;
     }
 
     /// Recomputes the peers' mean load, and removes the peers of which nothing is known any more.
@@ -124,8 +120,7 @@ impl PeerLoads {
     ) -> impl Iterator<Item = (u64, RelayId)> {
         self.peers.iter().filter_map(move |(&id, peer)| {
             let spare = peer.estimate_spare(now, percent)?;
-            let factor = if peer.is_nearby { NEARBY_FACTOR } else { 1 };
-            (spare >= min_spare).then_some((spare * factor, id))
+            (spare >= min_spare).then_some((spare * peer.proximity_factor, id))
         })
     }
 }

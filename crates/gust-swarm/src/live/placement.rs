@@ -6,8 +6,10 @@ use gust_log::{Advertisement, ChannelId, HOME_COUNT, RelayId};
 
 use crate::control::{ControlPlane, Roster};
 
-/// Each tier is this many times the preceding one. Larger factors overload small homes.
-const TIER_FACTOR: usize = 4;
+/// Tier 1 has four relays for each home. More would overload small homes.
+const FIRST_TIER_SIZE: usize = 4 * HOME_COUNT;
+/// Each later tier is this many times the preceding one, among which a child can avoid small parents.
+const TIER_FACTOR: usize = 16;
 
 /// Limits the viewers that an inflated weight attracts.
 pub(super) const MAX_REACH: usize = 8;
@@ -29,9 +31,9 @@ impl Placement {
     /// Makes the first `depth` ranks current.
     pub fn update(&mut self, control: &ControlPlane, channel: ChannelId, depth: usize) {
         let roster = control.records().roster();
-        let depth = get_tier_ranks(get_tier(depth.saturating_sub(1)).max(1))
-            .end
-            .min(roster.len());
+        // Rounding up makes a growing swarm rank the roster only a few times.
+        let min_depth = get_tier_ranks(1).end;
+        let depth = (min_depth * depth.div_ceil(min_depth).next_power_of_two()).min(roster.len());
         if self.roster_generation == roster.generation() && self.order.len() >= depth {
             return;
         }
@@ -103,13 +105,17 @@ impl Placement {
 
 /// Returns the tier of `rank`. Tier 0 holds the homes.
 pub(super) fn get_tier(rank: usize) -> usize {
-    (rank / HOME_COUNT * (TIER_FACTOR - 1) + 1).ilog(TIER_FACTOR) as usize
+    rank.checked_sub(HOME_COUNT).map_or(0, |offset| {
+        (offset / FIRST_TIER_SIZE * (TIER_FACTOR - 1) + 1).ilog(TIER_FACTOR) as usize + 1
+    })
 }
 
 pub(super) fn get_tier_ranks(tier: usize) -> Range<usize> {
-    let size = HOME_COUNT * TIER_FACTOR.pow(tier as u32);
-    let start = (size - HOME_COUNT) / (TIER_FACTOR - 1);
-    start..start + size
+    tier.checked_sub(1).map_or(0..HOME_COUNT, |exponent| {
+        let size = FIRST_TIER_SIZE * TIER_FACTOR.pow(exponent as u32);
+        let start = HOME_COUNT + (size - FIRST_TIER_SIZE) / (TIER_FACTOR - 1);
+        start..start + size
+    })
 }
 
 #[cfg(test)]
@@ -118,7 +124,7 @@ mod tests {
 
     #[test]
     fn tiers_partition_the_ranks() {
-        assert_eq!([0, 1, 2].map(get_tier_ranks), [0..5, 5..25, 25..105]);
+        assert_eq!([0, 1, 2].map(get_tier_ranks), [0..5, 5..25, 25..345]);
         assert!((0..10_000).all(|rank| get_tier_ranks(get_tier(rank)).contains(&rank)));
     }
 }

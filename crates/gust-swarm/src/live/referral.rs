@@ -1,6 +1,6 @@
 //! Chooses the relays to which a viewer is sent.
 
-use gust_log::Advertisement;
+use gust_log::{Advertisement, HOME_COUNT};
 use gust_wire::{LiveMessage, ReferralReason, SubscriptionMode};
 
 use super::admission::{MIN_CARRIER_VIEWER_COUNT, NEW_VIEWER_PERCENT};
@@ -120,7 +120,12 @@ impl Channel {
             ..
         } = context;
         let (roster, own_id) = (control.records().roster(), control.advertisement().id());
-        let depth = (width * MAX_REACH).min(roster.len());
+        let depth = if width > HOME_COUNT {
+            width * MAX_REACH
+        } else {
+            width
+        }
+        .min(roster.len());
         self.placement.update(control, self.id, depth);
         let step = depth.div_ceil(MAX_SAMPLE_SIZE).max(1);
         let mut candidates: Vec<_> = (rng.usize(..step)..depth)
@@ -138,6 +143,7 @@ impl Channel {
                     (
                         self.placement.compute_viewer_capacity(relay)
                             * peer_loads.estimate_spare_percent(now.instant, relay.id())
+                            * links.weigh_proximity(relay)
                             * width as u64
                             / reach as u64,
                         relay,

@@ -317,22 +317,16 @@ impl Carrier<'_> {
     /// short while the homes answer, since the channel is then most likely offline.
     fn add_substitutes(&mut self, is_cut_off: bool) {
         let step_count = self.feed.search.attempt_count as usize;
-        let step_count = if is_cut_off {
-            step_count * CUT_OFF_STEP_FACTOR
-        } else {
-            step_count - usize::from(!self.is_root())
+        let answering = self
+            .feed
+            .upstreams
+            .iter()
+            .filter(|upstream| self.is_answering(upstream));
+        let step_count = match is_cut_off {
+            _ if answering.count() >= 2 * HOME_COUNT - 1 => 1,
+            true => step_count * CUT_OFF_STEP_FACTOR,
+            false => step_count,
         };
-        if step_count == 0
-            || self
-                .feed
-                .upstreams
-                .iter()
-                .filter(|upstream| self.is_answering(upstream))
-                .count()
-                >= 2 * HOME_COUNT - 1
-        {
-            return;
-        }
         let depth = (HOME_COUNT * (1 + step_count)).min(MAX_SUBSTITUTE_DEPTH);
         for relay in self
             .context
@@ -412,7 +406,7 @@ impl Carrier<'_> {
                         .iter()
                         .any(|upstream| upstream.relay.domain() == relay.domain()),
                     links
-                        .round_trip_to(relay.id())
+                        .estimate_round_trip(relay)
                         .map_or(u128::MAX, |time| time.as_millis() / ROUND_TRIP_STEP_MS),
                     rng.u32(..)
                         / relay
