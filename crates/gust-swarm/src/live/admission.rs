@@ -23,9 +23,11 @@ pub(super) const NEW_VIEWER_PERCENT: u64 = 97;
 /// The least such share for a viewer that asks five relays at once, and loses little by a referral.
 const UNREFERRED_VIEWER_PERCENT: u64 = 90;
 /// The same for a viewer that insists after a referral, and so has found no other source.
-const STARVED_VIEWER_PERCENT: u64 = 98;
+const STARVED_VIEWER_PERCENT: u64 = 99;
 /// The same for a standby viewer whose source has failed.
 const STANDBY_VIEWER_PERCENT: u64 = 99;
+/// The same for a standby viewer's request for parts.
+pub(super) const REQUEST_PERCENT: u64 = 101;
 /// The same for relays, each of which stands for many viewers. Their parts go first at a peak.
 const RELAY_PERCENT: u64 = 105;
 /// Share of its capacity that a home gives to the viewers of one channel.
@@ -183,7 +185,13 @@ impl Channel {
                     .feed
                     .as_ref()
                     .is_some_and(|feed| feed.fetching_since.is_some());
-                fits_within(percent)
+                // On a small relay a few percent are less than one stream.
+                let reserve = if percent == STARVED_VIEWER_PERCENT {
+                    0
+                } else {
+                    load.get_reserve() / 3
+                };
+                load.has_room(rate + reserve, percent)
                     && !is_reserved
                     && (is_fetching || !context.repair_budget.is_spent(context.now.instant))
             }

@@ -4,12 +4,17 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use gust_log::{Position, VerifiedPart};
-use gust_wire::{Instant, LiveMessage, Priority, SessionMessage, Start, SubscriptionMode};
+use gust_wire::{
+    Instant, LiveMessage, Priority, ReferralReason, SessionMessage, Start, SubscriptionMode,
+};
 use rustc_hash::FxHashSet;
 
-use super::feed::Carrier;
+use super::admission::REQUEST_PERCENT;
+use super::channel::Channel;
+use super::feed::{Carrier, Feed};
 use super::repair::REQUEST_LIFETIME;
-use super::subscribers::Peer;
+use super::subscribers::{Peer, Role};
+use crate::relay::Context;
 
 /// A link whose queue and round trip exceed this is congested.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(800);
@@ -22,6 +27,31 @@ pub(super) struct WaitingRequest {
     peer: Peer,
     positions: RangeInclusive<Position>,
     expires_at: Instant,
+}
+
+impl Channel {
+    /// A full relay refers a viewer that it does not push to. Otherwise the viewers of one congested
+    /// relay would congest their standbys, and the viewers of those the next.
+    pub fn handle_get_parts(
+        &mut self,
+        context: &mut Context,
+        peer: Peer,
+        first: Position,
+        last: Position,
+    ) {
+        match self.subscribers.get(peer.connection) {
+            Some(subscriber)
+                if subscriber.role == Role::Viewer
+                    && subscriber.mode != SubscriptionMode::Push
+                    && !context.load.has_room(0, REQUEST_PERCENT) =>
+            {
+                self.refer_subscriber(context, peer, ReferralReason::Full, subscriber.is_browser)
+            }
+            _ => self
+                .start_carrying(context)
+                .serve_request(peer, first, last),
+        }
+    }
 }
 
 impl Carrier<'_> {
@@ -52,7 +82,7 @@ impl Carrier<'_> {
         self.fetch_payloads(Some(first));
     }
 
-    pub fn handle_get_parts(&mut self, peer: Peer, first: Position, last: Position) {
+    fn serve_request(&mut self, peer: Peer, first: Position, last: Position) {
         if self
             .feed
             .window
@@ -83,11 +113,21 @@ impl Carrier<'_> {
         }
     }
 
+    /// Removes the requests that have expired or been served.
+    pub fn remove_finished_requests(&mut self) {
+        let Feed {
+            waiting_requests,
+            window,
+            ..
+        } = self.feed;
+        waiting_requests.retain(|request| {
+            self.now < request.expires_at
+                && !window.has_parts(*request.positions.start(), *request.positions.end())
+        });
+    }
+
     /// Sends a new part to the standbys that asked for it too early.
     pub fn serve_waiting_requests(&mut self, part: &VerifiedPart) {
-        self.feed
-            .waiting_requests
-            .retain(|request| self.now < request.expires_at);
         let mut served = FxHashSet::default();
         for WaitingRequest {
             peer, positions, ..

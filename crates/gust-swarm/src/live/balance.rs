@@ -12,7 +12,7 @@ use gust_wire::{ConnectionId, Instant, LiveMessage, SubscriptionMode};
 use rustc_hash::FxHashMap;
 
 use super::Live;
-use super::admission::MIN_CARRIER_VIEWER_COUNT;
+use super::admission::{MIN_CARRIER_VIEWER_COUNT, NEW_VIEWER_PERCENT};
 use super::channel::Channel;
 use super::feed::Carrier;
 use super::load::get_rate;
@@ -33,11 +33,11 @@ const MIN_BATCH_SIZE: usize = 2 * MIN_CARRIER_VIEWER_COUNT;
 /// Relays that a feed remembers having shed viewers to.
 const MAX_OVERFLOW_COUNT: usize = 4;
 /// Period of the check for too few viewers.
-const REGROUP_INTERVAL: Duration = Duration::from_secs(3);
+const REGROUP_INTERVAL: Duration = Duration::from_millis(1500);
 /// After its audience has shrunk, a channel is given up below this many viewers.
 const MIN_SHRUNK_VIEWER_COUNT: usize = 15;
 /// A viewer is advised at most this often, since it may be unable to reach the other relay.
-const ADVICE_INTERVAL: Duration = Duration::from_secs(8);
+const ADVICE_INTERVAL: Duration = Duration::from_millis(4200);
 
 /// When the relay last shed load, and how many bytes a second.
 #[derive(Debug, Default)]
@@ -137,8 +137,7 @@ impl Channel {
             return;
         }
         let mut carrier = self.start_carrying(context);
-        let mut carriers = carrier.find_carriers(carrier.context.peer_loads.get_shed_percent());
-        if let Some(relay) = remove_weighted(&mut carrier.context.rng, &mut carriers) {
+        if let Some(relay) = carrier.draw_carriers(1).pop() {
             carrier.advise_viewers(&relay, SubscriptionMode::Headers, usize::MAX);
         }
     }
@@ -150,7 +149,10 @@ impl Carrier<'_> {
         let rate = get_rate(Some(self.feed)).max(1);
         let count =
             (excess.div_ceil(rate) as usize).min(self.subscribers.group_size(Group::PushViewers));
-        let percent = self.context.load.compute_target_percent();
+        let percent = self
+            .context
+            .load
+            .compute_target_percent(self.context.peer_loads.get_shed_percent());
         let mut carriers = self.find_carriers(percent);
         carriers.sort_unstable_by_key(|(spare, relay)| (Reverse(*spare), relay.id()));
         let mut advised_count = 0;
@@ -169,9 +171,20 @@ impl Carrier<'_> {
         rate * advised_count as u64
     }
 
+    /// Draws up to `count` known carriers that admit viewers, by spare capacity and proximity.
+    pub fn draw_carriers(&mut self, count: usize) -> Vec<Advertisement> {
+        let mut carriers = self.find_carriers(NEW_VIEWER_PERCENT);
+        for (weight, relay) in &mut carriers {
+            *weight *= self.context.links.weigh_proximity(relay);
+        }
+        std::iter::from_fn(|| remove_weighted(&mut self.context.rng, &mut carriers))
+            .take(count)
+            .collect()
+    }
+
     /// Returns the relays that are known first-hand to deliver this channel's parts, each with the
     /// bytes a second that it can take before its load reaches `percent`.
-    pub fn find_carriers(&self, percent: u64) -> Vec<(u64, Advertisement)> {
+    fn find_carriers(&self, percent: u64) -> Vec<(u64, Advertisement)> {
         let roster = self.context.control.records().roster();
         let upstreams = self.feed.upstreams.iter().filter(|upstream| {
             upstream.is_prompt(self.now)

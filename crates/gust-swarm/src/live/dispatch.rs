@@ -130,6 +130,11 @@ impl Live {
         match message {
             LiveMessage::Raid(notice) => return self.handle_raid(context, notice),
             LiveMessage::Unsubscribe(_) => self.handle_unsubscribe(context, sender, id),
+            LiveMessage::GetParts { first, last, .. } => {
+                self.update_channel(context, id, |channel, context| {
+                    channel.handle_get_parts(context, peer, first, last)
+                })
+            }
             _ => {}
         }
         let result = self.update_carrier(context, id, |carrier| {
@@ -143,9 +148,6 @@ impl Live {
                     statement,
                 } => carrier.handle_freshness(sender, nonce, &path, &statement)?,
                 LiveMessage::Challenge { nonce, .. } => carrier.handle_challenge(sender, nonce),
-                LiveMessage::GetParts { first, last, .. } => {
-                    carrier.handle_get_parts(peer, first, last)
-                }
                 LiveMessage::GetHeader { position, .. } => {
                     carrier.handle_get_header(sender, position)
                 }

@@ -22,6 +22,8 @@ use crate::relay::Context;
 
 /// A feed outlives its last subscriber by this long, to bridge a viewer's change of mode or relay.
 const LINGER_DURATION: Duration = Duration::from_secs(2);
+/// Payloads are fetched for this long after the last request for them.
+const PAYLOAD_LINGER_DURATION: Duration = Duration::from_millis(900);
 /// Period of eviction, rate measurement and the review of upstreams.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
 /// Period of rate measurement once a rate is known.
@@ -171,11 +173,14 @@ impl Carrier<'_> {
 
     /// Most standbys never become a source, so headers alone are fetched for them.
     fn review_fetching(&mut self) {
+        self.remove_finished_requests();
         let push_count = self.subscribers.group_size(Group::PushViewers)
             + self.subscribers.group_size(Group::PushRelays);
         if push_count > 0 || self.is_root() || self.feed.expected_viewers.is_some() {
             self.fetch_payloads(None);
-        } else if self.now - self.feed.payloads_needed_at >= LINGER_DURATION {
+        } else if self.now - self.feed.payloads_needed_at >= PAYLOAD_LINGER_DURATION
+            && self.feed.waiting_requests.is_empty()
+        {
             self.feed.fetching_since = None;
             self.demote_source();
         }

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use super::admission::NEW_VIEWER_PERCENT;
 use super::cpu_load::CpuLoad;
 use super::feed::Feed;
 use super::subscribers::{Group, Subscribers};
@@ -19,7 +18,7 @@ const RATE_DEVIATION_PERCENT: u64 = 20;
 const RESERVE_BYTES_PER_SECOND: u64 = 6 * DEFAULT_BYTES_PER_SECOND;
 const MAX_RESERVE_PERCENT: u64 = 12;
 /// Viewers are shed only to a relay that stays this much less busy, so that they do not move back.
-const MIN_LOAD_DIFFERENCE_PERCENT: u64 = 2;
+const MIN_LOAD_DIFFERENCE_PERCENT: u64 = 1;
 
 /// What one channel takes of a relay's resources.
 #[derive(Clone, Copy, Debug, Default)]
@@ -104,14 +103,17 @@ impl Load {
 
     /// Returns the bytes a second by which the load and the reserve exceed `percent` of the capacity.
     pub(super) fn compute_excess(&self, percent: u64) -> u64 {
-        (self.estimate_peak() + compute_reserve(self.capacity_bytes_per_second))
-            .saturating_sub(self.get_capacity_share(percent))
+        (self.estimate_peak() + self.get_reserve()).saturating_sub(self.get_capacity_share(percent))
     }
 
-    /// Returns the load up to which this relay may fill its peers.
-    pub(super) fn compute_target_percent(&self) -> u64 {
+    pub(super) fn get_reserve(&self) -> u64 {
+        compute_reserve(self.capacity_bytes_per_second)
+    }
+
+    /// Returns the load up to which this relay may fill its peers, which shed above `shed_percent`.
+    pub(super) fn compute_target_percent(&self, shed_percent: u64) -> u64 {
         (self.compute_excess(0) * 100 / self.capacity_bytes_per_second.max(1))
-            .min(NEW_VIEWER_PERCENT)
+            .min(shed_percent)
             .saturating_sub(MIN_LOAD_DIFFERENCE_PERCENT)
     }
 

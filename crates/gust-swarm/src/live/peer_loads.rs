@@ -10,19 +10,21 @@ use super::admission::NEW_VIEWER_PERCENT;
 use super::load::{Load, compute_reserve, convert_mbit};
 use super::placement::MAX_WEIGHT_FACTOR;
 
-/// Loads below this are not reported, and are all treated alike. Otherwise a malicious relay,
-/// which its viewers leave, would attract the most referrals.
-const MIN_REPORTED_PERCENT: u8 = 60;
+/// Loads below this are not reported.
+const MIN_REPORTED_PERCENT: u8 = 40;
+/// In a draw from the ranks, lower loads count as this. Otherwise a malicious relay, which its
+/// viewers leave, would attract the most referrals.
+const MIN_DRAWN_PERCENT: u64 = 65;
 const REPORT_LIFETIME: Duration = Duration::from_secs(6);
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);
 /// A change by this much is reported at once.
 const SIGNIFICANT_PERCENT: u8 = 3;
 /// A peer counts as delivering for this long after its last prompt announcement.
 const SERVICE_LIFETIME: Duration = Duration::from_millis(1200);
-/// A relay sheds viewers once its load exceeds its peers' mean by this much.
-const SHED_MARGIN_PERCENT: u64 = 3;
+/// A relay sheds viewers once it has used its peers' mean headroom divided by this.
+const SHED_MARGIN_DIVISOR: u64 = 4;
 /// Below this load no relay sheds viewers, since no queue forms.
-const MIN_SHED_PERCENT: u64 = 78;
+const MIN_SHED_PERCENT: u64 = 60;
 /// Above this load a relay sheds viewers whatever its peers' mean, to keep room for newcomers.
 const MAX_SHED_PERCENT: u64 = NEW_VIEWER_PERCENT - 3;
 
@@ -95,14 +97,17 @@ impl PeerLoads {
 
     /// Returns the load above which this relay sheds viewers.
     pub(super) fn get_shed_percent(&self) -> u64 {
-        (self.level_percent + SHED_MARGIN_PERCENT).clamp(MIN_SHED_PERCENT, MAX_SHED_PERCENT)
+        (self.level_percent + (100 - self.level_percent).div_ceil(SHED_MARGIN_DIVISOR))
+            .clamp(MIN_SHED_PERCENT, MAX_SHED_PERCENT)
     }
 
     /// Returns the share of its capacity that `relay` can still give to new viewers.
     pub(super) fn estimate_spare_percent(&self, now: Instant, relay: RelayId) -> u64 {
         let peer = self.peers.get(&relay);
-        NEW_VIEWER_PERCENT
-            .saturating_sub(peer.map_or(MIN_REPORTED_PERCENT.into(), |peer| peer.get_percent(now)))
+        NEW_VIEWER_PERCENT.saturating_sub(
+            peer.map_or(0, |peer| peer.get_percent(now))
+                .max(MIN_DRAWN_PERCENT),
+        )
     }
 
     /// Returns the bytes a second that bring `relay` to a load of `percent`, if it delivers.

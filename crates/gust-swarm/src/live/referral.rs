@@ -14,6 +14,8 @@ use crate::relay::Context;
 const REFERRAL_SIZE: usize = 3;
 /// The same from a full relay, whose viewer has already lost time.
 const FULL_REFERRAL_SIZE: usize = 5;
+/// With fewer eligible relays the swarm is widened.
+const MIN_REFERRAL_SIZE: usize = 2;
 /// Most ranks that are examined in one draw.
 const MAX_SAMPLE_SIZE: usize = 128;
 
@@ -73,14 +75,14 @@ impl Channel {
         let mut width = self.estimate_width(context);
         let (mut relays, mut size) = (Vec::new(), REFERRAL_SIZE);
         if reason == ReferralReason::Full {
-            // A full relay shows that the swarm must be wider.
-            (width, size) = (width * 3 / 2, FULL_REFERRAL_SIZE);
+            size = FULL_REFERRAL_SIZE;
             relays = self.choose_known_relays(context);
             relays.retain(|relay| !is_browser || relay.browser_url.is_some());
         }
         loop {
             self.draw_relays(context, width, is_browser, size, &mut relays);
-            if relays.len() == size || width >= relay_count {
+            // A relay outside the swarm would have to fetch the channel for this one viewer.
+            if relays.len() >= MIN_REFERRAL_SIZE || width >= relay_count {
                 return relays;
             }
             width = width * 3 / 2;
@@ -92,14 +94,12 @@ impl Channel {
         let Some(mut carrier) = self.get_carrier(context) else {
             return Vec::new();
         };
-        let mut carriers = carrier.find_carriers(NEW_VIEWER_PERCENT);
+        let carriers = carrier.draw_carriers(REFERRAL_SIZE);
         if carriers.is_empty() {
             let min_spare = get_rate(Some(carrier.feed)) * MIN_CARRIER_VIEWER_COUNT as u64;
             return Vec::from_iter(carrier.add_overflow_relay(NEW_VIEWER_PERCENT, min_spare));
         }
-        std::iter::from_fn(|| remove_weighted(&mut context.rng, &mut carriers))
-            .take(REFERRAL_SIZE)
-            .collect()
+        carriers
     }
 
     /// Fills `relays` up to `size` from a swarm of `width` ranks, in proportion to their capacity.
