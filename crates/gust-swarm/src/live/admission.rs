@@ -25,11 +25,11 @@ const UNREFERRED_VIEWER_PERCENT: u64 = 90;
 /// The same for a viewer that insists after a referral, and so has found no other source.
 const STARVED_VIEWER_PERCENT: u64 = 99;
 /// The same for a standby viewer whose source has failed.
-const STANDBY_VIEWER_PERCENT: u64 = 99;
-/// The same for a standby viewer's request for parts.
-pub(super) const REQUEST_PERCENT: u64 = 101;
+pub(super) const STANDBY_VIEWER_PERCENT: u64 = 99;
+/// The same for a channel's first viewer, while the relay's peers are full too.
+const LONE_VIEWER_PERCENT: u64 = 85;
 /// The same for relays, each of which stands for many viewers. Their parts go first at a peak.
-const RELAY_PERCENT: u64 = 105;
+const RELAY_PERCENT: u64 = 103;
 /// Share of its capacity that a home gives to the viewers of one channel.
 const HOME_VIEWER_PERCENT: u64 = 40;
 
@@ -185,6 +185,9 @@ impl Channel {
                     .feed
                     .as_ref()
                     .is_some_and(|feed| feed.fetching_since.is_some());
+                // A viewer for which the channel must first be fetched costs the network two streams.
+                let is_congested = context.repair_budget.is_spent(context.now.instant)
+                    || context.peer_loads.are_peers_full() && !fits_within(LONE_VIEWER_PERCENT);
                 // On a small relay a few percent are less than one stream.
                 let reserve = if percent == STARVED_VIEWER_PERCENT {
                     0
@@ -193,7 +196,7 @@ impl Channel {
                 };
                 load.has_room(rate + reserve, percent)
                     && !is_reserved
-                    && (is_fetching || !context.repair_budget.is_spent(context.now.instant))
+                    && (is_fetching || !is_congested)
             }
         };
         has_capacity.then_some(()).ok_or(ReferralReason::Full)

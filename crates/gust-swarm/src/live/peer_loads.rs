@@ -92,7 +92,13 @@ impl PeerLoads {
             weighted_sum += peer.capacity_bytes_per_second * peer.get_percent(now).min(100);
             capacity += peer.capacity_bytes_per_second;
         }
-        self.level_percent = weighted_sum.checked_div(capacity).unwrap_or(100);
+        self.level_percent = weighted_sum
+            .checked_div(capacity)
+            .unwrap_or(MAX_SHED_PERCENT);
+    }
+
+    pub(super) fn are_peers_full(&self) -> bool {
+        self.level_percent >= NEW_VIEWER_PERCENT
     }
 
     /// Returns the load above which this relay sheds viewers.

@@ -10,7 +10,9 @@ use super::placement::MAX_REACH;
 use super::subscribers::{Peer, Role, Subscriber};
 use crate::relay::Context;
 
-/// Relays named in a referral. Each costs about 250 bytes.
+/// Approximate size of each relay in a referral.
+const ADVERTISEMENT_BYTES: u64 = 300;
+/// Relays named in a referral.
 const REFERRAL_SIZE: usize = 3;
 /// The same from a full relay, whose viewer has already lost time.
 const FULL_REFERRAL_SIZE: usize = 5;
@@ -54,6 +56,9 @@ impl Channel {
         } else {
             Vec::new()
         };
+        context
+            .load
+            .record_backlog(relays.len() as u64 * ADVERTISEMENT_BYTES);
         context.outbox.send_control(
             peer.connection,
             LiveMessage::Referral {
