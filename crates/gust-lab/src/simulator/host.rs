@@ -5,7 +5,7 @@ use std::fmt::Arguments;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use gust_check::{CrashMode, MILLISECOND, Record, RelayIndex, SECOND, Time};
-use gust_swarm::RelaySettings;
+use gust_swarm::{Relay, RelaySettings};
 use gust_wire::{Command, Input, Node, Now};
 use rand::prelude::*;
 
@@ -121,6 +121,7 @@ impl Host {
                 .record(context.scheduler.now, record);
             host.stop_actor(&mut context, CrashMode::Kill);
         }
+        host.transport.cpu.charge_ranking(scheduler.now);
         host.next_sequence = scheduler.next_sequence;
         if host.actor.is_none() && !matches!(host.party, Party::Relay(_)) {
             *slot = None;
@@ -190,6 +191,10 @@ impl Host {
             return self.deferred_events.push((source, kind));
         }
         let now = self.read_clock(time);
+        if let Some(Actor::Relay(actor)) = &mut self.actor {
+            let relay: &mut Relay = (**actor).borrow_mut();
+            relay.handle_cpu_load(self.transport.cpu.measure_load_percent(time));
+        }
         let mut earliest_timeout = time;
         match (kind, &mut self.actor) {
             (EventKind::Transport(event), Some(_)) => {

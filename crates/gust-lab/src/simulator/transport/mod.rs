@@ -101,7 +101,7 @@ pub(super) struct Transport {
     is_egress_scheduled: bool,
     egress_idle_time: Time,
     downlink: Downlink,
-    cpu: Cpu,
+    pub cpu: Cpu,
     rng: SeededRng,
     usage: Usage,
     received_hop: Option<Box<Hop>>,
