@@ -8,6 +8,7 @@ use gust_log::{Advertisement, ChannelId, HOME_COUNT, RelayId, SAVED_DOMAIN_COUNT
 use gust_wire::{ConnectionId, Contact, IngestMessage, Instant, Outbox, TokenBucket};
 use smallvec::SmallVec;
 
+use super::push_home::WITHHOLDING_PENALTY;
 use super::reputation::Reputation;
 use crate::discovery::REQUEST_TIMEOUT;
 
@@ -224,7 +225,7 @@ impl Homes {
         self.extra_count = (self.extra_count + EXTRA_HOME_STEP).min(HOME_COUNT);
         self.extra_until = now + EXTRA_HOME_DURATION;
         self.iter_accepted_mut()
-            .for_each(|home| home.reputation.record_suspicion(now));
+            .for_each(|home| home.reputation.add_faults(now, WITHHOLDING_PENALTY));
     }
 
     /// Clears the failures of a relay that has stored a segment.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use gust_log::{HOME_COUNT, RelayId};
 use gust_wire::{ConnectionId, Instant};
 
-use super::homes::Home;
+use super::homes::{Home, TAKEOVER_DURATION};
 use super::reputation::Reputation;
 
 /// Time beyond a round trip in which a push home must acknowledge some part. It doubles with each
@@ -35,7 +35,7 @@ const DELAY_STEP_MS: u128 = 15;
 /// look for a substitute until it misses parts.
 const SUBSTITUTE_PENALTY: u32 = 2;
 /// A home that withholds parts gets no further turn before the first substitutes have had one.
-const WITHHOLDING_PENALTY: u32 = SUBSTITUTE_PENALTY + 1;
+pub(super) const WITHHOLDING_PENALTY: u32 = SUBSTITUTE_PENALTY + 1;
 /// A push home is late if it forwards this much slower than its distance explains, and is replaced
 /// if that would gain as much.
 const MAX_EXCESS_DELAY: Duration = Duration::from_millis(100);
@@ -104,6 +104,7 @@ pub(super) struct PushHome {
     pub relay: RelayId,
     pub connection: ConnectionId,
     selected_at: Instant,
+    is_substitute: bool,
     /// Failovers since a push home last kept up.
     series_index: u32,
     /// The previous push home passed on no part.
@@ -125,6 +126,7 @@ impl PushHome {
             relay: home.relay.id(),
             connection: home.connection,
             selected_at: now,
+            is_substitute: home.is_substitute(),
             series_index: previous.map_or(0, |previous| previous.series_index + 1),
             follows_failed_handover: previous
                 .is_some_and(|previous| previous.forwarded_at.is_none()),
@@ -160,7 +162,7 @@ impl PushHome {
 
     pub fn update_reputation(&self, now: Instant, is_working: bool, reputation: &mut Reputation) {
         if !is_working {
-            reputation.add_fault(now);
+            reputation.add_faults(now, 1);
         }
         if self.is_withholding {
             reputation.record_suspicion(now);
@@ -239,7 +241,8 @@ impl PushHome {
     /// that forwards only to its colluders. One home's requests, or those for a part that most homes
     /// hold, may be the requester's own fault, and count only if they persist.
     pub fn record_complaint(&mut self, now: Instant, home: &mut Home, holder_count: usize) {
-        if !self.is_established(now) {
+        // Homes request several parts before they look for a substitute.
+        if !self.is_established(now - TAKEOVER_DURATION * u32::from(self.is_substitute)) {
             return;
         }
         self.complaints
@@ -257,7 +260,7 @@ impl PushHome {
             self.is_withholding = true;
             // A home must not attract the push by requesting parts.
             if !is_confirmed {
-                home.reputation.add_fault(now);
+                home.reputation.add_faults(now, 1);
             }
         }
     }

@@ -35,8 +35,8 @@ impl Reputation {
         self.delay.map_or(Duration::ZERO, |(delay, _)| delay)
     }
 
-    pub fn add_fault(&mut self, now: Instant) {
-        self.fault_count += 1;
+    pub fn add_faults(&mut self, now: Instant, count: u32) {
+        self.fault_count += count;
         self.faulted_at = Some(now);
     }
 

@@ -159,6 +159,17 @@ fn five_withholding_homes_are_bypassed() {
 }
 
 #[test]
+fn failed_probes_alone_do_not_move_the_push() {
+    let mut encoder = start_on_narrow_uplink();
+    encoder
+        .network
+        .set_behaviour(5..20, Behaviour::IgnoreSubscribers);
+    encoder.stream_for(30);
+    assert!(encoder.publisher.status().home_count > 5);
+    assert_eq!(encoder.list_push_homes(), [0]);
+}
+
+#[test]
 fn a_home_that_requests_everything_gets_each_part_once() {
     let mut encoder = start_on_narrow_uplink();
     encoder.network.set_behaviour([3], Behaviour::RequestAll);

@@ -24,6 +24,8 @@ pub enum Behaviour {
     Delay,
     /// Forwards parts just inside the failover timeout.
     DelaySlightly,
+    /// Accepts subscriptions and sends them nothing.
+    IgnoreSubscribers,
     /// Requests every part from the publisher, repeatedly.
     RequestAll,
     DiskFull,
@@ -155,7 +157,8 @@ impl TestNetwork {
                 });
                 let head = honest
                     .filter_map(ScriptedRelay::get_head)
-                    .max_by_key(|head| head.position);
+                    .max_by_key(|head| head.position)
+                    .filter(|_| behaviour != Behaviour::IgnoreSubscribers);
                 LiveMessage::Subscribed {
                     channel,
                     mode,

@@ -37,9 +37,10 @@ impl Delivery {
             return;
         }
         let is_eligible = |home: &&Home| {
-            let is_faster = !home.is_substitute()
-                && current.is_some_and(|push_home| push_home.is_slower_than(home));
-            let is_healthy = home.is_faultless() && !self.slow_homes.contains_key(&home.relay.id());
+            let is_faster = current.is_some_and(|push_home| push_home.is_slower_than(home));
+            let is_healthy = !home.is_substitute()
+                && home.is_faultless()
+                && !self.slow_homes.contains_key(&home.relay.id());
             !is_working || is_healthy && (is_suspected || is_faster)
         };
         let candidates = homes.iter_responsive(now).filter(is_eligible);
