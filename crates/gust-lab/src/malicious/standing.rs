@@ -18,8 +18,8 @@ use crate::scenario::Behaviour;
 
 /// A replayed part is this many parts old: 6 s at the default length.
 const REPLAY_DEPTH: usize = 30;
-/// Channels for which parts are kept.
-const MAX_REMEMBERED_CHANNELS: usize = 128;
+/// Channels for which parts are kept. A luring relay in a large network carries hundreds.
+const MAX_REMEMBERED_CHANNELS: usize = 4096;
 /// Flood messages go out in batches at this interval.
 const FLOOD_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -130,7 +130,10 @@ impl Attack {
                     .into(),
                 );
             }
-            Message::Live(LiveMessage::Referral { relays, .. })
+            Message::Session(SessionMessage::Load { percent }) if lures => *percent = 0,
+            Message::Live(
+                LiveMessage::Referral { relays, .. } | LiveMessage::Regroup { relays, .. },
+            )
             | Message::Session(SessionMessage::Relays { relays, .. })
                 if lures =>
             {

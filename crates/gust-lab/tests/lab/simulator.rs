@@ -1,7 +1,7 @@
 //! The simulator backend: its network model, its reproducibility, and the product under faults.
 
 use clap::ValueEnum;
-use gust_check::Report;
+use gust_check::{Property, Report};
 use gust_lab::explore::{generate_scenario, simulate_scenario};
 use gust_lab::scenario::Behaviour;
 use gust_lab::simulator::SimulatorOptions;
@@ -229,4 +229,21 @@ fn viewers_follow_a_raid_notice_on_their_open_connections() {
         .find(|cohort| cohort.name == "raiders");
     let switch_ms = raiders.unwrap().figures.join_p99_ms.unwrap();
     assert!(switch_ms < 300.0, "the switch took {switch_ms} ms");
+}
+
+#[test]
+fn late_audit_fetches_every_saved_segment() {
+    let count_checks = |text: &str| {
+        let report = simulate(text);
+        assert!(report.passed, "{report}");
+        let mut properties = report.properties.iter();
+        properties
+            .find(|result| result.property == Property::P4)
+            .unwrap()
+            .check_count
+    };
+    let added_count = count_checks(&format!("late_audit_age_s = 60\n{BASE_SCENARIO}"))
+        - count_checks(BASE_SCENARIO);
+    // Two channels save one segment a second for 30 s.
+    assert!(added_count >= 58, "the audit made {added_count} fetches");
 }
