@@ -30,6 +30,9 @@ pub(super) const STANDBY_VIEWER_PERCENT: u64 = 99;
 const LONE_VIEWER_PERCENT: u64 = 85;
 /// The same for relays, each of which stands for many viewers. Their parts go first at a peak.
 const RELAY_PERCENT: u64 = 103;
+/// Share of the capacity for one channel's children beyond tier 1. Sending them one part then takes
+/// a quarter of its duration at most.
+const CHILD_PERCENT: u64 = 25;
 /// Share of its capacity that a home gives to the viewers of one channel.
 const HOME_VIEWER_PERCENT: u64 = 40;
 
@@ -161,8 +164,23 @@ impl Channel {
         let fits_within = |percent| load.has_room(rate, percent);
         let has_capacity = match peer.relay {
             // Saving depends on the links between homes.
+            Some(relay) if self.placement.is_within(roster, relay, HOME_COUNT) => true,
             Some(relay) => {
-                fits_within(RELAY_PERCENT) || self.placement.is_within(roster, relay, HOME_COUNT)
+                let child_rate = rate * self.subscribers.group_size(Group::PushRelays) as u64;
+                fits_within(RELAY_PERCENT)
+                    && (child_rate < load.get_capacity_share(CHILD_PERCENT)
+                        || self
+                            .placement
+                            .is_within(roster, relay, get_tier_ranks(1).end))
+            }
+            // Each viewer of an announced raid frees as much as it takes.
+            None if subscription.is_insisting
+                && self
+                    .feed
+                    .as_ref()
+                    .is_some_and(|feed| feed.expected_viewers.is_some()) =>
+            {
+                fits_within(RELAY_PERCENT)
             }
             None if !is_new_viewer => fits_within(STANDBY_VIEWER_PERCENT),
             None => {

@@ -7,6 +7,10 @@ use super::feed::Carrier;
 use super::ingest::Arrival;
 use super::subscribers::Group;
 
+/// Above this CPU load, standby viewers get one header a segment. A header costs nearly as much
+/// CPU as a small part. See `journal/cpu-overload.md`.
+const MAX_ANNOUNCING_CPU_PERCENT: u64 = 50;
+
 impl Carrier<'_> {
     /// Handles an announcement from an upstream or a publisher.
     pub fn handle_header(
@@ -182,12 +186,19 @@ impl Carrier<'_> {
             return;
         }
         self.feed.announced = Some(header.position);
-        if let Some(connections) = self.subscribers.get_group(Group::Headers) {
-            self.context.outbox.broadcast(
-                connections,
-                LiveMessage::Header(header.clone()),
-                Priority::Relay,
-            );
+        let load = &self.context.load;
+        let is_thinned = header.position.part > 0
+            && load.cpu.forecast_percent(load.total.viewer_count) > MAX_ANNOUNCING_CPU_PERCENT;
+        for group in [Group::StandbyRelays, Group::StandbyViewers] {
+            if !(is_thinned && group == Group::StandbyViewers)
+                && let Some(connections) = self.subscribers.get_group(group)
+            {
+                self.context.outbox.broadcast(
+                    connections,
+                    LiveMessage::Header(header.clone()),
+                    Priority::Relay,
+                );
+            }
         }
     }
 }

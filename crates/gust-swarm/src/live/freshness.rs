@@ -146,11 +146,28 @@ impl Carrier<'_> {
         });
     }
 
-    /// Sends the unanswered roots to a new upstream or publisher.
+    /// Sends the newest unanswered nonces to a new publisher as one root, since it limits their rate.
+    pub fn rebatch_challenges(&mut self) {
+        let challenges = &mut self.feed.challenges;
+        let unanswered = challenges
+            .batches
+            .iter()
+            .rev()
+            .filter(|batch| batch.answer_length.is_none());
+        let free_count = MAX_BATCH_SIZE - challenges.pending.len();
+        challenges.pending.extend(
+            unanswered
+                .flat_map(|batch| &batch.challengers)
+                .take(free_count),
+        );
+        challenges.next_batch_at = self.now;
+        self.flush_challenges();
+    }
+
+    /// Sends the unanswered roots to a new upstream.
     pub fn resend_challenges(&mut self, connection: ConnectionId) {
-        let is_publisher = self.feed.find_publisher(connection).is_some();
         for batch in &self.feed.challenges.batches {
-            if batch.answer_length.is_none() && (is_publisher || batch.is_for_upstreams) {
+            if batch.answer_length.is_none() && batch.is_for_upstreams {
                 self.context.outbox.send_control(
                     connection,
                     LiveMessage::Challenge {

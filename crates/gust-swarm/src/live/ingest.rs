@@ -153,7 +153,7 @@ impl Carrier<'_> {
         if !had_standing {
             self.take_over_storage(header);
             self.attach_upstreams();
-            self.resend_challenges(sender);
+            self.rebatch_challenges();
         }
     }
 

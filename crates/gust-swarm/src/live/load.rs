@@ -45,9 +45,10 @@ pub(crate) struct Load {
 
 impl Usage {
     pub(super) fn measure(subscribers: &Subscribers, feed: Option<&Feed>) -> Self {
-        let [viewer_count, child_count, standby_count] =
-            [Group::PushViewers, Group::PushRelays, Group::Headers]
-                .map(|group| subscribers.group_size(group));
+        let viewer_count = subscribers.group_size(Group::PushViewers);
+        let child_count = subscribers.group_size(Group::PushRelays);
+        let standby_count = subscribers.group_size(Group::StandbyViewers)
+            + subscribers.group_size(Group::StandbyRelays);
         let rate = get_rate(feed);
         Self {
             bytes_per_second: rate * (viewer_count + child_count) as u64

@@ -49,7 +49,8 @@ pub(super) struct Subscriber {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Group {
     PushRelays,
-    Headers,
+    StandbyRelays,
+    StandbyViewers,
     PushViewers,
 }
 
@@ -57,8 +58,8 @@ pub(super) enum Group {
 pub(super) struct Subscribers {
     entries: FxHashMap<ConnectionId, Subscriber>,
     /// Rebuilt on first use after a change, so that a burst of joins costs one scan per part.
-    cached_groups: Option<Box<[Option<Recipients>; 3]>>,
-    group_sizes: [u32; 3],
+    cached_groups: Option<Box<[Option<Recipients>; 4]>>,
+    group_sizes: [u32; 4],
     viewer_count: u32,
     peak_viewer_count: u32,
     demand_count: u32,
@@ -81,7 +82,8 @@ impl Subscriber {
     fn group(self) -> Option<Group> {
         match (self.mode, self.role) {
             (SubscriptionMode::Control, _) => None,
-            (SubscriptionMode::Headers, _) => Some(Group::Headers),
+            (SubscriptionMode::Headers, Role::Viewer) => Some(Group::StandbyViewers),
+            (SubscriptionMode::Headers, _) => Some(Group::StandbyRelays),
             (SubscriptionMode::Push, Role::Viewer) => Some(Group::PushViewers),
             (SubscriptionMode::Push, _) => Some(Group::PushRelays),
         }
