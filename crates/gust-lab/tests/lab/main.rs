@@ -5,4 +5,5 @@ mod process;
 mod scenario_file;
 mod simulator;
 mod test_doubles;
+mod viewer_paths;
 mod workload;

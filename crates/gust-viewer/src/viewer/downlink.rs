@@ -60,6 +60,11 @@ impl Downlink {
         self.paced_at + MAX_OFFSET + self.get_backoff(self.paced_at) / 2
     }
 
+    /// Returns whether duplicates have arrived since the link last proved fast.
+    pub fn is_congested(&self, now: Instant) -> bool {
+        now < self.backoff_ends_at
+    }
+
     /// Postpones `deadline` while other parts may be filling the link.
     pub fn extend_deadline(&self, deadline: Instant) -> Instant {
         self.busy_until.clamp(

@@ -176,6 +176,9 @@ impl Session {
             .record_part(now.instant, link, &header, is_new, &self.timeline);
         self.supply
             .record_part(now, pool, index, &header, is_new, &self.timeline);
+        if self.supply.has_successor() {
+            self.wake_at = now.instant;
+        }
         Ok(())
     }
 

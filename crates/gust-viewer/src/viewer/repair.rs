@@ -14,7 +14,7 @@ use gust_wire::{ConnectionId, Instant, LiveMessage, Now};
 
 use super::downlink::Downlink;
 use super::link::Link;
-use super::pool::Pool;
+use super::pool::{Pool, REDIAL_DELAY};
 use super::timeline::{Missing, Timeline};
 
 /// Time for a supplier to deliver a part after any relay has announced it.
@@ -38,6 +38,10 @@ const SILENCE_TIMEOUT: Duration = Duration::from_millis(450);
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(650);
 /// Longest pause of a supplier while the others fill the viewer's link.
 const MAX_PAUSE: Duration = Duration::from_millis(1500);
+/// While the viewer's link is congested, a standby that sends this many duplicates in a row, each this
+/// far behind the edge, is disconnected. Nothing else cancels its queue.
+const MAX_STALE_PART_COUNT: u8 = 2;
+const STALE_PART_MS: u64 = 800;
 /// Most outstanding requests. A relay accepts a burst of 80.
 const MAX_REQUEST_COUNT: usize = 64;
 
@@ -65,6 +69,10 @@ impl Repair {
         timeline: &Timeline,
     ) -> Option<Instant> {
         let (ranges, now) = (timeline.list_missing(now), now.instant);
+        let is_wasteful = |link: &Link| link.feed.stale_part_count >= MAX_STALE_PART_COUNT;
+        if let Some(index) = pool.links.iter().position(is_wasteful) {
+            pool.close_link(now, index, REDIAL_DELAY);
+        }
         self.remove_finished_requests(now, pool, &ranges);
         let sent_count = self.requests.len();
         self.mark_overdue_suppliers(now, pool, &ranges, timeline);
@@ -94,7 +102,16 @@ impl Repair {
         timeline: &Timeline,
     ) {
         let is_in_order = link.record_part(header.position);
-        if !is_new && !is_in_order {
+        let is_stale = !is_new
+            && !link.is_source()
+            && self.downlink.is_congested(now)
+            && timeline.find_edge(now).is_some_and(|edge| {
+                edge.header.capture_time_ms >= header.capture_time_ms + STALE_PART_MS
+            });
+        link.feed.stale_part_count =
+            link.feed.stale_part_count.saturating_add(1) * u8::from(is_stale);
+        if !is_new && !is_in_order && link.is_source() {
+            // A replay earns a source no time.
             return;
         }
         let media_duration = timeline.pace.get_media_duration(header.length);

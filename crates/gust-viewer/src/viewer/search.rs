@@ -176,7 +176,7 @@ impl Search {
             // A control link that declines again names other relays.
             let _ = self.add_carrier(origin_limit, round)
                 || has_no_link && round.ask_control_link(retry_interval, true, is_not_carrying)
-                || round.ask_control_link(retry_interval, false, |_| true);
+                || !round.has_supplier() && round.ask_control_link(retry_interval, false, |_| true);
         }
     }
 
@@ -259,15 +259,19 @@ impl Round<'_> {
         }
     }
 
-    fn get_grace_period(&self) -> Duration {
-        let has_supplier = self.timeline.find_awaited(self.now).is_some_and(|_| {
+    /// Returns whether a relay that announces parts is within its time to deliver the awaited ones.
+    fn has_supplier(&self) -> bool {
+        self.timeline.find_awaited(self.now).is_some_and(|_| {
             self.pool.links.iter().any(|link| {
                 link.feed.has_head()
                     && !link.feed.is_overdue
                     && (link.is_source() || self.repair.has_request(link))
             })
-        });
-        if has_supplier {
+        })
+    }
+
+    fn get_grace_period(&self) -> Duration {
+        if self.has_supplier() {
             SUPPLIER_GRACE_PERIOD
         } else {
             JOIN_GRACE_PERIOD * u32::from(self.timeline.last_header().is_none())

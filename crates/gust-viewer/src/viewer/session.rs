@@ -275,6 +275,7 @@ impl Session {
                 pool,
                 &self.timeline,
             );
+            self.supply.promote_successor(now, pool, &self.timeline);
         } else {
             self.supply.demote_sources(now, pool, &self.timeline);
         }

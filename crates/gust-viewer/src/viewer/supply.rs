@@ -12,7 +12,7 @@ use gust_wire::{
 };
 
 use super::link::Link;
-use super::pool::{Pool, REDIAL_DELAY};
+use super::pool::Pool;
 use super::timeline::Timeline;
 
 /// A source that has failed this often lately is replaced although it has resumed.
@@ -22,27 +22,28 @@ const MAX_FAILURE_COUNT: u8 = 2;
 const MIN_GAIN: Duration = Duration::from_millis(170);
 /// A relay that the source recommended wins its trial even if it is this much later.
 const MAX_REGROUP_LOSS: Duration = Duration::from_millis(250);
-/// Interval before the first trial for lateness. Each lost one quadruples it, since headers always arrive
+/// Interval before the first trial for lateness. Each one quadruples it, since headers always arrive
 /// earlier than parts on a slow link.
 const MIN_TRIAL_INTERVAL: Duration = Duration::from_millis(1500);
-const MAX_LOST_TRIAL_COUNT: u8 = 3;
+const MAX_TRIAL_COUNT: u8 = 3;
 /// Time for a relay to win its trial, after its first part is expected.
 const TRIAL_DURATION: Duration = Duration::from_millis(500);
 /// Further round trips in which TCP slow start reaches the stream's rate and clears its queue.
 const CATCH_UP_ROUND_TRIP_COUNT: u32 = 4;
+/// A trial doubles the download, so none starts while a part has been awaited this long.
+const MAX_TRIAL_BACKLOG: Duration = Duration::from_millis(400);
 /// Headers that a standby must have sent before its lateness counts.
 const MIN_SAMPLE_COUNT: u8 = 3;
-/// A relay that is not a source and sends this many duplicates in a row, each this far behind the
-/// edge, is disconnected. Nothing else cancels its queue.
-const MAX_STALE_PART_COUNT: u8 = 3;
-const STALE_PART_MS: u64 = 1500;
 
 #[derive(Debug)]
 pub(super) struct Supply {
     channel: ChannelId,
     /// The relay on trial.
     challenger: Option<ConnectionId>,
-    lost_trial_count: u8,
+    /// Trials for lateness.
+    trial_count: u8,
+    /// The standby that has earned the push, until it has been asked for the backlog.
+    successor: Option<ConnectionId>,
     /// When a push was last requested.
     changed_at: Instant,
 }
@@ -52,7 +53,8 @@ impl Supply {
         Self {
             channel,
             challenger: None,
-            lost_trial_count: 0,
+            trial_count: 0,
+            successor: None,
             changed_at: Instant::default(),
         }
     }
@@ -99,17 +101,6 @@ impl Supply {
         is_new: bool,
         timeline: &Timeline,
     ) {
-        let link = &mut pool.links[index];
-        let is_stale = !is_new
-            && !link.is_source()
-            && timeline.find_edge(now.instant).is_some_and(|edge| {
-                edge.header.capture_time_ms >= header.capture_time_ms + STALE_PART_MS
-            });
-        link.feed.stale_part_count = if is_stale {
-            link.feed.stale_part_count.saturating_add(1)
-        } else {
-            0
-        };
         let Some(source_index) = self.find_incumbent(pool).filter(|&source| source != index) else {
             return;
         };
@@ -119,26 +110,39 @@ impl Supply {
                 .window
                 .get_slot(header.position)
                 .map(|slot| now.instant - slot.seen_at);
-            is_new
-                || source.is_leaving(now.instant)
-                    && delay.is_some_and(|delay| delay <= source.lateness() + MAX_REGROUP_LOSS)
+            let is_accepted = source.is_leaving(now.instant)
+                && delay.is_some_and(|delay| delay <= source.lateness() + MAX_REGROUP_LOSS);
+            is_new || is_accepted
         } else {
             is_new
                 && (source.is_overdue
                     || source.delivered_at.is_none() && source.push_start <= header.position
                     || source.failure_count >= MAX_FAILURE_COUNT + link.feed.failure_count)
         };
-        if has_won && link.is_media() {
+        if has_won && link.is_source() {
+            self.replace_source(now, pool, index, timeline);
+        } else if has_won && link.is_standby() {
+            self.successor = Some(link.connection);
+        }
+    }
+
+    /// Asks the standby that has earned it to push. Its parts then queue behind the requested ones.
+    pub fn promote_successor(&mut self, now: Now, pool: &mut Pool, timeline: &Timeline) {
+        if let Some(index) = self
+            .successor
+            .take()
+            .and_then(|successor| pool.find_index(successor))
+        {
             self.replace_source(now, pool, index, timeline);
         }
     }
 
+    pub fn has_successor(&self) -> bool {
+        self.successor.is_some()
+    }
+
     /// Appoints a source if there is none, and starts and ends trials.
     pub fn maintain_source(&mut self, now: Now, pool: &mut Pool, timeline: &Timeline) {
-        let is_wasteful = |link: &Link| link.feed.stale_part_count >= MAX_STALE_PART_COUNT;
-        if let Some(index) = pool.links.iter().position(is_wasteful) {
-            pool.close_link(now.instant, index, REDIAL_DELAY);
-        }
         if pool.count_links(Link::is_source) < 2 {
             self.challenger = None;
         }
@@ -153,7 +157,13 @@ impl Supply {
             .and_then(|challenger| pool.find_index(challenger))
         {
             self.end_lost_trial(now, pool, index, timeline);
-        } else if let Some(index) = self.find_challenger(now.instant, pool, &pool.links[source]) {
+        } else if timeline
+            .find_awaited(now)
+            .is_none_or(|slot| now.instant - slot.seen_at < MAX_TRIAL_BACKLOG)
+            && let Some(index) = self.find_challenger(now.instant, pool, &pool.links[source])
+        {
+            let is_recommended = pool.links[source].feed.is_leaving(now.instant);
+            self.trial_count = (self.trial_count + u8::from(!is_recommended)).min(MAX_TRIAL_COUNT);
             self.challenger = Some(pool.links[index].connection);
             self.subscribe_link(now, pool, index, Request::PUSH, timeline);
         }
@@ -167,6 +177,7 @@ impl Supply {
 
     /// Asks every relay that pushes for headers instead.
     pub fn demote_sources(&mut self, now: Now, pool: &mut Pool, timeline: &Timeline) {
+        self.successor = None;
         while let Some(index) = pool.find_source() {
             self.subscribe_link(now, pool, index, Request::HEADERS, timeline);
         }
@@ -192,7 +203,7 @@ impl Supply {
         {
             link.feed.is_recommended = false;
             self.challenger = None;
-            self.lost_trial_count = (self.lost_trial_count + 1).min(MAX_LOST_TRIAL_COUNT);
+
             self.subscribe_link(now, pool, index, Request::HEADERS, timeline);
         }
     }
@@ -204,7 +215,7 @@ impl Supply {
 
     /// Returns a standby that is steadily earlier than `source`, or that `source` has recommended.
     fn find_challenger(&self, now: Instant, pool: &Pool, source: &Link) -> Option<usize> {
-        let interval = MIN_TRIAL_INTERVAL * 4u32.pow(self.lost_trial_count.into());
+        let interval = MIN_TRIAL_INTERVAL * 4u32.pow(self.trial_count.into());
         let is_earlier = |link: &Link| {
             // Distance alone is no reason: every viewer would move to the near relays and fill them.
             let distance = source.round_trip().saturating_sub(link.round_trip()) / 2;
