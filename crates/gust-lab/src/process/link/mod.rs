@@ -16,6 +16,7 @@ use gust_check::{MILLISECOND, RelayIndex, SECOND, Time};
 use gust_net::{ByteStream, Dialer, connect_stream};
 use rustc_hash::FxHashMap;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Mutex;
 use tokio_util::io::{InspectReader, InspectWriter};
 
 use self::pipe::Pipe;
@@ -50,6 +51,13 @@ struct Endpoint {
     /// Until when the link is busy sending, and receiving.
     busy_times: [AtomicI64; 2],
     pipe_count: AtomicU64,
+}
+
+/// Creates connected sockets through one listener. With a listener for each connection, 200
+/// relays on one machine exhaust the ephemeral ports.
+#[derive(Default)]
+struct Loopback {
+    listener: Option<TcpListener>,
 }
 
 impl Network {
@@ -103,18 +111,15 @@ impl Network {
     /// Returns the dialer of a relay, whose server needs a real socket.
     pub fn create_relay_dialer(self: &Arc<Self>, party: Party) -> Dialer<TcpStream> {
         let endpoint = self.create_endpoint(party);
+        let loopback = Arc::new(Mutex::new(Loopback::default()));
         Arc::new(move |address| {
-            let endpoint = endpoint.clone();
+            let (endpoint, loopback) = (endpoint.clone(), loopback.clone());
             Box::pin(async move {
                 let (relay, remote) = endpoint.connect_relay(address).await?;
                 if !endpoint.network.emulates_links {
                     return Ok(remote);
                 }
-                let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
-                let (near_end, (far_end, _)) = tokio::try_join!(
-                    connect_stream(listener.local_addr()?.to_string()),
-                    listener.accept()
-                )?;
+                let (near_end, far_end) = loopback.lock().await.connect_pair().await?;
                 tokio::spawn(endpoint.transfer_bytes(
                     Some(relay),
                     configure_socket(far_end)?,
@@ -178,6 +183,23 @@ impl Network {
                 .sleep_until(self.clock.read_time() + timeout)
                 .await;
             timeout *= 2;
+        }
+    }
+}
+
+impl Loopback {
+    async fn connect_pair(&mut self) -> io::Result<(TcpStream, TcpStream)> {
+        let listener = match &mut self.listener {
+            Some(listener) => listener,
+            empty => empty.insert(TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?),
+        };
+        let near_end = connect_stream(listener.local_addr()?.to_string()).await?;
+        // A cancelled dial leaves its connection in the backlog.
+        loop {
+            let (far_end, address) = listener.accept().await?;
+            if address == near_end.local_addr()? {
+                return Ok((near_end, far_end));
+            }
         }
     }
 }

@@ -93,3 +93,14 @@ async fn partition_holds_bytes_until_it_heals() {
     network.apply_action(&Action::EndFault { event: 0, fault });
     echo.await;
 }
+
+#[tokio::test]
+async fn socket_pairs_share_one_port_and_skip_abandoned_connections() {
+    let mut loopback = Loopback::default();
+    let (first, _) = loopback.connect_pair().await.unwrap();
+    let address = first.peer_addr().unwrap();
+    drop(TcpStream::connect(address).await.unwrap());
+    let (near_end, far_end) = loopback.connect_pair().await.unwrap();
+    assert_eq!(near_end.peer_addr().unwrap(), address);
+    assert_eq!(far_end.peer_addr().unwrap(), near_end.local_addr().unwrap());
+}
