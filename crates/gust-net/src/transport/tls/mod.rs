@@ -1,5 +1,6 @@
 //! TLS 1.3: rustls performs the handshake, and [`RecordLayer`] protects the traffic.
 
+mod cipher;
 mod handshake;
 mod identity;
 mod record;

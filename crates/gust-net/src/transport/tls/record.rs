@@ -4,13 +4,13 @@
 //! a buffer shared by all viewers straight into the buffer passed to `write`, and keeps no buffer
 //! per connection. rustls still derives every key. See `journal/relay-io.md`.
 
-use aws_lc_rs::aead::{self, Aad, LessSafeKey, Nonce, UnboundKey};
 use rustls::client::ClientConnectionData;
-use rustls::crypto::cipher::{self, Iv};
+use rustls::crypto::cipher::{Iv, NONCE_LEN, Nonce};
 use rustls::kernel::KernelConnection;
 use rustls::server::ServerConnectionData;
 use rustls::{AlertDescription, ConnectionTrafficSecrets, ExtractedSecrets};
 
+use super::cipher::{Cipher, Library};
 use crate::transport::TransportError;
 
 const HEADER_LENGTH: usize = 5;
@@ -199,25 +199,20 @@ impl KeySchedule {
 
 /// The key and sequence number of one direction.
 struct TrafficKey {
-    key: LessSafeKey,
+    cipher: Cipher,
     iv: Iv,
     sequence: u64,
 }
 
 impl TrafficKey {
-    fn new((sequence, secrets): Secret) -> Result<Self, rustls::Error> {
-        let (algorithm, key, iv) = match secrets {
-            ConnectionTrafficSecrets::Aes128Gcm { key, iv } => (&aead::AES_128_GCM, key, iv),
-            ConnectionTrafficSecrets::Aes256Gcm { key, iv } => (&aead::AES_256_GCM, key, iv),
-            ConnectionTrafficSecrets::Chacha20Poly1305 { key, iv } => {
-                (&aead::CHACHA20_POLY1305, key, iv)
-            }
-            _ => return Err(rustls::Error::General("unsupported cipher suite".into())),
-        };
-        let key =
-            UnboundKey::new(algorithm, key.as_ref()).map_err(|_| rustls::Error::EncryptError)?;
+    fn new(secret: Secret) -> Result<Self, rustls::Error> {
+        Self::with_library(secret, Library::select_fastest())
+    }
+
+    fn with_library((sequence, secrets): Secret, library: Library) -> Result<Self, rustls::Error> {
+        let (cipher, iv) = Cipher::new(secrets, library)?;
         Ok(Self {
-            key: LessSafeKey::new(key),
+            cipher,
             iv,
             sequence,
         })
@@ -233,9 +228,8 @@ impl TrafficKey {
         let header = [APPLICATION_DATA, 3, 3, high, low];
         output.extend_from_slice(&header);
         let nonce = self.take_nonce();
-        self.key
-            .seal_out_of_place_append(nonce, Aad::from(header), content, &[content_type], output)
-            .map_err(|_| rustls::Error::EncryptError)
+        self.cipher
+            .seal(nonce, &header, content, content_type, output)
     }
 
     /// Returns the inner content type and the content, without padding.
@@ -247,10 +241,7 @@ impl TrafficKey {
         }
         let (header, ciphertext) = record.split_at_mut(HEADER_LENGTH);
         let nonce = self.take_nonce();
-        let plaintext = self
-            .key
-            .open_in_place(nonce, Aad::from(&*header), ciphertext)
-            .map_err(|_| rustls::Error::DecryptError)?;
+        let plaintext = self.cipher.open(nonce, header, ciphertext)?;
         if plaintext.len() > MAX_PLAINTEXT_LENGTH + 1 {
             return Err(rustls::Error::PeerSentOversizedRecord.into());
         }
@@ -261,10 +252,10 @@ impl TrafficKey {
         Ok((plaintext[type_index], &mut plaintext[..type_index]))
     }
 
-    fn take_nonce(&mut self) -> Nonce {
-        let nonce = cipher::Nonce::new(&self.iv, self.sequence);
+    fn take_nonce(&mut self) -> [u8; NONCE_LEN] {
+        let nonce = Nonce::new(&self.iv, self.sequence);
         self.sequence += 1;
-        Nonce::assume_unique_for_key(nonce.0)
+        nonce.0
     }
 }
 
@@ -332,6 +323,26 @@ mod tests {
             .open(&mut server.seal_alert(&error).unwrap())
             .unwrap_err();
         assert!(alert.to_string().contains("BadRecordMac"));
+    }
+
+    #[test]
+    fn each_library_opens_only_the_intact_records_of_the_other() {
+        let [mut client, mut server] = create_pair();
+        for [sealer, opener] in [
+            [Library::AwsLc, Library::Ring],
+            [Library::Ring, Library::AwsLc],
+        ] {
+            let secret = client.schedule.derive_send_secret().unwrap();
+            client.send_key = TrafficKey::with_library(secret, sealer).unwrap();
+            let secret = server.schedule.derive_receive_secret().unwrap();
+            server.receive_key = TrafficKey::with_library(secret, opener).unwrap();
+            let (expected, mut record) = ([7; MAX_PLAINTEXT_LENGTH], Vec::new());
+            client.seal(&expected, &mut record).unwrap();
+            assert_eq!(server.open(&mut record.clone()).unwrap(), expected);
+            server.receive_key.sequence = 0;
+            record[100] ^= 1;
+            assert!(server.open(&mut record).is_err());
+        }
     }
 
     #[test]
