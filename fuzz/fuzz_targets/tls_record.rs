@@ -31,7 +31,7 @@ const READ_LENGTH: usize = 29;
 const TAG_LENGTH: usize = 16;
 
 static CLIENT_CONFIG: LazyLock<Arc<ClientConfig>> =
-    LazyLock::new(|| tls::build_client_config(None));
+    LazyLock::new(|| tls::build_client_config(None, false));
 static SERVER_CONFIG: LazyLock<Arc<ServerConfig>> =
     LazyLock::new(|| tls::build_relay_server_config(&FIXTURE.relays[0].0));
 

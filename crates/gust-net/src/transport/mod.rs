@@ -14,7 +14,7 @@ use std::io;
 use std::time::Duration;
 
 use gust_log::RelayId;
-use gust_wire::{CloseReason, MAX_FRAME_LENGTH};
+use gust_wire::{CloseReason, MAX_FRAME_LENGTH, PROTOCOL_NAME};
 
 pub(crate) use connection::{Buffers, Connection};
 pub(crate) use frame::OutgoingFrame;
@@ -45,7 +45,10 @@ pub enum TransportError {
     Timeout,
     /// The TLS handshake or a record's authentication failed.
     #[error("TLS error: {0}")]
-    Tls(#[from] rustls::Error),
+    Tls(#[source] rustls::Error),
+    /// The two sides have no version of the wire protocol in common.
+    #[error("the peer does not speak wire protocol {PROTOCOL_NAME}; upgrade the older side")]
+    IncompatibleProtocol,
     /// The peer violated the TLS record protocol.
     #[error("invalid TLS record: {0}")]
     InvalidRecord(&'static str),
@@ -70,6 +73,18 @@ pub enum TransportError {
     /// The server's queues were full, and this connection's was the longest.
     #[error("the server's send queues are full")]
     QueueBudgetExceeded,
+}
+
+impl From<rustls::Error> for TransportError {
+    fn from(error: rustls::Error) -> Self {
+        match error {
+            rustls::Error::NoApplicationProtocol
+            | rustls::Error::AlertReceived(rustls::AlertDescription::NoApplicationProtocol) => {
+                Self::IncompatibleProtocol
+            }
+            error => Self::Tls(error),
+        }
+    }
 }
 
 impl TransportError {
@@ -102,6 +117,7 @@ impl TransportError {
             Self::Io(_) => "io",
             Self::Timeout => "timeout",
             Self::Tls(_) | Self::InvalidRecord(_) => "tls",
+            Self::IncompatibleProtocol => "incompatible_protocol",
             Self::WrongRelay { .. } => "wrong_relay",
             Self::WebSocket(_) => "websocket",
             Self::Frame(_) | Self::OversizedMessage(_) => "invalid_frame",

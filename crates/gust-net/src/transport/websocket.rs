@@ -14,9 +14,6 @@ const MAX_REQUEST_LENGTH: usize = 16 * 1024;
 const MAX_REQUEST_HEADERS: usize = 64;
 /// RFC 6455 section 1.3.
 const ACCEPT_GUID: &[u8] = b"258EAFA5-E914-47DA-95CA-C5AB0DC85B11";
-const UPGRADE_REQUIRED: &[u8] = b"HTTP/1.1 426 Upgrade Required\r\nUpgrade: websocket\r\n\
-    Sec-WebSocket-Version: 13\r\nConnection: close\r\nContent-Type: text/plain\r\n\
-    Content-Length: 48\r\n\r\nThis is the WebSocket endpoint of a Gust relay.\n";
 
 const FINAL: u8 = 0x80;
 const MASKED: u8 = 0x80;
@@ -156,7 +153,7 @@ impl WebSocketDecoder {
         } else {
             State::Finished
         };
-        self.response = response.unwrap_or_else(|| UPGRADE_REQUIRED.to_vec());
+        self.response = response.unwrap_or_else(build_refusal);
         self.buffer = Vec::new();
         Ok(request_length - previous_length)
     }
@@ -253,6 +250,19 @@ fn build_upgrade_response(request: &httparse::Request<'_, '_>) -> Option<Vec<u8>
         BASE64.encode(hash.as_ref())
     );
     Some(response.into_bytes())
+}
+
+fn build_refusal() -> Vec<u8> {
+    let body = format!(
+        "This is the WebSocket endpoint of a Gust relay. It speaks wire protocol {PROTOCOL_NAME}; \
+         if the client does not, upgrade the older side.\n"
+    );
+    format!(
+        "HTTP/1.1 426 Upgrade Required\r\nUpgrade: websocket\r\nSec-WebSocket-Version: 13\r\n\
+         Connection: close\r\nContent-Type: text/plain\r\nContent-Length: {}\r\n\r\n{body}",
+        body.len()
+    )
+    .into_bytes()
 }
 
 /// Lists the comma-separated values of every header called `name`.

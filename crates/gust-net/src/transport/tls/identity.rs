@@ -182,6 +182,24 @@ mod tests {
     use super::*;
 
     #[test]
+    fn both_sides_report_another_protocol_version() {
+        let mut config = Arc::unwrap_or_clone(build_client_config(None, true));
+        config.alpn_protocols[0] = b"gust.0".to_vec();
+        let mut hello = Vec::new();
+        let mut client = Handshake::connect(config.into(), &mut hello).unwrap();
+        let key = gust_log::fixtures::derive_key("relay", 0);
+        let mut server = Handshake::accept(build_relay_server_config(&key)).unwrap();
+        for result in [
+            server.handle_record(&hello, &mut Vec::new()),
+            client.handle_record(&server.take_alert().unwrap(), &mut Vec::new()),
+        ] {
+            assert!(
+                result.is_err_and(|error| error.to_string().contains("upgrade the older side"))
+            );
+        }
+    }
+
+    #[test]
     fn priority_shows_in_a_short_client_hello() {
         for has_priority in [false, true] {
             let mut hello = Vec::new();
