@@ -24,12 +24,29 @@ impl RangeFetcher {
             )
         });
         let mut best = segments.pop()?;
+        if let Some(index) = self.find_preferred_rival(&best, &segments) {
+            std::mem::swap(&mut best, &mut segments[index]);
+        }
         segments.retain(|other| {
             self.can_dispute(other.id.serial, &best) && best.find_conflict(other).is_some()
         });
         best.rivals = segments;
         best.is_disputed = !best.rivals.is_empty() || self.has_proven_rival(&best);
         Some(best)
+    }
+
+    /// Returns the index in `others` of the best rival, if one is requested and `best` does not
+    /// already continue one.
+    fn find_preferred_rival(
+        &self,
+        best: &FetchedSegment,
+        others: &[FetchedSegment],
+    ) -> Option<usize> {
+        let index = others
+            .iter()
+            .rposition(|other| best.find_conflict(other).is_some())?;
+        let is_on_rival = self.was_disputed && !best.is_link_broken && others[index].is_link_broken;
+        (self.search.config.prefers_rival && !is_on_rival).then_some(index)
     }
 
     fn has_proven_rival(&self, segment: &FetchedSegment) -> bool {

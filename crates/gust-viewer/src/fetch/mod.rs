@@ -52,6 +52,7 @@ pub struct RangeFetcher {
     /// The last header of the last released segment, and when it was released.
     previous: Option<SignedHeader>,
     released_at: Instant,
+    was_disputed: bool,
     started_at: Now,
     rejections: VecDeque<(Option<RelayId>, Rejection)>,
     next_request: u32,
@@ -71,6 +72,7 @@ impl RangeFetcher {
             needs_rescan: false,
             previous: None,
             released_at: now.instant,
+            was_disputed: false,
             started_at: now,
             rejections: VecDeque::new(),
             next_request: 0,

@@ -31,7 +31,7 @@ pub struct FetchConfig {
     pub allows_proxy: bool,
     /// Most segments that are requested or buffered ahead of the consumer.
     pub window_segments: usize,
-    /// Where the channel forked, take the branch that the fewest domains saved instead of the most.
+    /// Where the channel forked, take another branch than the longest one that the most domains saved.
     pub prefers_rival: bool,
     /// Return the first parts of a segment whose other parts are unreachable, instead of none.
     pub allows_truncation: bool,

@@ -94,6 +94,7 @@ impl RangeFetcher {
             return Some(FetchItem::Missing(range));
         };
         self.previous = segment.parts.last().map(|part| part.header.clone());
+        self.was_disputed = segment.is_disputed;
         self.cursor += 1;
         self.released_at = now;
         Some(FetchItem::Segment(segment))
@@ -311,7 +312,7 @@ impl RangeFetcher {
         self.slots.get(&sequence).map_or(&[], |slot| &slot.segments)
     }
 
-    /// Orders the segments of one sequence. Of a fork's branches, the saved one has the most votes.
+    /// Orders the segments of one sequence. Votes are counted only once a fork is proven.
     pub(super) fn rank_segment(&self, id: SegmentId) -> impl Ord + use<> {
         let extent = if id.is_complete {
             u16::MAX
@@ -319,18 +320,7 @@ impl RangeFetcher {
             id.last_part
         };
         let votes = self.control.proof().map(|_| self.search.count_votes(id));
-        let rival_rank = self
-            .search
-            .config
-            .prefers_rival
-            .then_some(Reverse((votes, id)));
-        (
-            !self.control.is_revoked(id.serial),
-            extent,
-            rival_rank,
-            votes,
-            id,
-        )
+        (!self.control.is_revoked(id.serial), extent, votes, id)
     }
 
     pub(super) fn breaks_link(&self, segment: &FetchedSegment) -> bool {

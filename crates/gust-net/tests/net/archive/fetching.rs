@@ -269,6 +269,20 @@ fn segments_are_found_in_time_when_27_of_30_relays_are_silent() {
 }
 
 #[test]
+fn rival_that_was_cut_short_disputes_a_complete_segment_and_is_fetchable() {
+    let mut network = VirtualNetwork::start(5);
+    let [parts, thief] = [0, 1].map(|variant| sign_stream(1, START..=START, variant));
+    network.store_parts(&[0, 1, 2, 3, 4], &parts[..3]);
+    network.store_parts(&[0, 1, 2], &thief);
+    let items = network.fetch_range(START..=START);
+    assert!(matches!(&items[..], [FetchItem::Segment(segment)] if segment.is_disputed));
+    let mut config = network.configure_fetch(0, START..=START);
+    config.prefers_rival = true;
+    network.start_fetch(config);
+    assert_eq!(collect_parts(&network.finish_fetch()), parts[..3]);
+}
+
+#[test]
 fn each_absent_range_gets_its_own_reason() {
     let mut network = VirtualNetwork::start(10);
     let (order, parts) = (network.get_order(), sign_stream(1, SEQUENCES, 0));

@@ -45,7 +45,7 @@ pub struct FetchArgs {
     /// Where the channel forked, take the branch that the most domains saved, which may be a thief's
     #[arg(long, conflicts_with = "rival")]
     majority: bool,
-    /// Where the channel forked, take the branch that the fewest domains saved, which may be a thief's
+    /// Where the channel forked, take the branch that --majority does not, which may be a thief's
     #[arg(long)]
     rival: bool,
 }
