@@ -35,6 +35,8 @@ Simulated, one run each. CPU is the simulator's cost model, which now charges a 
 | `forks` | 487 / 487 ms | 2.258 / 2.281 | 102.6 / 100.7 |
 | `leak-partition` | 1 / 1 ms | 1.617 / 1.617 | 17.8 / 20.8 |
 
+In a simulation of an overloaded hot channel, one lagging home sent 2,500 `Unconfirmed` and received 2,800 headers a second: each stall made every relay claim a header between checkpoints, which homes never confirmed. Homes now confirm any header once shown, answers are batched, and an intermediate passes each header on once per batch.
+
 The calculated worst case is about 9 s: 6 s until a header is shown, two batches of 750 ms, two dials and seven one-way trips.
 
 ## A viewer that never got the proof

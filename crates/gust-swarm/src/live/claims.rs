@@ -35,10 +35,12 @@ const REPEAT_INTERVAL: Duration = Duration::from_secs(3);
 
 #[derive(Debug, Default)]
 pub(crate) struct Claims {
-    /// The checkpoints that this relay has verified and compared.
+    /// The checkpoints and witnesses that this relay has verified and compared.
     compared: RecentSet<Digest>,
     /// The connections whose claims this relay has passed on.
     claimants: RecentSet<ConnectionId>,
+    /// The headers passed on since the last flush. A home that lags is shown each by every relay.
+    forwarded: FxHashSet<(RelayTag, Digest)>,
     /// This relay's own claims, the oldest first. Their headers may be unverified.
     pending: VecDeque<PendingClaim>,
     /// The newest header of each channel whose claim expired during a partition.
@@ -63,6 +65,7 @@ impl Claims {
     }
 
     fn expire_entries(&mut self, now: Instant) {
+        self.forwarded.clear();
         let is_unsettled = self.silent_neighbour_count >= PARTITION_NEIGHBOUR_COUNT
             || self.remaining_repeat_count > 0;
         if !is_unsettled {
@@ -137,18 +140,22 @@ impl Context {
         }
     }
 
-    fn handle_claim(&mut self, sender: ConnectionId, claim: Claim) {
-        if claim.home == self.get_own_tag() {
-            if !self.claims.compared.contains(&claim.digest) {
-                self.outbox
-                    .send_control(sender, CheckpointMessage::Unconfirmed(claim));
+    fn handle_claims(&mut self, sender: ConnectionId, mut claims: Vec<Claim>) {
+        let own_tag = self.get_own_tag();
+        claims.truncate(MAX_CLAIMS_PER_MESSAGE);
+        claims.retain(|claim| {
+            if claim.home != own_tag && claim.return_path.is_none() {
+                self.claims.claimants.insert(sender);
+                self.forward_claim(Claim {
+                    return_path: Some(sender.0),
+                    ..*claim
+                });
             }
-        } else if claim.return_path.is_none() {
-            self.claims.claimants.insert(sender);
-            self.forward_claim(Claim {
-                return_path: Some(sender.0),
-                ..claim
-            });
+            claim.home == own_tag && !self.claims.compared.contains(&claim.digest)
+        });
+        if !claims.is_empty() {
+            self.outbox
+                .send_control(sender, CheckpointMessage::Unconfirmed(claims));
         }
     }
 
@@ -156,7 +163,7 @@ impl Context {
         if let Some(claimant) = claim.return_path.take().map(ConnectionId) {
             if self.claims.claimants.contains(&claimant) {
                 self.outbox
-                    .send_control(claimant, CheckpointMessage::Unconfirmed(claim));
+                    .send_control(claimant, CheckpointMessage::Unconfirmed(vec![claim]));
             }
             return;
         }
@@ -174,7 +181,12 @@ impl Context {
     }
 
     fn forward_header(&mut self, home: RelayTag, header: SignedHeader) -> Result<(), Rejection> {
+        let key = (home, compute_digest(&header));
+        if self.claims.forwarded.contains(&key) {
+            return Ok(());
+        }
         header.verify(header.channel)?;
+        self.claims.forwarded.insert(key);
         self.compare_with_history(&header);
         if let Some(connection) = self.open_member_link(home) {
             self.outbox
@@ -194,17 +206,15 @@ impl Live {
     ) {
         let sender = peer.connection;
         match message {
-            CheckpointMessage::Unconfirmed(claim) => {
+            CheckpointMessage::Unconfirmed(claims) => {
                 if context.links.contains(sender) {
-                    context.handle_unconfirmed(sender, claim);
+                    for claim in claims.into_iter().take(MAX_CLAIMS_PER_MESSAGE) {
+                        context.handle_unconfirmed(sender, claim);
+                    }
                 }
             }
             _ if peer.relay.is_none() => {}
-            CheckpointMessage::Claims(claims) => {
-                for claim in claims.into_iter().take(MAX_CLAIMS_PER_MESSAGE) {
-                    context.handle_claim(sender, claim);
-                }
-            }
+            CheckpointMessage::Claims(claims) => context.handle_claims(sender, claims),
             CheckpointMessage::Show { home, header } if home == context.get_own_tag() => {
                 self.handle_message(context, peer, LiveMessage::Witness(header).into());
             }

@@ -73,9 +73,11 @@ impl Carrier<'_> {
             .find_header(header.position)
             .is_some_and(|held| held.record == header.record)
         {
+            self.context.claims.record_comparison(&header);
             return Ok(());
         }
         let header = self.feed.verifier.verify_header(header)?;
+        self.context.claims.record_comparison(&header);
         self.check_revocation(&header)?;
         if !self.detect_conflict(&header) {
             self.hold_witness(sender, header);

@@ -15,8 +15,8 @@ pub const MAX_CLAIMS_PER_MESSAGE: usize = 1024;
 pub enum CheckpointMessage {
     /// Headers that the claimants have received. A home does not answer for those that it knows.
     Claims(Vec<Claim>),
-    /// The home does not know the claimed header. The claimant answers with `Show`.
-    Unconfirmed(Claim),
+    /// The home does not know the claimed headers. The claimant answers each with `Show`.
+    Unconfirmed(Vec<Claim>),
     /// A verified header, which `home` treats as a `Witness`.
     Show {
         home: RelayTag,
