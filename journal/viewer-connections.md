@@ -6,13 +6,13 @@
 
 | Control links | Proof to the last viewer, ms | Join p99, ms | Relay CPU-s per GB |
 |---|---|---|---|
-| **5 held** | 134 / 274 / 276 | 1,180 / 1,098 / 1,049 | 2.55 / 2.81 / 2.71 |
-| 3 held | 7,143 / 279 / never (P3 fails) | 1,262 / 1,196 / 1,180 | 2.49 / 2.74 / 2.64 |
-| 3 held, polling | 1,065 / 276 / 557 | 1,286 / 1,163 / 1,171 | 3.19 / 3.55 / 3.44 |
+| **5 held** | 138 / 272 / 281 | 1,090 / 1,016 / 999 | 2.64 / 2.91 / 2.79 |
+| 3 held | 276 / 279 / never (P3 fails) | 1,180 / 1,147 / 1,081 | 2.61 / 2.85 / 2.74 |
+| 3 held, polling | 274 / 276 / 573 | 1,098 / 1,098 / 999 | 3.30 / 3.69 / 3.54 |
 
-Revocation took 397 to 639 ms in all three.
+Revocation took 395 to 639 ms in all three. An earlier build gave the same order, with proofs of up to 7,143 ms for three held links and 1,065 ms with polling.
 
-**Choice.** Five held. They cost about 2.5% more CPU than three. Polling costs 26% more than five, and is slower. It was five lines in a scratch build and was not committed. `ViewerConfig::control_relay_count` remains.
+**Choice.** Five held. They cost about 2% more CPU than three. Polling costs 26% more than five, and is no faster. It is commit 665ce2f, removed in 3027188. `ViewerConfig::control_relay_count` remains.
 
 ## One backlog at a join
 
