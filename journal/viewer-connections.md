@@ -31,7 +31,23 @@ Referred relays are often full, dead or malicious, and each serial attempt costs
 
 ## Following a raid
 
-The viewer subscribes to the target on its open connections, and insists only on its source, which has warmed the target. Real processes on loopback, 20 relays, 200 `gust watch` processes, three raids in a row, on a shared machine with a load average near 70. From a viewer's `raid` event to its first `play` of the target: p50 45 / 56 / 43 ms, p99 101 / 82 / 78 ms, against a goal of 300 ms. On a wide-area network the switch also takes one round trip to the most distant control relay; that was not measured.
+The viewer subscribes to the target on its open connections, and insists only on its source, which has warmed the target. Real processes on loopback, 20 relays, 200 `gust watch` processes, three raids in a row, on a shared machine with a load average near 70. From a viewer's `raid` event to its first `play` of the target: p50 45 / 56 / 43 ms, p99 101 / 82 / 78 ms, against a goal of 300 ms.
+
+On wide-area links that missed the goal. The viewer left as soon as the notice arrived, when its source had only begun to fetch the target, and then waited for its most distant control link. It now plays on for a random 1 to 2 s and subscribes to the target's records meanwhile. The switch is still timed from the `raid` event, which ends the old channel, to the first play of the target. So the interruption is shorter, but the target appears 1 to 2 s later after the notice than it would otherwise.
+
+`raid-announced.toml` has round trips up to 170 ms, a fifth of its relays malicious, and 200 viewers that follow. Switch times in ms, seeds 1 / 2 / 3:
+
+| Wait before the switch | Backend | p50 | p99 |
+|---|---|---|---|
+| None, before this change | Simulated | 165 / 143 / 181 | 627 / 586 / 424 |
+| None, on the slightly later build of the next rows | Simulated | 139 / 141 / 167 | 403 / 266 / 311 |
+| 0.5 s | Simulated | 50 / 49 / 48 | 262 / 266 / 210 |
+| 1 s | Simulated | 53 / 55 / 45 | 212 / 338 / 191 |
+| **1 to 2 s** | Simulated | 52 / 65 / 54 | 221 / 274 / 204 |
+| 1.5 to 2.5 s | Simulated | 52 / 53 / 52 | 237 / 241 / 204 |
+| **1 to 2 s**, at a8e7c9e | Real processes, emulated links, a shared machine | 83 / 90 / 87 | 281 / 250 / 229 |
+
+On `gusthaven-60.toml`, whose relays are nearly full and up to 230 ms apart, 1,500 viewers followed a notice (simulated). The p99 was 655 / 606 / 2,703 ms before, 479 / 422 / 709 with a wait of 0.5 to 1 s, and 444 / 397 / 578 with 1 to 2 s. In 56 of 80 slow switches the source refused the target as full, just after the viewer had freed its slot. At a8e7c9e, where relays keep that slot, it is 362 / 299 / 299 ms: at the goal, and over it for one seed.
 
 ## Showing the head to idle relays
 
