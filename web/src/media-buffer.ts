@@ -9,6 +9,9 @@ const BACK_BUFFER_SECONDS = 10;
  */
 export const TIME_OFFSET_SECONDS = 2;
 
+/** Over 30 years of one broadcast. */
+const MAX_SEEKABLE_SECONDS = 1e9;
+
 const Source = window.ManagedMediaSource ?? window.MediaSource;
 
 /** One MediaSource with one SourceBuffer, and the queue of data to append to it. */
@@ -84,6 +87,8 @@ export class MediaBuffer {
 
   #openSourceBuffer(): void {
     this.#sourceBuffer = this.#source.addSourceBuffer(this.#mimeType);
+    // By default a seek is clamped to the media appended so far, which is mid-backlog at a join.
+    this.#source.setLiveSeekableRange(0, MAX_SEEKABLE_SECONDS);
     this.#sourceBuffer.timestampOffset = TIME_OFFSET_SECONDS;
     const options = { signal: this.#listeners.signal };
     this.#sourceBuffer.addEventListener("updateend", () => this.#processQueue(), options);

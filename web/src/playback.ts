@@ -8,6 +8,8 @@ const SEEK_THRESHOLD_SECONDS = 1;
 const BACKLOG_THRESHOLD_MS = 100;
 /** Bounds the wait for the end of a backlog on a slow path. */
 const BACKLOG_TIMEOUT_MS = 3000;
+/** Starting the decoders takes at least this long, during which the live edge moves on. */
+const START_LEAD_SECONDS = 0.15;
 /** Browsers stop this close to the end of a buffered range, in seconds. */
 const RANGE_END_MARGIN_SECONDS = 0.5;
 
@@ -38,7 +40,6 @@ export class Playback {
   #hasPlayed = false;
   #backlogDeadlineMs: number | undefined;
   #lastUpdateMs = 0;
-  #startSeconds = 0;
   #seekStartMs = 0;
   #seekDurationSeconds = 0;
 
@@ -152,13 +153,12 @@ export class Playback {
 
   #startBuffer(buffer: MediaBuffer): void {
     const firstSeconds = this.#captureTimes[0]?.startSeconds ?? 0;
-    const edgeSeconds = (this.#captureTimes.at(-1)?.endSeconds ?? 0) - this.#latency.targetSeconds;
+    const endSeconds = this.#captureTimes.at(-1)?.endSeconds ?? 0;
+    const edgeSeconds = endSeconds - this.#latency.targetSeconds;
+    const isSkipping = this.isFollowingEdge && edgeSeconds > firstSeconds;
     this.#seekStartMs = performance.now();
     this.#latency.handleSeek();
-    this.#startSeconds = this.isFollowingEdge ? Math.max(firstSeconds, edgeSeconds) : firstSeconds;
-    // If decoding from the keyframe is slow, Chromium paints a frame from before the start.
-    this.#video.style.visibility = "hidden";
-    buffer.startAt(this.#startSeconds);
+    buffer.startAt(isSkipping ? edgeSeconds + START_LEAD_SECONDS : firstSeconds);
   }
 
   /** Falls back to muted playback, then to a paused state, as the autoplay policy requires. */
@@ -209,8 +209,6 @@ export class Playback {
   #observeFrames(): void {
     this.#frameCallback = this.#video.requestVideoFrameCallback((_now, { mediaTime }) => {
       this.#observeFrames();
-      if (mediaTime < this.#startSeconds) return;
-      this.#video.style.visibility = "";
       this.#reportDisplayed(mediaTime);
     });
   }

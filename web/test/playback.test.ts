@@ -37,6 +37,10 @@ describeSuite("playback", () => {
       await player.waitForFrames();
       const { frames } = await player.readRecording();
       assert.ok(frames[0]!.index > 4 * FRAME_RATE, `the first frame has index ${frames[0]!.index}`);
+      const isSeekClamped = await player.page
+        .locator("video")
+        .evaluate(({ seekable, buffered }: HTMLVideoElement) => seekable.end(0) <= buffered.end(0));
+      assert.ok(!isSeekClamped, "a seek would stop at the media appended so far");
     },
   );
 
