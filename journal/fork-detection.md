@@ -19,7 +19,9 @@ Costs are per relay at the target scale, and calculated. Only the last option wa
 | Whole headers over a two-hop grid, ten paths | 1.3 MB/s, a tenth of a small relay | 0.07% |
 | **Digests over two hops, five paths** | 35 KB/s, about 80 more dialled links | 0.6% |
 
-Over all viewers, five paths miss 0.071%. No design that ends at the homes can miss fewer than 0.064%, the share with five malicious relays or five malicious homes. Ten paths were therefore not worth twice the links.
+Over all viewers, five paths miss 0.071%. No design that ends at the homes can miss fewer than 0.064%, the share with five malicious relays or five malicious homes. Ten paths were therefore not worth twice the links at that scale.
+
+Networks of up to 256 relays first sent every claim directly. On `control-spread`, 200 real relays then held 73,000 sockets, and two of three runs on a busy machine were void. Groups now start above 64 relays, with ten paths up to about 1,000. The table below predates that.
 
 Fixed checkpoints make the rest cheap. All viewers of a channel show the same header, so a relay drops duplicates by comparing bytes, and a home answers with one look-up. A claim is unsigned, but a false one only comes back to its sender. Digests have 16 bytes because a streamer who signs both branches could find a collision in 8.
 

@@ -1,16 +1,20 @@
 //! Reaches any relay in two hops, over a number of links that grows with the roster's square root.
 //!
 //! The low bits of their tags divide the relays into groups. A relay sends directly to its own
-//! group, and to one contact in each other group, which passes the claims on.
+//! group, and to one or two contacts in each other group, which pass the claims on.
 
-use gust_log::Advertisement;
-use gust_wire::{CheckpointMessage, Claim, ConnectionId, MAX_CLAIMS_PER_MESSAGE, RelayTag};
+use gust_log::{Advertisement, RelayId};
+use gust_wire::{
+    CheckpointMessage, Claim, ConnectionId, MAX_CLAIMS_PER_MESSAGE, Priority, RelayTag,
+};
 use rustc_hash::FxHashMap;
 
 use crate::relay::Context;
 
 /// Up to this roster size there is one group, and every claim goes directly to its home.
-pub(super) const MAX_FULLY_LINKED_ROSTER_SIZE: usize = 256;
+pub(super) const MAX_FULLY_LINKED_ROSTER_SIZE: usize = 64;
+/// With up to this many groups, links are few enough for a second contact in each.
+const MAX_DUPLICATED_GROUP_COUNT: u32 = 32;
 /// A contact is chosen again after this many batches on average, since it may drop claims.
 const MEAN_BATCHES_PER_CONTACT: u32 = 128;
 
@@ -22,8 +26,8 @@ pub(crate) struct ClaimRoutes {
     /// The relays to which this one passes claims on. They span two groups, since a sender with
     /// another roster may use one bit fewer.
     members: FxHashMap<RelayTag, Advertisement>,
-    /// By group.
-    contacts: FxHashMap<u32, Advertisement>,
+    /// By group, and by whether it is the second contact.
+    contacts: FxHashMap<(u32, bool), Advertisement>,
     /// By next hop.
     batches: FxHashMap<Hop, Batch>,
 }
@@ -93,14 +97,23 @@ impl Context {
 
     /// A batch that finds no link is dropped: each header also travels to four other homes.
     fn send_batch(&mut self, hop: Hop, Batch { home, claims }: Batch) {
-        let relay = match hop {
-            Hop::Home(_) => home,
-            Hop::Group(group) => self.find_contact(group).unwrap_or(home),
+        let relays = match hop {
+            Hop::Home(_) => [Some(home), None],
+            Hop::Group(group) => [
+                self.find_contact(group, false).or(Some(home)),
+                self.find_contact(group, true),
+            ],
         };
-        if let Some(connection) = self.open_route(&relay) {
-            self.outbox
-                .send_control(connection, CheckpointMessage::Claims(claims));
-        }
+        let connections = relays
+            .iter()
+            .flatten()
+            .filter_map(|relay| self.open_route(relay))
+            .collect();
+        self.outbox.broadcast(
+            connections,
+            CheckpointMessage::Claims(claims),
+            Priority::Control,
+        );
     }
 
     fn open_route(&mut self, relay: &Advertisement) -> Option<ConnectionId> {
@@ -118,24 +131,30 @@ impl Context {
         self.claim_routes.members.get(&tag).cloned()
     }
 
-    fn find_contact(&mut self, group: u32) -> Option<Advertisement> {
-        if let Some(contact) = self.claim_routes.contacts.get(&group)
+    fn find_contact(&mut self, group: u32, is_second: bool) -> Option<Advertisement> {
+        if is_second && self.claim_routes.group_mask >= MAX_DUPLICATED_GROUP_COUNT {
+            return None;
+        }
+        if let Some(contact) = self.claim_routes.contacts.get(&(group, is_second))
             && !self.links.is_suspected(contact.id())
             && self.rng.u32(..MEAN_BATCHES_PER_CONTACT) != 0
         {
             return Some(contact.clone());
         }
-        let contact = self.choose_contact(group)?;
-        self.claim_routes.contacts.insert(group, contact.clone());
+        let other = self.claim_routes.contacts.get(&(group, !is_second));
+        let contact = self.choose_contact(group, other.map(|other| other.id()))?;
+        self.claim_routes
+            .contacts
+            .insert((group, is_second), contact.clone());
         Some(contact)
     }
 
     /// Prefers a relay that this one has already dialled. An adversary chooses who dials in.
-    fn choose_contact(&mut self, group: u32) -> Option<Advertisement> {
+    fn choose_contact(&mut self, group: u32, excluded: Option<RelayId>) -> Option<Advertisement> {
         let roster = self.control.records().roster();
         roster
             .iter_group(self.claim_routes.group_mask, group)
-            .filter(|relay| !self.links.is_suspected(relay.id()))
+            .filter(|relay| Some(relay.id()) != excluded && !self.links.is_suspected(relay.id()))
             .max_by_key(|relay| {
                 let is_linked = self.links.round_trip_to(relay.id()).is_some();
                 (is_linked, self.rng.u32(..))
@@ -155,7 +174,7 @@ impl Context {
             .iter_group(mask >> 1, own_tag.0 & mask >> 1)
             .map(|relay| (RelayTag::from_relay(relay), relay.clone()))
             .collect();
-        routes.contacts.retain(|&group, contact| {
+        routes.contacts.retain(|&(group, _), contact| {
             roster.get(contact.id()) == Some(contact)
                 && RelayTag::from_relay(contact).0 & mask == group
         });
