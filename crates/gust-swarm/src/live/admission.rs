@@ -30,9 +30,13 @@ pub(super) const STANDBY_VIEWER_PERCENT: u64 = 99;
 const LONE_VIEWER_PERCENT: u64 = 85;
 /// The same for relays, each of which stands for many viewers. Their parts go first at a peak.
 const RELAY_PERCENT: u64 = 103;
-/// Share of the capacity for one channel's children beyond tier 1. Sending them one part then takes
-/// a quarter of its duration at most.
-const CHILD_PERCENT: u64 = 25;
+/// Share of the capacity that one channel's children beyond tier 1 would take if all asked for
+/// parts. Half as many are pushed to.
+const CHILD_PERCENT: u64 = 50;
+/// The same on a home, whose queue delays the whole audience.
+const HOME_CHILD_PERCENT: u64 = 12;
+/// Children that even the smallest relay admits, if it has the capacity.
+const MIN_CHILD_LIMIT: usize = 10;
 /// Share of its capacity that a home gives to the viewers of one channel.
 const HOME_VIEWER_PERCENT: u64 = 40;
 
@@ -40,8 +44,15 @@ const HOME_VIEWER_PERCENT: u64 = 40;
 /// The first of them is no evidence: without it the relay would not consider the channel.
 pub(super) fn compute_swarm_width(viewer_count: usize, relay_count: usize) -> usize {
     let audience = viewer_count.saturating_sub(1) * relay_count / SUBSCRIPTIONS_PER_VIEWER;
-    let overflow = audience.saturating_sub(HOME_AUDIENCE);
-    (HOME_COUNT + overflow.div_ceil(VIEWERS_PER_CARRIER)).min(relay_count.max(HOME_COUNT))
+    convert_audience(audience).min(relay_count.max(HOME_COUNT))
+}
+
+/// Converts a number of viewers to the ranks that should serve them.
+fn convert_audience(audience: usize) -> usize {
+    HOME_COUNT
+        + audience
+            .saturating_sub(HOME_AUDIENCE)
+            .div_ceil(VIEWERS_PER_CARRIER)
 }
 
 impl Channel {
@@ -166,12 +177,11 @@ impl Channel {
             // Saving depends on the links between homes.
             Some(relay) if self.placement.is_within(roster, relay, HOME_COUNT) => true,
             Some(relay) => {
-                let child_rate = rate * self.subscribers.group_size(Group::PushRelays) as u64;
                 fits_within(RELAY_PERCENT)
-                    && (child_rate < load.get_capacity_share(CHILD_PERCENT)
-                        || self
-                            .placement
-                            .is_within(roster, relay, get_tier_ranks(1).end))
+                    && (self
+                        .placement
+                        .is_within(roster, relay, get_tier_ranks(1).end)
+                        || self.has_room_for_child(context, subscription.mode, previous_mode))
             }
             // Each viewer of an announced raid frees as much as it takes.
             None if subscription.is_insisting
@@ -220,6 +230,29 @@ impl Channel {
         has_capacity.then_some(()).ok_or(ReferralReason::Full)
     }
 
+    /// Bounds the fan-out, whatever the children estimate the audience to be.
+    fn has_room_for_child(
+        &self,
+        context: &Context,
+        mode: SubscriptionMode,
+        previous_mode: SubscriptionMode,
+    ) -> bool {
+        let fits_within = |count: usize, percent| {
+            count < MIN_CHILD_LIMIT
+                || get_rate(self.feed.as_deref()) * (count as u64)
+                    < context.load.get_capacity_share(percent)
+        };
+        let push_count = self.subscribers.group_size(Group::PushRelays);
+        let count = push_count + self.subscribers.group_size(Group::StandbyRelays);
+        let percent = if self.placement.is_home() {
+            HOME_CHILD_PERCENT
+        } else {
+            CHILD_PERCENT
+        };
+        (previous_mode > SubscriptionMode::Control || fits_within(count, percent))
+            && (mode < SubscriptionMode::Push || fits_within(push_count, CHILD_PERCENT / 2))
+    }
+
     /// Returns whether the audience calls for this relay to carry the channel.
     pub fn is_in_swarm(&mut self, context: &Context) -> bool {
         let feed = self.feed.as_deref();
@@ -238,9 +271,14 @@ impl Channel {
 
     /// Returns how many ranks should carry the channel.
     pub fn estimate_width(&mut self, context: &Context) -> usize {
-        compute_swarm_width(
+        let width = compute_swarm_width(
             self.subscribers.project_viewer_count(context.now.instant),
             context.control.records().roster().len(),
-        )
+        );
+        // In a large network, a home's own viewers say more than its sample.
+        let viewer_count = self.subscribers.group_size(Group::PushViewers);
+        width.max(convert_audience(
+            viewer_count * HOME_COUNT * usize::from(self.placement.is_home()),
+        ))
     }
 }

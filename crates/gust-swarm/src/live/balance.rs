@@ -7,23 +7,27 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use gust_log::{Advertisement, RelayId};
+use gust_log::{Advertisement, ChannelId, RelayId};
 use gust_wire::{ConnectionId, Instant, LiveMessage, SubscriptionMode};
 use rustc_hash::FxHashMap;
 
 use super::Live;
 use super::admission::{MIN_CARRIER_VIEWER_COUNT, NEW_VIEWER_PERCENT};
 use super::channel::Channel;
-use super::feed::Carrier;
+use super::feed::{Carrier, Feed};
 use super::load::get_rate;
+use super::placement::{Placement, get_tier_ranks};
 use super::referral::remove_weighted;
-use super::subscribers::{Group, Role};
+use super::subscribers::{Group, Role, Subscribers};
 use crate::relay::Context;
 
 /// Period of load shedding. Most viewers have moved within two periods.
 const SHED_INTERVAL: Duration = Duration::from_secs(1);
 /// Largest share of the capacity that is shed in one period.
 const MAX_SHED_PERCENT: u64 = 6;
+/// A home sheds one channel's viewers beyond this share of its capacity whatever its load, since
+/// referrers that underestimate the audience keep sending more.
+const HOME_SHARE_PERCENT: u64 = 22;
 /// Channels examined in one period, those with most egress first.
 const MAX_SHED_CHANNEL_COUNT: usize = 24;
 /// A peer is sent its spare capacity divided by this, since other relays shed to it too.
@@ -73,26 +77,27 @@ impl Live {
             return;
         }
         context.peer_loads.update_level(now);
+        let limit = context.load.get_capacity_share(MAX_SHED_PERCENT);
         let excess = context
             .load
             .compute_excess(context.peer_loads.get_shed_percent())
             .saturating_sub(self.shedding.rate / 2)
-            .min(context.load.get_capacity_share(MAX_SHED_PERCENT));
+            .min(limit);
         let mut rate = 0;
-        if excess > 0 {
-            for id in self.find_largest_channels() {
-                if rate < excess {
-                    rate += self
-                        .update_carrier(context, id, |carrier| carrier.shed_viewers(excess - rate))
-                        .unwrap_or(0);
-                }
+        for (id, surplus) in self.find_largest_channels(context) {
+            let excess = excess.saturating_sub(rate).max(surplus.min(limit));
+            if excess > 0 {
+                rate += self
+                    .update_carrier(context, id, |carrier| carrier.shed_viewers(excess))
+                    .unwrap_or(0);
             }
         }
         self.shedding = Shedding { shed_at: now, rate };
     }
 
-    /// A large channel has most other carriers, and its peaks need most headroom.
-    fn find_largest_channels(&self) -> Vec<gust_log::ChannelId> {
+    /// Returns each channel with its surplus. A large channel has most other carriers, and its peaks
+    /// need most headroom.
+    fn find_largest_channels(&self, context: &Context) -> Vec<(ChannelId, u64)> {
         let mut channels: Vec<_> = self
             .channels
             .values()
@@ -106,7 +111,21 @@ impl Live {
             .collect();
         channels.sort_unstable();
         channels.truncate(MAX_SHED_CHANNEL_COUNT);
-        channels.into_iter().map(|(_, id)| id).collect()
+        channels
+            .into_iter()
+            .map(|(_, id)| {
+                let Channel {
+                    subscribers,
+                    placement,
+                    feed,
+                    ..
+                } = &self.channels[&id];
+                (
+                    id,
+                    compute_home_surplus(context, placement, subscribers, feed.as_deref()),
+                )
+            })
+            .collect()
     }
 }
 
@@ -149,10 +168,12 @@ impl Carrier<'_> {
         let rate = get_rate(Some(self.feed)).max(1);
         let count =
             (excess.div_ceil(rate) as usize).min(self.subscribers.group_size(Group::PushViewers));
-        let percent = self
-            .context
-            .load
-            .compute_target_percent(self.context.peer_loads.get_shed_percent());
+        let shed_percent = self.context.peer_loads.get_shed_percent();
+        let percent = if self.has_home_surplus() {
+            shed_percent
+        } else {
+            self.context.load.compute_target_percent(shed_percent)
+        };
         let mut carriers = self.find_carriers(percent);
         carriers.sort_unstable_by_key(|(spare, relay)| (Reverse(*spare), relay.id()));
         let mut advised_count = 0;
@@ -186,8 +207,11 @@ impl Carrier<'_> {
     /// bytes a second that it can take before its load reaches `percent`.
     fn find_carriers(&self, percent: u64) -> Vec<(u64, Advertisement)> {
         let roster = self.context.control.records().roster();
+        // The other homes then have a surplus too.
+        let has_surplus = self.has_home_surplus();
         let upstreams = self.feed.upstreams.iter().filter(|upstream| {
-            upstream.is_prompt(self.now)
+            !has_surplus
+                && upstream.is_prompt(self.now)
                 && (self.feed.source.connection == Some(upstream.connection)
                     || self.get_homes().any(|home| *home == upstream.relay))
         });
@@ -203,6 +227,15 @@ impl Carrier<'_> {
                 (spare >= get_rate(Some(self.feed))).then(|| (spare, relay.clone()))
             })
             .collect()
+    }
+
+    pub fn has_home_surplus(&self) -> bool {
+        compute_home_surplus(
+            self.context,
+            self.placement,
+            self.subscribers,
+            Some(self.feed),
+        ) > 0
     }
 
     /// Chooses a peer that can take `min_spare` bytes a second before its load reaches `percent`.
@@ -253,4 +286,19 @@ impl Carrier<'_> {
         self.context.stats.regroups_total += connections.len() as u64;
         connections.len()
     }
+}
+
+/// Returns the bytes a second that a home gives to the channel's viewers beyond its share. In a
+/// network without a full tier 1 there is no such limit.
+fn compute_home_surplus(
+    context: &Context,
+    placement: &Placement,
+    subscribers: &Subscribers,
+    feed: Option<&Feed>,
+) -> u64 {
+    if !placement.is_home() || context.control.records().roster().len() < get_tier_ranks(1).end {
+        return 0;
+    }
+    (get_rate(feed) * subscribers.group_size(Group::PushViewers) as u64)
+        .saturating_sub(context.load.get_capacity_share(HOME_SHARE_PERCENT))
 }

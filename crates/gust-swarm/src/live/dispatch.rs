@@ -154,7 +154,7 @@ impl Live {
                 LiveMessage::Unavailable {
                     position, oldest, ..
                 } => carrier.handle_unavailable(sender, position, oldest),
-                LiveMessage::Referral { .. } => carrier.handle_upstream_lost(sender),
+                LiveMessage::Referral { .. } => carrier.handle_upstream_refusal(sender),
                 _ => {}
             }
             Ok(())

@@ -26,8 +26,11 @@ const LINGER_DURATION: Duration = Duration::from_secs(2);
 const PAYLOAD_LINGER_DURATION: Duration = Duration::from_millis(900);
 /// Period of eviction, rate measurement and the review of upstreams.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
-/// Period of rate measurement once a rate is known.
-const RATE_INTERVAL: Duration = Duration::from_secs(2);
+/// The recent rate covers the usual keyframe interval.
+const RECENT_SPAN_MS: u64 = 2000;
+/// A channel counts with at least this share of its recent rate, so that a rise takes effect at
+/// once and ordinary variation does not.
+const RECENT_RATE_PERCENT: u64 = 75;
 
 #[derive(Debug)]
 pub(super) struct Feed {
@@ -58,7 +61,6 @@ pub(super) struct Feed {
     /// When the timers next run.
     pub wake_at: Instant,
     reviewed_at: Instant,
-    measured_at: Instant,
     needed_at: Instant,
     payloads_needed_at: Instant,
 }
@@ -94,7 +96,6 @@ impl Feed {
             wake_at: now + REVIEW_INTERVAL,
             advice: Advice::new(now),
             reviewed_at: now,
-            measured_at: now,
             needed_at: now,
             payloads_needed_at: now,
             fetching_since: None,
@@ -238,10 +239,15 @@ impl Carrier<'_> {
         feed.reviewed_at = now;
         feed.expected_viewers
             .take_if(|(_, deadline)| now >= *deadline);
-        if feed.bytes_per_second.is_none() || now - feed.measured_at >= RATE_INTERVAL {
-            feed.measured_at = now;
-            feed.bytes_per_second = feed.window.measure_rate().or(feed.bytes_per_second);
-        }
+        let recent_rate = feed
+            .window
+            .measure_rate(RECENT_SPAN_MS)
+            .map(|rate| rate * RECENT_RATE_PERCENT / 100);
+        feed.bytes_per_second = feed
+            .window
+            .measure_rate(u64::MAX)
+            .max(recent_rate)
+            .or(feed.bytes_per_second);
         self.evict_slots();
     }
 

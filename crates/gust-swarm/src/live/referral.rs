@@ -18,6 +18,8 @@ const REFERRAL_SIZE: usize = 3;
 const FULL_REFERRAL_SIZE: usize = 5;
 /// With fewer eligible relays the swarm is widened.
 const MIN_REFERRAL_SIZE: usize = 2;
+/// Ranks after the homes that are also the next entries of the storage order.
+const SUBSTITUTE_COUNT: usize = 2;
 /// Most ranks that are examined in one draw.
 const MAX_SAMPLE_SIZE: usize = 128;
 
@@ -88,10 +90,26 @@ impl Channel {
             self.draw_relays(context, width, is_browser, size, &mut relays);
             // A relay outside the swarm would have to fetch the channel for this one viewer.
             if relays.len() >= MIN_REFERRAL_SIZE || width >= relay_count {
-                return relays;
+                break;
             }
             width = width * 3 / 2;
         }
+        // The publisher moves to the next ranks if every home fails.
+        let rank = HOME_COUNT + context.rng.usize(..SUBSTITUTE_COUNT);
+        let substitute = self
+            .placement
+            .get_relay(context.control.records().roster(), rank);
+        relays.extend(
+            substitute
+                .filter(|relay| {
+                    width == HOME_COUNT
+                        && rank != self.placement.own_rank()
+                        && !relays.contains(relay)
+                        && (!is_browser || relay.browser_url.is_some())
+                })
+                .cloned(),
+        );
+        relays
     }
 
     /// Returns carriers with room. If there is none, a peer with room becomes one.

@@ -48,6 +48,12 @@ const MIN_PARENT_STREAM_COUNT: u64 = 60;
 pub(super) struct Search {
     /// The tier in which this relay last attached.
     pub tier: usize,
+    /// The width of the swarm by this relay's estimate.
+    width: usize,
+    /// The parents of every earlier tier have refused this relay.
+    min_tier: usize,
+    /// Refusals from the preceding tier.
+    refusal_count: usize,
     is_started: bool,
     roster_generation: u64,
     /// Attempts since the feed was last healthy.
@@ -114,6 +120,25 @@ impl Carrier<'_> {
         self.feed.wake_by(self.feed.search.next_attempt_at());
     }
 
+    /// Moves one tier down if the parents have no room for more children. One refusal may be a lie.
+    pub fn handle_upstream_refusal(&mut self, connection: ConnectionId) {
+        let roster = self.context.control.records().roster();
+        let ranks = get_tier_ranks(self.feed.search.tier.saturating_sub(1));
+        if let Some(upstream) = self.feed.get_upstream(connection)
+            && self
+                .placement
+                .get_relays(roster, ranks)
+                .any(|parent| parent.id() == upstream.relay.id())
+        {
+            let search = &mut self.feed.search;
+            search.refusal_count += 1;
+            if search.refusal_count == MIN_UPSTREAM_COUNT {
+                (search.min_tier, search.refusal_count) = (search.tier + 1, 0);
+            }
+        }
+        self.handle_upstream_lost(connection);
+    }
+
     /// Replaces an upstream that refused, or whose link ended.
     pub fn handle_upstream_lost(&mut self, connection: ConnectionId) {
         if self.feed.find_upstream(connection).is_some() {
@@ -148,11 +173,14 @@ impl Carrier<'_> {
         let reach = self
             .placement
             .compute_reach(self.context.control.advertisement(), width);
+        let min_rank = get_tier_ranks(self.feed.search.min_tier.max(1)).start;
+        let edge = (width * 2).max(min_rank);
         self.placement
-            .update(&self.context.control, self.channel, width * reach);
+            .update(&self.context.control, self.channel, edge * reach);
         // A large relay serves as many viewers as `reach` others, so it attaches nearer to the homes.
         let rank = self.placement.own_rank();
-        self.feed.search.tier = get_tier((rank / reach).clamp(rank.min(HOME_COUNT), width));
+        self.feed.search.tier = get_tier((rank / reach).clamp(rank.min(min_rank), edge));
+        self.feed.search.width = width;
     }
 
     /// Removes the edges that could close a cycle of relays fetching for each other.
@@ -392,15 +420,25 @@ impl Carrier<'_> {
         } else {
             EXCLUSION_DURATION
         };
+        // A parent beyond the swarm would have to fetch the channel for this relay alone.
+        let carrier_count = self
+            .feed
+            .search
+            .width
+            .saturating_sub(ranks.start)
+            .max(ranks.len() / 8)
+            .max(MAX_ACTIVE_UPSTREAM_COUNT);
         let candidates = self
             .placement
-            .get_relays(self.context.control.records().roster(), ranks);
+            .get_relays(self.context.control.records().roster(), ranks)
+            .enumerate();
         let best = candidates
-            .filter(|relay| self.is_candidate(relay.id(), exclusion))
-            .min_by_key(|relay| {
+            .filter(|(_, relay)| self.is_candidate(relay.id(), exclusion))
+            .min_by_key(|&(index, relay)| {
                 (
                     links.is_suspected(relay.id()),
                     self.is_too_small(relay),
+                    index >= carrier_count,
                     self.feed
                         .upstreams
                         .iter()
@@ -415,7 +453,7 @@ impl Carrier<'_> {
                             .clamp(1, gust_log::MAX_RANK_WEIGHT_MBIT),
                 )
             });
-        best.cloned()
+        best.map(|(_, relay)| relay.clone())
             .map(|relay| self.add_upstream(relay, UpstreamKind::Parent))
             .is_some()
     }

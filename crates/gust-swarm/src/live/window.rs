@@ -337,18 +337,26 @@ impl Window {
         self.payload_bytes = self.slots.iter().map(Slot::payload_length).sum();
     }
 
-    /// Returns the media rate in bytes a second over the newest broadcast's slots.
-    pub fn measure_rate(&self) -> Option<u64> {
+    /// Returns the media rate in bytes a second over the newest `max_span_ms`. An idle publisher's
+    /// empty parts are left out, since its viewers will need the full rate when it resumes.
+    pub fn measure_rate(&self, max_span_ms: u64) -> Option<u64> {
         let (mut bytes, mut span_ms) = (0, 0);
-        for (earlier, later) in self.slots.iter().zip(self.slots.iter().skip(1)) {
+        for (earlier, later) in self.slots.iter().zip(self.slots.iter().skip(1)).rev() {
+            let step_ms = later
+                .header
+                .capture_time_ms
+                .saturating_sub(earlier.header.capture_time_ms);
+            if span_ms >= max_span_ms && step_ms > 0 {
+                break;
+            }
+            // The duration of the parts that share the newest capture time is not known yet.
             if earlier.header.next_position() == later.position
+                && span_ms + step_ms > 0
+                && earlier.header.length > 0
                 && !later.header.is_broadcast_start()
             {
                 bytes += u64::from(earlier.header.length);
-                span_ms += later
-                    .header
-                    .capture_time_ms
-                    .saturating_sub(earlier.header.capture_time_ms);
+                span_ms += step_ms;
             }
         }
         (span_ms >= MIN_RATE_SPAN_MS).then(|| bytes * 1000 / span_ms)

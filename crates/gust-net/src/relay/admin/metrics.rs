@@ -41,6 +41,7 @@ pub(super) fn list_metrics(snapshot: &Snapshot) -> Vec<Metric> {
         ("duplicate_bytes_total", "Payload received more than once", stats.duplicate_bytes_total),
         ("referrals_total", "Subscriptions referred because the channel is not carried", stats.referrals_total),
         ("refusals_total", "Subscriptions referred for lack of capacity", stats.refusals_total),
+        ("regroups_total", "Viewers advised to move to another relay", stats.regroups_total),
         ("failovers_total", "Changes of a push upstream", stats.failovers_total),
         ("conflicts_total", "Conflict proofs constructed", stats.conflicts_total),
         ("receipts_total", "Storage receipts signed", archive.receipt_count),

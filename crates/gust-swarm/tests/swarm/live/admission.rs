@@ -14,14 +14,14 @@ fn ask_relay(network: &mut TestNetwork, rank: usize) -> Client {
 }
 
 #[test]
-fn viewer_of_a_small_channel_is_referred_to_the_homes() {
+fn viewer_of_a_small_channel_is_referred_to_three_homes_and_a_substitute() {
     let mut network = TestNetwork::new(30);
     let mut encoder = network.add_encoder(0..5, 0);
     let viewer = ask_relay(&mut network, 20);
     network.stream_for(&mut encoder, 1);
     let (reason, ranks) = network.get_referral(viewer).unwrap();
     assert_eq!(reason, ReferralReason::NotCarried);
-    assert!(!ranks.is_empty() && ranks.iter().all(|&rank| rank < 5));
+    assert!(matches!(ranks[..], [0..5, 0..5, 0..5, 5..7]), "{ranks:?}");
     assert_eq!(network.count_carriers(), 5);
 }
 
@@ -216,12 +216,6 @@ fn referred_viewers_do_not_widen_the_swarm() {
     }
     let viewer = ask_relay(&mut network, 30);
     network.stream_for(&mut encoder, 1);
-    assert!(
-        network
-            .get_referral(viewer)
-            .unwrap()
-            .1
-            .iter()
-            .all(|&rank| rank < 5)
-    );
+    let (_, ranks) = network.get_referral(viewer).unwrap();
+    assert!(matches!(ranks[..], [0..5, 0..5, 0..5, 5..7]), "{ranks:?}");
 }

@@ -60,7 +60,7 @@ pub struct Encoder {
     pub writer: LogWriter,
     pub links: Vec<Client>,
     pub parts: Vec<Part>,
-    payload: Payload,
+    pub payload: Payload,
 }
 
 impl TestNetwork {

@@ -1,0 +1,145 @@
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use gust_log::{Payload, Position};
+use gust_wire::{LiveMessage, ReferralReason, Start, SubscriptionMode};
+
+use super::network::{Client, PART_LENGTH, TestNetwork};
+
+/// Returns the ranks to which any of `viewers` was advised to move.
+fn get_advised_ranks(network: &TestNetwork, viewers: &[Client]) -> BTreeSet<usize> {
+    let messages = viewers
+        .iter()
+        .flat_map(|&viewer| network.get_live_messages(viewer));
+    messages
+        .flat_map(|message| match message {
+            LiveMessage::Regroup { relays, .. } => relays.as_slice(),
+            _ => &[],
+        })
+        .filter_map(|relay| {
+            network
+                .relays
+                .iter()
+                .position(|other| other.advertisement() == relay)
+        })
+        .collect()
+}
+
+/// Adds viewers that ask for no backlog.
+fn add_viewers(network: &mut TestNetwork, rank: usize, count: usize) -> Vec<Client> {
+    let start = Start::Position(Position::new(u64::MAX, 0));
+    (0..count)
+        .map(|_| network.subscribe_client(rank, SubscriptionMode::Push, start, true))
+        .collect()
+}
+
+#[test]
+fn busy_relay_sheds_viewers_only_to_a_peer_that_delivers_and_has_room() {
+    let mut network = TestNetwork::new(5);
+    network.filters.insert(1, |_| None);
+    network
+        .filters
+        .insert(2, |_| Some(Duration::from_millis(250)));
+    let mut encoder = network.add_encoder(0..5, 0);
+    network.stream_for(&mut encoder, 4);
+    add_viewers(&mut network, 3, 300);
+    let viewers = add_viewers(&mut network, 0, 380);
+    network.stream_for(&mut encoder, 4);
+    assert_eq!(get_advised_ranks(&network, &viewers), [4].into());
+    network.assert_received(viewers[0], &encoder.parts[20..]);
+}
+
+#[test]
+fn equally_busy_relays_shed_nothing() {
+    let mut network = TestNetwork::new(5);
+    let viewers: Vec<_> = (0..5)
+        .flat_map(|rank| add_viewers(&mut network, rank, 330))
+        .collect();
+    let mut encoder = network.add_encoder(0..5, 0);
+    network.stream_for(&mut encoder, 8);
+    assert_eq!(get_advised_ranks(&network, &viewers), [].into());
+}
+
+#[test]
+fn lone_viewer_is_handed_to_a_home_that_delivers() {
+    let mut network = TestNetwork::new(30);
+    for rank in 1..5 {
+        network.filters.insert(rank, |_| None);
+    }
+    let mut encoder = network.add_encoder(0..5, 0);
+    let lone_viewer = add_viewers(&mut network, 20, 1);
+    let grouped_viewers = add_viewers(&mut network, 21, 10);
+    network.stream_for(&mut encoder, 5);
+    assert_eq!(get_advised_ranks(&network, &lone_viewer), [0].into());
+    assert_eq!(get_advised_ranks(&network, &grouped_viewers), [].into());
+}
+
+#[test]
+fn relays_that_underestimate_the_audience_do_not_all_attach_to_the_homes() {
+    let mut network = TestNetwork::with_settings(200, |settings| settings.bandwidth_mbit = 200);
+    let mut encoder = network.add_encoder(0..5, 0);
+    network.stream_for(&mut encoder, 2);
+    let viewers: Vec<_> = (25..200).map(|rank| network.add_viewer(rank)).collect();
+    network.stream_for(&mut encoder, 3);
+    for home in &network.relays[..5] {
+        let child_count = home.stats().child_count;
+        assert!(child_count <= 25, "a home pushes to {child_count} relays");
+    }
+    for viewer in viewers {
+        assert!(network.get_parts(viewer).ends_with(&encoder.parts[15..]));
+    }
+}
+
+#[test]
+fn rate_of_a_publisher_that_was_idle_is_known_within_two_seconds() {
+    let mut network = TestNetwork::new(1);
+    let mut encoder = network.add_encoder([0], 0);
+    let payload = std::mem::replace(&mut encoder.payload, Payload::new(Vec::new()));
+    network.stream_for(&mut encoder, 10);
+    encoder.payload = payload;
+    network.stream_for(&mut encoder, 2);
+    assert_eq!(
+        network.relays[0].channel_stats()[0].bytes_per_second,
+        PART_LENGTH as u64 * 5
+    );
+}
+
+#[test]
+fn full_relay_refuses_the_requests_of_a_standby() {
+    let mut network = TestNetwork::with_settings(1, |settings| settings.bandwidth_mbit = 40);
+    let standby = network.subscribe_client(0, SubscriptionMode::Headers, Start::Keyframe, true);
+    add_viewers(&mut network, 0, 20);
+    let mut encoder = network.add_encoder([0], 0);
+    network.stream_for(&mut encoder, 2);
+    let request = LiveMessage::GetParts {
+        channel: network.channel,
+        first: encoder.parts[0].header.position,
+        last: encoder.parts[9].header.position,
+    };
+    for _ in 0..3 {
+        network.send_message(standby, request.clone());
+    }
+    network.run_for(Duration::from_millis(100));
+    assert_eq!(network.get_parts(standby), encoder.parts);
+    assert_eq!(
+        network.get_referral(standby).unwrap().0,
+        ReferralReason::Full
+    );
+}
+
+#[test]
+fn request_waits_for_every_part_of_its_range() {
+    let mut network = TestNetwork::new(1);
+    let standby = network.subscribe_client(0, SubscriptionMode::Headers, Start::Keyframe, true);
+    let mut encoder = network.add_encoder([0], 0);
+    network.stream_for(&mut encoder, 1);
+    let request = LiveMessage::GetParts {
+        channel: network.channel,
+        first: encoder.parts[4].header.position,
+        last: encoder.parts[4].header.next_position(),
+    };
+    network.send_message(standby, request);
+    network.run_for(Duration::from_millis(50));
+    network.stream_for(&mut encoder, 1);
+    assert_eq!(network.get_parts(standby), encoder.parts[4..6]);
+}
