@@ -15,7 +15,7 @@ use super::Live;
 use super::admission::{MIN_CARRIER_VIEWER_COUNT, NEW_VIEWER_PERCENT};
 use super::channel::Channel;
 use super::feed::{Carrier, Feed};
-use super::load::get_rate;
+use super::load::{HEADER_BYTES_PER_SECOND, get_rate};
 use super::placement::{Placement, get_tier_ranks};
 use super::referral::remove_weighted;
 use super::subscribers::{Group, Role, Subscribers};
@@ -23,8 +23,11 @@ use crate::relay::Context;
 
 /// Period of load shedding. Most viewers have moved within two periods.
 const SHED_INTERVAL: Duration = Duration::from_secs(1);
-/// Largest share of the capacity that is shed in one period.
-const MAX_SHED_PERCENT: u64 = 6;
+/// Largest share of the egress that is shed in one period. A share of the capacity could be the whole
+/// audience of a CPU-bound relay, and each move costs a handshake.
+const MAX_SHED_PERCENT: u64 = 8;
+/// Most viewers sent to one peer in one period, for the same reason.
+const MAX_BATCH_SIZE: usize = 40;
 /// A home sheds one channel's viewers beyond this share of its capacity whatever its load, since
 /// referrers that underestimate the audience keep sending more.
 const HOME_SHARE_PERCENT: u64 = 22;
@@ -77,7 +80,7 @@ impl Live {
             return;
         }
         context.peer_loads.update_level(now);
-        let limit = context.load.get_capacity_share(MAX_SHED_PERCENT);
+        let limit = context.load.total.bytes_per_second * MAX_SHED_PERCENT / 100;
         let excess = context
             .load
             .compute_excess(context.peer_loads.get_shed_percent())
@@ -165,7 +168,7 @@ impl Channel {
 impl Carrier<'_> {
     /// Advises viewers that take up to `excess` bytes a second, and returns what they take.
     fn shed_viewers(&mut self, excess: u64) -> u64 {
-        let rate = get_rate(Some(self.feed)).max(1);
+        let rate = get_rate(Some(self.feed)) + HEADER_BYTES_PER_SECOND;
         let count =
             (excess.div_ceil(rate) as usize).min(self.subscribers.group_size(Group::PushViewers));
         let shed_percent = self.context.peer_loads.get_shed_percent();
@@ -178,11 +181,13 @@ impl Carrier<'_> {
         carriers.sort_unstable_by_key(|(spare, relay)| (Reverse(*spare), relay.id()));
         let mut advised_count = 0;
         for (spare, relay) in carriers {
-            let limit = (count - advised_count).min((spare / SPARE_DIVISOR / rate) as usize);
+            let limit = (count - advised_count)
+                .min((spare / SPARE_DIVISOR / rate) as usize)
+                .min(MAX_BATCH_SIZE);
             advised_count += self.advise_viewers(&relay, SubscriptionMode::Push, limit);
         }
         // A small excess is rounded up to a batch that is worth another stream.
-        let batch_size = (count - advised_count).max(MIN_BATCH_SIZE);
+        let batch_size = (count - advised_count).clamp(MIN_BATCH_SIZE, MAX_BATCH_SIZE);
         if advised_count * 2 < count
             && batch_size + advised_count <= self.subscribers.group_size(Group::PushViewers)
             && let Some(relay) = self.add_overflow_relay(percent, rate * batch_size as u64 * 3 / 2)

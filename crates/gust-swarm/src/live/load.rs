@@ -9,7 +9,7 @@ use super::subscribers::{Group, Subscribers};
 /// Rate assumed until a channel's own is measured: 2 Mbit/s.
 const DEFAULT_BYTES_PER_SECOND: u64 = 250_000;
 /// Five headers a second, with their framing.
-const HEADER_BYTES_PER_SECOND: u64 = 3000;
+pub(super) const HEADER_BYTES_PER_SECOND: u64 = 3000;
 
 /// Half of what a segment with a keyframe adds to a channel's mean. Queues absorb the rest.
 const RATE_DEVIATION_PERCENT: u64 = 20;

@@ -143,3 +143,17 @@ fn request_waits_for_every_part_of_its_range() {
     network.stream_for(&mut encoder, 1);
     assert_eq!(network.get_parts(standby), encoder.parts[4..6]);
 }
+
+#[test]
+fn cpu_bound_relay_sheds_a_small_share_of_its_viewers_at_a_time() {
+    let mut network = TestNetwork::new(5);
+    let mut encoder = network.add_encoder(0..5, 0);
+    encoder.payload = Payload::new(vec![0; 400]);
+    add_viewers(&mut network, 0, 400);
+    network.stream_for(&mut encoder, 3);
+    network.relays[0].handle_cpu_load(80);
+    network.stream_for(&mut encoder, 1);
+    let count = network.relays[0].stats().regroups_total;
+    // The second can include two periods, each of which sheds 8%.
+    assert!((1..=70).contains(&count), "{count} viewers were advised");
+}
