@@ -21,7 +21,7 @@ Costs are per relay at the target scale, and calculated. Only the last option wa
 
 Over all viewers, five paths miss 0.071%. No design that ends at the homes can miss fewer than 0.064%, the share with five malicious relays or five malicious homes. Ten paths were therefore not worth twice the links at that scale.
 
-Networks of up to 256 relays first sent every claim directly. On `control-spread`, 200 real relays then held 73,000 sockets, and two of three runs on a busy machine were void. Groups now start above 64 relays, with ten paths up to about 1,000. The table below predates that.
+Networks of up to 256 relays first sent every claim directly. On `control-spread`, the machine then held 73,000 sockets (the first release: 69,500), and two of three runs beside other work were void; their cause was not isolated. Groups now start above 64 relays, with ten paths up to about 1,000. That left 57,000 sockets, and three of three runs passed, with the revocation in 496 to 500 ms and the proof in 293 to 295 ms (real processes, shared machine). The table below predates that change.
 
 Fixed checkpoints make the rest cheap. All viewers of a channel show the same header, so a relay drops duplicates by comparing bytes, and a home answers with one look-up. A claim is unsigned, but a false one only comes back to its sender. Digests have 16 bytes because a streamer who signs both branches could find a collision in 8.
 
@@ -36,6 +36,8 @@ Simulated, one run each. CPU is the simulator's cost model, which now charges a 
 | `control-spread` | 1 / 8 ms | 1.057 / 1.053 | 13.7 / 12.8 |
 | `forks` | 487 / 487 ms | 2.258 / 2.281 | 102.6 / 100.7 |
 | `leak-partition` | 1 / 1 ms | 1.617 / 1.617 | 17.8 / 20.8 |
+
+With 6,000 relays but only 3,000 viewers, the branches of `split-view` met within 5.3 s.
 
 In a simulation of an overloaded hot channel, one lagging home sent 2,500 `Unconfirmed` and received 2,800 headers a second: each stall made every relay claim a header between checkpoints, which homes never confirmed. Homes now confirm any header once shown, answers are batched, and an intermediate passes each header on once per batch.
 
