@@ -35,7 +35,7 @@ impl Downlink {
     /// Records a part of `media_duration` at the stream's mean rate, from any relay.
     pub fn record_part(&mut self, now: Instant, media_duration: Duration) {
         let transfer_time = media_duration * 100 / MIN_RATE_PERCENT;
-        let finished_at = self.paced_at.max(now - MAX_OFFSET * 2) + transfer_time;
+        let finished_at = self.paced_at.max(now - (MAX_OFFSET + MAX_BACKOFF)) + transfer_time;
         self.paced_at = self.paced_at.max(finished_at.min(now));
         self.busy_until =
             self.busy_until.clamp(now, now + MAX_LEAD) + media_duration * 100 / BUSY_RATE_PERCENT;

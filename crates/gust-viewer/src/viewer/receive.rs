@@ -238,7 +238,10 @@ impl Session {
         if self.timeline.is_forgotten(header.position) {
             return Ok(());
         }
-        let seen_at = self.timeline.window.insert_header(now.instant, header);
+        self.timeline.window.insert_header(now.instant, header);
+        let seen_at = self
+            .timeline
+            .get_announcement_time(now.instant, header.position);
         let link = &mut pool.links[index];
         let is_new_for_link = header.position > link.feed.head;
         if link.is_media() {

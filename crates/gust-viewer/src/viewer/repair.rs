@@ -28,6 +28,7 @@ const REQUEST_LIFETIME: Duration = Duration::from_secs(2);
 /// Requested parts beyond which a relay is asked for no more until it delivers.
 const PROBE_PART_COUNT: u32 = 3;
 /// A supplier that is yet to deliver is not waited for if another relay should be this much sooner.
+/// A standby that must first fetch the part gets no such margin, since that often takes longer.
 const MIN_OVERTAKE_GAIN: Duration = Duration::from_millis(350);
 /// The timeout of a supplier that has been silent for `SILENCE_TIMEOUT` beyond a part's duration. Its
 /// upstream may be recovering together with the announcer's.
@@ -36,6 +37,8 @@ const SILENCE_TIMEOUT: Duration = Duration::from_millis(450);
 /// A supplier that keeps delivering in order may be this late. Its uplink is probably at a peak, and
 /// fetching its parts twice would spread that to other relays.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(650);
+/// Round trips from a request until a new connection has reached several times the stream's rate.
+const SLOW_START_ROUND_TRIP_COUNT: u32 = 6;
 /// Longest pause of a supplier while the others fill the viewer's link.
 const MAX_PAUSE: Duration = Duration::from_millis(1500);
 /// While the viewer's link is congested, a standby that sends this many duplicates in a row, each this
@@ -193,13 +196,16 @@ impl Repair {
         missing: &Missing,
         candidate: &Link,
     ) -> bool {
-        let arrival_at = now + candidate.estimate_response_time() + MIN_OVERTAKE_GAIN;
+        let arrival_at = now + candidate.estimate_response_time();
         self.iter_suppliers(pool, missing)
             .any(|(supplier, asked_at)| {
                 let is_overtaken = candidate.feed.failure_count == 0
                     && (supplier.feed.is_overdue
                         || candidate.feed.is_warm
-                            && arrival_at < asked_at + supplier.estimate_response_time());
+                            && arrival_at
+                                + MIN_OVERTAKE_GAIN
+                                    * u32::from(supplier.feed.is_warm || supplier.is_source())
+                                < asked_at + supplier.estimate_response_time());
                 !supplier.has_failed(asked_at, missing) && !is_overtaken
             })
     }
@@ -271,7 +277,12 @@ impl Repair {
                     .downlink
                     .get_pace_deadline()
                     .min(delivered_at + MAX_PAUSE);
-                deadline.max(queue_deadline).max(pace_deadline)
+                let slow_start_deadline = (delivered_at + link.round_trip() + timeout)
+                    .min(asked_at + link.round_trip() * SLOW_START_ROUND_TRIP_COUNT + timeout);
+                deadline
+                    .max(slow_start_deadline)
+                    .max(queue_deadline)
+                    .max(pace_deadline)
             }
             _ => self.downlink.extend_deadline(deadline),
         }

@@ -134,7 +134,10 @@ impl Search {
             );
         }
         let is_degraded = health == Health::Degraded;
-        round.drop_surplus_links(MEDIA_LINK_TARGET + usize::from(is_degraded));
+        // The relay that revealed a backlog may be the only one that holds it.
+        if !round.timeline.has_backlog(round.now) {
+            round.drop_surplus_links(MEDIA_LINK_TARGET + usize::from(is_degraded));
+        }
         if is_degraded && self.begin_attempt(now) {
             let _ = self.add_carrier(usize::MAX, &mut round)
                 || round.ask_control_link(RETRY_INTERVAL, false, |_| true);

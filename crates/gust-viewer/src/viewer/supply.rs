@@ -17,6 +17,8 @@ use super::timeline::Timeline;
 
 /// A source that has failed this often lately is replaced although it has resumed.
 const MAX_FAILURE_COUNT: u8 = 2;
+/// One failure suffices if it is on average this much later than a standby that sends parts.
+const MAX_SOURCE_LATENESS: Duration = Duration::from_millis(700);
 /// A standby that is on average this much earlier than the source gets a trial. It bounds what a
 /// relay gains by delivering just inside the timeout. A standby without payloads must gain twice this.
 const MIN_GAIN: Duration = Duration::from_millis(170);
@@ -114,10 +116,15 @@ impl Supply {
                 && delay.is_some_and(|delay| delay <= source.lateness() + MAX_REGROUP_LOSS);
             is_new || is_accepted
         } else {
-            is_new
-                && (source.is_overdue
-                    || source.delivered_at.is_none() && source.push_start <= header.position
-                    || source.failure_count >= MAX_FAILURE_COUNT + link.feed.failure_count)
+            // A source that keeps pace far behind the edge wins every probe, which takes a round trip.
+            let is_outpaced = source.failure_count > 0
+                && link.feed.failure_count == 0
+                && source.lateness() > link.feed.lateness() + MAX_SOURCE_LATENESS;
+            is_outpaced
+                || is_new
+                    && (source.is_overdue
+                        || source.delivered_at.is_none() && source.push_start <= header.position
+                        || source.failure_count >= MAX_FAILURE_COUNT + link.feed.failure_count)
         };
         if has_won && link.is_source() {
             self.replace_source(now, pool, index, timeline);

@@ -50,16 +50,16 @@ impl Window {
         slots.map(|slot| &slot.header)
     }
 
-    /// Stores `header` unless its position is taken, and returns when that was first seen.
-    pub fn insert_header(&mut self, now: Instant, header: &VerifiedHeader) -> Instant {
+    /// Stores `header` unless its position is taken.
+    pub fn insert_header(&mut self, now: Instant, header: &VerifiedHeader) {
         let position = header.position;
         let index = self.find_index(position);
-        if let Some(slot) = self
+        if self
             .slots
             .get(index)
-            .filter(|slot| slot.position == position)
+            .is_some_and(|slot| slot.position == position)
         {
-            return slot.seen_at;
+            return;
         }
         let slot = Slot {
             position,
@@ -71,7 +71,6 @@ impl Window {
         if self.slots.len() - self.part_count > MAX_HEADER_COUNT {
             self.evict_header(index);
         }
-        now
     }
 
     /// Keeps the lowest headers, which date the wait for the next part, the highest, and the one at

@@ -31,10 +31,12 @@ fn source_that_keeps_pace_seconds_behind_is_replaced() {
     for relay in &mut harness.relays {
         relay.feed_delay_ms = 2500;
     }
+    // Its answer to a probe arrives after the source's own copy.
+    harness.relays[4].latency_ms = 350;
     harness.watch_for(5000);
     harness.relays[4].feed_delay_ms = 0;
-    harness.run_for(3000);
-    assert!(harness.get_max_latency_ms(1000) <= 300);
+    harness.run_for(4500);
+    assert!(harness.get_max_latency_ms(1000) <= 600);
 }
 
 #[test]

@@ -10,6 +10,8 @@ use crate::{Gap, GapReason};
 
 /// Segments before a known header that are listed one by one. Earlier ones form one range.
 const MAX_SPLIT_SEQUENCES: u64 = 5;
+/// A missing part this far behind the edge is more than a transfer in progress.
+const MIN_BACKLOG_MS: u64 = 1200;
 /// Parts assumed in a segment whose end is unknown.
 const TYPICAL_PART_COUNT: u32 = 5;
 
@@ -49,16 +51,10 @@ impl Timeline {
                 .is_none()
                 .then_some(slot.position..=slot.position);
             for positions in split_hole(expected, slot).chain(own) {
-                let later = self
-                    .window
-                    .iter_from(slot.position)
-                    .take_while(|later| later.position <= edge.position);
                 ranges.push(Missing {
                     preceding: preceding.replace(*positions.end()),
                     positions,
-                    seen_at: later
-                        .map(|slot| slot.seen_at)
-                        .fold(slot.seen_at, Instant::min),
+                    seen_at: self.get_announcement_time(now.instant, slot.position),
                     part_length: slot.header.length,
                 });
             }
@@ -66,6 +62,25 @@ impl Timeline {
             expected = slot.header.next_position();
         }
         ranges
+    }
+
+    /// Returns whether live play awaits a part and is well behind the edge.
+    pub fn has_backlog(&self, now: Now) -> bool {
+        let last = self.last.as_ref().filter(|_| !self.is_rewinding);
+        last.zip(self.find_edge(now.instant))
+            .is_some_and(|(last, edge)| {
+                edge.header.capture_time_ms >= last.capture_time_ms + MIN_BACKLOG_MS
+                    && self.find_awaited(now).is_some()
+            })
+    }
+
+    /// Returns when a header at or after `position`, of the same broadcast, first arrived.
+    pub fn get_announcement_time(&self, now: Instant, position: Position) -> Instant {
+        let mut slots = self.window.iter_from(position).peekable();
+        let broadcast = slots.peek().map(|slot| slot.header.broadcast);
+        slots
+            .take_while(|slot| Some(slot.header.broadcast) == broadcast)
+            .fold(now, |earliest, slot| earliest.min(slot.seen_at))
     }
 
     /// Returns where a relay that has announced `head` should start pushing, or `None` for its newest

@@ -187,11 +187,10 @@ impl Timeline {
         } else if let Some(entry) = self
             .find_held_keyframe(now, following)
             .or_else(|| self.find_skip_target(now, next))
+            && entry > next
         {
-            if entry > next {
-                self.advanced_at = now.instant;
-                self.skip_to(entry, GapReason::Late);
-            }
+            self.advanced_at = now.instant;
+            self.skip_to(entry, GapReason::Late);
         }
         self.next
     }
