@@ -23,7 +23,7 @@ const BACKOFF_DECAY_RATIO: u32 = 20;
 
 #[derive(Debug, Default)]
 pub(super) struct Downlink {
-    /// When the parts so far would have arrived at the lowest rate, but at most the latest arrival.
+    /// When the parts so far would have arrived at the lowest rate, .
     paced_at: Instant,
     /// When they would have arrived at the busy and the fast rate, each starting at its arrival.
     busy_until: Instant,
@@ -36,11 +36,12 @@ impl Downlink {
     pub fn record_part(&mut self, now: Instant, media_duration: Duration) {
         let transfer_time = media_duration * 100 / MIN_RATE_PERCENT;
         let finished_at = self.paced_at.max(now - (MAX_OFFSET + MAX_BACKOFF)) + transfer_time;
-        self.paced_at = self.paced_at.max(finished_at.min(now));
+        self.paced_at = self.paced_at.max(finished_at.min(now + MAX_OFFSET));
         self.busy_until =
             self.busy_until.clamp(now, now + MAX_LEAD) + media_duration * 100 / BUSY_RATE_PERCENT;
         if self.fast_until - now >= MAX_OFFSET {
             self.backoff_ends_at = now;
+            self.paced_at = self.paced_at.min(now + MAX_LEAD);
         }
         self.fast_until = self.fast_until.max(now) + media_duration * 100 / FAST_RATE_PERCENT;
     }

@@ -91,6 +91,7 @@ pub(super) struct Feed {
     pub delivered_at: Option<Instant>,
     /// The same for a part that was requested.
     pub repaired_at: Option<Instant>,
+    pub repaired_position: Position,
     /// Consecutive duplicates, far behind the edge, while the relay was not a source.
     pub stale_part_count: u8,
     /// Low bits of the first sequence of the broadcast of `head`. Another broadcast resets `head`.
@@ -158,6 +159,22 @@ impl Link {
         self.peer = peer.map(Box::new);
     }
 
+    /// Records a `Subscribed`, whose delay shows whether the path has slowed since the handshake.
+    pub fn handle_subscribed(&mut self, now: Instant, mode: SubscriptionMode, has_head: bool) {
+        if !self.has_sent_part
+            && self.is_standby()
+            && self.feed.answered_at < self.feed.requested_at
+        {
+            let sample = (now - self.feed.requested_at).min(MAX_ROUND_TRIP);
+            self.round_trip_ms = self.round_trip_ms.max(sample.as_millis() as u16);
+        }
+        let feed = &mut self.feed;
+        feed.has_answered = true;
+        feed.answered_at = now;
+        feed.is_warm = has_head;
+        feed.is_carrier |= mode > SubscriptionMode::Control;
+    }
+
     pub fn relay(&self) -> Option<RelayId> {
         self.advertisement.as_ref().map(|relay| relay.id())
     }
@@ -221,7 +238,9 @@ impl Link {
             + u32::from(!feed.is_warm);
         self.estimate_response_time()
             + feed.lateness()
-            + (now - feed.head_at).saturating_sub(USUAL_SILENCE) * 2
+            + (now - feed.head_at.max(feed.delivered_at.unwrap_or_default()))
+                .saturating_sub(USUAL_SILENCE)
+                * 2
             + FAILURE_COST * risk_count
             + OVERDUE_COST * u32::from(feed.is_overdue)
     }

@@ -51,10 +51,7 @@ impl Session {
                 self.compare_header(now, &header, pool, events);
             }
             LiveMessage::Subscribed { mode, head, .. } => {
-                link.feed.has_answered = true;
-                link.feed.answered_at = now.instant;
-                link.feed.is_warm = head.is_some();
-                link.feed.is_carrier |= mode > SubscriptionMode::Control;
+                link.handle_subscribed(now.instant, mode, head.is_some());
                 self.wake_at = now.instant;
                 if let Some(header) = head {
                     // An old head is no fault: the channel may be offline.
@@ -160,9 +157,14 @@ impl Session {
         let is_new = relay
             .filter(|_| Some(position) >= missing)
             .is_some_and(|relay| {
-                self.timeline
-                    .window
-                    .insert_part(Delivery { part, relay }, Some(position) == missing)
+                self.timeline.window.insert_part(
+                    Delivery {
+                        part,
+                        relay,
+                        received_at: now.instant,
+                    },
+                    Some(position) == missing,
+                )
             });
         // Before the first position is chosen, any old part would fit.
         let is_new = is_new && (missing.is_some() || self.timeline.is_after_entry(now, position));

@@ -45,6 +45,8 @@ const MAX_PAUSE: Duration = Duration::from_millis(1500);
 /// far behind the edge, is disconnected. Nothing else cancels its queue.
 const MAX_STALE_PART_COUNT: u8 = 2;
 const STALE_PART_MS: u64 = 800;
+/// No live viewer asks for a part this far behind the edge.
+const REPLAY_AGE_MS: u64 = 5000;
 /// Most outstanding requests. A relay accepts a burst of 80.
 const MAX_REQUEST_COUNT: usize = 64;
 
@@ -105,22 +107,26 @@ impl Repair {
         timeline: &Timeline,
     ) {
         let is_in_order = link.record_part(header.position);
+        let age_ms = timeline.find_edge(now).map_or(0, |edge| {
+            edge.header
+                .capture_time_ms
+                .saturating_sub(header.capture_time_ms)
+        });
         let is_stale = !is_new
             && !link.is_source()
             && self.downlink.is_congested(now)
-            && timeline.find_edge(now).is_some_and(|edge| {
-                edge.header.capture_time_ms >= header.capture_time_ms + STALE_PART_MS
-            });
+            && age_ms >= STALE_PART_MS;
         link.feed.stale_part_count =
             link.feed.stale_part_count.saturating_add(1) * u8::from(is_stale);
-        if !is_new && !is_in_order && link.is_source() {
-            // A replay earns a source no time.
+        if !is_new && (!is_in_order && link.is_source() || age_ms >= REPLAY_AGE_MS) {
+            // A replay earns no supplier any time.
             return;
         }
         let media_duration = timeline.pace.get_media_duration(header.length);
         self.downlink.record_part(now, media_duration);
         if is_new {
-            if !link.feed.is_delivering(now) {
+            if !link.feed.is_delivering(now) || link.feed.is_overdue && link.feed.failure_count == 1
+            {
                 self.downlink.record_backlog_start(now + link.round_trip());
             }
             if self
@@ -128,6 +134,7 @@ impl Repair {
                 .any(|request| request.positions.contains(&header.position))
             {
                 link.feed.repaired_at = Some(now);
+                link.feed.repaired_position = header.position;
             }
             link.feed.delivered_at = Some(now);
             link.feed.is_overdue = false;
@@ -169,6 +176,9 @@ impl Repair {
             .iter_suppliers(pool, first)
             .filter(|(link, _)| link.feed.is_overdue)
             .count();
+        let has_proven = pool
+            .count_links(|link| link.feed.is_delivering(now) && link.feed.failure_count == 0)
+            > 0;
         for (index, missing) in ranges.iter().enumerate() {
             let link = self.find_supplier(now, pool, missing);
             let Some(link) = link.filter(|link| !self.is_on_its_way(now, pool, missing, link))
@@ -179,8 +189,8 @@ impl Repair {
             let probe_count = pool.count_links(|link| {
                 !link.feed.is_delivering(now) && !link.feed.is_overdue && self.has_request(link)
             });
-            let may_probe =
-                index == 0 || !link.feed.is_overdue && probe_count < overdue_count.max(1);
+            let may_probe = index == 0
+                || !link.feed.is_overdue && !has_proven && probe_count < overdue_count.max(1);
             if self.requests.len() >= MAX_REQUEST_COUNT || is_new_probe && !may_probe {
                 break;
             }
@@ -257,34 +267,42 @@ impl Repair {
             DELIVERY_TIMEOUT
                 .max(timeline.pace.get_media_duration(missing.part_length) + TRANSFER_SLACK)
         };
-        let deadline = (missing.seen_at + timeout)
-            .max(asked_at + link.estimate_response_time() + TRANSFER_SLACK)
-            + self.downlink.get_backoff(started_at);
+        let deadline = (missing.seen_at + timeout).max(
+            asked_at
+                + link.estimate_response_time()
+                + TRANSFER_SLACK.max(link.round_trip() * 2 / 3),
+        );
+        if has_skipped && !self.has_request(link) {
+            return deadline;
+        }
+        let deadline = deadline + self.downlink.get_backoff(started_at);
 
         // Pushed parts can overtake requested ones. Only the latter then show progress.
         let progressed_at = if has_skipped {
             feed.repaired_at
+                .filter(|_| feed.repaired_position < *missing.positions.start())
         } else {
             feed.delivered_at
         };
         match progressed_at.filter(|&progressed_at| progressed_at >= started_at) {
-            _ if has_skipped && !self.has_request(link) => deadline,
             Some(delivered_at) => {
-                let queue_deadline =
-                    (delivered_at + timeout).min(missing.seen_at + MAX_QUEUE_DELAY);
+                let is_queue_short = timeline.get_edge_distance(delivered_at)
+                    <= MAX_QUEUE_DELAY + timeline.pace.part_duration();
+                let queue_deadline = (delivered_at + timeout)
+                    .min(missing.seen_at + MAX_QUEUE_DELAY * u32::from(is_queue_short));
                 // Suppliers that are together faster than the stream never time out.
                 let pace_deadline = self
                     .downlink
                     .get_pace_deadline()
                     .min(delivered_at + MAX_PAUSE);
-                let slow_start_deadline = (delivered_at + link.round_trip() + timeout)
+                let slow_start_deadline = (delivered_at + link.round_trip() * 2 + timeout)
                     .min(asked_at + link.round_trip() * SLOW_START_ROUND_TRIP_COUNT + timeout);
                 deadline
                     .max(slow_start_deadline)
                     .max(queue_deadline)
                     .max(pace_deadline)
             }
-            _ => self.downlink.extend_deadline(deadline),
+            None => self.downlink.extend_deadline(deadline),
         }
     }
 

@@ -264,10 +264,11 @@ impl Round<'_> {
 
     /// Returns whether a relay that announces parts is within its time to deliver the awaited ones.
     fn has_supplier(&self) -> bool {
-        self.timeline.find_awaited(self.now).is_some_and(|_| {
+        self.timeline.find_awaited(self.now).is_some_and(|slot| {
             self.pool.links.iter().any(|link| {
                 link.feed.has_head()
                     && !link.feed.is_overdue
+                    && link.feed.failed_at < slot.seen_at
                     && (link.is_source() || self.repair.has_request(link))
             })
         })
@@ -287,7 +288,8 @@ impl Round<'_> {
             let feed = &link.feed;
             // In a large network, most control links decline unless the viewer insists.
             let is_likely = !link.is_control() || feed.is_carrier || feed.is_insisting;
-            let has_announced = awaited.is_some_and(|slot| feed.head >= slot.position)
+            let has_announced = awaited
+                .is_some_and(|slot| feed.head >= slot.position && feed.failed_at < slot.seen_at)
                 && self.get_lateness(link) <= MAX_STANDBY_LATENESS;
             link.is_media()
                 && !feed.is_overdue

@@ -12,13 +12,13 @@ use gust_wire::{
 };
 
 use super::link::Link;
-use super::pool::Pool;
+use super::pool::{Pool, REDIAL_DELAY};
 use super::timeline::Timeline;
 
 /// A source that has failed this often lately is replaced although it has resumed.
 const MAX_FAILURE_COUNT: u8 = 2;
-/// One failure suffices if it is on average this much later than a standby that sends parts.
-const MAX_SOURCE_LATENESS: Duration = Duration::from_millis(700);
+/// One failure suffices this far behind the edge.
+const MAX_EDGE_DISTANCE: Duration = Duration::from_secs(2);
 /// A standby that is on average this much earlier than the source gets a trial. It bounds what a
 /// relay gains by delivering just inside the timeout. A standby without payloads must gain twice this.
 const MIN_GAIN: Duration = Duration::from_millis(170);
@@ -32,7 +32,7 @@ const MAX_TRIAL_COUNT: u8 = 3;
 const TRIAL_DURATION: Duration = Duration::from_millis(500);
 /// Further round trips in which TCP slow start reaches the stream's rate and clears its queue.
 const CATCH_UP_ROUND_TRIP_COUNT: u32 = 4;
-/// A trial doubles the download, so none starts while a part has been awaited this long.
+/// A trial doubles the download, so it ends when a part has been awaited this long.
 const MAX_TRIAL_BACKLOG: Duration = Duration::from_millis(400);
 /// Headers that a standby must have sent before its lateness counts.
 const MIN_SAMPLE_COUNT: u8 = 3;
@@ -48,6 +48,8 @@ pub(super) struct Supply {
     successor: Option<ConnectionId>,
     /// When a push was last requested.
     changed_at: Instant,
+    /// When a part was last awaited for `MAX_TRIAL_BACKLOG`.
+    behind_at: Instant,
 }
 
 impl Supply {
@@ -58,6 +60,7 @@ impl Supply {
             trial_count: 0,
             successor: None,
             changed_at: Instant::default(),
+            behind_at: Instant::default(),
         }
     }
 
@@ -119,9 +122,12 @@ impl Supply {
             // A source that keeps pace far behind the edge wins every probe, which takes a round trip.
             let is_outpaced = source.failure_count > 0
                 && link.feed.failure_count == 0
-                && source.lateness() > link.feed.lateness() + MAX_SOURCE_LATENESS;
+                && timeline.get_edge_distance(now.instant) >= MAX_EDGE_DISTANCE
+                && timeline.has_backlog(now);
+            // What a replaced source had queued earns it nothing.
+            let is_requested = link.feed.repaired_at == Some(now.instant);
             is_outpaced
-                || is_new
+                || is_requested
                     && (source.is_overdue
                         || source.delivered_at.is_none() && source.push_start <= header.position
                         || source.failure_count >= MAX_FAILURE_COUNT + link.feed.failure_count)
@@ -130,17 +136,27 @@ impl Supply {
             self.replace_source(now, pool, index, timeline);
         } else if has_won && link.is_standby() {
             self.successor = Some(link.connection);
+            pool.links[index].feed.delivered_at = Some(now.instant);
         }
     }
 
     /// Asks the standby that has earned it to push. Its parts then queue behind the requested ones.
     pub fn promote_successor(&mut self, now: Now, pool: &mut Pool, timeline: &Timeline) {
-        if let Some(index) = self
+        let Some(index) = self
             .successor
             .take()
             .and_then(|successor| pool.find_index(successor))
-        {
-            self.replace_source(now, pool, index, timeline);
+        else {
+            return;
+        };
+        // A long queue at the old source would all arrive twice.
+        let backlogged = self.find_incumbent(pool).filter(|&source| {
+            let feed = &pool.links[source].feed;
+            source != index && feed.is_delivering(now.instant) && timeline.has_backlog(now)
+        });
+        self.replace_source(now, pool, index, timeline);
+        if let Some(source) = backlogged {
+            pool.close_link(now.instant, source, REDIAL_DELAY);
         }
     }
 
@@ -150,6 +166,12 @@ impl Supply {
 
     /// Appoints a source if there is none, and starts and ends trials.
     pub fn maintain_source(&mut self, now: Now, pool: &mut Pool, timeline: &Timeline) {
+        if timeline
+            .find_awaited(now)
+            .is_some_and(|slot| now.instant - slot.seen_at >= MAX_TRIAL_BACKLOG)
+        {
+            self.behind_at = now.instant;
+        }
         if pool.count_links(Link::is_source) < 2 {
             self.challenger = None;
         }
@@ -164,9 +186,7 @@ impl Supply {
             .and_then(|challenger| pool.find_index(challenger))
         {
             self.end_lost_trial(now, pool, index, timeline);
-        } else if timeline
-            .find_awaited(now)
-            .is_none_or(|slot| now.instant - slot.seen_at < MAX_TRIAL_BACKLOG)
+        } else if now.instant - self.behind_at >= MIN_TRIAL_INTERVAL
             && let Some(index) = self.find_challenger(now.instant, pool, &pool.links[source])
         {
             let is_recommended = pool.links[source].feed.is_leaving(now.instant);
@@ -203,10 +223,11 @@ impl Supply {
 
     fn end_lost_trial(&mut self, now: Now, pool: &mut Pool, index: usize, timeline: &Timeline) {
         let link = &mut pool.links[index];
-        if now.instant - link.feed.requested_at
-            >= link.estimate_response_time()
-                + link.round_trip() * CATCH_UP_ROUND_TRIP_COUNT
-                + TRIAL_DURATION
+        if self.behind_at == now.instant
+            || now.instant - link.feed.requested_at
+                >= link.estimate_response_time()
+                    + link.round_trip() * CATCH_UP_ROUND_TRIP_COUNT
+                    + TRIAL_DURATION
         {
             link.feed.is_recommended = false;
             self.challenger = None;

@@ -38,6 +38,7 @@ pub(super) struct Slot {
 pub(super) struct Delivery {
     pub part: VerifiedPart,
     pub relay: Advertisement,
+    pub received_at: Instant,
 }
 
 impl Window {

@@ -1,6 +1,7 @@
 //! Finds the parts that are announced but have not arrived.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use gust_log::Position;
 use gust_wire::{Instant, Now};
@@ -11,7 +12,7 @@ use crate::{Gap, GapReason};
 /// Segments before a known header that are listed one by one. Earlier ones form one range.
 const MAX_SPLIT_SEQUENCES: u64 = 5;
 /// A missing part this far behind the edge is more than a transfer in progress.
-const MIN_BACKLOG_MS: u64 = 1200;
+const MIN_BACKLOG: Duration = Duration::from_millis(1200);
 /// Parts assumed in a segment whose end is unknown.
 const TYPICAL_PART_COUNT: u32 = 5;
 
@@ -66,12 +67,23 @@ impl Timeline {
 
     /// Returns whether live play awaits a part and is well behind the edge.
     pub fn has_backlog(&self, now: Now) -> bool {
-        let last = self.last.as_ref().filter(|_| !self.is_rewinding);
-        last.zip(self.find_edge(now.instant))
-            .is_some_and(|(last, edge)| {
-                edge.header.capture_time_ms >= last.capture_time_ms + MIN_BACKLOG_MS
-                    && self.find_awaited(now).is_some()
-            })
+        !self.is_rewinding
+            && self.get_edge_distance(now.instant) >= MIN_BACKLOG
+            && self.find_awaited(now).is_some()
+    }
+
+    /// Returns the media time from the last released part to the edge.
+    pub fn get_edge_distance(&self, now: Instant) -> Duration {
+        let distance_ms = self
+            .last
+            .as_ref()
+            .zip(self.find_edge(now))
+            .map(|(last, edge)| {
+                edge.header
+                    .capture_time_ms
+                    .saturating_sub(last.capture_time_ms)
+            });
+        Duration::from_millis(distance_ms.unwrap_or(0))
     }
 
     /// Returns when a header at or after `position`, of the same broadcast, first arrived.

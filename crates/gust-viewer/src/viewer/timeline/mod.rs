@@ -230,14 +230,14 @@ impl Timeline {
     /// Returns the first held keyframe if a player has waited too long for the parts up to `following`.
     /// The hole is then probably upstream of every relay.
     fn find_held_keyframe(&self, now: Now, following: &Slot) -> Option<Position> {
-        if self.is_lossless()
-            || now.instant - following.seen_at.max(self.advanced_at) < HOLE_TIMEOUT
-        {
+        if self.is_lossless() || now.instant - self.advanced_at < HOLE_TIMEOUT {
             return None;
         }
         let broadcast = self.last.as_ref()?.broadcast;
         let keyframe = self.window.iter_from(following.position).find(|slot| {
-            slot.delivery.is_some()
+            slot.delivery
+                .as_ref()
+                .is_some_and(|delivery| now.instant - delivery.received_at >= HOLE_TIMEOUT)
                 && slot.header.broadcast == broadcast
                 && slot.position == get_keyframe(&slot.header)
                 && self.is_fresh(now, &slot.header)
