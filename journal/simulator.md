@@ -27,7 +27,7 @@ A sampled heap profile at that size had no dominant entry either: of 583 MB, ses
 
 ## Making it faster
 
-Each pair ran at the same time on the busy VM, once, on the first 16 s of `gusthaven.toml` scaled down. Figures are user CPU seconds. Except in the last row, the two reports had identical figures.
+Each pair ran at the same time on the busy VM, once unless stated, with that hour's product code, on the first 16 s of `gusthaven.toml` scaled down. Figures are user CPU seconds. Except in the last row, the two reports had identical figures.
 
 | Change | Relays, threads | Before | After | Kept |
 |---|---|---|---|---|
@@ -35,6 +35,8 @@ Each pair ran at the same time on the busy VM, once, on the first 16 s of `gusth
 | `-Ctarget-cpu=native`, with a first version of the faster ranking | 60, 1 | 39.9 | 36.4 | As an option |
 | No Ed25519 for valid records, one shared message per broadcast, and prefetching of the next hosts and connections (measured together) | 60, 1 | 35.8 | 23.9 | Yes |
 | Also prefetching every heap pointer in a viewer, 2 or 6 lines each | 60, 1 | 23.9 | 25.5, 24.6 | No |
+| Fat LTO with one codegen unit (two runs) | 60, 1 | 32.6, 29.5 | 29.9, 29.6 | No |
+| A per-thread pool of send queues (two runs) | 60, 1 | 32.6, 29.5 | 30.8, 30.9 | No |
 | Viewers numbered by channel, and dealt to shards in blocks of 256 | 240, 4 and 14 | 154, 165 | 150, 162 | No |
 
 mimalloc already had 92% of the heap in huge pages, and the scheduler and barriers were under 1% of the samples. Ed25519 had been 12%. What remains is flat: no function has over 8%, and most time is cache misses inside the product's state machines. In the steady state at 240 relays, viewers' parts took 18% of the time, their headers 10%, and relays' witnessed headers, timers and headers 10% each.
