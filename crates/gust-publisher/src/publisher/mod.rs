@@ -256,7 +256,7 @@ impl Publisher {
                 startup.poll_heads(now, IngestMessage::Publish(channel), &self.homes, outbox)
             }
             Phase::Live(_) if is_saturated || self.control.is_compromised() => {
-                self.prober.finish_round(now, outbox)
+                self.prober.suspend_probes(now, outbox)
             }
             Phase::Live(_) => self.prober.handle_tick(
                 now,
@@ -360,7 +360,7 @@ impl Publisher {
     fn close_connections(&mut self, now: Instant) {
         self.homes.close_links(&mut self.output.outbox);
         self.discovery.restart_search(&mut self.output.outbox);
-        self.prober.finish_round(now, &mut self.output.outbox);
+        self.prober.suspend_probes(now, &mut self.output.outbox);
     }
 
     fn stop_publishing(&mut self, now: Instant, result: Result<(), PublishError>) {

@@ -1,4 +1,4 @@
-//! Checks through random relays that the homes pass the stream on.
+//! Watches the channel's headers through a random relay, to check that the homes pass the stream on.
 //!
 //! A probe also brings the channel's control records, so colluding homes cannot hide a revocation.
 
@@ -12,8 +12,13 @@ use gust_wire::{
 
 use super::homes::Homes;
 
-const PROBE_INTERVAL: Duration = Duration::from_secs(5);
-/// Time for a handshake, and for the relay to subscribe to the channel in turn.
+/// A probe moves to another relay after one to two times this long. Each new one makes its relay
+/// rank the roster and dial three homes, which costs far more than the headers.
+const MIN_PROBE_DURATION: Duration = Duration::from_secs(30);
+/// No probe starts for this long after the uplink was saturated.
+const SUSPENSION_DURATION: Duration = Duration::from_secs(5);
+/// Time for a handshake, and for the relay to subscribe to the channel in turn. It also exceeds
+/// the interval between a busy relay's headers.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A header that returns later than this does not show that viewers can be live.
 pub(super) const MAX_HEADER_AGE: Duration = Duration::from_secs(2);
@@ -28,6 +33,7 @@ pub(super) struct Prober {
     has_subscription: bool,
     /// When the open round fails, or else when the next one starts.
     deadline: Instant,
+    rotate_at: Instant,
     failed_round_count: u32,
     rng: Rng,
 }
@@ -39,6 +45,7 @@ impl Prober {
             connections: Vec::new(),
             has_subscription: false,
             deadline: Instant::default(),
+            rotate_at: Instant::default(),
             failed_round_count: 0,
             rng,
         }
@@ -52,11 +59,28 @@ impl Prober {
         self.has_subscription = true;
     }
 
+    /// Records that a recent header of this publisher arrived, and keeps only that probe.
+    pub fn handle_own_header(
+        &mut self,
+        now: Instant,
+        connection: ConnectionId,
+        outbox: &mut Outbox,
+    ) {
+        self.connections
+            .extract_if(.., |other| *other != connection)
+            .for_each(|other| outbox.close(other));
+        (self.failed_round_count, self.deadline) = (0, now + PROBE_TIMEOUT);
+        if now >= self.rotate_at {
+            self.close_connections(outbox);
+            self.deadline = now;
+        }
+    }
+
     /// Ends the round without a failure.
-    pub fn finish_round(&mut self, now: Instant, outbox: &mut Outbox) {
+    pub fn suspend_probes(&mut self, now: Instant, outbox: &mut Outbox) {
         self.close_connections(outbox);
         self.failed_round_count = 0;
-        self.deadline = now + PROBE_INTERVAL;
+        self.deadline = now + SUSPENSION_DURATION;
     }
 
     /// Starts a round if one is due, and adds homes after every second failed round.
@@ -99,6 +123,7 @@ impl Prober {
             self.connections.push(connection);
         }
         self.deadline = now + PROBE_TIMEOUT;
+        self.rotate_at = now + MIN_PROBE_DURATION.mul_f64(1.0 + self.rng.f64());
     }
 
     fn close_connections(&mut self, outbox: &mut Outbox) {

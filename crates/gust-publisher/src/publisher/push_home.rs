@@ -82,6 +82,16 @@ fn estimate_delay(home: &Home) -> Duration {
     home.estimate_round_trip() / 2 + home.reputation.delay()
 }
 
+/// Why a push home is replaced, the least serious first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Fault {
+    /// It does not acknowledge the upload in time.
+    Stall,
+    /// Some home keeps requesting parts, which may be that home's fault.
+    PersistentComplaints,
+    Withholding,
+}
+
 /// A series of parts that the push home forwarded late.
 #[derive(Clone, Copy, Debug)]
 struct Lateness {
@@ -113,11 +123,12 @@ pub(super) struct PushHome {
     acknowledged_at: Instant,
     /// When another home last received a part from it.
     forwarded_at: Option<Instant>,
+    /// When a part last reached most homes through it.
+    majority_at: Option<Instant>,
     lateness: Option<Lateness>,
     complaints: Option<Complaints>,
     behind_since: Option<Instant>,
-    is_stalled: bool,
-    is_withholding: bool,
+    fault: Option<Fault>,
 }
 
 impl PushHome {
@@ -133,16 +144,16 @@ impl PushHome {
             round_trip: home.estimate_round_trip(),
             acknowledged_at: now,
             forwarded_at: None,
+            majority_at: None,
             lateness: None,
             complaints: None,
             behind_since: None,
-            is_stalled: false,
-            is_withholding: false,
+            fault: None,
         }
     }
 
     pub fn is_faulty(&self) -> bool {
-        self.is_stalled || self.is_withholding
+        self.fault.is_some()
     }
 
     /// Returns whether the previous failover failed too, and this home has yet to pass a part on.
@@ -161,10 +172,12 @@ impl PushHome {
     }
 
     pub fn update_reputation(&self, now: Instant, is_working: bool, reputation: &mut Reputation) {
-        if !is_working {
-            reputation.add_faults(now, 1);
+        match self.fault {
+            Some(Fault::PersistentComplaints) => reputation.add_faults(now, WITHHOLDING_PENALTY),
+            _ if !is_working => reputation.add_faults(now, 1),
+            _ => {}
         }
-        if self.is_withholding {
+        if self.fault == Some(Fault::Withholding) {
             reputation.record_suspicion(now);
         }
         if let Some(delay) = self.get_excess_delay() {
@@ -187,6 +200,7 @@ impl PushHome {
     /// Records that `peer` acknowledged a part that the push home acknowledged at `held_since`. The
     /// two are assumed to be as far apart as the more distant one is from the publisher.
     pub fn measure_delay(&mut self, now: Instant, held_since: Instant, peer: &Home) {
+        self.majority_at = Some(now);
         let peer_round_trip = peer.estimate_round_trip();
         let distance = self.round_trip.max(peer_round_trip);
         let delay = now - (held_since + (distance + peer_round_trip - self.round_trip) / 2);
@@ -217,8 +231,9 @@ impl PushHome {
             self.series_index = 0;
         }
         self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(now));
-        self.is_stalled |= has_answering_peer && now - sent_at.max(self.acknowledged_at) >= timeout
+        let is_stalled = has_answering_peer && now - sent_at.max(self.acknowledged_at) >= timeout
             || self.is_backlog_overdue(now);
+        self.fault = self.fault.max(is_stalled.then_some(Fault::Stall));
     }
 
     /// Judges a part that has not spread, although this home has held it since `held_since`.
@@ -233,8 +248,9 @@ impl PushHome {
         // A backlog leaves one part after another.
         let idle_since = held_since.max(self.forwarded_at.unwrap_or_default());
         let is_overdue = now - idle_since >= FORWARDING_TIMEOUT + peer_round_trip;
-        self.is_withholding |=
-            is_overdue && (self.is_established(now) || is_overtaken && self.forwarded_at.is_none());
+        if is_overdue && (self.is_established(now) || is_overtaken && self.forwarded_at.is_none()) {
+            self.fault = Some(Fault::Withholding);
+        }
     }
 
     /// Records that `home` had to request a part that the push home holds. This exposes a push home
@@ -253,15 +269,22 @@ impl PushHome {
             first_requester: None,
         });
         complaints.latest_at = now;
-        let is_confirmed = holder_count <= HOME_COUNT / 2
+        // An overloaded home supplies most homes, only late. A failover would add to every home's load.
+        let is_supplying = self
+            .majority_at
+            .is_some_and(|instant| now - instant < FORWARDING_TIMEOUT);
+        let is_confirmed = !is_supplying
+            && holder_count <= HOME_COUNT / 2
             && *complaints.first_requester.get_or_insert(home.connection) != home.connection;
         let is_persistent = now - complaints.started_at >= PERSISTENT_COMPLAINT_DURATION;
         if !self.is_faulty() && (is_confirmed || is_persistent) && home.admit_complaint(now) {
-            self.is_withholding = true;
-            // A home must not attract the push by requesting parts.
-            if !is_confirmed {
+            self.fault = Some(if is_confirmed {
+                Fault::Withholding
+            } else {
+                // A home must not attract the push by requesting parts.
                 home.reputation.add_faults(now, 1);
-            }
+                Fault::PersistentComplaints
+            });
         }
     }
 

@@ -35,7 +35,9 @@ impl Publisher {
             Input::Message {
                 message: Message::Live(message),
                 ..
-            } if self.prober.has_connection(connection) => self.handle_probe_message(now, message),
+            } if self.prober.has_connection(connection) => {
+                self.handle_probe_message(now, connection, message)
+            }
             Input::Message { message, .. } => self.handle_home_message(now, connection, message),
             Input::Closed { .. } | Input::Overflowed { .. } => {
                 return self.fail_home(now.instant, connection, false);
@@ -168,7 +170,12 @@ impl Publisher {
         Ok(())
     }
 
-    fn handle_probe_message(&mut self, now: Now, message: LiveMessage) -> Result<(), Rejection> {
+    fn handle_probe_message(
+        &mut self,
+        now: Now,
+        connection: ConnectionId,
+        message: LiveMessage,
+    ) -> Result<(), Rejection> {
         let header = match message {
             LiveMessage::Subscribed { head, .. } => {
                 self.prober.handle_subscribed();
@@ -181,7 +188,7 @@ impl Publisher {
         let signed_at = self.delivery.find_signing_time(header.link());
         if signed_at.is_some_and(|instant| now.instant - instant < MAX_HEADER_AGE) {
             self.prober
-                .finish_round(now.instant, &mut self.output.outbox);
+                .handle_own_header(now.instant, connection, &mut self.output.outbox);
         }
         self.inspect_header(now, header)
     }

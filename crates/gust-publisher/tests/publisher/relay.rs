@@ -148,7 +148,12 @@ impl TestNetwork {
                 }
                 .into()
             }
-            Message::Live(LiveMessage::Subscribe(Subscription { mode, .. })) => {
+            Message::Live(request @ LiveMessage::Subscribe(Subscription { mode, .. })) => {
+                // The repeated answer stands for the subscription's headers.
+                self.schedule_event(
+                    Duration::from_secs(1),
+                    Event::ToRelay(connection, request.into()),
+                );
                 let honest = self.relays.iter().filter(|relay| {
                     matches!(
                         relay.behaviour,

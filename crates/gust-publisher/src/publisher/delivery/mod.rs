@@ -121,6 +121,7 @@ impl Delivery {
         if entry.holders.contains(&connection) {
             return;
         }
+        let is_first_spread = entry.spread.is_none();
         entry.add_holder(now, connection);
         let transfer = entry.find_transfer(connection);
         if transfer.is_some() || now - entry.held_since.unwrap_or(now) < ACKNOWLEDGEMENT_TIMEOUT {
@@ -136,7 +137,9 @@ impl Delivery {
         if push_home.connection == connection {
             push_home.record_acknowledgement(now);
         } else if forwarder == Some(push_home.connection) && transfer.is_none() {
-            push_home.record_forwarding(now);
+            if is_first_spread {
+                push_home.record_forwarding(now);
+            }
             // The median home is neither a colluder's early acknowledgement nor an overloaded one.
             if entry.holders.len() == HOME_COUNT / 2 + 1 {
                 push_home.measure_delay(now, entry.held_since.unwrap_or(now), home);
