@@ -61,6 +61,8 @@ pub(super) struct Home {
     pub is_redialled: bool,
     /// When the first part since its last timely acknowledgement was sent or announced.
     pub awaiting_since: Option<Instant>,
+    /// When it last acknowledged, in time, a part that another relay supplied.
+    pub supplied_at: Option<Instant>,
     pub storage_failed_at: Option<Instant>,
     pub next_offer_at: Instant,
     pub has_sent_receipt: bool,
@@ -390,6 +392,7 @@ impl Homes {
             reputation: self.reputations.remove(&relay.id()).unwrap_or_default(),
             is_redialled: backoff.failure_count > 0,
             awaiting_since: None,
+            supplied_at: None,
             storage_failed_at: None,
             next_offer_at: Instant::default(),
             has_sent_receipt: false,

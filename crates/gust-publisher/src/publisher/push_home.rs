@@ -15,8 +15,8 @@ use super::reputation::Reputation;
 /// failover in a series, in case the uplink is the cause.
 const STALL_TIMEOUT: Duration = Duration::from_millis(300);
 const MAX_STALL_DOUBLINGS: u32 = 2;
-/// Time after the push home's acknowledgement, beyond the round trip to the nearest other home, in
-/// which another home must hold the part.
+/// Time after the push home's acknowledgement, beyond the usual time to spread, in which
+/// another home must hold the part.
 const FORWARDING_TIMEOUT: Duration = Duration::from_millis(300);
 /// Time for the other homes to move their subscriptions to a new push home, beyond a handshake.
 const HANDOVER_DURATION: Duration = Duration::from_millis(800);
@@ -189,6 +189,11 @@ impl PushHome {
         self.behind_since.is_some()
     }
 
+    /// Restores the shortest timeouts, because the uplink is known not to be the bottleneck.
+    pub fn reset_backoff(&mut self) {
+        self.series_index = 0;
+    }
+
     pub fn record_acknowledgement(&mut self, now: Instant) {
         self.acknowledged_at = now;
     }
@@ -242,12 +247,12 @@ impl PushHome {
         &mut self,
         now: Instant,
         held_since: Instant,
-        peer_round_trip: Duration,
+        spread_time: Duration,
         is_overtaken: bool,
     ) {
         // A backlog leaves one part after another.
         let idle_since = held_since.max(self.forwarded_at.unwrap_or_default());
-        let is_overdue = now - idle_since >= FORWARDING_TIMEOUT + peer_round_trip;
+        let is_overdue = now - idle_since >= FORWARDING_TIMEOUT + spread_time;
         if is_overdue && (self.is_established(now) || is_overtaken && self.forwarded_at.is_none()) {
             self.fault = Some(Fault::Withholding);
         }

@@ -147,6 +147,19 @@ fn the_push_leaves_a_home_that_forwards_late_and_tries_each_home_once() {
 }
 
 #[test]
+fn overloaded_homes_do_not_multiply_the_upload() {
+    let mut encoder = start_on_narrow_uplink();
+    encoder.network.set_behaviour(0..20, Behaviour::Overloaded);
+    let (_, copy_count) = measure_stream(&mut encoder, 20);
+    let push_homes = encoder.list_push_homes();
+    assert!(
+        copy_count < 1.5 && push_homes.len() <= 6,
+        "{copy_count} copies, {push_homes:?}"
+    );
+    encoder.assert_lossless_finish();
+}
+
+#[test]
 fn five_withholding_homes_are_bypassed() {
     let mut encoder = start_on_narrow_uplink();
     encoder.network.set_behaviour(0..5, Behaviour::Collude);

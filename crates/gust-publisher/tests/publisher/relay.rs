@@ -24,6 +24,8 @@ pub enum Behaviour {
     Delay,
     /// Forwards parts just inside the failover timeout.
     DelaySlightly,
+    /// Forwards parts so late that the other homes request them.
+    Overloaded,
     /// Accepts subscriptions and sends them nothing.
     IgnoreSubscribers,
     /// Requests every part from the publisher, repeatedly.
@@ -157,7 +159,7 @@ impl TestNetwork {
                 let honest = self.relays.iter().filter(|relay| {
                     matches!(
                         relay.behaviour,
-                        Behaviour::Honest | Behaviour::DelaySlightly
+                        Behaviour::Honest | Behaviour::DelaySlightly | Behaviour::Overloaded
                     )
                 });
                 let head = honest
@@ -254,6 +256,7 @@ impl TestNetwork {
             Behaviour::Withhold => return,
             Behaviour::Delay => Duration::from_secs(1),
             Behaviour::DelaySlightly => Duration::from_millis(250),
+            Behaviour::Overloaded => Duration::from_millis(700),
             _ => ONE_WAY_DELAY,
         };
         for other in (0..self.relays.len()).filter(|&other| other != index) {

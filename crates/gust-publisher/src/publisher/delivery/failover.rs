@@ -5,14 +5,26 @@ use std::time::Duration;
 use gust_wire::{ConnectionId, Instant};
 
 use super::entry::judge_forwarding;
-use super::{COPY_INTERVAL, Delivery, iter_pushed};
+use super::{COPY_INTERVAL, COPY_TIMEOUT, Delivery, iter_pushed};
 use crate::publisher::homes::{Home, Homes};
 use crate::publisher::push_home::{Forwarding, PushHome, is_answering, rank_candidate};
 
 /// No part has spread for this long only if the first failover has failed too.
 const STARVATION_TIMEOUT: Duration = Duration::from_millis(900);
+/// Most that slow forwarding extends the timeouts of a push home.
+const MAX_SPREAD_TIME: Duration = Duration::from_secs(1);
 
 impl Delivery {
+    /// Returns how long the newest part took to spread. If all homes are overloaded, the next push
+    /// home is as slow as the last, and must not be replaced for that.
+    pub(super) fn measure_spread_time(&self) -> Duration {
+        let mut times = self
+            .entries
+            .iter()
+            .filter_map(|entry| Some(entry.spread?.seen_at - entry.held_since?));
+        times.next_back().unwrap_or_default().min(MAX_SPREAD_TIME)
+    }
+
     /// Returns whether homes acknowledge the parts but pass none on.
     pub fn is_starved(&self, now: Instant) -> bool {
         let spread_times = self.entries.iter().filter_map(|entry| entry.spread);
@@ -69,6 +81,7 @@ impl Delivery {
         let Some(connection) = self.push_home.as_ref().map(|home| home.connection) else {
             return false;
         };
+        let delivered_sent_at = self.find_latest_delivery();
         let overtaken_at = self.find_overtaking_time(now, connection);
         let iter_peers = || {
             homes
@@ -76,6 +89,7 @@ impl Delivery {
                 .filter(|home| home.connection != connection)
         };
         let has_answering_peer = iter_peers().any(|home| is_answering(now, home));
+        let spread_time = self.measure_spread_time();
         let peer_round_trip = iter_peers()
             .map(Home::estimate_round_trip)
             .min()
@@ -93,7 +107,8 @@ impl Delivery {
                 None => oldest_sent_at = oldest_sent_at.or(Some(push.sent_at)),
                 Some(instant) if instant > has_peers_since && entry.spread.is_none() => {
                     let is_overtaken = Some(instant) < overtaken_at;
-                    push_home.check_forwarding(now, instant, peer_round_trip, is_overtaken)
+                    let spread_time = peer_round_trip.max(spread_time * u32::from(!is_overtaken));
+                    push_home.check_forwarding(now, instant, spread_time, is_overtaken)
                 }
                 Some(_) => {}
             }
@@ -102,6 +117,10 @@ impl Delivery {
         let is_window_full = self
             .window_full_at
             .is_some_and(|instant| now - instant < COPY_INTERVAL);
+        let is_outpaced = |sent_at| Some(sent_at + COPY_TIMEOUT) <= delivered_sent_at;
+        if oldest_sent_at.is_some_and(is_outpaced) {
+            push_home.reset_backoff();
+        }
         push_home.check_progress(now, oldest_sent_at, is_window_full, has_answering_peer);
         let is_working = home.is_responsive(now) && !push_home.is_faulty();
         push_home.update_reputation(now, is_working, &mut home.reputation);
@@ -111,7 +130,7 @@ impl Delivery {
         is_working
     }
 
-    /// Returns the latest time at which a home other than `connection` received a part that it has
+    /// Returns the latest time at which a home other than `connection` was sent a part that it has
     /// since passed on.
     fn find_overtaking_time(&self, now: Instant, connection: ConnectionId) -> Option<Instant> {
         let times = self.entries.iter().filter_map(|entry| {
@@ -119,7 +138,7 @@ impl Delivery {
                 .spread
                 .filter(|spread| now - spread.seen_at >= COPY_INTERVAL)?;
             let forwarder = spread.forwarder.filter(|&other| other != connection)?;
-            entry.find_transfer(forwarder)?.acknowledged_at
+            Some(entry.find_transfer(forwarder)?.sent_at)
         });
         times.max()
     }

@@ -126,6 +126,9 @@ impl Delivery {
         let transfer = entry.find_transfer(connection);
         if transfer.is_some() || now - entry.held_since.unwrap_or(now) < ACKNOWLEDGEMENT_TIMEOUT {
             home.awaiting_since = None;
+            if transfer.is_none() {
+                home.supplied_at = Some(now);
+            }
         }
         if transfer.is_some_and(|transfer| now - transfer.sent_at < COPY_TIMEOUT) {
             self.slow_homes.remove(&home.relay.id());
@@ -208,12 +211,8 @@ impl Delivery {
     fn update_slow_homes(&mut self, now: Instant, homes: &Homes) {
         self.slow_homes
             .retain(|_, &mut seen_at| now - seen_at < SLOW_HOME_DURATION);
-        let transfers = self.entries.iter().flat_map(|entry| &entry.transfers);
-        let acknowledged = transfers
-            .clone()
-            .filter(|transfer| transfer.acknowledged_at.is_some());
-        let newest_sent_at = acknowledged.map(|transfer| transfer.sent_at).max();
-        for transfer in transfers {
+        let newest_sent_at = self.find_latest_delivery();
+        for transfer in self.entries.iter().flat_map(|entry| &entry.transfers) {
             if transfer.acknowledged_at.is_none()
                 && Some(transfer.sent_at + COPY_TIMEOUT) <= newest_sent_at
                 && let Some(home) = homes.get(transfer.connection)
@@ -221,6 +220,13 @@ impl Delivery {
                 self.slow_homes.insert(home.relay.id(), now);
             }
         }
+    }
+
+    /// Returns the send time of the latest transfer that was acknowledged.
+    fn find_latest_delivery(&self) -> Option<Instant> {
+        let transfers = self.entries.iter().flat_map(|entry| &entry.transfers);
+        let acknowledged = transfers.filter(|transfer| transfer.acknowledged_at.is_some());
+        acknowledged.map(|transfer| transfer.sent_at).max()
     }
 
     fn push_payloads(&mut self, now: Instant, home: &mut Home, outbox: &mut Outbox) {

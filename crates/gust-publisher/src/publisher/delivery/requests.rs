@@ -6,14 +6,20 @@ use std::time::Duration;
 use gust_log::Position;
 use gust_wire::{Instant, Outbox};
 
-use super::entry::{Entry, TransferKind, judge_forwarding};
+use super::entry::{Entry, Transfer, TransferKind, judge_forwarding};
 use super::{COPY_INTERVAL, COPY_TIMEOUT, Delivery};
 use crate::disk::measure_part;
-use crate::publisher::homes::{Home, Homes};
-use crate::publisher::push_home::{Forwarding, rank_candidate};
+use crate::publisher::homes::{ACKNOWLEDGEMENT_TIMEOUT, Home, Homes};
+use crate::publisher::push_home::rank_candidate;
 
 /// A home gets one part that has not spread in this time, until it is seen to pass one on.
 const TRIAL_INTERVAL: Duration = Duration::from_secs(1);
+/// A home that other relays have supplied this recently will get its missing parts from them too.
+const SUPPLY_TIMEOUT: Duration = Duration::from_millis(400);
+/// The copies sent in this time are limited to what was signed in the next constant's, which is one
+/// stream and some catching up. Beyond that they would delay the push, and so cause failovers.
+const COPY_BUDGET_PERIOD: Duration = Duration::from_secs(1);
+const COPY_BUDGET_DURATION: Duration = Duration::from_millis(1400);
 
 impl Delivery {
     /// Queues the parts in `range` for `home`, at most once each.
@@ -27,6 +33,7 @@ impl Delivery {
             .push_home
             .as_ref()
             .map(|push_home| push_home.connection);
+        let complaint_delay = self.compute_spread_timeout();
         let owes_acknowledgement = self.entries.iter().any(|entry| {
             entry.was_sent_to(home.connection) && !entry.holders.contains(&home.connection)
         });
@@ -59,7 +66,7 @@ impl Delivery {
                     Some(push.connection) == push_connection
                         && push
                             .acknowledged_at
-                            .is_some_and(|instant| now - instant >= COPY_INTERVAL)
+                            .is_some_and(|instant| now - instant >= complaint_delay)
                         && !home.is_joining(entry.signed_at)
                         && !home.reputation.is_suspected()
                 });
@@ -93,12 +100,25 @@ impl Delivery {
                 now - copy.sent_at < COPY_TIMEOUT && !entry.holders.contains(&copy.connection)
             })
         });
+        let is_recent_copy = |transfer: &&Transfer| {
+            transfer.kind == TransferKind::Copy && now - transfer.sent_at < COPY_BUDGET_PERIOD
+        };
+        let mut spent_bytes: usize = self
+            .entries
+            .iter()
+            .map(|entry| {
+                entry.transfers.iter().filter(is_recent_copy).count()
+                    * measure_part(&entry.part) as usize
+            })
+            .sum();
+        let budget_bytes = count_bytes(&|entry| now - entry.signed_at < COPY_BUDGET_DURATION);
         let old_count = self.entries.partition_point(|entry| !entry.is_recent(now));
         for index in (old_count..self.entries.len()).chain(0..old_count) {
-            let has_window = in_flight_bytes <= window_bytes;
+            let has_window = in_flight_bytes <= window_bytes && spent_bytes <= budget_bytes;
             if let Some(home) = self.choose_requester(now, &self.entries[index], homes, has_window)
             {
                 let entry = &mut self.entries[index];
+                spent_bytes += measure_part(&entry.part) as usize;
                 in_flight_bytes += measure_part(&entry.part) as usize;
                 entry.send_payload(now, home.connection, TransferKind::Copy, outbox);
             }
@@ -125,7 +145,7 @@ impl Delivery {
         let interval = if is_trial {
             TRIAL_INTERVAL
         } else {
-            COPY_INTERVAL
+            self.compute_spread_timeout()
         };
         if now - uploaded_at.max(entry.acknowledged_at) < interval {
             return None;
@@ -133,11 +153,14 @@ impl Delivery {
         let requesters = entry.requesters.iter();
         requesters
             .filter_map(|&connection| homes.get(connection))
+            .filter(|home| {
+                now - entry.signed_at >= ACKNOWLEDGEMENT_TIMEOUT
+                    || home
+                        .supplied_at
+                        .is_none_or(|instant| now - instant >= SUPPLY_TIMEOUT)
+            })
             .filter(|home| match entry.spread {
                 Some(_) => has_window && !home.reputation.is_suspected(),
-                None if judge_forwarding(&self.entries, now, home) == Forwarding::Seen => {
-                    has_window
-                }
                 None if home.reputation.is_suspected() && entry.is_recent(now) => false,
                 None => !self.has_open_trial(now, home),
             })
@@ -148,6 +171,11 @@ impl Delivery {
                     rank_candidate(now, home, forwarding),
                 )
             })
+    }
+
+    /// Returns how long a part may take to reach the next home before a request for it counts.
+    fn compute_spread_timeout(&self) -> Duration {
+        COPY_INTERVAL.max(self.measure_spread_time() + COPY_INTERVAL / 2)
     }
 
     /// Different homes thus get different parts, and the part that spreads names the honest home.
