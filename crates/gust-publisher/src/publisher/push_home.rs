@@ -8,7 +8,7 @@ use std::time::Duration;
 use gust_log::{HOME_COUNT, RelayId};
 use gust_wire::{ConnectionId, Instant};
 
-use super::homes::{Home, TAKEOVER_DURATION};
+use super::homes::{ACKNOWLEDGEMENT_TIMEOUT, Home, TAKEOVER_DURATION};
 use super::reputation::Reputation;
 
 /// Time beyond a round trip in which a push home must acknowledge some part. It doubles with each
@@ -24,7 +24,7 @@ const HANDOVER_DURATION: Duration = Duration::from_millis(800);
 const COMPLAINT_WINDOW: Duration = Duration::from_millis(1500);
 /// A series that no second home confirms replaces the push home after this long. Meanwhile the
 /// requesters get their own copies.
-const PERSISTENT_COMPLAINT_DURATION: Duration = Duration::from_secs(3);
+const PERSISTENT_COMPLAINT_DURATION: Duration = Duration::from_millis(2600);
 /// A push home that stays behind for this long is replaced, in case it is the bottleneck. The
 /// duration doubles each time that this does not help.
 const BACKLOG_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -264,6 +264,12 @@ impl PushHome {
     pub fn record_complaint(&mut self, now: Instant, home: &mut Home, holder_count: usize) {
         // Homes request several parts before they look for a substitute.
         if !self.is_established(now - TAKEOVER_DURATION * u32::from(self.is_substitute)) {
+            return;
+        }
+        let is_supplied = home
+            .supplied_at
+            .is_some_and(|instant| now - instant < ACKNOWLEDGEMENT_TIMEOUT);
+        if is_supplied && holder_count > HOME_COUNT / 2 {
             return;
         }
         self.complaints

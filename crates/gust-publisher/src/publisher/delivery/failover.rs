@@ -50,15 +50,14 @@ impl Delivery {
         }
         let is_eligible = |home: &&Home| {
             let is_faster = current.is_some_and(|push_home| push_home.is_slower_than(home));
-            let is_healthy = !home.is_substitute()
-                && home.is_faultless()
-                && !self.slow_homes.contains_key(&home.relay.id());
+            let is_healthy =
+                !home.is_substitute() && home.is_faultless() && !home.reputation.is_slow();
             !is_working || is_healthy && (is_suspected || is_faster)
         };
         let candidates = homes.iter_responsive(now).filter(is_eligible);
         let best = candidates.min_by_key(|home| {
             (
-                self.slow_homes.contains_key(&home.relay.id()),
+                home.reputation.is_slow(),
                 rank_candidate(now, home, judge_forwarding(&self.entries, now, home)),
             )
         });
@@ -125,7 +124,7 @@ impl Delivery {
         let is_working = home.is_responsive(now) && !push_home.is_faulty();
         push_home.update_reputation(now, is_working, &mut home.reputation);
         if !is_working && has_answering_peer && push_home.is_behind() {
-            self.slow_homes.insert(push_home.relay, now);
+            home.reputation.set_slow(now, true);
         }
         is_working
     }

@@ -4,7 +4,7 @@ mod entry;
 mod failover;
 mod requests;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use gust_log::{HOME_COUNT, Link, MAX_PART_LENGTH, Part, Position, RelayId, SignedHeader};
@@ -29,9 +29,6 @@ const COPY_INTERVAL: Duration = Duration::from_millis(200);
 const COPY_TIMEOUT: Duration = Duration::from_millis(600);
 /// A first acknowledgement later than this exceeds a long round trip with one retransmission.
 const SATURATION_DELAY: Duration = Duration::from_millis(600);
-/// How long a home counts as slow after it left a payload unacknowledged for [`COPY_TIMEOUT`],
-/// unless it acknowledges another in time.
-const SLOW_HOME_DURATION: Duration = Duration::from_secs(30);
 
 /// The recent parts, and who holds them.
 #[derive(Debug, Default)]
@@ -41,8 +38,6 @@ pub(super) struct Delivery {
     /// When the window was last found full.
     window_full_at: Option<Instant>,
     is_window_full: bool,
-    /// Homes whose own link is the bottleneck, and when that was last seen. It outlasts a redial.
-    slow_homes: BTreeMap<RelayId, Instant>,
 }
 
 impl Delivery {
@@ -130,8 +125,12 @@ impl Delivery {
                 home.supplied_at = Some(now);
             }
         }
-        if transfer.is_some_and(|transfer| now - transfer.sent_at < COPY_TIMEOUT) {
-            self.slow_homes.remove(&home.relay.id());
+        let is_prompt = match transfer {
+            Some(transfer) => now - transfer.sent_at < COPY_TIMEOUT,
+            None => now - entry.signed_at < WINDOW_DURATION,
+        };
+        if is_prompt {
+            home.reputation.set_slow(now, false);
         }
         let Some(push_home) = &mut self.push_home else {
             return;
@@ -208,16 +207,14 @@ impl Delivery {
     }
 
     /// A transfer is overdue once a much later one has been acknowledged, which rules out the uplink.
-    fn update_slow_homes(&mut self, now: Instant, homes: &Homes) {
-        self.slow_homes
-            .retain(|_, &mut seen_at| now - seen_at < SLOW_HOME_DURATION);
+    fn update_slow_homes(&self, now: Instant, homes: &mut Homes) {
         let newest_sent_at = self.find_latest_delivery();
         for transfer in self.entries.iter().flat_map(|entry| &entry.transfers) {
             if transfer.acknowledged_at.is_none()
                 && Some(transfer.sent_at + COPY_TIMEOUT) <= newest_sent_at
-                && let Some(home) = homes.get(transfer.connection)
+                && let Some(home) = homes.get_mut(transfer.connection)
             {
-                self.slow_homes.insert(home.relay.id(), now);
+                home.reputation.set_slow(now, true);
             }
         }
     }

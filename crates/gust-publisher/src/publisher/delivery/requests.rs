@@ -38,13 +38,7 @@ impl Delivery {
             entry.was_sent_to(home.connection) && !entry.holders.contains(&home.connection)
         });
         // A slow home misses parts whoever pushes them, and further copies only fill its link.
-        // Of the parts that have spread it gets one at a time, to show that it has recovered.
-        let is_slow = self.slow_homes.contains_key(&home.relay.id());
-        let mut has_trial = owes_acknowledgement
-            || self
-                .entries
-                .iter()
-                .any(|entry| entry.requesters.contains(&home.connection));
+        let is_slow = home.reputation.is_slow();
         home.awaiting_since = home
             .awaiting_since
             .filter(|_| owes_acknowledgement || !home.is_joining(now));
@@ -55,7 +49,7 @@ impl Delivery {
                 && !is_backlog
                 && !entry.has_reached(home.connection)
                 && !entry.requesters.contains(&home.connection)
-                && (!is_slow || entry.is_scarce() || !std::mem::replace(&mut has_trial, true))
+                && (!is_slow || entry.is_scarce())
             {
                 entry.requesters.push(home.connection);
                 // A home cannot acknowledge a part that is still being uploaded, or is withheld.

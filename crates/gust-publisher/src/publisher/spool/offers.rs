@@ -23,6 +23,8 @@ const OFFER_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_OFFER_BYTES_PER_MS: u64 = 250;
 /// A home gets no offer for this long after it failed to store a segment.
 const HOME_RETRY_DELAY: Duration = Duration::from_secs(3);
+/// A slow home is offered a segment only after this long, in which a substitute usually saves it.
+const SLOW_HOME_DELAY: Duration = Duration::from_secs(2);
 /// Each failed offer delays a segment's next one by this much more, up to the next constant, so
 /// that a segment that every relay refuses does not block the others.
 const SEGMENT_RETRY_STEP: Duration = Duration::from_millis(100);
@@ -185,6 +187,9 @@ impl Spool {
         homes
             .iter_responsive(now)
             .filter(|home| !is_satisfied || !home.reputation.is_suspected())
+            .filter(|home| {
+                !home.reputation.is_slow() || segment.is_overdue_by(now, SLOW_HOME_DELAY)
+            })
             .filter(|home| now >= home.next_offer_at && !segment.is_held_by(home))
             .filter(|home| {
                 self.offers
@@ -198,7 +203,7 @@ impl Spool {
                 (
                     home.next_offer_at.max(segment.due_at.unwrap_or(now)),
                     !home.is_storing(now),
-                    home.reputation.is_suspected(),
+                    home.reputation.is_suspected() || home.reputation.is_slow(),
                     home.rank,
                 )
             })
