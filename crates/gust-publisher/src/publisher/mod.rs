@@ -266,8 +266,12 @@ impl Publisher {
             ),
             _ => {}
         }
-        self.spool
-            .handle_tick(now, &mut self.homes, &mut self.output);
+        self.spool.handle_tick(
+            now,
+            self.delivery.is_in_handover(now),
+            &mut self.homes,
+            &mut self.output,
+        );
         self.start_offers(now);
         self.spool
             .evict_segments(now, &self.homes, &mut self.output);

@@ -311,7 +311,7 @@ impl PushHome {
         })
     }
 
-    fn is_established(&self, now: Instant) -> bool {
+    pub fn is_established(&self, now: Instant) -> bool {
         now - self.selected_at >= HANDOVER_DURATION + 3 * self.round_trip
     }
 }

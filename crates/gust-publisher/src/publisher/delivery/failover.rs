@@ -38,6 +38,12 @@ impl Delivery {
             })
     }
 
+    /// Returns whether the homes may still be moving to a new push home.
+    pub fn is_in_handover(&self, now: Instant) -> bool {
+        let push_home = self.push_home.as_ref();
+        push_home.is_some_and(|push_home| !push_home.is_established(now))
+    }
+
     /// Replaces the push home if it is missing, faulty, suspected or slower than another home.
     pub(super) fn update_push_home(&mut self, now: Instant, homes: &mut Homes) {
         let is_working = self.check_push_home(now, homes);

@@ -37,7 +37,7 @@ impl Delivery {
         let owes_acknowledgement = self.entries.iter().any(|entry| {
             entry.was_sent_to(home.connection) && !entry.holders.contains(&home.connection)
         });
-        // A slow home misses parts whoever pushes them, and further copies only fill its link.
+        // A slow home misses parts whoever pushes them.
         let is_slow = home.reputation.is_slow();
         home.awaiting_since = home
             .awaiting_since
@@ -49,7 +49,6 @@ impl Delivery {
                 && !is_backlog
                 && !entry.has_reached(home.connection)
                 && !entry.requesters.contains(&home.connection)
-                && (!is_slow || entry.is_scarce())
             {
                 entry.requesters.push(home.connection);
                 // A home cannot acknowledge a part that is still being uploaded, or is withheld.
@@ -153,10 +152,13 @@ impl Delivery {
                         .supplied_at
                         .is_none_or(|instant| now - instant >= SUPPLY_TIMEOUT)
             })
-            .filter(|home| match entry.spread {
-                Some(_) => has_window && !home.reputation.is_suspected(),
-                None if home.reputation.is_suspected() && entry.is_recent(now) => false,
-                None => !self.has_open_trial(now, home),
+            .filter(|home| {
+                let is_last_resort = home.reputation.is_suspected() || home.reputation.is_slow();
+                match entry.spread {
+                    Some(_) => has_window && !is_last_resort,
+                    None if is_last_resort && entry.is_recent(now) => false,
+                    None => !self.has_open_trial(now, home),
+                }
             })
             .min_by_key(|home| {
                 let forwarding = judge_forwarding(&self.entries, now, home);

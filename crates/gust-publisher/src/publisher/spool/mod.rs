@@ -19,6 +19,8 @@ use crate::{
 
 /// Time for the homes to swap, store and acknowledge a segment that was delivered live.
 const RECEIPT_TIMEOUT: Duration = Duration::from_secs(2);
+/// Further time during a failover, after which the homes usually save the segment by themselves.
+const HANDOVER_EXTENSION: Duration = Duration::from_millis(1500);
 /// The streamer is told of a segment that is not saved after this long.
 const WARNING_DELAY: Duration = Duration::from_secs(5);
 /// After this many refusals a stopping publisher does not wait for the segment.
@@ -33,6 +35,7 @@ struct Segment {
     opened_at: Option<Instant>,
     /// When its receipts are overdue, or `None` while parts are added.
     due_at: Option<Instant>,
+    is_synced: bool,
     is_overdue: bool,
     is_saved: bool,
     /// It was saved before its receipts were overdue.
@@ -51,6 +54,7 @@ impl Segment {
             content,
             opened_at,
             due_at,
+            is_synced: false,
             is_overdue: false,
             is_saved: false,
             is_saved_live: false,
@@ -268,9 +272,16 @@ impl Spool {
     }
 
     /// Runs the timers of segments and offers.
-    pub fn handle_tick(&mut self, now: Instant, homes: &mut Homes, output: &mut Output) {
+    pub fn handle_tick(
+        &mut self,
+        now: Instant,
+        is_in_handover: bool,
+        homes: &mut Homes,
+        output: &mut Output,
+    ) {
         self.expire_offers(now, homes);
-        self.mark_overdue(now, homes, output);
+        let extension = HANDOVER_EXTENSION * u32::from(is_in_handover);
+        self.mark_overdue(now, extension, homes, output);
         for sequence in self.select_sequences(|segment| {
             segment.is_saved && segment.is_overdue_by(now, MAX_SAVED_AGE)
         }) {
@@ -327,15 +338,24 @@ impl Spool {
 
     /// A home that misses a receipt that others sent gets a substitute. The substitute receives
     /// later segments from the swarm, which costs no uplink, unlike an offer for each.
-    fn mark_overdue(&mut self, now: Instant, homes: &mut Homes, output: &mut Output) {
+    fn mark_overdue(
+        &mut self,
+        now: Instant,
+        extension: Duration,
+        homes: &mut Homes,
+        output: &mut Output,
+    ) {
         for (&sequence, segment) in &mut self.segments {
             if segment.is_overdue || !segment.is_overdue_by(now, Duration::ZERO) {
                 continue;
             }
-            segment.is_overdue = true;
-            if !segment.is_saved {
+            if !segment.is_saved && !std::mem::replace(&mut segment.is_synced, true) {
                 output.request_disk(DiskRequest::SyncSegment(sequence));
             }
+            if segment.opened_at.is_some() && !segment.is_overdue_by(now, extension) {
+                continue;
+            }
+            segment.is_overdue = true;
             for home in homes.iter_accepted_mut() {
                 // Homes that withheld the segment must not get the others replaced.
                 if segment.trusted_count >= 2
