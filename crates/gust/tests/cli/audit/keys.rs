@@ -80,6 +80,8 @@ fn an_unwatched_fork_marks_every_relay_and_late_viewers_until_a_revocation() {
     assert_eq!(forked.process.wait_for_exit(), Some(1));
     delegate_key(&cluster, "new.key");
     let mut restored = Broadcast::start(&cluster, "restored", "--session-key new.key", 5);
+    restored.spooled_sequences =
+        &forked.read_sequences("published") - &forked.read_sequences("saved");
     restored.check_saved(&cluster, &cluster.channel);
     for (name, mut viewer) in viewers {
         assert_eq!(viewer.wait_for_exit(), Some(0));

@@ -44,6 +44,8 @@ fn take_payload<'a>(bytes: &mut &'a [u8], event: &Value) -> &'a [u8] {
 pub struct Broadcast {
     pub process: Process,
     pub input: Vec<u8>,
+    /// What an earlier run left unsaved in the spool, which this one must save too.
+    pub spooled_sequences: BTreeSet<u64>,
 }
 
 struct PublishedPart<'a> {
@@ -71,6 +73,7 @@ impl Broadcast {
         Self {
             process: cluster.spawn_client(name, &split_arguments(&line)),
             input,
+            spooled_sequences: BTreeSet::new(),
         }
     }
 
@@ -113,7 +116,7 @@ impl Broadcast {
         assert_eq!(self.process.wait_for_exit(), Some(0));
         assert_eq!(
             self.read_sequences("saved"),
-            self.read_sequences("published")
+            &self.read_sequences("published") | &self.spooled_sequences
         );
         for event in self.process.read_events("saved") {
             let receipts = event["receipts"].as_array().unwrap().iter();
