@@ -139,7 +139,9 @@ impl Shard {
             host.prefetch_state(&event.kind);
             if let Some(message) = event.kind.get_message() {
                 prefetch_value(world.topology.get_link(event.key.source));
-                get_header(message).map(|header| prefetch_value(header.content()));
+                if let Some(header) = get_header(message) {
+                    prefetch_value(header.content());
+                }
             }
         }
     }

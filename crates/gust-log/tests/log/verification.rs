@@ -204,3 +204,22 @@ fn identifiers_parse_as_people_type_them() {
     );
     assert_eq!(key.to_string().to_uppercase().parse(), Ok(key));
 }
+
+#[test]
+fn elided_signature_verifies_only_in_memory_and_for_its_signer() {
+    let key = create_key();
+    let channel = key.delegation.channel;
+    let sign_part = move || {
+        gust_log::fixtures::elide_signing_on_this_thread();
+        create_stream(&key, 100..=100, 0).remove(0)
+    };
+    let header = std::thread::spawn(sign_part).join().unwrap().header;
+    let signer = header.delegation.session_key;
+    assert_eq!(header.verify_signature(signer), Ok(()));
+    assert_eq!(
+        header.verify_signature(channel),
+        Err(Rejection::BadSignature)
+    );
+    let copy = Signed::from_parts(header.content().clone(), *header.signature());
+    assert_eq!(copy.verify_signature(signer), Err(Rejection::BadSignature));
+}
