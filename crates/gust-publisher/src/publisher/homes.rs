@@ -34,6 +34,8 @@ const SURPLUS_DURATION: Duration = Duration::from_secs(5);
 const STORAGE_PENALTY: Duration = Duration::from_secs(30);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(125);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
+/// A relay that sent an invalid message is not dialled for this long.
+const BAN_DURATION: Duration = Duration::from_secs(30);
 /// Homes added when the stream does not reach other relays, and how long they stay.
 const EXTRA_HOME_STEP: usize = 2;
 const EXTRA_HOME_DURATION: Duration = Duration::from_secs(600);
@@ -46,6 +48,15 @@ const MAX_TRUSTED_DEPTH: usize = 2 * HOME_COUNT;
 const QUERY_RATE: u64 = 12;
 /// A home's requests replace the push home four times, then once in this many seconds.
 const COMPLAINT_COST: u64 = 60;
+
+/// Why a link is closed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum LinkFailure {
+    /// It ended, timed out or was refused for a reason that may pass.
+    Transient,
+    NotAdmitted,
+    InvalidMessage,
+}
 
 /// One link to a home or substitute.
 #[derive(Debug)]
@@ -240,7 +251,7 @@ impl Homes {
         &mut self,
         now: Instant,
         connection: ConnectionId,
-        is_denied: bool,
+        failure: LinkFailure,
         outbox: &mut Outbox,
     ) {
         for home in self
@@ -251,12 +262,15 @@ impl Homes {
             self.reputations.insert(home.relay.id(), home.reputation);
             let backoff = self.backoffs.entry(home.relay.id()).or_default();
             backoff.failure_count += 1;
-            backoff.is_denied = is_denied;
+            backoff.is_denied = failure == LinkFailure::NotAdmitted;
             backoff.needs_receipt |= home.is_accepted();
             backoff.retry_at = now
-                + MIN_RETRY_DELAY
-                    .saturating_mul(2u32.saturating_pow(backoff.failure_count))
-                    .min(MAX_RETRY_DELAY);
+                + match failure {
+                    LinkFailure::InvalidMessage => BAN_DURATION,
+                    _ => MIN_RETRY_DELAY
+                        .saturating_mul(2u32.saturating_pow(backoff.failure_count))
+                        .min(MAX_RETRY_DELAY),
+                };
         }
     }
 
@@ -284,7 +298,7 @@ impl Homes {
         outbox: &mut Outbox,
     ) -> bool {
         while let Some(home) = self.links.iter().find(|home| home.is_expired(now)) {
-            self.fail_link(now, home.connection, false, outbox);
+            self.fail_link(now, home.connection, LinkFailure::Transient, outbox);
         }
         for home in &mut self.links {
             home.reputation.expire_evidence(now);

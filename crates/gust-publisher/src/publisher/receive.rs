@@ -7,7 +7,7 @@ use gust_wire::{
 };
 
 use super::broadcast::Broadcast;
-use super::homes::TAKEOVER_DURATION;
+use super::homes::{LinkFailure, TAKEOVER_DURATION};
 use super::probe::MAX_HEADER_AGE;
 use super::startup::Startup;
 use super::{Phase, Publisher};
@@ -39,8 +39,14 @@ impl Publisher {
                 self.handle_probe_message(now, connection, message)
             }
             Input::Message { message, .. } => self.handle_home_message(now, connection, message),
+            Input::Closed {
+                reason: CloseReason::InvalidFrame(_),
+                ..
+            } => {
+                return self.fail_home(now.instant, connection, LinkFailure::InvalidMessage);
+            }
             Input::Closed { .. } | Input::Overflowed { .. } => {
-                return self.fail_home(now.instant, connection, false);
+                return self.fail_home(now.instant, connection, LinkFailure::Transient);
             }
             Input::Connected { .. } | Input::Accepted { .. } => return,
         };
@@ -85,11 +91,11 @@ impl Publisher {
                 head.map_or(Ok(()), |head| self.inspect_header(now, head))?;
             }
             Message::Ingest(IngestMessage::Refused { reason, .. }) => {
-                self.fail_home(
-                    now.instant,
-                    connection,
-                    reason == ReferralReason::NotAdmitted,
-                );
+                let failure = match reason {
+                    ReferralReason::NotAdmitted => LinkFailure::NotAdmitted,
+                    _ => LinkFailure::Transient,
+                };
+                self.fail_home(now.instant, connection, failure);
             }
             _ if !home.is_accepted() => {}
             Message::Ingest(IngestMessage::Received { position, .. }) => self
@@ -193,9 +199,9 @@ impl Publisher {
         self.inspect_header(now, header)
     }
 
-    fn fail_home(&mut self, now: Instant, connection: ConnectionId, is_denied: bool) {
+    fn fail_home(&mut self, now: Instant, connection: ConnectionId, failure: LinkFailure) {
         self.homes
-            .fail_link(now, connection, is_denied, &mut self.output.outbox);
+            .fail_link(now, connection, failure, &mut self.output.outbox);
         self.request_tick(now);
     }
 

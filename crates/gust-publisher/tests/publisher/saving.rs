@@ -210,3 +210,15 @@ fn every_segment_reaches_an_honest_relay_although_five_homes_sign_false_receipts
         assert!(is_held, "{position}");
     }
 }
+
+#[test]
+fn a_home_that_forges_a_receipt_is_not_dialled_again_for_30_s() {
+    let mut encoder = Encoder::start();
+    encoder.stream_for(3);
+    let connection = encoder.network.relays[1].publisher;
+    encoder.network.set_behaviour([1], Behaviour::ForgeReceipts);
+    encoder.stream_for(29);
+    assert_eq!(encoder.network.relays[1].publisher, connection);
+    encoder.stream_for(4);
+    assert_ne!(encoder.network.relays[1].publisher, connection);
+}
