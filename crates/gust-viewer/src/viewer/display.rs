@@ -47,10 +47,10 @@ impl Display {
         let previous_ms = self.released_ms.replace(capture_ms).unwrap_or(capture_ms);
         let displayed_ms = to_millis(now) - self.delay_ms;
         self.long_steps.retain(|step| step.end > displayed_ms);
-        if capture_ms - previous_ms > MAX_CONTINUOUS_STEP_MS && capture_ms > displayed_ms {
-            // A player needs a moment to resume after a stall.
-            let is_stall = capture_ms - previous_ms > MAX_PART_MS + MAX_CONTINUOUS_STEP_MS;
-            let resumed_ms = capture_ms + if is_stall { MAX_CONTINUOUS_STEP_MS } else { 0 };
+        // A player needs a moment to resume after a stall, even if the part is due at once.
+        let is_stall = capture_ms - previous_ms > MAX_PART_MS + MAX_CONTINUOUS_STEP_MS;
+        let resumed_ms = capture_ms + if is_stall { MAX_CONTINUOUS_STEP_MS } else { 0 };
+        if capture_ms - previous_ms > MAX_CONTINUOUS_STEP_MS && resumed_ms > displayed_ms {
             // Only capture times far ahead of the clock fill the queue. Merging overstates the lag.
             let merged = (self.long_steps.len() >= MAX_STEP_COUNT)
                 .then(|| self.long_steps.pop_back())

@@ -23,7 +23,7 @@ const BACKOFF_DECAY_RATIO: u32 = 20;
 
 #[derive(Debug, Default)]
 pub(super) struct Downlink {
-    /// When the parts so far would have arrived at the lowest rate, .
+    /// When the parts so far would have arrived at the lowest rate.
     paced_at: Instant,
     /// When they would have arrived at the busy and the fast rate, each starting at its arrival.
     busy_until: Instant,

@@ -103,6 +103,8 @@ pub(super) struct Feed {
     /// How often the relay has lately failed to deliver in time, and when it last did.
     pub failure_count: u8,
     pub failed_at: Instant,
+    /// How far play was then behind the edge.
+    pub failure_edge_distance_ms: u16,
     /// The relay has delivered nothing since it failed. Headers cost it nothing, and do not count.
     pub is_overdue: bool,
     /// Until when the relay's advice to move elsewhere is followed.
@@ -165,14 +167,26 @@ impl Link {
             && self.is_standby()
             && self.feed.answered_at < self.feed.requested_at
         {
-            let sample = (now - self.feed.requested_at).min(MAX_ROUND_TRIP);
-            self.round_trip_ms = self.round_trip_ms.max(sample.as_millis() as u16);
+            self.raise_round_trip(now - self.feed.requested_at);
         }
         let feed = &mut self.feed;
         feed.has_answered = true;
         feed.answered_at = now;
         feed.is_warm = has_head;
         feed.is_carrier |= mode > SubscriptionMode::Control;
+    }
+
+    /// Records the time from a request to a part. Only the first part shows the round trip.
+    pub fn record_response_time(&mut self, duration: Duration) {
+        if !self.has_sent_part && self.feed.is_warm {
+            self.raise_round_trip(duration / COLD_ROUND_TRIP_COUNT);
+        }
+    }
+
+    fn raise_round_trip(&mut self, sample: Duration) {
+        self.round_trip_ms = self
+            .round_trip_ms
+            .max(sample.min(MAX_ROUND_TRIP).as_millis() as u16);
     }
 
     pub fn relay(&self) -> Option<RelayId> {

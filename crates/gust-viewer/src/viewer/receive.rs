@@ -71,7 +71,6 @@ impl Session {
             }
 
             LiveMessage::Regroup { relays, .. } if link.is_media() && !pool.config.is_pinned => {
-                self.search.referrals.insert_relays(link, relays.clone());
                 self.start_round(now, pool).1.begin_regroup(index, &relays);
             }
             LiveMessage::Freshness {

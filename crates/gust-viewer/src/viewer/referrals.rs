@@ -1,7 +1,7 @@
 //! The unverified relays that referrals have named, grouped by the control link that led to them.
 //!
-//! The groups are dialled in turn. However many relays colluders name, and however they refer to
-//! each other, one honest control link among five gets a fifth of the dials.
+//! The groups share the dials by weight. However many relays colluders name, and however they refer
+//! to each other, an honest bootstrap relay keeps its share.
 
 use gust_log::Advertisement;
 use gust_wire::{ConnectionId, Now};
@@ -9,74 +9,87 @@ use gust_wire::{ConnectionId, Now};
 use super::link::Link;
 use super::pool::Pool;
 
-const MAX_RELAYS_PER_ORIGIN: usize = 6;
-/// Beyond this, the group that was dialled last makes room.
-const MAX_ORIGIN_COUNT: usize = 8;
+const MAX_GROUP_SIZE: usize = 5;
+/// Beyond this, the group that would be dialled last makes room.
+const MAX_GROUP_COUNT: usize = 10;
+/// A bootstrap relay's own referrals are dialled this many times as often as another group's, since
+/// colluders may have chosen any other referrer.
+const BOOTSTRAP_WEIGHT: u32 = 3;
 
 #[derive(Debug, Default)]
 pub(super) struct Referrals {
-    /// The first is dialled next.
     groups: Vec<Group>,
+    /// The `turn` of the latest dial.
+    turn: u32,
 }
 
 #[derive(Debug)]
 struct Group {
     origin: ConnectionId,
-    /// Each relay with the link that named it. The first is dialled next.
-    relays: Vec<(Advertisement, ConnectionId)>,
+    /// The origin itself, or the latest of the referred relays that declined.
+    referrer: ConnectionId,
+    relays: Vec<Advertisement>,
+    /// The group with the lowest is dialled next, which adds `stride` to it.
+    turn: u32,
+    stride: u32,
 }
 
 impl Referrals {
-    /// Stores the relays that `referrer` named. A control link's own go before those of a chain.
-    pub fn insert_relays(&mut self, referrer: &Link, relays: Vec<Advertisement>) {
-        let origin = referrer.origin;
-        let index = self.groups.iter().position(|group| group.origin == origin);
-        let index = index.unwrap_or_else(|| {
-            self.groups.truncate(MAX_ORIGIN_COUNT - 1);
-            self.groups.insert(
-                0,
-                Group {
-                    origin,
-                    relays: Vec::new(),
-                },
-            );
-            0
-        });
-        let stored = &mut self.groups[index].relays;
-        let offset = if referrer.is_control() {
-            0
+    /// Replaces the relays that `referrer`, or another relay on its chain of referrals, named before.
+    pub fn insert_relays(&mut self, referrer: &Link, mut relays: Vec<Advertisement>) {
+        relays.truncate(MAX_GROUP_SIZE);
+        let stride = if referrer.is_bootstrap {
+            1
         } else {
-            stored.len()
+            BOOTSTRAP_WEIGHT
         };
-        let named = relays.into_iter().take(MAX_RELAYS_PER_ORIGIN);
-        stored.splice(
-            offset..offset,
-            named.map(|relay| (relay, referrer.connection)),
-        );
-        stored.truncate(MAX_RELAYS_PER_ORIGIN);
+        let previous = self.groups.iter().position(|group| {
+            group.origin == referrer.origin
+                && (group.referrer == group.origin) == referrer.is_control()
+        });
+        let turn = previous.map_or(self.turn + stride - 1, |index| {
+            self.groups.remove(index).turn.max(self.turn)
+        });
+        self.groups.push(Group {
+            origin: referrer.origin,
+            referrer: referrer.connection,
+            relays,
+            turn,
+            stride,
+        });
+        self.groups
+            .sort_by_key(|group| (group.relays.is_empty(), group.turn));
+        self.groups.truncate(MAX_GROUP_COUNT);
     }
 
     /// Forgets the relays that a malicious `referrer` named or led to.
     pub fn remove_referrer(&mut self, referrer: ConnectionId) {
-        self.groups.retain(|group| group.origin != referrer);
-        for group in &mut self.groups {
-            group.relays.retain(|&(_, named_by)| named_by != referrer);
-        }
+        self.groups
+            .retain(|group| group.origin != referrer && group.referrer != referrer);
     }
 
-    /// Dials a relay of the group whose turn it is, among those with fewer than `origin_limit` media
-    /// links. Returns whether there was one.
+    /// Returns whether a relay that `referrer` named is yet to be dialled.
+    pub fn has_relays(&self, referrer: &Link) -> bool {
+        self.groups
+            .iter()
+            .any(|group| group.referrer == referrer.connection && !group.relays.is_empty())
+    }
+
+    /// Dials a relay of the group whose turn it is, among those whose origin has fewer than
+    /// `origin_limit` media links. Returns whether there was one.
     pub fn dial_relay(&mut self, now: Now, pool: &mut Pool, origin_limit: usize) -> bool {
-        while pool.can_dial_referral(now.instant)
-            && let Some(index) = self.groups.iter().position(|group| {
+        while pool.can_dial_referral(now.instant) {
+            let groups = self.groups.iter_mut().filter(|group| {
                 !group.relays.is_empty()
                     && pool.count_links(|link| link.is_media() && link.origin == group.origin)
                         < origin_limit
-            })
-        {
-            let Group { origin, relays } = &mut self.groups[index];
-            if pool.dial_relay(now, &relays.remove(0).0, Some(*origin)) {
-                self.groups[index..].rotate_left(1);
+            });
+            let Some(group) = groups.min_by_key(|group| group.turn) else {
+                break;
+            };
+            if pool.dial_relay(now, &group.relays.remove(0), Some(group.origin)) {
+                self.turn = self.turn.max(group.turn);
+                group.turn += group.stride;
                 return true;
             }
         }

@@ -96,7 +96,7 @@ impl Repair {
         self.mark_overdue_suppliers(now, pool, &ranges, timeline)
     }
 
-    /// Records that the link at `index` sent the part of `header`, which `is_new` unless it was held
+    /// Records that `link` sent the part of `header`, which `is_new` unless it was held
     /// or released before.
     pub fn record_part(
         &mut self,
@@ -106,6 +106,13 @@ impl Repair {
         is_new: bool,
         timeline: &Timeline,
     ) {
+        let sent_at = self
+            .iter_requests(link)
+            .map(|request| request.sent_at)
+            .next();
+        if let Some(sent_at) = sent_at {
+            link.record_response_time(now - sent_at);
+        }
         let is_in_order = link.record_part(header.position);
         let age_ms = timeline.find_edge(now).map_or(0, |edge| {
             edge.header
@@ -212,6 +219,7 @@ impl Repair {
                 let is_overtaken = candidate.feed.failure_count == 0
                     && (supplier.feed.is_overdue
                         || candidate.feed.is_warm
+                            && !supplier.feed.is_delivering(now)
                             && arrival_at
                                 + MIN_OVERTAKE_GAIN
                                     * u32::from(supplier.feed.is_warm || supplier.is_source())
@@ -237,6 +245,11 @@ impl Repair {
             let deadline = self.get_deadline(link, asked_at, missing, timeline);
             if deadline <= now {
                 link.feed.record_failure(now);
+                link.feed.failure_edge_distance_ms = timeline
+                    .get_edge_distance(now)
+                    .as_millis()
+                    .try_into()
+                    .unwrap_or(u16::MAX);
             }
             (deadline > now).then_some(deadline)
         });
@@ -257,7 +270,12 @@ impl Repair {
         }
         let started_at = missing.seen_at.max(asked_at);
         let answered_at = missing.seen_at.max(asked_at + link.round_trip());
-        if answered_at - link.active_at >= timeline.pace.part_duration() + SILENCE_TIMEOUT {
+        let expected_at = if feed.is_delivering(answered_at) {
+            started_at
+        } else {
+            answered_at
+        };
+        if expected_at - link.active_at >= timeline.pace.part_duration() + SILENCE_TIMEOUT {
             return answered_at + SILENT_SUPPLIER_TIMEOUT;
         }
         let has_skipped = feed.highest_part > *missing.positions.end();

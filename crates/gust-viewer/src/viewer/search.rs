@@ -4,6 +4,7 @@
 //! have not failed to deliver it, and those that have not had time to. The number grows with the
 //! length of an outage, so a run of malicious or full relays costs few rounds.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use gust_log::Advertisement;
@@ -42,6 +43,8 @@ const STAGES: [(Duration, Stage); 3] = [
         },
     ),
 ];
+/// Promising links should stem from this many control links, since those from one may collude.
+const MIN_ORIGIN_COUNT: usize = 3;
 /// The stages begin this much later while a relay that announced the awaited part is within its time
 /// to deliver it, and this much later in a join, which begins with a handshake and a referral.
 const SUPPLIER_GRACE_PERIOD: Duration = Duration::from_millis(900);
@@ -168,7 +171,19 @@ impl Search {
         } else {
             usize::MAX
         };
-        for _ in round.count_promising_links(answer_timeout)..stage.link_count {
+        let (link_count, origin_count) = round.count_promising_links(answer_timeout);
+        if origin_limit == usize::MAX && overtime.is_zero() {
+            for _ in origin_count
+                ..MIN_ORIGIN_COUNT.saturating_sub(stage.link_count.saturating_sub(link_count))
+            {
+                self.referrals.dial_relay(round.now, round.pool, 1);
+            }
+        }
+        for _ in link_count..stage.link_count {
+            // Otherwise only colluders would still be naming relays.
+            round.ask_control_link(retry_interval, false, |link| {
+                link.is_bootstrap && link.feed.refusal.is_some() && !self.referrals.has_relays(link)
+            });
             let referred_count = round.pool.count_links(|link| !link.is_control());
             if round.pool.is_full()
                 || !overtime.is_zero() && referred_count >= SLOW_REFERRED_LINK_LIMIT
@@ -282,9 +297,10 @@ impl Round<'_> {
         }
     }
 
-    fn count_promising_links(&self, answer_timeout: Duration) -> usize {
+    /// Also returns the number of their origins.
+    fn count_promising_links(&self, answer_timeout: Duration) -> (usize, usize) {
         let awaited = self.timeline.find_awaited(self.now);
-        self.pool.count_links(|link| {
+        let links = self.pool.filter_links(|link| {
             let feed = &link.feed;
             // In a large network, most control links decline unless the viewer insists.
             let is_likely = !link.is_control() || feed.is_carrier || feed.is_insisting;
@@ -294,7 +310,9 @@ impl Round<'_> {
             link.is_media()
                 && !feed.is_overdue
                 && (has_announced || is_likely && !self.has_had_time(link, answer_timeout))
-        })
+        });
+        let origins: Vec<_> = links.map(|(_, link)| link.origin).collect();
+        (origins.len(), BTreeSet::from_iter(origins).len())
     }
 
     /// Any one honest relay then suffices.
@@ -392,7 +410,8 @@ impl Round<'_> {
         self.pool.drop_surplus_control_link(now);
     }
 
-    /// Requests headers from the idle control link that was asked longest ago, but not within
+    /// Requests headers from the idle control link that was asked longest ago, a bootstrap relay
+    /// first, but not within
     /// `interval` unless this request is the first to insist.
     fn ask_control_link(
         &mut self,
@@ -405,7 +424,9 @@ impl Round<'_> {
                 || is_insisting && !link.feed.is_insisting;
             link.is_control() && link.is_connected && !link.is_media() && is_due && predicate(link)
         });
-        let Some((index, _)) = idle.min_by_key(|(_, link)| link.feed.requested_at) else {
+        let Some((index, _)) =
+            idle.min_by_key(|(_, link)| (!link.is_bootstrap, link.feed.requested_at))
+        else {
             return false;
         };
         self.subscribe_link(index, Request::HEADERS.with_insisting(is_insisting));

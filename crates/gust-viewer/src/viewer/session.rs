@@ -148,8 +148,7 @@ impl Session {
         let is_likely_refused =
             is_control && pool.links.iter().any(|link| link.feed.refusal.is_some());
         // A backlog that is known to be missing is requested in probes.
-        let has_backlog =
-            self.timeline.last_header().is_some() && self.timeline.find_awaited(now).is_some();
+        let has_backlog = self.timeline.is_interrupted(now);
         let request = match pool.find_source() {
             None if !is_likely_refused && !has_backlog && self.needs_source(now, false) => {
                 Request::PUSH

@@ -11,14 +11,14 @@ use gust_wire::{
     ConnectionId, Instant, LiveMessage, Now, Start, Subscription, SubscriptionMode, Transport,
 };
 
-use super::link::Link;
+use super::link::{Feed, Link};
 use super::pool::{Pool, REDIAL_DELAY};
 use super::timeline::Timeline;
 
 /// A source that has failed this often lately is replaced although it has resumed.
 const MAX_FAILURE_COUNT: u8 = 2;
-/// One failure suffices this far behind the edge.
-const MAX_EDGE_DISTANCE: Duration = Duration::from_secs(2);
+/// Time for a new source to start gaining on a backlog.
+const CATCH_UP_DURATION: Duration = Duration::from_secs(4);
 /// A standby that is on average this much earlier than the source gets a trial. It bounds what a
 /// relay gains by delivering just inside the timeout. A standby without payloads must gain twice this.
 const MIN_GAIN: Duration = Duration::from_millis(170);
@@ -34,6 +34,8 @@ const TRIAL_DURATION: Duration = Duration::from_millis(500);
 const CATCH_UP_ROUND_TRIP_COUNT: u32 = 4;
 /// A trial doubles the download, so it ends when a part has been awaited this long.
 const MAX_TRIAL_BACKLOG: Duration = Duration::from_millis(400);
+/// Longest time for which no relay is asked to push while announced parts are missing.
+const MAX_PROBING_DURATION: Duration = Duration::from_millis(1500);
 /// Headers that a standby must have sent before its lateness counts.
 const MIN_SAMPLE_COUNT: u8 = 3;
 
@@ -50,6 +52,8 @@ pub(super) struct Supply {
     changed_at: Instant,
     /// When a part was last awaited for `MAX_TRIAL_BACKLOG`.
     behind_at: Instant,
+    /// When there last was a source.
+    sourced_at: Instant,
 }
 
 impl Supply {
@@ -61,6 +65,7 @@ impl Supply {
             successor: None,
             changed_at: Instant::default(),
             behind_at: Instant::default(),
+            sourced_at: Instant::default(),
         }
     }
 
@@ -106,57 +111,33 @@ impl Supply {
         is_new: bool,
         timeline: &Timeline,
     ) {
-        let Some(source_index) = self.find_incumbent(pool).filter(|&source| source != index) else {
-            return;
-        };
-        let (link, source) = (&pool.links[index], &pool.links[source_index].feed);
-        let has_won = if link.is_source() {
-            let delay = timeline
-                .window
-                .get_slot(header.position)
-                .map(|slot| now.instant - slot.seen_at);
-            let is_accepted = source.is_leaving(now.instant)
-                && delay.is_some_and(|delay| delay <= source.lateness() + MAX_REGROUP_LOSS);
-            is_new || is_accepted
-        } else {
-            // A source that keeps pace far behind the edge wins every probe, which takes a round trip.
-            let is_outpaced = source.failure_count > 0
-                && link.feed.failure_count == 0
-                && timeline.get_edge_distance(now.instant) >= MAX_EDGE_DISTANCE
-                && timeline.has_backlog(now);
-            // What a replaced source had queued earns it nothing.
-            let is_requested = link.feed.repaired_at == Some(now.instant);
-            is_outpaced
-                || is_requested
-                    && (source.is_overdue
-                        || source.delivered_at.is_none() && source.push_start <= header.position
-                        || source.failure_count >= MAX_FAILURE_COUNT + link.feed.failure_count)
-        };
-        if has_won && link.is_source() {
-            self.replace_source(now, pool, index, timeline);
-        } else if has_won && link.is_standby() {
+        let link = &pool.links[index];
+        let source = self
+            .find_incumbent(pool)
+            .map(|source| &pool.links[source].feed);
+        if self.challenger == Some(link.connection) {
+            let delay = now.instant - timeline.get_announcement_time(now.instant, header.position);
+            let is_accepted = |source: &Feed| {
+                source.is_leaving(now.instant) && delay <= source.lateness() + MAX_REGROUP_LOSS
+            };
+            if link.is_source() && (is_new || source.is_some_and(is_accepted)) {
+                self.demote_others(now, pool, index, timeline);
+            }
+        } else if link.is_standby() && has_earned_push(now, &link.feed, source, timeline) {
             self.successor = Some(link.connection);
-            pool.links[index].feed.delivered_at = Some(now.instant);
+            let feed = &mut pool.links[index].feed;
+            (feed.delivered_at, feed.stale_part_count) = (Some(now.instant), 0);
         }
     }
 
     /// Asks the standby that has earned it to push. Its parts then queue behind the requested ones.
     pub fn promote_successor(&mut self, now: Now, pool: &mut Pool, timeline: &Timeline) {
-        let Some(index) = self
+        if let Some(index) = self
             .successor
             .take()
             .and_then(|successor| pool.find_index(successor))
-        else {
-            return;
-        };
-        // A long queue at the old source would all arrive twice.
-        let backlogged = self.find_incumbent(pool).filter(|&source| {
-            let feed = &pool.links[source].feed;
-            source != index && feed.is_delivering(now.instant) && timeline.has_backlog(now)
-        });
-        self.replace_source(now, pool, index, timeline);
-        if let Some(source) = backlogged {
-            pool.close_link(now.instant, source, REDIAL_DELAY);
+        {
+            self.subscribe_link(now, pool, index, Request::PUSH, timeline);
         }
     }
 
@@ -172,15 +153,27 @@ impl Supply {
         {
             self.behind_at = now.instant;
         }
+        if let Some(index) = self
+            .successor
+            .and_then(|successor| pool.find_index(successor))
+        {
+            return self.demote_others(now, pool, index, timeline);
+        }
         if pool.count_links(Link::is_source) < 2 {
             self.challenger = None;
         }
         let Some(source) = self.find_incumbent(pool) else {
-            if let Some(index) = find_best_standby(now.instant, pool) {
+            // Probes choose the source, unless they find nothing: the hole may be at every relay.
+            let is_probing = timeline.is_interrupted(now)
+                && timeline.find_awaited(now).is_some_and(|slot| {
+                    now.instant - slot.seen_at.max(self.sourced_at) < MAX_PROBING_DURATION
+                });
+            if let Some(index) = find_best_standby(now.instant, pool).filter(|_| !is_probing) {
                 self.subscribe_link(now, pool, index, Request::PUSH, timeline);
             }
             return;
         };
+        self.sourced_at = now.instant;
         if let Some(index) = self
             .challenger
             .and_then(|challenger| pool.find_index(challenger))
@@ -196,9 +189,10 @@ impl Supply {
         }
     }
 
-    /// Returns whether a trial is running or the source has asked for one.
+    /// Returns whether there is no source, a trial is running or the source has asked for one.
     pub fn is_moving(&self, now: Instant, pool: &Pool) -> bool {
         self.challenger.is_some()
+            || pool.find_source().is_none()
             || pool.count_links(|link| link.is_source() && link.feed.is_leaving(now)) > 0
     }
 
@@ -210,13 +204,19 @@ impl Supply {
         }
     }
 
-    fn replace_source(&mut self, now: Now, pool: &mut Pool, winner: usize, timeline: &Timeline) {
+    fn demote_others(&mut self, now: Now, pool: &mut Pool, winner: usize, timeline: &Timeline) {
+        let is_succession = self.successor.is_some();
         self.challenger = None;
-        for index in 0..pool.links.len() {
-            match (index == winner, pool.links[index].is_source()) {
-                (true, false) => self.subscribe_link(now, pool, index, Request::PUSH, timeline),
-                (false, true) => self.subscribe_link(now, pool, index, Request::HEADERS, timeline),
-                _ => {}
+        for index in (0..pool.links.len()).rev() {
+            let link = &pool.links[index];
+            if index == winner || !link.is_source() {
+                continue;
+            }
+            // Its long queue would all arrive twice.
+            if is_succession && link.feed.is_delivering(now.instant) && timeline.has_backlog(now) {
+                pool.close_link(now.instant, index, REDIAL_DELAY);
+            } else {
+                self.subscribe_link(now, pool, index, Request::HEADERS, timeline);
             }
         }
     }
@@ -291,6 +291,27 @@ impl Request {
             ..self
         }
     }
+}
+
+/// Returns whether `standby`, which has just sent a part, should replace `source`.
+fn has_earned_push(now: Now, standby: &Feed, source: Option<&Feed>, timeline: &Timeline) -> bool {
+    // What a replaced source had queued earns it nothing.
+    let is_requested = standby.repaired_at == Some(now.instant);
+    let Some(source) = source else {
+        return is_requested;
+    };
+    if is_requested {
+        return source.is_overdue
+            || source.delivered_at.is_none() && source.push_start <= standby.repaired_position
+            || source.failure_count >= standby.failure_count.saturating_add(MAX_FAILURE_COUNT);
+    }
+    // A source that only keeps pace far behind the edge wins every probe, which takes a round trip.
+    let distance = timeline.get_edge_distance(now.instant) + timeline.pace.part_duration();
+    source.failure_count > 0
+        && now.instant - source.requested_at >= CATCH_UP_DURATION
+        && standby.failure_count == 0
+        && timeline.has_backlog(now)
+        && distance.as_millis() >= source.failure_edge_distance_ms.into()
 }
 
 /// Returns the standby that is most likely to deliver soon.

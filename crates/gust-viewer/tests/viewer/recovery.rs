@@ -1,11 +1,11 @@
 //! Bounds on recovery from malicious relays, holes and a starved process.
 
-use gust_log::{Position, Rejection};
+use gust_log::{LogWriter, PartDraft, Position, Rejection};
 use gust_viewer::{Playback, ViewerEvent, ViewerState};
-use gust_wire::{LiveMessage, Node, SubscriptionMode};
+use gust_wire::{LiveMessage, Message, Node, ReferralReason, SubscriptionMode};
 
 use crate::delivery::{assert_uninterrupted, delay_parts};
-use crate::harness::{BASE, Harness, get_channel};
+use crate::harness::{BASE, Harness, create_key, get_channel};
 
 #[test]
 fn announcers_that_withhold_are_probed_in_few_rounds() {
@@ -113,7 +113,7 @@ fn unreachable_referrals_do_not_delay_the_end_of_an_eclipse() {
     }
     harness.relays[0].parts.clear();
     for relays in unreachable.chunks(5).cycle().take(60) {
-        let (channel, reason) = (get_channel(), gust_wire::ReferralReason::Full);
+        let (channel, reason) = (get_channel(), ReferralReason::Full);
         harness.send_from(
             0,
             LiveMessage::Referral {
@@ -171,4 +171,73 @@ fn pinned_viewer_redials_a_relay_that_lost_power() {
     harness.relays[0].is_frozen = true;
     harness.run_for(6500);
     assert_eq!(harness.dialled, [0, 0]);
+}
+
+#[test]
+fn player_is_not_live_the_moment_that_a_stalled_broadcast_resumes() {
+    let mut harness = Harness::start_live(|config| config.playback = Playback::Paced);
+    let mut parts = harness.relays[0].parts[..125].to_vec();
+    let mut writer = LogWriter::from_head(&parts[124].header);
+    for index in 0..4 {
+        let capture_time_ms = (BASE + 31) * 1000 + index * 200;
+        let draft = PartDraft {
+            capture_time_ms,
+            ..Default::default()
+        };
+        parts.push(writer.append_part(&create_key(1), draft).unwrap());
+    }
+    harness.set_parts(&parts);
+    harness.run_for(5000);
+    // The first part is then later than any before it, and so is due at once.
+    harness
+        .relays
+        .iter_mut()
+        .for_each(|relay| relay.feed_delay_ms = 1500);
+    harness.events.clear();
+    harness.run_for(5500);
+    let live_ms = harness
+        .find_event(&ViewerEvent::State(ViewerState::Live))
+        .unwrap();
+    assert!(live_ms >= harness.list_plays()[0].0 + 300);
+}
+
+#[test]
+fn chains_of_referrals_do_not_crowd_out_an_honest_bootstrap_relay() {
+    const CARRIER: usize = 5;
+    let mut harness = Harness::new(60, |_| {});
+    let roster: Vec<_> = harness
+        .relays
+        .iter()
+        .map(|relay| relay.advertisement.clone())
+        .collect();
+    for (index, relay) in harness.relays.iter_mut().enumerate() {
+        (relay.latency_ms, relay.sample) = (40, roster[CARRIER + 1..].to_vec());
+        if index == CARRIER {
+            continue;
+        }
+        // Every relay declines and names colluders. Only relay 4 also names the carrier, last.
+        let colluders = roster[CARRIER + 1..].iter().cycle().skip(index * 5);
+        let mut relays: Vec<_> = colluders.take(5).cloned().collect();
+        if index == 4 {
+            relays.splice(2.., [roster[CARRIER].clone()]);
+        }
+        relay.parts.clear();
+        relay.filter = Some(Box::new(move |message| match message {
+            Message::Live(LiveMessage::Subscribed { channel, .. }) => {
+                let (reason, relays) = (ReferralReason::Full, relays.clone());
+                vec![(
+                    0,
+                    LiveMessage::Referral {
+                        channel,
+                        reason,
+                        relays,
+                    }
+                    .into(),
+                )]
+            }
+            _ => vec![(0, message)],
+        }));
+    }
+    harness.watch_for(2500);
+    assert_eq!(harness.viewer.state(), ViewerState::Live);
 }

@@ -65,6 +65,11 @@ impl Timeline {
         ranges
     }
 
+    /// Returns whether play has begun and awaits a part that is known to exist.
+    pub fn is_interrupted(&self, now: Now) -> bool {
+        self.last.is_some() && !self.is_rewinding && self.find_awaited(now).is_some()
+    }
+
     /// Returns whether live play awaits a part and is well behind the edge.
     pub fn has_backlog(&self, now: Now) -> bool {
         !self.is_rewinding

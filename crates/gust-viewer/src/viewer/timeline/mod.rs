@@ -26,6 +26,9 @@ const FRESH_AGE_MS: std::ops::RangeInclusive<i64> = -5000..=4000;
 const SKIP_AGE_MS: i64 = 4400;
 /// A player that holds a later keyframe waits this long for the parts before it.
 const HOLE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The same once it is this far behind, since `SKIP_AGE_MS` would soon cost it all that it holds.
+const URGENT_HOLE_TIMEOUT: Duration = Duration::from_millis(300);
+const URGENT_AGE_MS: i64 = 3700;
 /// A skip must gain at least this much to be worth the discontinuity.
 const MIN_SKIP_GAIN_MS: i64 = 800;
 /// Media that a paced player holds during a rewind.
@@ -230,15 +233,24 @@ impl Timeline {
     /// Returns the first held keyframe if a player has waited too long for the parts up to `following`.
     /// The hole is then probably upstream of every relay.
     fn find_held_keyframe(&self, now: Now, following: &Slot) -> Option<Position> {
-        if self.is_lossless() || now.instant - self.advanced_at < HOLE_TIMEOUT {
+        if self.next == Some(following.position) && following.delivery.is_some() {
             return None;
         }
-        let broadcast = self.last.as_ref()?.broadcast;
+        let last = self.last.as_ref().filter(|_| !self.is_lossless())?;
+        let is_urgent = self.clock.estimate_age_ms(now, last) > URGENT_AGE_MS;
+        let timeout = if is_urgent {
+            URGENT_HOLE_TIMEOUT
+        } else {
+            HOLE_TIMEOUT
+        };
+        if now.instant - self.advanced_at < timeout {
+            return None;
+        }
         let keyframe = self.window.iter_from(following.position).find(|slot| {
             slot.delivery
                 .as_ref()
-                .is_some_and(|delivery| now.instant - delivery.received_at >= HOLE_TIMEOUT)
-                && slot.header.broadcast == broadcast
+                .is_some_and(|delivery| now.instant - delivery.received_at >= timeout)
+                && slot.header.broadcast == last.broadcast
                 && slot.position == get_keyframe(&slot.header)
                 && self.is_fresh(now, &slot.header)
         });
