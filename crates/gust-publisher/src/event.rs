@@ -54,8 +54,6 @@ pub struct Receipt {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the error messages document the variants")]
 pub enum AbandonReason {
-    #[error("its session key is revoked, and the relays refuse it")]
-    Revoked,
     #[error("the spool is full, and relays in fewer than 3 domains hold it")]
     SpoolFull,
     #[error("its spool file is unreadable")]

@@ -224,6 +224,22 @@ fn segments_that_are_unsaved_at_a_revocation_are_still_saved() {
 }
 
 #[test]
+fn a_revoked_segment_outlasts_any_number_of_refusals() {
+    let mut encoder = Encoder::start();
+    encoder.stream_for(3);
+    encoder.network.set_behaviour(0..20, Behaviour::DiskFull);
+    let revocation = create_revocation(encoder.network.now.unix_ms);
+    encoder.network.flood_record(revocation);
+    let result = encoder.finish_stream();
+    assert!(matches!(result, Some(Err(PublishError::NotSaved { .. }))));
+    encoder.network.set_behaviour(0..20, Behaviour::Honest);
+    encoder.restart_publisher();
+    encoder.assert_lossless_finish();
+    let is_abandoned = |event: &PublisherEvent| matches!(event, PublisherEvent::Abandoned { .. });
+    assert!(!encoder.events.iter().any(is_abandoned));
+}
+
+#[test]
 fn the_next_session_key_saves_what_a_revoked_one_left_in_the_spool() {
     let mut encoder = start_with_session_key(0, 100);
     encoder.stream_for(3);

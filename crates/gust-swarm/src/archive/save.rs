@@ -160,6 +160,9 @@ impl Archive {
         connection: ConnectionId,
         endorsement: Delegated<StorageEndorsement>,
     ) -> Result<(), Rejection> {
+        if !self.is_storage_candidate(context, endorsement.channel) {
+            return Ok(());
+        }
         let mut upload = Upload::new(context.now.instant, endorsement.channel);
         endorsement.verify(endorsement.channel)?;
         upload.endorsement = Some(endorsement);

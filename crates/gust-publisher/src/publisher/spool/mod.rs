@@ -287,11 +287,6 @@ impl Spool {
         }) {
             self.remove_segment(sequence, output);
         }
-        for sequence in self.select_sequences(|segment| {
-            segment.is_revoked(self.floor) && segment.refusal_count >= MAX_REFUSAL_COUNT
-        }) {
-            self.abandon_segment(sequence, AbandonReason::Revoked, output);
-        }
         let late = self
             .iter_unsaved()
             .next()
