@@ -66,7 +66,7 @@ within the promised number of failures.
 | 18 | With a clock a day fast, it killed the keys delegated afterwards | The same | Fixed |
 | 19 | The guide said that viewers stall while the RTMP encoder is away; `gust watch` stays `live` | An idle publisher signs empty parts | The guide now says this of the player only |
 | 20 | `gust-lab equivocate` exited 0 with no proof if the first bootstrap relay was malicious | It stopped at the first relay that accepted | Fixed |
-| 21 | An honest relay is reported as `rejected` for replay after a pause or a failover | Not confirmed; it seems to forward the old backlog of a new upstream | Open. No run lost a byte or stalled because of it |
+| 21 | An honest relay is reported as `rejected` for replay after a pause or a failover | A relay forwards a part whenever it first receives it, however late | Fixed: only a part that the same relay pushed before is reported |
 | 22 | `status` with a clock 1 h off called a live channel offline, with no warning | The head was outside the clock tolerance | Fixed |
 | 23 | A rewind logged `stalled` for an instant before `ended` | Not diagnosed | Fixed |
 | 24 | After a partition, viewers lost the rest of the segment that it had interrupted | The fix for 13 accepted the shortened copy of a cut-off home | Fixed |

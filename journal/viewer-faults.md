@@ -1,6 +1,6 @@
 # Viewer failover, and the faults found in the viewer
 
-Figures are simulated. Regression tests are in `crates/gust-viewer/tests` and `crates/gust/tests/cli`, except where noted.
+Figures are simulated. Regression tests are in `crates/gust-viewer/tests` and `crates/gust/tests/cli`, except where noted. The failover described here was later replaced; see [viewer-supply.md](viewer-supply.md).
 
 ## Holes
 
@@ -26,7 +26,7 @@ A viewer has an honest path if its link carries 1.5 times the stream's rate. The
 | Both, disconnecting only above the stream's rate | 99.8 / 99.6 | 95.6 / 93.7 | 93.6 / 97.3 |
 | **Both, only if even backlogs arrive slowly** | 99.9 / 99.6 | 98.5 / 96.5 | 97.8 / 99.5 |
 
-Disconnecting hurts on long lossy paths, probably because it discards an open TCP window and the relay's failure count. The spacing between parts tells the two cases apart; the mean rate does not. **Still open:** each of the three workloads has had outages over 5 s on some seed, and no automated test covers them.
+Disconnecting hurts on long lossy paths, probably because it discards an open TCP window and the relay's failure count. The spacing between parts tells the two cases apart; the mean rate does not. Each of the three workloads still had outages over 5 s on some seed.
 
 ## Overload
 
@@ -38,7 +38,7 @@ On 1,000 saturated machines, one load host opened 46 connections per viewer inst
 
 In `gusthaven-60` (simulated, seed 1), one of 16,500 viewers was not live for 6.8 s. Its malicious source withheld parts, and it failed over to a nearer malicious relay. Before that one timed out, the search made room by closing the oldest referred link: the honest standby, which had announced the awaited part. The 3 s backoff then kept the viewer from it, while every other relay that it asked declined.
 
-A standby that has announced the awaited part and has not failed as the source is now never evicted, and among the other referred links the one with most failures goes first. A malicious standby loses this protection when it is tried and fails. The scenario now passes, with a latency p99 of 1,012 ms, in one run. Since any change perturbs a simulation, a test with scripted relays reproduces the eviction; it fails without the fix. Two further changes were not tried: dropping the backoff after an eviction, which would also readmit stale colluders sooner, and not asking a failed source again, which happens only when no standby qualifies. **Still open:** an honest standby that has not yet announced the awaited part can be evicted and backed off.
+A standby that has announced the awaited part and has not failed as the source is now never evicted, and among the other referred links the one with most failures goes first. A malicious standby loses this protection when it is tried and fails. The scenario now passes, with a latency p99 of 1,012 ms, in one run. Since any change perturbs a simulation, a test with scripted relays reproduces the eviction; it fails without the fix. Two further changes were not tried: dropping the backoff after an eviction, which would also readmit stale colluders sooner, and not asking a failed source again, which happens only when no standby qualifies. An honest standby that had not yet announced the awaited part could still be evicted and backed off.
 
 ## Other faults
 
@@ -60,6 +60,6 @@ A standby that has announced the awaited part and has not failed as the source i
 | Real processes | Honest relays that trailed the source were reported for replays | Only a relay that goes back in its own order is reported |
 | Real processes | The search for a silent broadcast's end took a copy that a partition had cut short, and the rest became a gap | A segment that skips known parts counts as a miss, and the fetch is repeated |
 
-## Open: several backlogs on one link
+## Several backlogs on one link
 
-At 4cd793d, `gusthaven-60.toml` fails P5b again, for session 9211: 9.0 s without live play from 24.4 s. The scenario had passed at 8d5bc17, so it is marginal. The viewer changed source nine times in 9 s, through several malicious relays. Demoted sources kept delivering their queued backlog for seconds, and the viewer left new sources before their first part arrived. Part 22.1 never came, and the gap was declared only at 33.4 s. Not tried: judging a new source only once the link is free of earlier backlogs, and closing a demoted source that is still sending.
+At 4cd793d, `gusthaven-60.toml` fails P5b again, for session 9211: 9.0 s without live play from 24.4 s. The scenario had passed at 8d5bc17, so it is marginal. The viewer changed source nine times in 9 s, through several malicious relays. Demoted sources kept delivering their queued backlog for seconds, and the viewer left new sources before their first part arrived. Part 22.1 never came, and the gap was declared only at 33.4 s. This led to the redesign.

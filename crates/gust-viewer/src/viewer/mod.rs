@@ -18,7 +18,6 @@ mod pool;
 mod pushed;
 mod raid;
 mod receive;
-mod referrals;
 mod repair;
 mod search;
 mod session;

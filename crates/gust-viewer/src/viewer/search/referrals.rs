@@ -6,8 +6,8 @@
 use gust_log::Advertisement;
 use gust_wire::{ConnectionId, Now};
 
-use super::link::Link;
-use super::pool::Pool;
+use crate::viewer::link::Link;
+use crate::viewer::pool::Pool;
 
 const MAX_GROUP_SIZE: usize = 5;
 /// Beyond this, the group that would be dialled last makes room.
@@ -17,7 +17,7 @@ const MAX_GROUP_COUNT: usize = 10;
 const BOOTSTRAP_WEIGHT: u32 = 3;
 
 #[derive(Debug, Default)]
-pub(super) struct Referrals {
+pub(in crate::viewer) struct Referrals {
     groups: Vec<Group>,
     /// The `turn` of the latest dial.
     turn: u32,
