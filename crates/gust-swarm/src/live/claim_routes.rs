@@ -126,7 +126,7 @@ impl Context {
         Some(connection)
     }
 
-    fn find_member(&mut self, tag: RelayTag) -> Option<Advertisement> {
+    pub(super) fn find_member(&mut self, tag: RelayTag) -> Option<Advertisement> {
         self.update_groups();
         self.claim_routes.members.get(&tag).cloned()
     }

@@ -1,13 +1,12 @@
 //! Checks headers against their channels' homes by digest, and shows those that a home lacks.
 
-use std::collections::VecDeque;
 use std::hash::Hash;
 use std::time::Duration;
 
 use gust_log::{Advertisement, ChannelId, HOME_COUNT, Rejection, SignedHeader};
 use gust_wire::{
     CheckpointMessage, Claim, ConnectionId, Digest, Instant, LiveMessage, MAX_CLAIMS_PER_MESSAGE,
-    RelayTag,
+    Now, RelayTag, TokenBucket,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
@@ -22,6 +21,17 @@ const FLUSH_INTERVAL: Duration = Duration::from_millis(750);
 /// A claimed header is kept this long for a home's answer. It exceeds the time in which the overlay
 /// notices a partition.
 const CLAIM_LIFETIME: Duration = Duration::from_secs(8);
+/// Claimed headers that are kept, about 13 MB: twelve times the number at the target scale.
+const MAX_PENDING_COUNT: usize = 16_384;
+/// Homes have confirmed few of the headers older than this many sequences, so a claim of one costs
+/// about eleven verifications. Any relay can replay such headers through its viewers.
+const MAX_RECENT_AGE: u64 = 30;
+/// Older headers claimed a second: four times what rewinding viewers show at the target scale.
+const OLD_HEADER_RATE: u64 = 50;
+const OLD_HEADER_BURST: u64 = 200;
+/// Answers passed from one connection to another between two flushes. They are sent ahead of media,
+/// on links that carry it.
+const MAX_FORWARDED_ANSWER_COUNT: usize = 64;
 /// Entries of one generation of a [`RecentSet`], 1 MB: two hours of checkpoints of 39 channels.
 const RECENT_COUNT: usize = 57_000;
 /// This many silent overlay neighbours indicate a partition.
@@ -39,10 +49,13 @@ pub(crate) struct Claims {
     compared: RecentSet<Digest>,
     /// The connections whose claims this relay has passed on.
     claimants: RecentSet<ConnectionId>,
+    /// The answers passed on since the last flush, by sender and recipient.
+    answer_counts: FxHashMap<(ConnectionId, ConnectionId), usize>,
     /// The headers passed on since the last flush. A home that lags is shown each by every relay.
     forwarded: FxHashSet<(RelayTag, Digest)>,
-    /// This relay's own claims, the oldest first. Their headers may be unverified.
-    pending: VecDeque<PendingClaim>,
+    /// This relay's own claims. Their headers may be unverified.
+    pending: FxHashMap<Digest, PendingClaim>,
+    old_header_budget: OldHeaderBudget,
     /// The newest header of each channel whose claim expired during a partition.
     unsettled: FxHashMap<ChannelId, SignedHeader>,
     silent_neighbour_count: usize,
@@ -53,9 +66,29 @@ pub(crate) struct Claims {
 
 #[derive(Debug)]
 struct PendingClaim {
-    digest: Digest,
     header: SignedHeader,
     expires_at: Instant,
+    /// Each link on which the header was shown, with the home that lacked it.
+    shown: Vec<(ConnectionId, RelayTag)>,
+}
+
+#[derive(Debug)]
+struct OldHeaderBudget(TokenBucket);
+
+impl Default for OldHeaderBudget {
+    fn default() -> Self {
+        Self(TokenBucket::new(OLD_HEADER_RATE, OLD_HEADER_BURST))
+    }
+}
+
+impl PendingClaim {
+    /// Returns whether to show the header on `link`: once for each of at most five homes.
+    fn admit_request(&mut self, link: ConnectionId, home: RelayTag) -> bool {
+        let count = self.shown.iter().filter(|shown| shown.0 == link).count();
+        let is_admitted = count < HOME_COUNT && !self.shown.contains(&(link, home));
+        self.shown.extend(is_admitted.then_some((link, home)));
+        is_admitted
+    }
 }
 
 impl Claims {
@@ -64,16 +97,30 @@ impl Claims {
         self.compared.insert(compute_digest(header));
     }
 
+    fn admit_header(&mut self, now: Now, header: &SignedHeader) -> bool {
+        let age = (now.unix_ms / 1000).saturating_sub(header.position.sequence);
+        self.pending.len() < MAX_PENDING_COUNT
+            && (age <= MAX_RECENT_AGE || self.old_header_budget.0.try_acquire(now.instant, 1))
+    }
+
+    fn admit_answer(&mut self, sender: ConnectionId, recipient: ConnectionId) -> bool {
+        let count = self.answer_counts.entry((sender, recipient)).or_default();
+        *count += 1;
+        *count <= MAX_FORWARDED_ANSWER_COUNT
+    }
+
     fn expire_entries(&mut self, now: Instant) {
         self.forwarded.clear();
+        self.answer_counts.clear();
         let is_unsettled = self.silent_neighbour_count >= PARTITION_NEIGHBOUR_COUNT
             || self.remaining_repeat_count > 0;
         if !is_unsettled {
             self.unsettled = FxHashMap::default();
         }
-        while let Some(PendingClaim { header, .. }) =
-            self.pending.pop_front_if(|claim| claim.expires_at <= now)
-        {
+        let expired = self.pending.extract_if(|_, claim| claim.expires_at <= now);
+        let mut expired: Vec<_> = expired.map(|(_, claim)| claim).collect();
+        expired.sort_by_key(|claim| claim.expires_at);
+        for PendingClaim { header, .. } in expired {
             if is_unsettled
                 && (self.unsettled.len() < MAX_UNSETTLED_COUNT
                     || self.unsettled.contains_key(&header.channel))
@@ -94,7 +141,7 @@ impl Claims {
         }
         self.remaining_repeat_count -= 1;
         self.next_repeat_at = now + REPEAT_INTERVAL;
-        let pending = self.pending.drain(..).map(|claim| claim.header);
+        let pending = self.pending.drain().map(|(_, claim)| claim.header);
         std::mem::take(&mut self.unsettled)
             .into_values()
             .chain(pending)
@@ -104,7 +151,7 @@ impl Claims {
 
 impl Context {
     /// Compares `header`, which may be unverified, with the header history. If it is new there,
-    /// claims it to the homes in `placement` and returns true.
+    /// claims it to the homes in `placement`, as far as the limits allow, and returns true.
     pub(super) fn check_header(
         &mut self,
         placement: &mut Placement,
@@ -113,16 +160,19 @@ impl Context {
         if !self.record_header(header)? {
             return Ok(false);
         }
-        self.send_claims(placement, header);
+        if self.claims.admit_header(self.now, header) {
+            self.send_claims(placement, header);
+        }
         Ok(true)
     }
 
     fn send_claims(&mut self, placement: &mut Placement, header: &SignedHeader) {
-        self.claims.pending.push_back(PendingClaim {
-            digest: compute_digest(header),
+        let pending = PendingClaim {
             header: header.clone(),
             expires_at: self.now.instant + CLAIM_LIFETIME,
-        });
+            shown: Vec::new(),
+        };
+        self.claims.pending.insert(compute_digest(header), pending);
         placement.update(&self.control, header.channel, HOME_COUNT);
         let homes: SmallVec<[Advertisement; HOME_COUNT]> = placement
             .get_relays(self.control.records().roster(), 0..HOME_COUNT)
@@ -161,34 +211,47 @@ impl Context {
 
     fn handle_unconfirmed(&mut self, sender: ConnectionId, mut claim: Claim) {
         if let Some(claimant) = claim.return_path.take().map(ConnectionId) {
-            if self.claims.claimants.contains(&claimant) {
+            let home = self.find_member(claim.home).map(|home| home.id());
+            if home == self.links.get_relay(sender)
+                && self.claims.claimants.contains(&claimant)
+                && self.claims.admit_answer(sender, claimant)
+            {
                 self.outbox
                     .send_control(claimant, CheckpointMessage::Unconfirmed(vec![claim]));
             }
             return;
         }
-        let pending = &mut self.claims.pending;
-        let Some(index) = pending.iter().rposition(|own| own.digest == claim.digest) else {
+        let Some(pending) = self.claims.pending.get_mut(&claim.digest) else {
             return;
         };
-        let (home, header) = (claim.home, pending[index].header.clone());
+        if !pending.admit_request(sender, claim.home) {
+            return;
+        }
+        let (home, header) = (claim.home, pending.header.clone());
         if header.verify(header.channel).is_ok() {
             self.outbox
                 .send_control(sender, CheckpointMessage::Show { home, header });
         } else {
-            pending.remove(index);
+            self.claims.pending.remove(&claim.digest);
         }
     }
 
-    fn forward_header(&mut self, home: RelayTag, header: SignedHeader) -> Result<(), Rejection> {
+    fn forward_header(
+        &mut self,
+        sender: ConnectionId,
+        home: RelayTag,
+        header: SignedHeader,
+    ) -> Result<(), Rejection> {
         let key = (home, compute_digest(&header));
         if self.claims.forwarded.contains(&key) {
             return Ok(());
         }
         header.verify(header.channel)?;
-        self.claims.forwarded.insert(key);
         self.compare_with_history(&header);
-        if let Some(connection) = self.open_member_link(home) {
+        if let Some(connection) = self.open_member_link(home)
+            && self.claims.admit_answer(sender, connection)
+        {
+            self.claims.forwarded.insert(key);
             self.outbox
                 .send_control(connection, LiveMessage::Witness(header));
         }
@@ -219,7 +282,7 @@ impl Live {
                 self.handle_message(context, peer, LiveMessage::Witness(header).into());
             }
             CheckpointMessage::Show { home, header } => {
-                let result = context.forward_header(home, header);
+                let result = context.forward_header(sender, home, header);
                 context.record_result(sender, result);
             }
         }

@@ -1,10 +1,14 @@
 //! Forks that only a viewer holds, shown to a relay that does not carry the channel.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use gust_log::fixtures::{create_session_key, create_stream, derive_key};
 use gust_log::{Signed, SignedHeader};
-use gust_wire::{CHECKPOINT_INTERVAL, LiveMessage, is_checkpoint};
+use gust_wire::{
+    CHECKPOINT_INTERVAL, CheckpointMessage, Claim, Command, ConnectionId, Input, LiveMessage,
+    Message, Node, RelayTag, SessionMessage, is_checkpoint,
+};
 
 use super::network::{Encoder, FIRST_SEQUENCE, TestNetwork};
 
@@ -102,4 +106,132 @@ fn relay_compares_the_checkpoints_of_two_viewers_without_the_homes() {
     show_header(&mut network, 11, &rivals[0]);
     network.stream_for(&mut encoder, 1);
     assert_eq!(network.count_compromised(), 4);
+}
+
+/// Gives `message` to the relay at rank 11, and returns how many messages that relay sends at once.
+fn count_reactions(
+    network: &mut TestNetwork,
+    connection: ConnectionId,
+    message: impl Into<Message>,
+) -> usize {
+    let (relay, message) = (&mut network.relays[11], message.into());
+    relay.handle_input(
+        network.now,
+        Input::Message {
+            connection,
+            message,
+        },
+    );
+    std::iter::from_fn(|| relay.poll_command()).count()
+}
+
+/// Runs the relay at rank 11 alone for a second, and returns its claims with their links.
+fn collect_claims(network: &mut TestNetwork) -> Vec<(ConnectionId, Claim)> {
+    let mut sent = Vec::new();
+    for _ in 0..10 {
+        network.now = network.now + Duration::from_millis(100);
+        network.relays[11].handle_timeout(network.now);
+        while let Some(command) = network.relays[11].poll_command() {
+            let (connection, message) = match command {
+                Command::Send {
+                    connection,
+                    message,
+                    ..
+                } => (connection, message),
+                Command::Broadcast {
+                    connections,
+                    message,
+                    ..
+                } => (connections[0], message),
+                _ => continue,
+            };
+            if let Message::Checkpoint(CheckpointMessage::Claims(claims)) = message {
+                sent.extend(claims.into_iter().map(|claim| (connection, claim)));
+            }
+        }
+    }
+    sent
+}
+
+/// Opens a connection to the relay at rank 11, as the relay at `rank` or else as a client.
+fn open_connection(network: &mut TestNetwork, rank: Option<usize>) -> ConnectionId {
+    let connection = network.allocate_connection();
+    let relay = rank.map(|rank| network.relays[rank].advertisement().clone());
+    let peer = relay.as_ref().map(|relay| relay.id());
+    network.relays[11].handle_input(network.now, Input::Accepted { connection, peer });
+    if let Some(relay) = relay {
+        count_reactions(network, connection, SessionMessage::Hello(relay));
+    }
+    connection
+}
+
+/// Returns 1,000 valid headers from an hour ago.
+fn sign_old_headers(network: &TestNetwork) -> Vec<SignedHeader> {
+    let sequences = FIRST_SEQUENCE - 3600..=FIRST_SEQUENCE - 3401;
+    let key = create_session_key(&network.identity, 1, sequences.clone());
+    let parts = create_stream(&key, sequences, 0);
+    parts.into_iter().map(|part| part.header).collect()
+}
+
+#[test]
+fn replayed_old_headers_cause_a_bounded_number_of_claims() {
+    let mut network = TestNetwork::new(12);
+    for header in sign_old_headers(&network) {
+        let client = open_connection(&mut network, None);
+        count_reactions(&mut network, client, LiveMessage::Witness(header));
+    }
+    let claims = collect_claims(&mut network);
+    let digests: BTreeSet<_> = claims.iter().map(|(_, claim)| claim.digest).collect();
+    assert_eq!(digests.len(), 200);
+}
+
+#[test]
+fn repeated_unconfirmed_claim_is_answered_once() {
+    let mut network = TestNetwork::new(12);
+    let (_, rivals) = start_fork(&mut network);
+    let client = open_connection(&mut network, None);
+    count_reactions(
+        &mut network,
+        client,
+        LiveMessage::Witness(rivals[0].clone()),
+    );
+    let (link, claim) = collect_claims(&mut network)[0];
+    let flood = CheckpointMessage::Unconfirmed(vec![claim; 1000]);
+    assert_eq!(count_reactions(&mut network, link, flood), 1);
+}
+
+#[test]
+fn intermediate_relay_passes_on_a_bounded_number_of_answers() {
+    let mut network = TestNetwork::new(12);
+    let claimant = open_connection(&mut network, Some(10));
+    let claims = [0, 1].map(|rank| Claim {
+        home: RelayTag::from_relay(network.relays[rank].advertisement()),
+        digest: [7; 16],
+        return_path: None,
+    });
+    count_reactions(
+        &mut network,
+        claimant,
+        CheckpointMessage::Claims(claims.into()),
+    );
+    let [(link, claim), (other_link, _)] = collect_claims(&mut network)[..] else {
+        panic!("expected one claim for each of two homes");
+    };
+    let counts = [other_link, link].map(|link| {
+        count_reactions(
+            &mut network,
+            link,
+            CheckpointMessage::Unconfirmed(vec![claim; 1000]),
+        )
+    });
+    assert_eq!(counts, [0, 64]);
+    let home = claim.home;
+    let counts = sign_old_headers(&network).into_iter().map(|header| {
+        count_reactions(
+            &mut network,
+            claimant,
+            CheckpointMessage::Show { home, header },
+        )
+    });
+    assert_eq!(counts.sum::<usize>(), 64);
 }

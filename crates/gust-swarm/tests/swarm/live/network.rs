@@ -475,7 +475,7 @@ impl TestNetwork {
         );
     }
 
-    fn allocate_connection(&mut self) -> ConnectionId {
+    pub fn allocate_connection(&mut self) -> ConnectionId {
         self.next_id += 1;
         ConnectionId(self.next_id * 2 + 1)
     }
