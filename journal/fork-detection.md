@@ -43,6 +43,18 @@ In a simulation of an overloaded hot channel, one lagging home sent 2,500 `Uncon
 
 The calculated worst case is about 9 s: 6 s until a header is shown, two batches of 750 ms, two dials and seven one-way trips.
 
+## What claims can cost
+
+Reading the first version for amplification found three cases. Each has a test in virtual time, which gave these counts.
+
+| Input | Before | After |
+|---|---|---|
+| One `Unconfirmed` that repeats a claim 1,000 times | 1,000 headers sent ahead of media | 1 |
+| The same sent to an intermediate, by the home or by any other linked relay | 1,000 messages on an honest link | 64 from the home, 0 from others |
+| 1,000 valid hour-old headers, which any relay can make its viewers show | 1,000 claimed, at about eleven verifications each | 200, then 50 a second |
+
+The third limit is at the relay, not the viewer: a smaller budget at the viewer would let replays crowd out a rival branch that trails the true one.
+
 ## A viewer that never got the proof
 
 In the first full-size simulation one viewer, with four malicious bootstrap relays, learned of the revocation but never of the proof. `scenarios/control-links.toml` gives that pattern 20 times among 6,000 viewers. The original session was not traced.

@@ -1,0 +1,46 @@
+# Changes to existing tests since the first release
+
+A failing fault test must be answered by fixing the system. So every change since `777813a` to an existing test, scenario, harness or simulator model was read against the promises in [docs/security.md](../docs/security.md), by a model that had not made it. New tests are not listed. The checker, `gust-check`, is unchanged.
+
+## Assertions
+
+| Test | Change | Verdict |
+|---|---|---|
+| Viewer: `steady_state_has_one_source_…` | Messages in 30 s: at most 15, now 24 | Looser, for a reason. It bounds a cost, not a promise. P3 needs six checkpoints on each of three idle links; with two pings each that is exactly 24 |
+| Viewer: `raid_is_followed_on_the_open_connections` | The first play came within 120 ms of the notice. It now comes within 60 ms of the `Raid` event, which follows the notice by 1 to 2 s | A different measure. The test also requires the old channel to stay live meanwhile. The replayed notice has its own test |
+| Fetch: `each_absent_range_…`, `each_failed_fetch_…` | Beyond the head, "not found" replaces "never published" | As strict. The exit code is the same, and nothing signed supported the old words |
+| Publisher: `a_substitute_gets_the_push_before_…` | Push homes `[0, 1, 3, 2, 5]`, now `[0, 1, 5]` | Stricter: two fewer withholding homes get a turn |
+| Swarm: `viewer_of_a_small_channel_is_referred_…` | Only homes, now exactly three homes and one of the next two ranks | As strict, for a new design |
+| Swarm: `referred_viewers_do_not_widen_the_swarm` | The 200 referred viewers ask for headers, not parts; the same new referral | As strict. A relay that pushes to six viewers now admits the next, so the old workload draws no referral to inspect |
+| Swarm: `tiers_partition_the_ranks` | Tier 2 ends at rank 345, not 105 | As strict, for a new design |
+| Lab: `properties_hold_when_the_busiest_relays_turn_malicious` | The new `split_view` is exempt from "changed nothing" | As strict for every earlier behaviour. `split_view` needs a rival encoder, and the next test makes the same assertion with one |
+| Lab: `random_fault_scenarios_have_no_violation` | Seed 921 added | Stricter. The generated scenarios are the same |
+| Audit: `an_unwatched_fork_marks_…` | The restarted publisher saved exactly its own segments. It must now also save what the revoked key left in the spool | Stricter. The old assertion held only because those segments were dropped |
+
+## Test doubles and malicious behaviours
+
+| Change | Verdict |
+|---|---|
+| The publisher's scripted relay drops the live parts of a compromised channel, and stores a revoked segment only if it is endorsed | Stricter, and closer to the real relay |
+| The viewer's scripted relay keeps pushing one channel while it answers a control subscription to another | As strict, and as the real relay does |
+| `lure` also reports no load and rewrites advice to move; `drop_control` also drops claims; `malformed` also sends invalid frames; a malicious relay remembers parts of 4,096 channels, not 128 | Stricter. Half of the `malformed` parts are now invalid frames instead of resized payloads |
+
+## The lab and the simulator
+
+| Change | Verdict |
+|---|---|
+| The auditor asks for the rival branch only if the fetcher itself reports a dispute. It used to know from the scenario which channels fork | Stricter: an unflagged thief's segment now breaks P4. As before, P4 on a fork accepts either of two fetches, those of `--majority` and `--rival`. A plain `gust fetch` of an undecided fork fails |
+| Power loss stops a relay process instead of killing it | Stricter: its peers get no reset |
+| A paused client resumes by its own host's clock, not on the coordinator's message | As strict. The pause has the length that the checker assumes; it used to be longer by a network delay |
+| The simulator replaces Ed25519 by a note of the signing key | As strict for the state machines: a record that is altered, rebuilt or signed by another key still fails. Ed25519 itself is covered only by other tests and the process backend. Reports say so |
+| A shown checkpoint costs one signature in 16, not one | Cheaper, as the relay now is. It undercounts a forked or flooded channel: the claimant's verification before `Show` is not charged, nor that of 15 in 16 checkpoints at the home |
+| The simulator charges for ranking, and tells relays their CPU load | Stricter. It does not model the real server's throttling of newcomers |
+| An announced raid's join time starts at the viewer's `Raid` event | New. The switch figure excludes the notice's spread and the 1 to 2 s of preparation |
+
+## Benchmarks and scenarios
+
+| Change | Verdict |
+|---|---|
+| `machines-1000.toml`: two-core hosts instead of one-core, and three parts a second instead of one | Not comparable: twice the CPU for three times the messages. Viewers, events, seed and criteria are the same. The earlier run was void, and this one says nothing about one-core hosts |
+| `gust-lab bench` ends its streams | The save p99 no longer includes the wait for an idle part. That corrects the measure, and is no gain |
+| The saturated cases of `gust-lab compare` stream at a hundredth of the rate until every subscriber has joined | The measured window is the same. A saturated relay now refuses newcomers |
