@@ -163,3 +163,27 @@ impl Window {
         before.map_or(0, |index| index + 1)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use gust_log::ChannelVerifier;
+    use gust_log::fixtures::{create_session_key, create_stream, derive_key};
+
+    use super::*;
+
+    #[test]
+    fn full_window_keeps_a_new_header_at_any_position() {
+        let key = create_session_key(&derive_key("identity", 0), 1, 1000..=1600);
+        let mut verifier = ChannelVerifier::new(key.delegation.channel);
+        let headers: Vec<_> = create_stream(&key, 1000..=1030, 0)
+            .into_iter()
+            .map(|part| verifier.verify_header(part.header).unwrap())
+            .collect();
+        let mut window = Window::default();
+        for header in headers.iter().chain(&headers) {
+            window.insert_header(Instant::default(), header);
+            assert!(window.get_slot(header.position).is_some());
+            assert!(window.slots.len() <= MAX_HEADER_COUNT);
+        }
+    }
+}
