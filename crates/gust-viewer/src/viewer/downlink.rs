@@ -68,10 +68,7 @@ impl Downlink {
 
     /// Postpones `deadline` while other parts may be filling the link.
     pub fn extend_deadline(&self, deadline: Instant) -> Instant {
-        self.busy_until.clamp(
-            deadline,
-            deadline + MAX_OFFSET + self.get_backoff(deadline) * 2,
-        )
+        self.busy_until.clamp(deadline, deadline + MAX_OFFSET)
     }
 
     /// Returns the addition to a timeout that starts at `time`.

@@ -300,6 +300,7 @@ impl Session {
         link.feed.mode = Some(SubscriptionMode::Control);
         link.feed.is_carrier = false;
         link.feed.refusal = Some(reason);
+        self.repair.remove_refused_requests(now.instant, link);
         link.feed.head = Position::default();
         // Parts that it has queued are still on their way.
         if !link.is_control() && !link.feed.is_delivering(now.instant) {

@@ -150,6 +150,14 @@ impl Repair {
         }
     }
 
+    /// Forgets the requests that `link` has just refused. It had queued the parts of earlier ones.
+    pub fn remove_refused_requests(&mut self, now: Instant, link: &Link) {
+        self.requests.retain(|request| {
+            request.connection != link.connection
+                || now - request.sent_at > link.round_trip() + TRANSFER_SLACK
+        });
+    }
+
     /// Returns whether `link` has been asked for a part that is still missing.
     pub fn has_request(&self, link: &Link) -> bool {
         self.iter_requests(link).next().is_some()
@@ -216,14 +224,13 @@ impl Repair {
         let arrival_at = now + candidate.estimate_response_time();
         self.iter_suppliers(pool, missing)
             .any(|(supplier, asked_at)| {
-                let is_overtaken = candidate.feed.failure_count == 0
-                    && (supplier.feed.is_overdue
-                        || candidate.feed.is_warm
-                            && !supplier.feed.is_delivering(now)
-                            && arrival_at
-                                + MIN_OVERTAKE_GAIN
-                                    * u32::from(supplier.feed.is_warm || supplier.is_source())
-                                < asked_at + supplier.estimate_response_time());
+                let has_margin = supplier.feed.is_warm || supplier.is_source();
+                let is_slower = candidate.feed.is_warm
+                    && !supplier.feed.is_delivering(now)
+                    && arrival_at + MIN_OVERTAKE_GAIN * u32::from(has_margin)
+                        < asked_at + supplier.estimate_response_time();
+                let is_overtaken =
+                    candidate.feed.failure_count == 0 && (supplier.feed.is_overdue || is_slower);
                 !supplier.has_failed(asked_at, missing) && !is_overtaken
             })
     }

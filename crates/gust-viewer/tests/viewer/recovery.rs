@@ -241,3 +241,37 @@ fn chains_of_referrals_do_not_crowd_out_an_honest_bootstrap_relay() {
     harness.watch_for(2500);
     assert_eq!(harness.viewer.state(), ViewerState::Live);
 }
+
+#[test]
+fn backlog_that_a_relay_refuses_after_its_probe_is_requested_elsewhere_at_once() {
+    let mut harness = Harness::start_live(|_| {});
+    harness
+        .relays
+        .iter_mut()
+        .for_each(|relay| relay.feed_delay_ms = 2000);
+    harness.run_for(2000);
+    harness.relays[0].is_frozen = true;
+    let mut part_count = 0;
+    harness.relays[1].filter = Some(Box::new(move |message| {
+        part_count += usize::from(matches!(message, Message::Live(LiveMessage::Part(_))));
+        let (channel, reason, relays) = (get_channel(), ReferralReason::Full, Vec::new());
+        match part_count {
+            ..=3 => vec![(0, message)],
+            _ => vec![(
+                0,
+                LiveMessage::Referral {
+                    channel,
+                    reason,
+                    relays,
+                }
+                .into(),
+            )],
+        }
+    }));
+    harness
+        .relays
+        .iter_mut()
+        .for_each(|relay| relay.feed_delay_ms = 0);
+    harness.run_for(550);
+    assert!(harness.viewer.lag_ms(harness.now()) < Some(700));
+}

@@ -35,6 +35,15 @@ impl Timeline {
         self.iter_entries(now).any(|(entry, _)| entry <= position)
     }
 
+    /// Returns whether any part from the entry point on has arrived.
+    pub(super) fn holds_entry_parts(&self, now: Now) -> bool {
+        self.find_entry_target(now).is_some_and(|entry| {
+            self.window
+                .iter_from(entry)
+                .any(|slot| slot.delivery.is_some())
+        })
+    }
+
     fn find_held_entry(&self, now: Now) -> Option<Position> {
         self.iter_entries(now)
             .map(|(entry, _)| entry)

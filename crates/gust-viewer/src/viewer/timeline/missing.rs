@@ -62,6 +62,12 @@ impl Timeline {
             preceding = preceding.filter(|_| slot.delivery.is_none());
             expected = slot.header.next_position();
         }
+        // In a join each new keyframe moves the entry point, which must not restart the timeout.
+        if self.next.is_none()
+            && let Some((first, awaited)) = ranges.first_mut().zip(self.find_awaited(now))
+        {
+            first.seen_at = first.seen_at.min(awaited.seen_at);
+        }
         ranges
     }
 
@@ -109,7 +115,7 @@ impl Timeline {
         }
         let frontier = self.get_frontier(now.instant);
         let head = self.window.get_slot(head).filter(|slot| {
-            (frontier.is_some() || self.window.has_parts() && self.is_after_entry(now, head))
+            (frontier.is_some() || self.holds_entry_parts(now) && self.is_after_entry(now, head))
                 && edge.is_some_and(|edge| slot.position <= edge.position)
         });
         frontier.max(head.map(|slot| slot.header.next_position()))
