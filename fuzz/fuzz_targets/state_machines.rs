@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use gust_fuzz::network::{Delivery, MessageKind, get_message_kind, run_broadcast};
 use gust_fuzz::{FIRST_SEQUENCE, FIXTURE};
-use gust_log::{ControlRecord, Part, Position, SessionKey};
+use gust_log::{ControlRecord, Part, Position, RaidNotice, SessionKey, StorageEndorsement};
 use gust_wire::*;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -270,7 +270,40 @@ fn list_fault_messages() -> Vec<Message> {
         start: None,
         known: vec![(revocation.key(), 1)],
     };
+    let (key, header) = (&FIXTURE.session_key, FIXTURE.parts[0].header.clone());
+    let delegation_hash = key.delegation.hash();
+    let target = FIXTURE.relays[0].0.public_key().into();
+    let home = RelayTag::from_relay(&FIXTURE.relays[0].1);
+    let claim = Claim {
+        home,
+        digest: *header.hash().0.first_chunk().unwrap(),
+        return_path: Some(1),
+    };
     vec![
+        LiveMessage::Raid(key.sign_record(RaidNotice {
+            channel,
+            delegation_hash,
+            sequence,
+            target,
+        }))
+        .into(),
+        ArchiveMessage::Endorse(key.sign_record(StorageEndorsement {
+            channel,
+            delegation_hash,
+            sequence,
+            last: header.link(),
+        }))
+        .into(),
+        CheckpointMessage::Claims(vec![
+            claim,
+            Claim {
+                return_path: None,
+                ..claim
+            },
+        ])
+        .into(),
+        CheckpointMessage::Unconfirmed(vec![claim]).into(),
+        CheckpointMessage::Show { home, header }.into(),
         SessionMessage::Draining.into(),
         SessionMessage::Load { percent: u8::MAX }.into(),
         ControlMessage::Query { session: 0, query }.into(),
