@@ -48,7 +48,7 @@ const BUSY_CORES: Figure = ("busy_cores", |sample| sample.cpu_seconds / sample.s
 pub(super) fn compute_figures(case: Case, sample: &Sample) -> Figures {
     let figures: &[Figure] = match case {
         Case::GustIdle => &[CONNECTION_MEMORY, IDLE_MEMORY],
-        Case::GustJoins => &[JOIN_RATE, JOIN_SIZE],
+        Case::GustJoins => &[JOIN_RATE, JOIN_SIZE, BUSY_CORES],
         Case::GustSaturated | Case::GustSaturatedEightCores => &[THROUGHPUT, BUSY_CORES, MEMORY],
         _ => &[COST, VIEWERS, DELIVERED_SHARE, MEMORY],
     };

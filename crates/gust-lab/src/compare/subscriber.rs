@@ -2,18 +2,25 @@
 //! saturate the clients before the relay.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use gust_log::{ChannelId, Hash, Position};
 use gust_net::{Driver, DriverOptions};
 use gust_wire::{
-    Command, Contact, Input, Instant, LiveMessage, Message, Node, Now, Outbox, ReferralReason,
-    Start, Subscription, SubscriptionMode,
+    Command, ConnectionId, Contact, Input, Instant, LiveMessage, Message, Node, Now, Outbox,
+    ReferralReason, Start, Subscription, SubscriptionMode,
 };
 
 use super::harness::Progress;
 
+/// Delay before asking again a relay whose CPU the joins have saturated.
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+
 pub(super) struct Subscriber {
     outbox: Outbox,
+    connection: ConnectionId,
+    subscription: Subscription,
+    retry_at: Option<Instant>,
     progress: Arc<Progress>,
     is_subscribed: bool,
     /// The last part of the backlog.
@@ -51,6 +58,9 @@ impl Subscriber {
         }
         let subscriber = Self {
             outbox,
+            connection,
+            subscription,
+            retry_at: None,
             progress,
             is_subscribed: false,
             head: None,
@@ -84,7 +94,7 @@ impl Subscriber {
 }
 
 impl Node for Subscriber {
-    fn handle_input(&mut self, _: Now, input: Input) {
+    fn handle_input(&mut self, now: Now, input: Input) {
         let Input::Message {
             message: Message::Live(message),
             ..
@@ -103,15 +113,24 @@ impl Node for Subscriber {
                 self.received = Some(part.header.position);
                 self.progress.record_payload(part.payload.len());
             }
+            LiveMessage::Referral {
+                reason: ReferralReason::Full,
+                ..
+            } => self.retry_at = Some(now.instant + RETRY_DELAY),
             LiveMessage::Referral { reason, .. } => self.referral = Some(reason),
             _ => {}
         }
     }
 
-    fn handle_timeout(&mut self, _: Now) {}
+    fn handle_timeout(&mut self, now: Now) {
+        if self.retry_at.take_if(|time| *time <= now.instant).is_some() {
+            self.outbox
+                .send_control(self.connection, LiveMessage::Subscribe(self.subscription));
+        }
+    }
 
     fn poll_timeout(&self) -> Option<Instant> {
-        None
+        self.retry_at
     }
 
     fn poll_command(&mut self) -> Option<Command> {

@@ -10,6 +10,8 @@ const FULL_UTILIZATION_PERCENT: u64 = 80;
 const MIN_VIEWER_COUNT: usize = 16;
 /// The work that does not grow with the audience, in viewers.
 const FIXED_VIEWER_COUNT: u64 = 64;
+/// Limit on the extrapolation. Early in a rush, most of the work is backlogs, which are sent once.
+const MAX_GROWTH_FACTOR: u64 = 2;
 /// The time constant of the utilization that the driver reports.
 const SMOOTHING_MS: u64 = 600;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
@@ -42,7 +44,8 @@ impl CpuLoad {
             return 0;
         }
         let percent = u64::from(self.utilization_percent) * 100 / FULL_UTILIZATION_PERCENT;
-        (percent * compute_work(viewer_count) / self.mean_work.max(1)).min(100)
+        let work = compute_work(viewer_count).min(MAX_GROWTH_FACTOR * self.mean_work);
+        (percent * work / self.mean_work.max(1)).min(100)
     }
 }
 
@@ -63,5 +66,7 @@ mod tests {
             [10, 136, 236, 1000].map(|count| load.forecast_percent(count)),
             [0, 50, 75, 100]
         );
+        load.record_utilization(Instant::from_micros(1_000_000), 20, 136);
+        assert_eq!(load.forecast_percent(1000), 50);
     }
 }
