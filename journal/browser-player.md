@@ -37,7 +37,26 @@ A joiner receives everything since the last keyframe, up to 8.3 s, and must show
    trace showed the correct seek target, so blaming the timing was a wrong guess. Chromium paints
    media near time zero before it applies a pending seek. Waiting for metadata first left 12 of 18.
 5. Offset the element's timeline by 2 s: 4 of 18, now frames from the middle of a slow decode.
-6. Also keep the element invisible until a frame at the start position is presented. Chosen.
+6. Also keep the element invisible until a frame at the start position is presented.
+7. Make the whole timeline seekable, start 0.15 s ahead, and remove step 6. Chosen.
+
+The tail of the latency was all in the first 2 s of joins. We guessed at slow decoding, and started
+0.3 s ahead with the first picture held: p99 983 ms, against 960 ms before. An event trace then showed
+the seek finishing within 200 ms, and the first visible frame up to 850 ms after `playing`. Browsers
+clamp a seek to the media appended so far, so the player had been playing its backlog, hidden by step
+6. The "slow decode" of step 5 was the same fault. `setLiveSeekableRange` alone cut the worst frame
+from 1,098 to 823 ms.
+
+With step 7, three runs at a load average of 42 to 51, with no underrun:
+
+| Link to first picture, p50 / max | RTMP arrival to display, p50 / p99 / max |
+|---|---|
+| 397 / 530 ms | 606 / 655 / 783 ms |
+| 336 / 415 ms | 479 / 629 / 672 ms |
+| 380 / 453 ms | 592 / 626 / 648 ms |
+
+A session settles near either 480 or 600 ms, and the median is that of the one long session. The
+controller's tolerance allows both; why some settle at the upper end was not diagnosed.
 
 ## Staleness of the committed build
 

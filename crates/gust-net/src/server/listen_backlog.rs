@@ -1,4 +1,4 @@
-//! Sizes a listener's backlog so that the connections in it are still wanted when accepted.
+//! Sizes a listener's backlog so that its clients have not timed out when they are accepted.
 //!
 //! The kernel's queue is first in, first out. If a raid outpaces `accept`, a long queue holds only
 //! clients that have timed out. Beyond a short one the kernel drops the SYN, which costs least.

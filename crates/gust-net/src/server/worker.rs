@@ -6,7 +6,7 @@
 //! newcomers wait.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeSet, BinaryHeap};
 use std::io::{self, Read, Write};
 use std::net::{IpAddr, Shutdown};
 use std::sync::Arc;
@@ -143,7 +143,8 @@ impl Worker {
             result => result?,
         }
         let mut is_listener_readable = false;
-        let mut abandoned_slots = Vec::new();
+        // A set, because kqueue reports a slot once for reading and once for writing.
+        let mut abandoned_slots = BTreeSet::new();
         for event in &self.poll_events {
             let Token(slot) = event.token();
             is_listener_readable |= event.token() == LISTENER_TOKEN;
@@ -154,7 +155,7 @@ impl Worker {
             if event.is_readable() || entry.has_hangup {
                 match entry.read_state {
                     ReadState::Accepted | ReadState::AwaitingHandshake(_) if entry.has_hangup => {
-                        abandoned_slots.push(slot)
+                        abandoned_slots.insert(slot);
                     }
                     ReadState::Accepted => self.run_queues.schedule_handshake(slot, entry, now),
                     _ => self.run_queues.schedule_read(slot, entry, now),
