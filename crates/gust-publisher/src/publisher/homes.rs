@@ -74,7 +74,6 @@ pub(super) struct Home {
     pub awaiting_since: Option<Instant>,
     /// When it last acknowledged, in time, a part that another relay supplied.
     pub supplied_at: Option<Instant>,
-    pub storage_failed_at: Option<Instant>,
     pub next_offer_at: Instant,
     pub has_sent_receipt: bool,
     pub is_draining: bool,
@@ -110,7 +109,8 @@ impl Home {
     }
 
     pub fn is_storing(&self, now: Instant) -> bool {
-        self.storage_failed_at
+        self.reputation
+            .storage_failed_at
             .is_none_or(|instant| now - instant >= STORAGE_PENALTY)
     }
 
@@ -407,7 +407,6 @@ impl Homes {
             is_redialled: backoff.failure_count > 0,
             awaiting_since: None,
             supplied_at: None,
-            storage_failed_at: None,
             next_offer_at: Instant::default(),
             has_sent_receipt: false,
             is_draining: false,

@@ -12,9 +12,9 @@ use gust_wire::{
 
 use super::homes::Homes;
 
-/// A probe moves to another relay after one to two times this long. Each new one makes its relay
-/// rank the roster and dial three homes, which costs far more than the headers.
-const MIN_PROBE_DURATION: Duration = Duration::from_secs(30);
+/// A probe moves to another relay after one to two times this long. A colluder of the homes
+/// can hide their fault until then.
+const MIN_PROBE_DURATION: Duration = Duration::from_secs(5);
 /// No probe starts for this long after the uplink was saturated.
 const SUSPENSION_DURATION: Duration = Duration::from_secs(5);
 /// Time for a handshake, and for the relay to subscribe to the channel in turn. It also exceeds

@@ -7,7 +7,7 @@ use gust_wire::{
 };
 
 use super::broadcast::Broadcast;
-use super::homes::{LinkFailure, TAKEOVER_DURATION};
+use super::homes::LinkFailure;
 use super::probe::MAX_HEADER_AGE;
 use super::startup::Startup;
 use super::{Phase, Publisher};
@@ -84,10 +84,7 @@ impl Publisher {
             }
             Message::Session(SessionMessage::Draining) => home.is_draining = true,
             Message::Ingest(IngestMessage::Accepted { head, .. }) => {
-                let accepted_at = *home.accepted_at.get_or_insert(now.instant);
-                if home.is_substitute() {
-                    home.next_offer_at = accepted_at + TAKEOVER_DURATION;
-                }
+                home.accepted_at.get_or_insert(now.instant);
                 head.map_or(Ok(()), |head| self.inspect_header(now, head))?;
             }
             Message::Ingest(IngestMessage::Refused { reason, .. }) => {

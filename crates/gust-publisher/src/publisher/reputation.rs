@@ -12,6 +12,8 @@ const SLOWNESS_LIFETIME: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Reputation {
+    /// When it last refused a segment or missed a receipt.
+    pub storage_failed_at: Option<Instant>,
     fault_count: u32,
     faulted_at: Option<Instant>,
     suspected_at: Option<Instant>,

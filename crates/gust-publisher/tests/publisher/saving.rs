@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use gust_log::{Hash, Link};
 use gust_publisher::*;
-use gust_wire::ArchiveMessage;
+use gust_wire::{ArchiveMessage, Message};
 
 use crate::delivery::measure_stream;
 use crate::encoder::Encoder;
@@ -221,4 +221,21 @@ fn a_home_that_forges_a_receipt_is_not_dialled_again_for_30_s() {
     assert_eq!(encoder.network.relays[1].publisher, connection);
     encoder.stream_for(4);
     assert_ne!(encoder.network.relays[1].publisher, connection);
+}
+
+#[test]
+fn a_new_substitute_is_offered_an_old_backlog_at_once() {
+    let mut encoder = Encoder::start();
+    encoder.stream_for(3);
+    encoder.network.set_behaviour(0..20, Behaviour::Silent);
+    encoder.stream_for(10);
+    encoder.network.sent_messages.clear();
+    encoder.network.set_behaviour(5..20, Behaviour::Honest);
+    while encoder.publisher.status().home_count == 0 {
+        encoder.run_for(Duration::from_millis(100));
+    }
+    encoder.run_for(Duration::from_millis(500));
+    let is_offer =
+        |message: &Message| matches!(message, Message::Archive(ArchiveMessage::Store { .. }));
+    assert!(encoder.network.sent_messages.iter().any(is_offer));
 }

@@ -358,7 +358,7 @@ impl Spool {
                     && home.accepted_at <= segment.opened_at
                     && !segment.is_held_by(home)
                 {
-                    home.storage_failed_at = Some(now);
+                    home.reputation.storage_failed_at = Some(now);
                 }
             }
         }

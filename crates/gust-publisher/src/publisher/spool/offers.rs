@@ -25,6 +25,8 @@ const MIN_OFFER_BYTES_PER_MS: u64 = 250;
 const HOME_RETRY_DELAY: Duration = Duration::from_secs(3);
 /// A slow home is offered a segment only after this long, in which a substitute usually saves it.
 const SLOW_HOME_DELAY: Duration = Duration::from_secs(2);
+/// A segment that is overdue by this much is older than those that a substitute takes over.
+const TAKEOVER_DEPTH: Duration = Duration::from_secs(2);
 /// Each failed offer delays a segment's next one by this much more, up to the next constant, so
 /// that a segment that every relay refuses does not block the others.
 const SEGMENT_RETRY_STEP: Duration = Duration::from_millis(100);
@@ -102,7 +104,7 @@ impl Spool {
             if is_offered {
                 self.fail_offer(now, home, sequence);
             } else {
-                home.storage_failed_at = Some(now);
+                home.reputation.storage_failed_at = Some(now);
             }
         }
     }
@@ -156,7 +158,7 @@ impl Spool {
         }
     }
 
-    /// Homes that failed an offer since the segment became due come last, so each gets a turn.
+    /// Homes that failed to store since the segment became due come last, so each gets a turn.
     fn choose_home(
         &self,
         now: Instant,
@@ -190,6 +192,8 @@ impl Spool {
             .filter(|home| {
                 !home.reputation.is_slow() || segment.is_overdue_by(now, SLOW_HOME_DELAY)
             })
+            // A new substitute fetches the recent segments from the swarm, but no older ones.
+            .filter(|home| !home.is_joining(now) || segment.is_overdue_by(now, TAKEOVER_DEPTH))
             .filter(|home| now >= home.next_offer_at && !segment.is_held_by(home))
             .filter(|home| {
                 self.offers
@@ -201,7 +205,9 @@ impl Spool {
             })
             .min_by_key(|home| {
                 (
-                    home.next_offer_at.max(segment.due_at.unwrap_or(now)),
+                    Some(home.next_offer_at)
+                        .max(home.reputation.storage_failed_at)
+                        .max(segment.due_at),
                     !home.is_storing(now),
                     home.reputation.is_suspected() || home.reputation.is_slow(),
                     home.rank,
@@ -222,7 +228,7 @@ impl Spool {
         home.next_offer_at = now;
         // Beyond this count the segment is the likelier cause.
         if segment.failure_count as usize <= HOME_COUNT {
-            home.storage_failed_at = Some(now);
+            home.reputation.storage_failed_at = Some(now);
             home.next_offer_at = now + HOME_RETRY_DELAY;
         }
     }
