@@ -190,7 +190,9 @@ impl Archive {
 
     /// Discards the state of a connection. The relay calls it for each one that it closes itself.
     pub fn remove_connection(&mut self, connection: ConnectionId) {
-        if self.accepted_peers.remove(&connection).is_some() {
+        if self.accepted_peers.remove(&connection).is_some()
+            || self.replication.is_dialled(connection)
+        {
             self.repairs.remove_connection(connection);
         }
         self.saves.remove_connection(connection);

@@ -7,7 +7,7 @@ use std::time::Duration;
 use gust_log::{ChannelId, ChannelVerifier, Part, Rejection, RelayId, VerifiedPart};
 use gust_wire::{
     ArchiveMessage, ConnectionId, Instant, InventoryBlock, Listing, MAX_LISTING_LENGTH, Offer,
-    ReplicaStatus, SegmentDownload, SegmentId,
+    Outbox, ReplicaStatus, SegmentDownload, SegmentId,
 };
 
 use super::index::{has_variant_capacity, is_superseded};
@@ -30,6 +30,8 @@ const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(4);
 const MIN_DOWNLOAD_BYTES_PER_SECOND: u64 = 125_000;
 /// For this long after a failed download, a relay's downloads do not exclude other sources.
 const SUSPICION_DURATION: Duration = Duration::from_secs(120);
+/// Time allowed for a test download. Its failure adds a copy, so mere overload must not cause it.
+const TEST_TIMEOUT: Duration = Duration::from_secs(8);
 
 #[derive(Debug)]
 pub(super) struct Repairs {
@@ -38,10 +40,18 @@ pub(super) struct Repairs {
     downloads: BTreeMap<u32, Download>,
     /// When each relay that failed a download is trusted again.
     suspects: BTreeMap<RelayId, Instant>,
+    tests: BTreeMap<RelayId, SupplyTest>,
     next_request: u32,
     bytes_per_second: u64,
     /// When the bytes received so far conform to `bytes_per_second`.
     rate_limited_until: Instant,
+}
+
+/// A download from a relay that counts as a copy. An audit shows only that it keeps the data.
+#[derive(Debug)]
+struct SupplyTest {
+    expires_at: Instant,
+    has_failed: bool,
 }
 
 /// What remains of one relay's offer of one channel. The newest segments go first, since they
@@ -61,9 +71,11 @@ struct Job {
 struct Download {
     connection: ConnectionId,
     source: RelayId,
+    channel: ChannelId,
     verifier: ChannelVerifier,
     segment: SegmentDownload,
     deadline: Instant,
+    is_test: bool,
 }
 
 impl Repairs {
@@ -72,6 +84,7 @@ impl Repairs {
             jobs: VecDeque::new(),
             downloads: BTreeMap::new(),
             suspects: BTreeMap::new(),
+            tests: BTreeMap::new(),
             next_request: 0,
             bytes_per_second: bytes_per_second.max(1),
             rate_limited_until: Instant::default(),
@@ -82,6 +95,31 @@ impl Repairs {
         self.jobs.retain(|job| job.connection != connection);
         self.downloads
             .retain(|_, download| download.connection != connection);
+    }
+
+    /// Returns whether `relay` recently did not supply a segment that it claimed to hold.
+    pub fn has_failed_test(&self, relay: RelayId) -> bool {
+        self.tests.get(&relay).is_some_and(|test| test.has_failed)
+    }
+
+    fn start_download(&mut self, outbox: &mut Outbox, download: Download) {
+        let (request, id) = (self.next_request, download.segment.id());
+        self.next_request = request.wrapping_add(1);
+        let message = ArchiveMessage::Get {
+            request,
+            channel: download.channel,
+            sequence: id.sequence,
+            last_hash: id.last_hash,
+        };
+        outbox.send_control(download.connection, message);
+        self.downloads.insert(request, download);
+    }
+
+    /// Returns whether a source that has not failed is sending segment `id`.
+    fn is_downloading(&self, id: SegmentId) -> bool {
+        self.downloads.values().any(|download| {
+            download.segment.id() == id && !self.suspects.contains_key(&download.source)
+        })
     }
 
     fn find_job(&mut self, connection: ConnectionId, channel: ChannelId) -> Option<&mut Job> {
@@ -213,12 +251,12 @@ impl Archive {
         if let Some(job) = self.repairs.find_job(connection, listing.channel)
             && let Some((block, _)) = job.listing.take()
         {
-            job.segments = listing
+            let listed = listing
                 .segments
                 .into_iter()
                 .filter(|id| includes_sequence(&block, id.sequence))
-                .take(MAX_LISTING_LENGTH)
-                .collect();
+                .take(MAX_LISTING_LENGTH);
+            job.segments.splice(..0, listed);
             self.advance_jobs(context);
         }
     }
@@ -243,6 +281,7 @@ impl Archive {
             Ok(None) => {
                 repairs.downloads.insert(request, download);
             }
+            Ok(Some(_)) if download.is_test => {}
             Ok(Some(parts)) => {
                 self.save_segment(
                     context,
@@ -252,10 +291,8 @@ impl Archive {
                 self.advance_jobs(context);
             }
             Err(rejection) => {
-                repairs
-                    .suspects
-                    .insert(download.source, now + SUSPICION_DURATION);
                 repairs.remove_connection(connection);
+                self.fail_download(now, &download);
                 return Err(rejection);
             }
         }
@@ -269,32 +306,74 @@ impl Archive {
         request: u32,
     ) {
         if let Some(download) = self.repairs.take_download(connection, request) {
-            self.repairs
-                .suspects
-                .insert(download.source, context.now.instant + SUSPICION_DURATION);
+            self.fail_download(context.now.instant, &download);
             self.advance_jobs(context);
         }
     }
 
     pub(super) fn update_repairs(&mut self, context: &mut ArchiveContext) {
         let now = context.now.instant;
-        let Repairs {
-            jobs,
-            downloads,
-            suspects,
-            ..
-        } = &mut self.repairs;
-        suspects.retain(|_, trusted_at| now < *trusted_at);
-        for (_, download) in downloads.extract_if(.., |_, download| now >= download.deadline) {
-            suspects.insert(download.source, now + SUSPICION_DURATION);
-            jobs.retain(|job| job.source != download.source);
+        self.repairs
+            .suspects
+            .retain(|_, trusted_at| now < *trusted_at);
+        self.repairs.tests.retain(|_, test| now < test.expires_at);
+        let expired = self
+            .repairs
+            .downloads
+            .extract_if(.., |_, download| now >= download.deadline);
+        for (_, download) in expired.collect::<Vec<_>>() {
+            self.fail_download(now, &download);
+            self.repairs
+                .jobs
+                .retain(|job| job.source != download.source);
         }
         // A holder stops offering once five other relays count, as when a restarted home is back.
-        jobs.retain(|job| {
+        self.repairs.jobs.retain(|job| {
             job.listing.is_none_or(|(_, deadline)| now < deadline)
                 && self.placement.has_pointer(now, job.channel, job.source)
         });
         self.advance_jobs(context);
+    }
+
+    /// Downloads segment `id` from `source`, unless it was tested recently or repair needs the slots.
+    pub(super) fn test_supply(
+        &mut self,
+        context: &mut ArchiveContext,
+        connection: ConnectionId,
+        source: RelayId,
+        channel: ChannelId,
+        id: SegmentId,
+    ) {
+        let (now, repairs) = (context.now.instant, &mut self.repairs);
+        if repairs.downloads.len() >= MAX_DOWNLOADS / 2 || repairs.tests.contains_key(&source) {
+            return;
+        }
+        let test = SupplyTest {
+            expires_at: now + SUSPICION_DURATION,
+            has_failed: false,
+        };
+        repairs.tests.insert(source, test);
+        let download = Download {
+            connection,
+            source,
+            channel,
+            verifier: ChannelVerifier::new(channel),
+            segment: SegmentDownload::new(id),
+            deadline: now + TEST_TIMEOUT,
+            is_test: true,
+        };
+        repairs.start_download(context.outbox, download);
+    }
+
+    fn fail_download(&mut self, now: Instant, download: &Download) {
+        let Repairs {
+            suspects, tests, ..
+        } = &mut self.repairs;
+        suspects.insert(download.source, now + SUSPICION_DURATION);
+        if let Some(test) = tests.get_mut(&download.source).filter(|_| download.is_test) {
+            test.has_failed = true;
+            self.replication.request_round(now, download.channel);
+        }
     }
 
     /// Gives each job a turn until the limits are reached or none can proceed.
@@ -319,7 +398,14 @@ impl Archive {
             } else {
                 MAX_DOWNLOADS_PER_SOURCE
             };
-            if job.listing.is_some() || download_count >= download_limit {
+            // The job outlasts the downloads from other sources, which may fail.
+            let is_waiting = job.blocks.is_empty()
+                && !job.segments.is_empty()
+                && job
+                    .segments
+                    .iter()
+                    .all(|&id| self.repairs.is_downloading(id));
+            if job.listing.is_some() || download_count >= download_limit || is_waiting {
                 blocked_count += 1;
                 self.repairs.jobs.push_back(job);
             } else if self.send_next_request(context, &mut job) {
@@ -338,51 +424,42 @@ impl Archive {
             ..
         } = *job;
         let deadline = context.now.instant + DOWNLOAD_TIMEOUT;
-        let message = if let Some(id) =
-            std::iter::from_fn(|| job.segments.pop()).find(|&id| self.needs_segment(channel, id))
-        {
-            let request = self.repairs.next_request;
-            self.repairs.next_request = request.wrapping_add(1);
+        let mut deferred = Vec::new();
+        let next_id = std::iter::from_fn(|| job.segments.pop()).find(|&id| {
+            let is_downloading = self.repairs.is_downloading(id);
+            deferred.extend(Some(id).filter(|id| is_downloading && !deferred.contains(id)));
+            !is_downloading && self.needs_segment(channel, id)
+        });
+        job.segments.append(&mut deferred);
+        if let Some(id) = next_id {
             let download = Download {
                 connection,
                 source,
+                channel,
                 verifier: ChannelVerifier::new(channel),
                 segment: SegmentDownload::new(id),
                 deadline,
+                is_test: false,
             };
-            self.repairs.downloads.insert(request, download);
-            ArchiveMessage::Get {
-                request,
-                channel,
-                sequence: id.sequence,
-                last_hash: id.last_hash,
-            }
+            self.repairs.start_download(context.outbox, download);
         } else if let Some(block) = job.blocks.pop() {
             job.listing = Some((block, deadline));
-            ArchiveMessage::List {
+            let request = ArchiveMessage::List {
                 channel,
                 first_sequence: block.first_sequence,
                 last_sequence: get_last_sequence(&block),
-            }
+            };
+            context.outbox.send_control(connection, request);
         } else {
-            return false;
-        };
-        context.outbox.send_control(connection, message);
+            return !job.segments.is_empty();
+        }
         true
     }
 
     fn needs_segment(&self, channel: ChannelId, id: SegmentId) -> bool {
-        let Repairs {
-            downloads,
-            suspects,
-            ..
-        } = &self.repairs;
-        !downloads
-            .values()
-            .any(|download| download.segment.id() == id && !suspects.contains_key(&download.source))
-            && !self
-                .list_variants(channel, id.sequence)
-                .any(|held| held == id)
+        !self
+            .list_variants(channel, id.sequence)
+            .any(|held| held == id)
             && !is_superseded(id, self.index.get_variants(channel, id.sequence))
             && has_variant_capacity(id, self.list_variants(channel, id.sequence))
     }

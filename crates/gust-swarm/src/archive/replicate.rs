@@ -40,6 +40,8 @@ pub(super) struct Replication {
 struct ChannelReplication {
     next_round_at: Instant,
     round: Option<Box<Round>>,
+    /// The previous round passed over a relay.
+    is_degraded: bool,
     /// The relays that were behind or failed an audit.
     histories: BTreeMap<RelayId, ReplicaHistory>,
 }
@@ -100,6 +102,12 @@ impl Replication {
                 next_round_at: now + ROUND_INTERVAL.mul_f64(rng.f64()),
                 ..Default::default()
             });
+    }
+
+    pub fn request_round(&mut self, now: Instant, channel: ChannelId) {
+        if let Some(state) = self.channels.get_mut(&channel) {
+            state.next_round_at = now;
+        }
     }
 
     pub fn remove_connection(&mut self, connection: ConnectionId) {
@@ -199,6 +207,7 @@ impl Archive {
         let Some(ChannelReplication {
             round: Some(round),
             histories,
+            is_degraded,
             ..
         }) = self.replication.channels.get_mut(&channel)
         else {
@@ -237,13 +246,27 @@ impl Archive {
             }
             ReplicaStatus::Refused => false,
         };
-        *outcome = if is_copy && history.remaining_probation == 0 {
+        *outcome = if is_copy
+            && history.remaining_probation == 0
+            && !self.repairs.has_failed_test(relay)
+        {
             Outcome::Counted
         } else {
             Outcome::Skipped
         };
         if history != ReplicaHistory::default() {
             histories.insert(relay, history);
+        }
+        // A download costs a whole segment, so it is spent only on channels that have lost a copy.
+        if is_copy
+            && matches!(status, ReplicaStatus::Complete { .. })
+            && (*is_degraded || round.has_skipped())
+            && let Some(audit) = round.offer.audit
+            && let Some(entry) = self
+                .index
+                .find_entry(channel, audit.sequence, audit.last_hash)
+        {
+            self.test_supply(context, connection, relay, channel, entry.id);
         }
         self.advance_round(context, channel);
     }
@@ -295,12 +318,19 @@ impl Archive {
             state
                 .histories
                 .retain(|&relay, _| round.get_outcome(relay).is_some());
+            state.is_degraded = round.has_skipped();
             state.round = None;
         }
     }
 }
 
 impl Round {
+    fn has_skipped(&self) -> bool {
+        self.outcomes
+            .iter()
+            .any(|&(_, outcome)| outcome == Outcome::Skipped)
+    }
+
     fn get_outcome(&self, relay: RelayId) -> Option<Outcome> {
         self.outcomes
             .iter()

@@ -113,8 +113,7 @@ fn claimed_progress_is_bounded_by_the_offer() {
 #[test]
 fn withholding_and_altering_sources_do_not_block_repair() {
     let (mut network, order, parts) = start_with_stream(10, 3);
-    network.hosts[order[0]].message_filter =
-        Box::new(|message| (!matches!(message, ArchiveMessage::Data { .. })).then_some(message));
+    withhold_segments(&mut network, order[0]);
     network.hosts[order[1]].message_filter = Box::new(|mut message| {
         if let ArchiveMessage::Data { part, .. } = &mut message {
             part.payload = Payload::new("altered");
@@ -126,6 +125,39 @@ fn withholding_and_altering_sources_do_not_block_repair() {
         .iter()
         .for_each(|&index| network.cut_power(index));
     assert_eq!(collect_parts(&network.fetch_range(SEQUENCES)), parts);
+}
+
+fn withhold_segments(network: &mut VirtualNetwork, index: usize) {
+    network.hosts[index].message_filter =
+        Box::new(|message| (!matches!(message, ArchiveMessage::Data { .. })).then_some(message));
+}
+
+#[test]
+fn after_a_loss_relays_that_keep_data_and_serve_none_are_replaced() {
+    let (mut network, order, parts) = start_with_stream(15, 5);
+    for rank in [0, 5, 6] {
+        withhold_segments(&mut network, order[rank]);
+    }
+    for ranks in [[1, 2], [3, 4]] {
+        network.run_for_seconds(30);
+        ranks
+            .iter()
+            .for_each(|&rank| network.cut_power(order[rank]));
+    }
+    assert_eq!(collect_parts(&network.fetch_range(SEQUENCES)), parts);
+}
+
+#[test]
+fn segments_that_one_source_withholds_come_from_another_without_a_new_offer() {
+    let (mut network, order, _) = start_with_stream(5, 4);
+    for &index in &order[1..4] {
+        withhold_segments(&mut network, index);
+    }
+    while network.get_relay(order[0]).archive_stats().served_count == 0 {
+        network.run_for_seconds(1);
+    }
+    network.run_for_seconds(8);
+    assert!(network.find_holders(SEQUENCES).contains(&order[4]));
 }
 
 #[test]
