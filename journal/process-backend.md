@@ -51,3 +51,17 @@ All eight scenarios passed on processes at 547d7f2. At 4cd793d, run once each on
 
 - `eclipse`: two viewers were not live for 7.2 and 8.6 s, from just after the eclipse began, and the live share was 99.88%. They and a third viewer recovered through the same relay within 2 s of each other. The cause is unknown: that relay or its machine may have stalled, or the viewer's new limit on redials may have delayed them. The simulator passes seeds 1 to 24.
 - `churn`: 16 viewers breached P5a for 4 to 23 ms, all 20 ms after the scheduled end of their pause. The likely cause is the harness: its allowance of 20 ms for resuming a viewer ignores the delay and clock difference between hosts.
+
+## Three faults of the harness
+
+| Fault | Cause | Fix |
+|---|---|---|
+| A relay that lost power closed its connections, so peers failed over at once. `raid` had a p99 of 635 ms against 819 ms simulated | The kernel closes the sockets of a killed process, and the emulated link passed that on | Stop the process, and kill it only when the power returns |
+| `churn` breached P5a by 4 to 23 ms after a pause | The coordinator's message ended the pause, but the viewer's records carry its own host's time. On 99 such hosts, clocks were 15 ms behind to 25 ms ahead of the coordinator's | The load host ends the pause on its own clock. The checker and its 20 ms are unchanged |
+| `control-spread` was void on one machine, with the generator 1.4 and 2.3 s late | Each emulated link between relays bound a port of its own. At 70,000 sockets, the kernel's search for a free port took over 40% of the samples | One listener for each relay. The scenario then passed, 13 ms late |
+
+Holding copies of a killed relay's sockets in the supervisor was rejected, because `pidfd_getfd` needs a permission that containers often deny. Adding the clock uncertainty to the checker's allowance was rejected, because it would hide 100 ms of stale video.
+
+A stopped process is not quite a dead machine: its kernel acknowledges packets until the buffers fill, and at the restart peers see the close at once instead of at their next packet.
+
+At 39745b7, one `storage-loss` run on separate machines failed because the next scenario's relay hosts were started on the same coordinator port, and replaced its relays at 72 s. The coordinator accepts a second host for a relay, since that is how a host rejoins after a silent loss. Give each run its own port.

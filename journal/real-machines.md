@@ -22,7 +22,7 @@ In seconds without a fault the real p99 was about 420 ms, within 4% of the simul
 
 At 4cd793d, with that fault fixed, the same run passed: latency p50 283 ms and p99 494 ms, worst cohort p99 807 ms, join p99 1,163 ms, live share 99.992%, revocation 696 ms, proof 362 ms, overhead 1.127, and nothing saved was lost.
 
-## 1,000 machines, a raid of 150,000: void
+## 1,000 one-core machines, a raid of 150,000: void
 
 `machines-1000`: 400 relays (80 malicious) and 599 load hosts of one core each, at f36079e. Segments were shrunk to 2 KB and offered whole, so every latency includes 1 s of capture.
 
@@ -45,4 +45,69 @@ No viewer played a forged, altered or misordered part. But the run shows weaknes
 - Nearly all of the audit's fetches timed out.
 - In 699 cases a starved viewer process reported `live` for too long, by up to 1.5 s.
 
-The simulator charges far less for a packet than these machines do, so it cannot show this. A raid of 150,000 real viewers remains undemonstrated, and the run was not repeated after later changes.
+The simulator charges far less for a packet than these machines do, so it cannot show this.
+
+## Sizing the second attempt
+
+**What the network costs.** Measured on 100 two-core machines with UDP echoes at 4,000 packets a second, sent plus received. The figures leave out the echo program and the hypervisor's share.
+
+| Traffic | CPU for each packet at each end |
+|---|---|
+| 5 peers, no added delay | 95 µs |
+| 5 peers, added delay between sites | 99 µs |
+| 99 peers, added delay between sites | 110 µs |
+
+An idle machine with 99 tunnels used 2% of its two cores. That predicted 20% for a relay with 999; it was 16%.
+
+**What the product sends.** Counted in the simulator at 9ae85c5, with 40 relays and a raid of 10,000. Nearly every message is one packet and one acknowledgement.
+
+| | Messages |
+|---|---|
+| A viewer, each second | 3 parts, 3 standby headers, 0.43 witnessed heads, 0.3 pings and answers |
+| A cold join | 6.1 connections, 9 subscriptions, 4.5 challenges, 4.2 proofs, 0.7 requests for relays |
+
+- Offering segments whole had saved nothing. The publisher signs an empty part after 400 ms of silence, so it sent three parts a second either way. The scenario now has parts of 334 ms. That takes 666 ms off every latency and leaves P5 as much more slack, so its latencies cannot be compared with the first attempt's.
+- Two bare acknowledgements preceded the first TLS flights. With `TCP_QUICKACK` off, a script with a join's pattern of writes took 8 segments instead of 11. The product now sets it.
+- Not tried: sending the first challenge with the subscription, and a ping with the witnessed head.
+
+**Trials at a tenth of the size.** Real processes: 40 relays and 59 load hosts of two cores, with added delay. CPU is the share of both cores in the raid's busiest 4 s, as the mean and the maximum over machines.
+
+| Commit | Raid | Relay CPU | Load host CPU | Generator lateness p99 | Latency p99 | Join p99 | Verdict |
+|---|---|---|---|---|---|---|---|
+| Soon after a8043b2 | 15,000 | 42%, 58% | 39%, 64% | 8 ms | 545 ms | 954 ms | Passed |
+| The same | 30,000 | 63%, 80% | 59%, 78% | 52 ms | 586 ms | 971 ms | Passed |
+| 39745b7 | 15,000 | 43%, 70% | 36%, 56% | 9 ms | 565 ms | 889 ms | Passed |
+| eb3cf53 | 30,000 | 65%, 88% | 59%, 76% | 47 ms | 618 ms | 905 ms | Passed |
+
+The first row has the full run's viewers per machine, so twice that load still passes. A connection's handshake and first requests cost a relay's machine about 2.5 ms (calculated from the first row), most of it outside the relay process.
+
+The third trial found a fault. Relays shed load as a share of their capacity, which on a 2 KB/s channel was the whole audience in one second. Single relays received up to 650 handshakes a second, and viewers kept moving for 20 s. Shedding is now a share of the egress, in batches of at most 40 viewers (eb3cf53).
+
+## 1,000 two-core machines: delivery held, but the run is void
+
+`machines-1000` at eb3cf53, run once: 400 relays (80 malicious), 599 load hosts, 2 KB segments, a raid of 150,000 cold viewers in 10 s, a fork and a revocation. Round trips between sites were 80 to 170 ms as in the scenario. Inside a site they were about 2 ms, not 15 to 25.
+
+At this size the network opens a tunnel between two machines on first use, which can take seconds, and closes it when idle. One UDP echo every 12 s between each relay and every other machine kept the tunnels open, from four minutes before the load.
+
+| | Real | Simulated |
+|---|---|---|
+| Verdict | Void: 6 of 599 load hosts did not finish uploading their records | Passed |
+| Viewers at the peak | 158,285 on record | 159,000 |
+| Latency p50, p99 | 434, 610 ms | 461, 590 ms |
+| Worst cohort p99 | 713 ms | 655 ms |
+| Join p99 | 999 ms | 872 ms |
+| Live share | 99.974% | 100% |
+| Revocation, proof | 395, 373 ms | 362, 362 ms |
+| Save p99 | 639 ms | 512 ms |
+| Overhead (headers outweigh such small parts) | 2.535 | 2.501 |
+| Streamer growth | 1.310 | 1.275 |
+| Generator lateness p99 | 7 ms | |
+| Violations | 52 of P5b, 22 of P8 | None |
+
+No other property was violated, in 15.3 million plays of 160,592 sessions. In the raid's busiest 4 s, relays' machines were 53% busy on average and at most 92%, and load hosts 45% and 87%.
+
+**The network was not whole.** On 22 machines, some tunnels never opened. This began before any relay had started. During the run 1.5% of all echoes were lost, and five load hosts lost 26 to 52% of theirs. The six load hosts that did not finish were those to which the coordinator's tunnel had stopped answering.
+
+The report names 30 of the affected viewers. Of those, 27 ran on those five hosts. The other three were given only honest relays that were among the 22 machines. So the violations are probably viewers with no honest path in fact, which the checker cannot know. That is not proven: the report lists only the earliest and worst cases, and the history was not kept.
+
+The run was not repeated. A next attempt should replace the machines whose tunnels stay closed before it starts the load, and keep `history.bin`.
