@@ -22,10 +22,8 @@ pub(super) const MIN_CARRIER_VIEWER_COUNT: usize = 6;
 pub(super) const NEW_VIEWER_PERCENT: u64 = 97;
 /// The least such share for a viewer that asks five relays at once, and loses little by a referral.
 const UNREFERRED_VIEWER_PERCENT: u64 = 90;
-/// The same for a viewer that insists after a referral, and so has found no other source.
-const STARVED_VIEWER_PERCENT: u64 = 99;
-/// The same for a standby viewer whose source has failed.
-pub(super) const STANDBY_VIEWER_PERCENT: u64 = 99;
+/// The same for a viewer that has no source: a standby, or one that insists after a referral.
+const FAILOVER_PERCENT: u64 = 99;
 /// The same for a channel's first viewer, while the relay's peers are full too.
 const LONE_VIEWER_PERCENT: u64 = 85;
 /// The same for relays, each of which stands for many viewers. Their parts go first at a peak.
@@ -170,64 +168,83 @@ impl Channel {
             return Err(ReferralReason::NotCarried);
         }
         self.placement.update(&context.control, self.id, HOME_COUNT);
-        let (load, roster) = (&context.load, context.control.records().roster());
+        let roster = context.control.records().roster();
         let rate = get_rate(self.feed.as_deref());
-        let fits_within = |percent| load.has_room(rate, percent);
+        let is_expected = self
+            .feed
+            .as_ref()
+            .is_some_and(|feed| feed.expected_viewers.is_some());
         let has_capacity = match peer.relay {
             // Saving depends on the links between homes.
             Some(relay) if self.placement.is_within(roster, relay, HOME_COUNT) => true,
             Some(relay) => {
-                fits_within(RELAY_PERCENT)
+                context.load.has_lasting_room(rate, RELAY_PERCENT)
                     && (self
                         .placement
                         .is_within(roster, relay, get_tier_ranks(1).end)
                         || self.has_room_for_child(context, subscription.mode, previous_mode))
             }
             // Each viewer of an announced raid frees as much as it takes.
-            None if subscription.is_insisting
-                && self
-                    .feed
-                    .as_ref()
-                    .is_some_and(|feed| feed.expected_viewers.is_some()) =>
-            {
-                fits_within(RELAY_PERCENT)
+            None if subscription.is_insisting && is_expected => {
+                context.load.has_room(rate, RELAY_PERCENT)
             }
-            None if !is_new_viewer => fits_within(STANDBY_VIEWER_PERCENT),
-            None => {
-                let is_reserved = self.placement.is_home()
-                    && roster.len() >= get_tier_ranks(1).end
-                    && rate * self.subscribers.group_size(Group::PushViewers) as u64
-                        >= load.get_capacity_share(HOME_VIEWER_PERCENT);
-                let is_sampled = self
-                    .subscribers
-                    .get(peer.connection)
-                    .is_some_and(|subscriber| subscriber.is_sampled);
-                let percent = match (subscription.is_insisting, is_sampled) {
-                    (true, true) => STARVED_VIEWER_PERCENT,
-                    (false, _) if !self.placement.is_home() => {
-                        UNREFERRED_VIEWER_PERCENT.max(context.peer_loads.get_shed_percent())
-                    }
-                    _ => NEW_VIEWER_PERCENT,
-                };
-                let is_fetching = self
-                    .feed
-                    .as_ref()
-                    .is_some_and(|feed| feed.fetching_since.is_some());
-                // A viewer for which the channel must first be fetched costs the network two streams.
-                let is_congested = context.repair_budget.is_spent(context.now.instant)
-                    || context.peer_loads.are_peers_full() && !fits_within(LONE_VIEWER_PERCENT);
-                // On a small relay a few percent are less than one stream.
-                let reserve = if percent == STARVED_VIEWER_PERCENT {
-                    0
-                } else {
-                    load.get_reserve() / 3
-                };
-                load.has_room(rate + reserve, percent)
-                    && !is_reserved
-                    && (is_fetching || !is_congested)
+            None if is_new_viewer => {
+                self.has_room_for_viewer(context, peer, subscription.is_insisting)
             }
+            None => self.has_room_for_failover(context, peer),
         };
         has_capacity.then_some(()).ok_or(ReferralReason::Full)
+    }
+
+    fn has_room_for_viewer(&self, context: &Context, peer: Peer, is_insisting: bool) -> bool {
+        let (now, load) = (context.now.instant, &context.load);
+        let rate = get_rate(self.feed.as_deref());
+        let is_reserved = self.placement.is_home()
+            && context.control.records().roster().len() >= get_tier_ranks(1).end
+            && rate * self.subscribers.group_size(Group::PushViewers) as u64
+                >= load.get_capacity_share(HOME_VIEWER_PERCENT);
+        // A viewer for which the channel must first be fetched costs the network two streams.
+        let is_lone = self
+            .feed
+            .as_ref()
+            .is_none_or(|feed| feed.fetching_since.is_none());
+        let is_congested = context.repair_budget.is_spent(now)
+            || context.peer_loads.is_network_overloaded(now)
+                && !load.has_room(rate, LONE_VIEWER_PERCENT);
+        if is_reserved || is_lone && is_congested {
+            return false;
+        }
+        if is_insisting && self.is_sampled(peer) {
+            return self.has_room_for_failover(context, peer);
+        }
+        let percent = if is_insisting || self.placement.is_home() {
+            NEW_VIEWER_PERCENT
+        } else {
+            UNREFERRED_VIEWER_PERCENT.max(context.peer_loads.get_shed_percent())
+        };
+        // On a small relay a few percent are less than one stream.
+        load.has_room(rate + load.get_reserve() / 3, percent)
+    }
+
+    /// A viewer's own five relays are its last resort, so they make room for it while the backlogs
+    /// of a mass failover fill the others.
+    pub fn has_room_for_failover(&self, context: &Context, peer: Peer) -> bool {
+        let rate = get_rate(self.feed.as_deref());
+        if self.is_sampled(peer)
+            && !context
+                .peer_loads
+                .is_network_overloaded(context.now.instant)
+        {
+            context.load.has_lasting_room(rate, FAILOVER_PERCENT)
+        } else {
+            context.load.has_room(rate, FAILOVER_PERCENT)
+        }
+    }
+
+    fn is_sampled(&self, peer: Peer) -> bool {
+        self.subscribers
+            .get(peer.connection)
+            .is_some_and(|subscriber| subscriber.is_sampled)
     }
 
     /// Bounds the fan-out, whatever the children estimate the audience to be.

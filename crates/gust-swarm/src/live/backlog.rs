@@ -9,10 +9,8 @@ use gust_wire::{
 };
 use rustc_hash::FxHashSet;
 
-use super::admission::STANDBY_VIEWER_PERCENT;
 use super::channel::Channel;
 use super::feed::{Carrier, Feed};
-use super::load::get_rate;
 use super::repair::REQUEST_LIFETIME;
 use super::subscribers::{Peer, Role};
 use crate::relay::Context;
@@ -44,9 +42,7 @@ impl Channel {
             Some(subscriber)
                 if subscriber.role == Role::Viewer
                     && subscriber.mode != SubscriptionMode::Push
-                    && !context
-                        .load
-                        .has_room(get_rate(self.feed.as_deref()), STANDBY_VIEWER_PERCENT) =>
+                    && !self.has_room_for_failover(context, peer) =>
             {
                 self.refer_subscriber(context, peer, ReferralReason::Full, subscriber.is_browser)
             }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gust_log::{ChannelId, ChannelVerifier, Position, VerifiedHeader};
+use gust_log::{ChannelId, ChannelVerifier, Position, RelayId, VerifiedHeader};
 use gust_wire::{ConnectionId, Instant};
 
 use super::backlog::WaitingRequest;
@@ -111,6 +111,18 @@ impl Feed {
     /// Returns whether a publisher has delivered a current header.
     pub fn has_publisher(&self) -> bool {
         self.publishers.iter().any(Publisher::has_standing)
+    }
+
+    /// Returns whether `relay` has accepted a subscription and lags while another upstream is prompt.
+    pub fn is_failing_upstream(&self, now: Instant, relay: RelayId) -> bool {
+        self.upstreams.iter().any(|upstream| {
+            upstream.relay.id() == relay
+                && upstream.answered_at.is_some()
+                && !upstream.is_prompt(now)
+        }) && self
+            .upstreams
+            .iter()
+            .any(|upstream| upstream.is_prompt(now))
     }
 
     pub fn get_upstream(&self, connection: ConnectionId) -> Option<&Upstream> {

@@ -22,6 +22,8 @@ const UNUSED_TIMEOUT: Duration = Duration::from_secs(10);
 const REDIAL_INTERVAL: Duration = Duration::from_millis(750);
 /// How long other candidates are preferred to a relay that failed.
 const FAILURE_MEMORY: Duration = Duration::from_secs(10);
+/// The same for a relay that was silent while others delivered.
+const SILENCE_MEMORY: Duration = Duration::from_secs(60);
 /// The same for a relay that sent something that no honest relay would.
 const MISBEHAVIOUR_MEMORY: Duration = Duration::from_secs(600);
 /// Shortest interval between dials of such a relay.
@@ -129,7 +131,7 @@ impl Links {
     pub(super) fn suspect_relay(&mut self, now: Instant, relay: RelayId) {
         self.suspicions.entry(relay).or_insert(Suspicion {
             redial_at: now,
-            expires_at: now + FAILURE_MEMORY,
+            expires_at: now + SILENCE_MEMORY,
             outlasts_dial: true,
         });
     }

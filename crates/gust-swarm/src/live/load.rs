@@ -17,6 +17,8 @@ const RATE_DEVIATION_PERCENT: u64 = 20;
 /// Headroom beyond any share of the capacity, so that a small relay can take a few viewers at once.
 const RESERVE_BYTES_PER_SECOND: u64 = 6 * DEFAULT_BYTES_PER_SECOND;
 const MAX_RESERVE_PERCENT: u64 = 12;
+/// Backlogs end within a second or two, so an urgent subscriber may queue behind this many.
+const MAX_BORROWED_PERCENT: u64 = 10;
 /// Viewers are shed only to a relay that stays this much less busy, so that they do not move back.
 const MIN_LOAD_DIFFERENCE_PERCENT: u64 = 1;
 
@@ -100,6 +102,14 @@ impl Load {
     /// Returns whether another `rate` keeps the peaks within `percent` of the capacity.
     pub(super) fn has_room(&self, rate: u64, percent: u64) -> bool {
         self.estimate_peak() + rate <= self.get_capacity_share(percent)
+    }
+
+    /// Returns the same without the backlogs, up to `MAX_BORROWED_PERCENT` of them.
+    pub(super) fn has_lasting_room(&self, rate: u64, percent: u64) -> bool {
+        let borrowed = self
+            .backlog_bytes
+            .min(self.get_capacity_share(MAX_BORROWED_PERCENT));
+        self.estimate_peak() + rate <= self.get_capacity_share(percent) + borrowed
     }
 
     /// Returns the bytes a second by which the load and the reserve exceed `percent` of the capacity.

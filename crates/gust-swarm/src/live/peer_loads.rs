@@ -1,5 +1,6 @@
 //! What a relay knows first-hand of its upstreams: whether they deliver, and how busy they are.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use gust_log::{Advertisement, MAX_RANK_WEIGHT_MBIT, RelayId};
@@ -21,6 +22,7 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(5);
 const SIGNIFICANT_PERCENT: u8 = 3;
 /// A peer counts as delivering for this long after its last prompt announcement.
 const SERVICE_LIFETIME: Duration = Duration::from_millis(1200);
+const OVERLOAD_DURATION: Duration = Duration::from_secs(3);
 /// A relay sheds viewers once it has used its peers' mean headroom divided by this.
 const SHED_MARGIN_DIVISOR: u64 = 4;
 /// Below this load no relay sheds viewers, since no queue forms.
@@ -35,6 +37,10 @@ pub(crate) struct PeerLoads {
     peers: FxHashMap<RelayId, PeerLoad>,
     /// The mean load of the peers that deliver, weighted by capacity.
     level_percent: u64,
+    /// Since when that mean has left no room for new viewers.
+    full_since: Option<Instant>,
+    /// The sum of those peers' loads in each failure domain, and their number.
+    domain_loads: FxHashMap<Arc<str>, (u64, u64)>,
     own_report: (u8, Instant),
 }
 
@@ -43,6 +49,7 @@ struct PeerLoad {
     report: Option<(u8, Instant)>,
     /// When it last announced a part promptly, in any channel.
     served_at: Option<Instant>,
+    domain: Arc<str>,
     capacity_bytes_per_second: u64,
     proximity_factor: u64,
 }
@@ -76,7 +83,9 @@ impl PeerLoads {
         proximity_factor: u64,
     ) {
         let peer = self.peers.entry(relay.id()).or_default();
-        peer.served_at = Some(now);
+        if peer.served_at.replace(now).is_none() {
+            peer.domain = relay.domain().clone();
+        }
         peer.capacity_bytes_per_second = convert_mbit(relay.certificate.weight_mbit)
             .min(convert_mbit(MAX_RANK_WEIGHT_MBIT) * MAX_WEIGHT_FACTOR);
         peer.proximity_factor = proximity_factor;
@@ -87,18 +96,25 @@ impl PeerLoads {
         self.peers.retain(|_, peer| {
             peer.is_serving(now) || peer.get_percent(now) > MIN_REPORTED_PERCENT.into()
         });
+        self.domain_loads.clear();
         let (mut weighted_sum, mut capacity) = (0, 0);
         for peer in self.peers.values().filter(|peer| peer.is_serving(now)) {
             weighted_sum += peer.capacity_bytes_per_second * peer.get_percent(now).min(100);
             capacity += peer.capacity_bytes_per_second;
+            let (sum, count) = self.domain_loads.entry(peer.domain.clone()).or_default();
+            (*sum, *count) = (*sum + peer.get_percent(now).min(100), *count + 1);
         }
         self.level_percent = weighted_sum
             .checked_div(capacity)
             .unwrap_or(MAX_SHED_PERCENT);
+        self.full_since =
+            (self.level_percent >= NEW_VIEWER_PERCENT).then(|| self.full_since.unwrap_or(now));
     }
 
-    pub(super) fn are_peers_full(&self) -> bool {
-        self.level_percent >= NEW_VIEWER_PERCENT
+    /// Returns whether the peers have been full for longer than the backlogs of a failure last.
+    pub(super) fn is_network_overloaded(&self, now: Instant) -> bool {
+        self.full_since
+            .is_some_and(|since| now - since >= OVERLOAD_DURATION)
     }
 
     /// Returns the load above which this relay sheds viewers.
@@ -107,13 +123,19 @@ impl PeerLoads {
             .clamp(MIN_SHED_PERCENT, MAX_SHED_PERCENT)
     }
 
-    /// Returns the share of its capacity that `relay` can still give to new viewers.
-    pub(super) fn estimate_spare_percent(&self, now: Instant, relay: RelayId) -> u64 {
-        let peer = self.peers.get(&relay);
-        NEW_VIEWER_PERCENT.saturating_sub(
-            peer.map_or(0, |peer| peer.get_percent(now))
-                .max(MIN_DRAWN_PERCENT),
-        )
+    /// Returns the share of its capacity that `relay` can still give to new viewers. An unknown relay
+    /// is judged by the peers in its failure domain, which alone cannot exclude it.
+    pub(super) fn estimate_spare_percent(&self, now: Instant, relay: &Advertisement) -> u64 {
+        let percent = match self.peers.get(&relay.id()) {
+            Some(peer) if peer.is_serving(now) => peer.get_percent(now),
+            peer => {
+                let (sum, count) = self.domain_loads.get(relay.domain()).unwrap_or(&(0, 0));
+                ((sum + self.level_percent) / (count + 1))
+                    .min(NEW_VIEWER_PERCENT - 1)
+                    .max(peer.map_or(0, |peer| peer.get_percent(now)))
+            }
+        };
+        NEW_VIEWER_PERCENT.saturating_sub(percent.max(MIN_DRAWN_PERCENT))
     }
 
     /// Returns the bytes a second that bring `relay` to a load of `percent`, if it delivers.

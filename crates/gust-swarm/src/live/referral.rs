@@ -114,12 +114,19 @@ impl Channel {
 
     /// Returns carriers with room. If there is none, a peer with room becomes one.
     fn choose_known_relays(&mut self, context: &mut Context) -> Vec<Advertisement> {
+        let min_spare = get_rate(self.feed.as_deref()) * MIN_CARRIER_VIEWER_COUNT as u64;
         let Some(mut carrier) = self.get_carrier(context) else {
-            return Vec::new();
+            let peers =
+                context
+                    .peer_loads
+                    .weigh_peers(context.now.instant, NEW_VIEWER_PERCENT, min_spare);
+            let peer = remove_weighted(&mut context.rng, &mut peers.collect());
+            return Vec::from_iter(
+                peer.and_then(|id| context.control.records().roster().get(id).cloned()),
+            );
         };
         let carriers = carrier.draw_carriers(REFERRAL_SIZE);
         if carriers.is_empty() {
-            let min_spare = get_rate(Some(carrier.feed)) * MIN_CARRIER_VIEWER_COUNT as u64;
             return Vec::from_iter(carrier.add_overflow_relay(NEW_VIEWER_PERCENT, min_spare));
         }
         carriers
@@ -160,12 +167,16 @@ impl Channel {
                     && relay.id() != own_id
                     && !relays.contains(relay)
                     && (!is_browser || relay.browser_url.is_some())
-                    && !links.is_suspected(relay.id());
+                    && !links.is_suspected(relay.id())
+                    && !self
+                        .feed
+                        .as_ref()
+                        .is_some_and(|feed| feed.is_failing_upstream(now.instant, relay.id()));
                 // A relay that is in more swarms takes less of each.
                 is_eligible.then(|| {
                     (
                         self.placement.compute_viewer_capacity(relay)
-                            * peer_loads.estimate_spare_percent(now.instant, relay.id())
+                            * peer_loads.estimate_spare_percent(now.instant, relay)
                             * links.weigh_proximity(relay)
                             * width as u64
                             / reach as u64,
