@@ -44,8 +44,8 @@ pub struct LimitsConfig {
     pub bandwidth_mbit: Option<NonZeroU32>,
     /// Cap on stored segments, in megabytes.
     pub disk_mb: NonZeroU32,
-    /// Cap on live parts in memory, in megabytes.
-    pub cache_mb: NonZeroU32,
+    /// Cap on live parts in memory, in megabytes. The default follows the bandwidth.
+    pub cache_mb: Option<NonZeroU32>,
     /// Cap on open connections. The open-file limit may lower it.
     pub connections: NonZeroUsize,
     /// Cap on the connections from one IPv4 address or IPv6 /64.
@@ -110,7 +110,7 @@ impl Default for LimitsConfig {
                 bandwidth_mbit: None,
                 // Twice a relay's share of two hours at the target scale.
                 disk_mb: NonZeroU32::new(100_000).unwrap(),
-                cache_mb: NonZeroU32::new(128).unwrap(),
+                cache_mb: None,
                 connections: NonZeroUsize::new(crate::server::DEFAULT_MAX_CONNECTIONS).unwrap(),
                 connections_per_address: NonZeroUsize::new(crate::server::DEFAULT_MAX_PER_ADDRESS)
                     .unwrap(),

@@ -327,7 +327,10 @@ fn build_settings(
         .limits
         .bandwidth_mbit
         .map_or(settings.bandwidth_mbit, u32::from);
-    settings.cache_bytes = u64::from(config.limits.cache_mb.get()) * BYTES_PER_MB;
+    settings.cache_bytes = config.limits.cache_mb.map_or(
+        RelaySettings::compute_default_cache_bytes(settings.bandwidth_mbit),
+        |cache_mb| u64::from(cache_mb.get()) * BYTES_PER_MB,
+    );
     let ChannelsConfig { allow, block } = config.channels.clone();
     settings.channel_policy = ChannelPolicy {
         allowed: allow,

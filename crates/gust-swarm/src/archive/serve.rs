@@ -20,6 +20,8 @@ const CONNECTION_WINDOW_BYTES: u64 = 8 * MIB;
 const SHARED_WINDOW_BYTES: u64 = 64 * MIB;
 /// Unacknowledged bytes over all connections above which every request waits.
 const MAX_UNACKNOWLEDGED_BYTES: u64 = 256 * MIB;
+/// Most allowance that is saved up.
+const MAX_ALLOWANCE: i64 = 2 * MIB as i64;
 /// A reader that acknowledges no segment for this long is disconnected.
 const READER_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -27,6 +29,8 @@ const READER_TIMEOUT: Duration = Duration::from_secs(60);
 pub(super) struct Readers {
     connections: BTreeMap<ConnectionId, Reader>,
     unacknowledged_bytes: u64,
+    /// Bytes that may overtake live viewers. A segment may overdraw it.
+    allowance: i64,
 }
 
 #[derive(Debug, Default)]
@@ -49,6 +53,21 @@ impl Readers {
     pub fn remove_connection(&mut self, connection: ConnectionId) {
         if let Some(reader) = self.connections.remove(&connection) {
             self.unacknowledged_bytes -= reader.transfers.values().sum::<u64>();
+        }
+    }
+
+    /// Only a reader's oldest transfer overtakes, so no later one can make its queue drop frames.
+    fn choose_priority(&mut self, connection: ConnectionId, token: u64) -> Priority {
+        let oldest = self
+            .connections
+            .get(&connection)
+            .and_then(|reader| reader.transfers.first_key_value());
+        match oldest {
+            Some((&oldest, &length)) if oldest == token && self.allowance > 0 => {
+                self.allowance -= length as i64;
+                Priority::Relay
+            }
+            _ => Priority::Bulk,
         }
     }
 
@@ -176,17 +195,22 @@ impl Archive {
             self.handle_received(context, connection, token);
         } else if self.readers.connections.contains_key(&connection) {
             self.stats.served_count += 1;
+            let priority = self.readers.choose_priority(connection, token);
             for part in parts.iter().cloned() {
-                context.outbox.send(
-                    connection,
-                    ArchiveMessage::Data { request, part },
-                    Priority::Bulk,
-                );
+                context
+                    .outbox
+                    .send(connection, ArchiveMessage::Data { request, part }, priority);
             }
             context
                 .outbox
-                .send(connection, ArchiveMessage::Sent { token }, Priority::Bulk);
+                .send(connection, ArchiveMessage::Sent { token }, priority);
         }
+    }
+
+    /// Lets `byte_count` more bytes overtake live viewers. Zero withdraws what is left.
+    pub(crate) fn grant_reader_allowance(&mut self, byte_count: u64) {
+        let limit = if byte_count == 0 { 0 } else { MAX_ALLOWANCE };
+        self.readers.allowance = (self.readers.allowance + byte_count as i64).min(limit);
     }
 
     /// Disconnects unresponsive readers, and resumes those that waited for the shared window.

@@ -35,7 +35,8 @@ const CHILD_PERCENT: u64 = 50;
 const HOME_CHILD_PERCENT: u64 = 12;
 /// Children that even the smallest relay admits, if it has the capacity.
 const MIN_CHILD_LIMIT: usize = 10;
-/// Share of its capacity that a home gives to the viewers of one channel.
+/// Share of its capacity that a home gives to the viewers of one channel. In a surge it is a third of
+/// that, which keeps room for the new tier 1 and for the earlier viewers' failovers.
 const HOME_VIEWER_PERCENT: u64 = 40;
 
 /// Returns how many ranks should carry a channel of which one relay sees `viewer_count` viewers.
@@ -199,10 +200,15 @@ impl Channel {
     fn has_room_for_viewer(&self, context: &Context, peer: Peer, is_insisting: bool) -> bool {
         let (now, load) = (context.now.instant, &context.load);
         let rate = get_rate(self.feed.as_deref());
+        let home_percent = if self.subscribers.is_surging() {
+            HOME_VIEWER_PERCENT / 3
+        } else {
+            HOME_VIEWER_PERCENT
+        };
         let is_reserved = self.placement.is_home()
             && context.control.records().roster().len() >= get_tier_ranks(1).end
             && rate * self.subscribers.group_size(Group::PushViewers) as u64
-                >= load.get_capacity_share(HOME_VIEWER_PERCENT);
+                >= load.get_capacity_share(home_percent);
         // A viewer for which the channel must first be fetched costs the network two streams.
         let is_lone = self
             .feed
@@ -227,10 +233,14 @@ impl Channel {
     }
 
     /// A viewer's own five relays are its last resort, so they make room for it while the backlogs
-    /// of a mass failover fill the others.
+    /// of a mass failover fill the others. So does a relay that has admitted its first request.
     pub fn has_room_for_failover(&self, context: &Context, peer: Peer) -> bool {
         let rate = get_rate(self.feed.as_deref());
-        if self.is_sampled(peer)
+        let is_admitted = self
+            .feed
+            .as_ref()
+            .is_some_and(|feed| feed.requesters.contains_key(&peer.connection));
+        if (is_admitted || self.is_sampled(peer))
             && !context
                 .peer_loads
                 .is_network_overloaded(context.now.instant)

@@ -108,12 +108,19 @@ impl Carrier<'_> {
             .get(peer.connection)
             .is_some_and(|subscriber| subscriber.receives_media())
         {
+            self.feed
+                .requesters
+                .entry(peer.connection)
+                .or_insert(self.now);
             self.fetch_payloads(Some(first));
         }
     }
 
     /// Removes the requests that have expired or been served.
     pub fn remove_finished_requests(&mut self) {
+        self.feed
+            .requesters
+            .retain(|_, admitted_at| self.now - *admitted_at < REQUEST_LIFETIME);
         let Feed {
             waiting_requests,
             window,

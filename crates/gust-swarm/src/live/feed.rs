@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use gust_log::{ChannelId, ChannelVerifier, Position, RelayId, VerifiedHeader};
 use gust_wire::{ConnectionId, Instant};
+use rustc_hash::FxHashMap;
 
 use super::backlog::WaitingRequest;
 use super::balance::Advice;
@@ -11,6 +12,7 @@ use super::congestion::Backoff;
 use super::freshness::Challenges;
 use super::health::Health;
 use super::ingest::Publisher;
+use super::load::get_rate;
 use super::placement::Placement;
 use super::source::Source;
 use super::subscribers::{Group, Subscribers};
@@ -39,6 +41,8 @@ pub(super) struct Feed {
     pub upstreams: Vec<Upstream>,
     pub publishers: Vec<Publisher>,
     pub waiting_requests: Vec<WaitingRequest>,
+    /// The standby viewers whose requests have lately been admitted, and when first.
+    pub requesters: FxHashMap<ConnectionId, Instant>,
     pub source: Source,
     pub backoff: Backoff,
     pub health: Health,
@@ -83,6 +87,7 @@ impl Feed {
             upstreams: Vec::new(),
             publishers: Vec::new(),
             waiting_requests: Vec::new(),
+            requesters: FxHashMap::default(),
             source: Source::default(),
             backoff: Backoff::default(),
             health: Health::default(),
@@ -264,9 +269,11 @@ impl Carrier<'_> {
     }
 
     pub fn evict_slots(&mut self) {
-        self.feed
-            .window
-            .evict_slots(self.now, self.context.load.window_byte_limit());
+        let byte_limit = self
+            .context
+            .load
+            .window_byte_limit(get_rate(Some(self.feed)));
+        self.feed.window.evict_slots(self.now, byte_limit);
         let excess = self.feed.window.drain_excess_headers();
         // A home compares old headers with its archive.
         if !self.placement.is_home() {

@@ -19,6 +19,10 @@ const RESERVE_BYTES_PER_SECOND: u64 = 6 * DEFAULT_BYTES_PER_SECOND;
 const MAX_RESERVE_PERCENT: u64 = 12;
 /// Backlogs end within a second or two, so an urgent subscriber may queue behind this many.
 const MAX_BORROWED_PERCENT: u64 = 10;
+/// Above this load, live traffic can leave nothing for the archive's readers, which come last.
+const MIN_STARVING_PERCENT: u8 = 85;
+/// The share of the capacity in which they then go first.
+const READER_PERCENT: u64 = 3;
 /// Viewers are shed only to a relay that stays this much less busy, so that they do not move back.
 const MIN_LOAD_DIFFERENCE_PERCENT: u64 = 1;
 
@@ -27,6 +31,8 @@ const MIN_LOAD_DIFFERENCE_PERCENT: u64 = 1;
 pub(crate) struct Usage {
     pub bytes_per_second: u64,
     pub cache_bytes: u64,
+    /// The rate at which parts enter the cache.
+    pub fetched_bytes_per_second: u64,
     pub feed_count: usize,
     pub viewer_count: usize,
     pub child_count: usize,
@@ -56,6 +62,8 @@ impl Usage {
             bytes_per_second: rate * (viewer_count + child_count) as u64
                 + HEADER_BYTES_PER_SECOND * (viewer_count + child_count + standby_count) as u64,
             cache_bytes: feed.map_or(0, |feed| feed.window.payload_bytes()),
+            fetched_bytes_per_second: rate
+                * u64::from(feed.is_some_and(|feed| feed.window.payload_bytes() > 0)),
             feed_count: feed.is_some_and(Feed::is_attached).into(),
             viewer_count,
             child_count,
@@ -83,6 +91,8 @@ impl Load {
         self.total = Usage {
             bytes_per_second: total.bytes_per_second + new.bytes_per_second - old.bytes_per_second,
             cache_bytes: total.cache_bytes + new.cache_bytes - old.cache_bytes,
+            fetched_bytes_per_second: total.fetched_bytes_per_second + new.fetched_bytes_per_second
+                - old.fetched_bytes_per_second,
             feed_count: total.feed_count + new.feed_count - old.feed_count,
             viewer_count: total.viewer_count + new.viewer_count - old.viewer_count,
             child_count: total.child_count + new.child_count - old.child_count,
@@ -128,6 +138,12 @@ impl Load {
             .saturating_sub(MIN_LOAD_DIFFERENCE_PERCENT)
     }
 
+    /// Returns the bytes of stored segments that may overtake live viewers in `interval`.
+    pub(super) fn compute_reader_allowance(&self, interval: Duration) -> u64 {
+        let percent = READER_PERCENT * u64::from(self.compute_percent() >= MIN_STARVING_PERCENT);
+        self.get_capacity_share(percent) * interval.as_millis() as u64 / 1000
+    }
+
     /// Returns the peak load as a share of the capacity.
     pub(super) fn compute_percent(&self) -> u8 {
         (self.estimate_peak() * 100 / self.capacity_bytes_per_second.max(1))
@@ -154,12 +170,15 @@ impl Load {
         self.capacity_bytes_per_second * percent / 100
     }
 
-    /// Returns the bytes that one window may hold: an equal share once the cache is full.
-    pub(super) fn window_byte_limit(&self) -> u64 {
+    /// Returns the bytes that the window of a channel of `rate` may hold. A full cache holds the
+    /// same duration of each channel, since a failover reaches equally far back in all.
+    pub(super) fn window_byte_limit(&self, rate: u64) -> u64 {
         if self.total.cache_bytes <= self.cache_byte_limit {
             return self.cache_byte_limit;
         }
-        self.cache_byte_limit / self.total.feed_count.max(1) as u64
+        let duration_ms =
+            self.cache_byte_limit * 1000 / self.total.fetched_bytes_per_second.max(rate).max(1);
+        rate * duration_ms / 1000
     }
 }
 
@@ -176,4 +195,33 @@ pub(super) fn compute_reserve(capacity: u64) -> u64 {
 /// Converts Mbit/s to bytes a second.
 pub(super) fn convert_mbit(mbit: u32) -> u64 {
     u64::from(mbit) * 1_000_000 / 8
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn full_cache_holds_the_same_duration_of_each_channel() {
+        let mut load = Load::new(1000, 8_000_000);
+        let usage = Usage {
+            cache_bytes: 8_000_001,
+            fetched_bytes_per_second: 1_000_000,
+            feed_count: 100,
+            ..Usage::default()
+        };
+        load.replace_usage(Usage::default(), usage);
+        assert_eq!(
+            [100_000, 600_000].map(|rate| load.window_byte_limit(rate)),
+            [800_000, 4_800_000]
+        );
+    }
+
+    #[test]
+    fn urgent_subscriber_borrows_a_bounded_share_from_backlogs() {
+        let mut load = Load::new(8, 0);
+        load.record_backlog(1_000_000);
+        assert!(!load.has_room(50_000, 100) && load.has_lasting_room(50_000, 100));
+        assert!(!load.has_lasting_room(150_000, 100));
+    }
 }

@@ -131,6 +131,9 @@ impl Live {
         {
             self.close_link(context, connection, LinkFailure::Unreachable);
         }
+        context
+            .archive
+            .grant_reader_allowance(context.load.compute_reader_allowance(interval));
         self.shed_load(context);
         context.retry_reports();
         self.maintain_claims(context);

@@ -121,11 +121,12 @@ impl Subscribers {
     /// Returns the sampled viewers in any mode, plus those that a surge will add.
     pub fn project_viewer_count(&mut self, now: Instant) -> usize {
         self.advance_period(now);
-        let viewer_count = self.viewer_count as usize;
-        let arrival_count = self.arrival_counts[0].max(self.arrival_counts[1]) as usize;
-        viewer_count
-            + arrival_count.saturating_sub(ORDINARY_ARRIVAL_COUNT + viewer_count / 16)
-                * SURGE_FACTOR
+        self.viewer_count as usize + self.count_surge_arrivals() * SURGE_FACTOR
+    }
+
+    /// Returns whether arrivals exceeded the usual rate when they were last counted.
+    pub fn is_surging(&self) -> bool {
+        self.count_surge_arrivals() > 0
     }
 
     /// Returns whether the sample has fallen too far from its peak for chance.
@@ -176,6 +177,11 @@ impl Subscribers {
                 .get_or_insert_with(|| members.map(|(&connection, _)| connection).collect())
                 .clone(),
         )
+    }
+
+    fn count_surge_arrivals(&self) -> usize {
+        let arrival_count = self.arrival_counts[0].max(self.arrival_counts[1]) as usize;
+        arrival_count.saturating_sub(ORDINARY_ARRIVAL_COUNT + self.viewer_count as usize / 16)
     }
 
     fn update_counts(&mut self, subscriber: Subscriber, change: i32) {

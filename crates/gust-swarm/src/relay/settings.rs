@@ -8,8 +8,10 @@ use gust_wire::Network;
 
 use crate::archive::DEFAULT_RETENTION;
 
-/// Holds 10 s of 50 channels at 2 Mbit/s, twice a relay's share at the target scale.
-const DEFAULT_CACHE_BYTES: u64 = 128 * 1024 * 1024;
+/// Holds 10 s of 50 channels at 2 Mbit/s, the share of a 1 Gbit/s relay at the target scale.
+const MIN_DEFAULT_CACHE_BYTES: u64 = 128 * 1024 * 1024;
+/// A larger relay carries more channels, but also more viewers of each.
+const DEFAULT_CACHE_BYTES_PER_MBIT: u64 = 64_000;
 
 /// The identity, network and limits of a [`crate::Relay`].
 #[derive(Clone, Debug)]
@@ -46,14 +48,19 @@ impl RelaySettings {
     pub fn new(key: SecretKey, advertisement: Advertisement, network: Network, seed: u64) -> Self {
         Self {
             bandwidth_mbit: advertisement.certificate.weight_mbit,
+            cache_bytes: Self::compute_default_cache_bytes(advertisement.certificate.weight_mbit),
             key,
             advertisement,
             network,
             seed,
-            cache_bytes: DEFAULT_CACHE_BYTES,
             retention: DEFAULT_RETENTION,
             channel_policy: ChannelPolicy::default(),
         }
+    }
+
+    /// Returns the default of `cache_bytes` for a relay of `bandwidth_mbit`.
+    pub fn compute_default_cache_bytes(bandwidth_mbit: u32) -> u64 {
+        (u64::from(bandwidth_mbit) * DEFAULT_CACHE_BYTES_PER_MBIT).max(MIN_DEFAULT_CACHE_BYTES)
     }
 }
 
