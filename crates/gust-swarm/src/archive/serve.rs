@@ -270,3 +270,22 @@ impl Archive {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn oldest_transfer_overtakes_live_viewers_until_the_allowance_is_spent() {
+        let connection = ConnectionId(1);
+        let mut readers = Readers {
+            allowance: 1,
+            ..Readers::default()
+        };
+        readers.connections.entry(connection).or_default().transfers = [(7, 100), (8, 100)].into();
+        assert_eq!(
+            [8, 7, 7].map(|token| readers.choose_priority(connection, token)),
+            [Priority::Bulk, Priority::Relay, Priority::Bulk]
+        );
+    }
+}

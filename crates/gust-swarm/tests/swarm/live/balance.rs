@@ -105,9 +105,11 @@ fn rate_of_a_publisher_that_was_idle_is_known_within_two_seconds() {
 }
 
 #[test]
-fn full_relay_refuses_the_requests_of_a_standby() {
+fn full_relay_refuses_the_requests_of_a_standby_unless_it_admitted_the_first() {
     let mut network = TestNetwork::with_settings(1, |settings| settings.bandwidth_mbit = 40);
-    let standby = network.subscribe_client(0, SubscriptionMode::Headers, Start::Keyframe, true);
+    let [admitted, refused] = [0; 2].map(|rank| {
+        network.subscribe_client(rank, SubscriptionMode::Headers, Start::Keyframe, true)
+    });
     add_viewers(&mut network, 0, 20);
     let mut encoder = network.add_encoder([0], 0);
     network.stream_for(&mut encoder, 2);
@@ -116,13 +118,17 @@ fn full_relay_refuses_the_requests_of_a_standby() {
         first: encoder.parts[0].header.position,
         last: encoder.parts[9].header.position,
     };
-    for _ in 0..3 {
+    for standby in [admitted, refused, admitted] {
         network.send_message(standby, request.clone());
     }
     network.run_for(Duration::from_millis(100));
-    assert_eq!(network.get_parts(standby), encoder.parts);
     assert_eq!(
-        network.get_referral(standby).unwrap().0,
+        [admitted, refused].map(|standby| network.get_parts(standby).len()),
+        [20, 0]
+    );
+    assert_eq!(network.get_referral(admitted), None);
+    assert_eq!(
+        network.get_referral(refused).unwrap().0,
         ReferralReason::Full
     );
 }
@@ -156,4 +162,19 @@ fn cpu_bound_relay_sheds_a_small_share_of_its_viewers_at_a_time() {
     let count = network.relays[0].stats().regroups_total;
     // The second can include two periods, each of which sheds 8%.
     assert!((1..=70).contains(&count), "{count} viewers were advised");
+}
+
+#[test]
+fn relay_that_left_the_channel_offers_no_stale_head() {
+    let mut network = TestNetwork::new(12);
+    let mut encoder = network.add_encoder(0..5, 0);
+    let first_viewer = network.add_viewer(11);
+    // An idle publisher link keeps the feed in memory.
+    network.add_encoder([11], 0);
+    network.stream_for(&mut encoder, 2);
+    network.close_client(first_viewer);
+    network.stream_for(&mut encoder, 8);
+    let viewer = network.add_viewer(11);
+    network.stream_for(&mut encoder, 1);
+    assert!(network.get_parts(viewer)[0].header.position >= encoder.parts[40].header.position);
 }
