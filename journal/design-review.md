@@ -45,7 +45,7 @@ without the `fixtures` features and contains none of their symbols.
 | `gust-check` repeats the viewer's states | The checker must import no product crate |
 | `FetchMessage` repeats part of `ArchiveMessage` | A shared type would let proxied messages nest without limit |
 | Five in-memory test networks | They script different peers and faults. A shared event loop would be smaller, but would change every seeded test's schedule |
-| The publisher, viewer and fetcher each discover relays | They need different things: a storage order with clock samples, a random sample, and holders |
+| The publisher, viewer and fetcher each discover relays | They need different things: a storage order with clock samples, a random sample, and holders. They share [what they can](relay-discovery.md) |
 | `gust cluster` writes its own HTTP request | One fixed line to its own children does not justify an HTTP client |
 
 `gust-net` has its own TLS record layer and WebSocket framing, although libraries for both exist. They

@@ -89,12 +89,54 @@ In both, a crash left only malicious homes, and the push visited each twice befo
 
 The first change came from the simulator's trace and did nothing for the real runs. Their own trace showed a cost of the substitutes' takeover: when the swarm did not supply the three old segments, each substitute requested them from the publisher, up to 18 parts, and fell behind on new ones.
 
+## A 32 kbit/s stream
+
+On a link of 192 kbit/s, two of four seeds of the raid collapsed when two homes crashed (45% and 48% live). The first guess was a full downlink. A trace showed the uplink: a header is half the size of such a part, and went to ten homes whenever the part had not spread in 200 ms. Each failover also made a full lookup, and each new substitute forwarded up to 100 old challenges.
+
+A small part is now announced only by its segment's last header, and a failover's lookup asks for no relays. Relays merge the old challenges into one root. The figures are from `raid.toml` with 20 channels of 4 KB/s and 600 viewers.
+
+| Seeds 1 to 6 | Lowest live share | Highest streamer growth |
+|---|---|---|
+| 777813a | 99.1% | 2.06 |
+| With [parallel trials](malicious-homes.md), which add substitutes sooner | 60.6% | 2.09 |
+| One header per segment, small lookups | 99.99% | 1.64 |
+| 5b397a1 | 99.2% | 1.29 |
+
+The last row's miss is seed 2, where two homes crash and two more pass nothing on; the other five are 100% live. Its growth is flattered by the standing probe, whose headers raise the baseline at this rate.
+
+## Overloaded homes
+
+With 3,000 relays, the homes of three hot channels forwarded 400 to 700 ms late. The publisher sent each part three to five times and moved the push every second, until its own uplink was full. On scripted relays that all forward 700 ms late, cumulatively:
+
+| Change | Copies over 20 s | Push homes |
+|---|---|---|
+| None | 1.65 | 10 |
+| No copy to a home that other relays supply; a budget of 1.4 streams for copies | 1.63 | 11 |
+| The forwarding timeout follows the measured time to spread | 2.05 | 2 |
+| Copies wait for that time too | 1.16 | 5 |
+
+Measuring only parts that had no copy was worse (1.91 and 7), since under overload nearly every part had one. The 3,000-relay run was not repeated with these changes.
+
+## Upload in a raid
+
+Faster substitution raised streamer growth on `unequal.toml`, and three seeds broke the bound of 1.5.
+
+| Change, cumulative | Seed 7 | 11 | 12 |
+|---|---|---|---|
+| 777813a | 1.10, fails P5b | 1.29 | 1.40 |
+| Parallel trials | | | 1.53 |
+| A push home that others outpace loses its backoff | 1.55 | 1.61 | 1.23 |
+| Slow homes get offers last; requests of supplied homes do not move the push | 1.58 | 1.27 | 1.15 |
+| Slow homes get no spare copy; a failover postpones overdue receipts by 1.5 s | 1.34 | 1.33 | 1.15 |
+
+At 5b397a1, seeds 6 to 13 gave 1.09 to 1.36, and three runs of `smoke.toml` on real processes 1.16 to 1.27.
+
+## The benchmark's save time
+
+`gust-lab bench` printed a save p99 of 406 ms, against 6 to 20 ms elsewhere. By the second, the p99 was 10 to 59 ms, and 815 ms in the last. The load stopped without ending its streams, so each channel's last segment waited for an idle part to close it. The benchmark now ends them: 412 ms became 28 ms (real processes, 200 viewers, a shared machine).
+
 ## Open
 
 With 20 Mbit/s streams on relays of 200 to 600 Mbit/s, that variant was 94.5% to 99.4% live across these versions, and once collapsed to 22% with about ten homes per channel. Each substitute pulls a full copy of the stream, so replacing homes that are merely overloaded adds load. Closing surplus substitutes at once, together with a relay change that stopped probes from pulling payloads, ended the collapse on that seed. The feedback itself remains, bounded by 12 homes.
-
-A 32 kbit/s stream on a link of 192 kbit/s still collapses on two of four seeds (45% and 48% live) when two homes crash in a raid. The homes' repeated requests and forwarded headers fill the publisher's downlink. At 80 kbit/s on 480 kbit/s, four of four seeds passed.
-
-Each malicious home that the push tries in turn costs about 1.1 s, most of it the handover period.
 
 After a one-way partition of 7 s on 250 ms paths with 1% loss, the oldest segments were saved in up to 12 s (random seed 5034). Offers wait behind live delivery and its failovers.

@@ -39,3 +39,14 @@ bootstrap relays of the client were down or malicious.
 A client restricted to a relay that did not hold the channel could not fetch or rewind. The relay could
 merge listings and choose holders itself, but that repeats the client's handling of malicious relays and forks. It
 forwards requests to holders that the client names instead, at the cost of one connection per holder.
+
+## Copies that serve nobody
+
+`storage-loss.toml` with seed 21 lost two saved segments. After two disks were lost, repair chose two substitutes that keep
+data, pass audits and serve nothing. With a malicious home they were three of the five copies, and the other two were
+lost 33 s later. A sixth, honest relay had asked a malicious one for those segments. Its job for an honest holder had
+skipped them as already requested, and the next offer came too late.
+
+A job now keeps such segments until the other download ends. A holder also downloads the audited segment from each copy,
+but only on a channel whose round has passed over a relay: testing one copy in every round would add half a stream
+to every channel (calculated). Seeds 4 and 21 to 23 pass. Overhead on seed 4 rose from 1.19 to 1.29, with other changes in between.
