@@ -70,7 +70,7 @@ within the promised number of failures.
 | 22 | `status` with a clock 1 h off called a live channel offline, with no warning | The head was outside the clock tolerance | Fixed |
 | 23 | A rewind logged `stalled` for an instant before `ended` | Not diagnosed | Fixed |
 | 24 | After a partition, viewers lost the rest of the segment that it had interrupted | The fix for 13 accepted the shortened copy of a cut-off home | Fixed |
-| 25 | A publisher that starts while 27 of 30 relays are paused or dead failed in 8 of 16 runs: it exited 1 with "no relay is reachable", or saved nothing in 25 to 45 s. Two other runs took 16 and 19 s to save. With 15 of 30 paused, or if already running, it works | Not diagnosed; discovery tries five contacts per timeout | Open |
+| 25 | A publisher that starts while 27 of 30 relays are paused or dead failed in 8 of 16 runs: it exited 1 with "no relay is reachable", or saved nothing in 25 to 45 s. Two other runs took 16 and 19 s to save. With 15 of 30 paused, or if already running, it works | Discovery tried five contacts per timeout | [Fixed](relay-discovery.md) |
 
 The partition workload passed with finding 24 present, which depends on when the partition starts
 and ends. One-off runs with other durations showed it, so a second workload now uses four.
@@ -158,7 +158,7 @@ and the browser player were not tested here.
 | 28 | Some viewers are live only 5 to 8 s after all relays return, and up to 6 s after a partition heals. They play the backlog first. With one core it took up to 13.5 s | Every run | Open |
 | 29 | During the one-way cut, a relay that reached both sites gave its pinned viewers almost nothing for 15 s | Run 1, perhaps overload. One stall of 0.5 s in run 2 | Open |
 | 30 | After all relays restart, a pinned viewer receives 4 s batches, and alternates between `live` and `stalled` for 12 to 19 s | 12 of 12 viewers in runs 2 and 3 | Open |
-| 31 | After a home was killed, a publisher on a forked channel moved its push seven times in 11 s, and left two segments unsaved for over 10 s | Run 2 | Open |
+| 31 | After a home was killed, a publisher on a forked channel moved its push seven times in 11 s, and left two segments unsaved for over 10 s | Run 2 | The publisher no longer judges homes on a forked channel. This workload was not repeated |
 
 Finding 21 is common on these links: 412 to 1,236 `rejected` events a run blamed an honest relay for a
 replay, and 12 to 49 for a revoked key.

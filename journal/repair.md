@@ -49,4 +49,7 @@ skipped them as already requested, and the next offer came too late.
 
 A job now keeps such segments until the other download ends. A holder also downloads the audited segment from each copy,
 but only on a channel whose round has passed over a relay: testing one copy in every round would add half a stream
-to every channel (calculated). Seeds 4 and 21 to 23 pass. Overhead on seed 4 rose from 1.19 to 1.29, with other changes in between.
+to every channel (calculated). Seeds 4 and 21 to 23 pass.
+
+Replacing every relay that failed the download raised the overhead of `raid.toml` from 1.08 to 1.20 (commit 20c0242).
+Two such relays now still count, since three true copies outlast two crashes, and the overhead is 1.08 again.

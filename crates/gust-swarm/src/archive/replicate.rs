@@ -29,6 +29,9 @@ const OFFER_TIMEOUT: Duration = Duration::from_secs(8);
 const LINK_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Consecutive passed audits after which a relay that failed one counts as a copy again.
 const PROBATION_AUDIT_COUNT: u8 = 3;
+/// Copies that count although they failed a test download. The other three outlast two crashes, and
+/// replacing every one would add a stream to most channels.
+const MAX_WITHHOLDING_COUNT: usize = HOME_COUNT - SAVED_DOMAIN_COUNT;
 
 #[derive(Debug, Default)]
 pub(super) struct Replication {
@@ -51,6 +54,7 @@ struct Round {
     offer: Offer,
     expected_audit_hash: Option<Hash>,
     outcomes: Vec<(RelayId, Outcome)>,
+    withholding_count: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -184,6 +188,7 @@ impl Archive {
                     audit,
                 },
                 expected_audit_hash,
+                withholding_count: 0,
                 outcomes: vec![(self.own_id, Outcome::Counted)],
             }));
             self.advance_round(context, channel);
@@ -246,13 +251,14 @@ impl Archive {
             }
             ReplicaStatus::Refused => false,
         };
-        *outcome = if is_copy
-            && history.remaining_probation == 0
-            && !self.repairs.has_failed_test(relay)
+        let is_copy = is_copy && history.remaining_probation == 0;
+        let is_withholding = is_copy && self.repairs.has_failed_test(relay);
+        round.withholding_count += usize::from(is_withholding);
+        *outcome = if !is_copy || is_withholding && round.withholding_count > MAX_WITHHOLDING_COUNT
         {
-            Outcome::Counted
-        } else {
             Outcome::Skipped
+        } else {
+            Outcome::Counted
         };
         if history != ReplicaHistory::default() {
             histories.insert(relay, history);
