@@ -84,14 +84,14 @@ Nearly all of the latency difference is the crash. A killed process resets its c
 
 ## Does the lab notice a disabled check?
 
-Each row is a scratch build with one change, run on five scenarios in the simulator. Without a change, none of the five had a violation of P1, P2, P3, P4 or P5a.
+A scratch build of 6ac7e67 disabled one check at a time. The fsync row ran `storage-loss` on real processes. The others ran `raid`, `forks`, `leak-partition`, `eclipse` and `storage-loss` in the simulator. With nothing disabled, all six runs passed. The table gives the violations of the properties that each check protects.
 
 | Disabled | Change | Fails |
 |---|---|---|
-| Signature check | `Signed::verify_signature` accepts everything | `raid` (P1: 6, P3: 8,516), `forks` (P1: 14) |
-| Revocation check | `ChannelControl::is_revoked` returns false | `leak-partition` (P1: 96), `forks` (P3: 29), `raid` (P5b) |
-| Order check | The viewer skips without reporting a gap | All five (P2: 8 to 314) |
-| fsync | The in-memory store answers writes but keeps none through power loss | `storage-loss` (P4: 269) |
-| Freshness proof | `live` is judged by the wall clock | `eclipse` (P5a: 33) |
+| Signature check | `Signed::verify_signature` accepts everything | `raid` (P1: 14, P3: 8,439), `forks` (P1: 18, P3: 12,390), `storage-loss` (P4: 4) |
+| Revocation check | `ChannelControl::is_revoked` returns false | `leak-partition` (P1: 29), `forks` (P3: 29), `raid` (P5b: 131) |
+| Order check | The viewer skips without reporting a gap | All five (P2: 7 to 334) |
+| fsync | The real segment store's writer answers without calling `sync` | `storage-loss` (P4: 272) |
+| Freshness proof | `live` is judged by the wall clock | `eclipse` (P5a: 31) |
 
-The fsync row tests the scenario and the checker. The real store's system calls do not run in the simulator.
+An earlier version of the fsync row changed only the simulator's in-memory store (P4: 269), which tested the scenario and the checker but none of the real store's code.
