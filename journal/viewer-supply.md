@@ -14,6 +14,17 @@ Figures are simulated unless marked, from one run of each seed.
 
 Striping gained nothing here and was worse than the old design on slow links (below), so it went.
 
+With the relays' own changes ([full-scale.md](full-scale.md)), at d0f1c24 unless stated, every property holds:
+
+| Scenario, seed | Latency p99, ms | Worst cohort | Join p99 | Longest outage, s | Slowest join, s |
+|---|---|---|---|---|---|
+| `gusthaven-60`, 1 | 696 | 774 | 1,393 | 1.0 | 2.1 |
+| `gusthaven-60`, 4 | 758 | 983 | 1,614 | 0.6 | 2.3 |
+| `gusthaven-600`, 2, at 49eb4ea | 758 | 1,139 | 1,671 | 3.6 | 3.5 |
+| `gusthaven-600`, 3 | 717 | 815 | 1,589 | 2.4 | 3.0 |
+
+The nine small scenarios pass on their own seeds and on 31 and 32. `eclipse` passed on real processes at 49eb4ea, once, on a shared machine. Of 150 generated scenarios with every property judged, 64 and 90 have outages of 5.5 s; both overlap an eclipse with another network fault.
+
 The bound is not absolute. Each round costs about three round trips, and a relay that withholds looks like one in TCP slow start for that long. No search helps while every honest relay is full.
 
 ## Constants
@@ -56,11 +67,13 @@ Workload B, in `crates/gust-lab/tests/lab/viewer_paths.rs`, has 60 of 80 viewers
 | Slack in proportion to the round trip | 99.97 | 5 of 32 |
 | Source demoted before the backlog is assigned; 4 s for a new source to gain; round trip from the first part; skip to a held keyframe at 3.7 s | 99.994 | 1 of 64 |
 
-These seeds guided the changes. Rejected: a trial only after 3 s without one prompt part (99.90 to 99.88, and a delaying relay stayed longer), more time for a request queued behind pushed parts (99.93 to 99.91), and a lowest rate of 112% with a lead of 600 ms (99.90 to 99.93, but scripted relays then held a viewer up for over 1.5 s).
+These seeds guided the changes. Of 100 new seeds at d0f1c24, one fails, with a live share of 99.84% and outages of up to 1 s. Workload A passes on six of six new seeds.
+
+Rejected: a trial only after 3 s without one prompt part (99.90 to 99.88, and a delaying relay stayed longer), more time for a request queued behind pushed parts (99.93 to 99.91), and a lowest rate of 112% with a lead of 600 ms (99.90 to 99.93, but scripted relays then held a viewer up for over 1.5 s).
 
 ## Long lossy paths
 
-`raid.toml`'s relays with 500 viewers, 250 ms round trips, 1% loss, eight malicious relays and two losing power. Seed 1 had an outage of 5.6 s and a latency p99 of 2,212 ms; with probes, none and 1,958 ms. Of six later seeds, none had an outage over 3.8 s, but two missed the live share (99.69 and 99.72%). In the one that was traced, no relay had the channel's parts for 2.7 s.
+`raid.toml`'s relays with 500 viewers, 250 ms round trips, 1% loss, eight malicious relays and two losing power. Seed 1 had an outage of 5.6 s and a latency p99 of 2,212 ms; with probes, none and 1,958 ms. Of twelve later seeds, none had an outage over 4 s, but three missed the live share (98.80 to 99.72%). In the two that were traced, no relay that the viewers asked had the channel's parts for about 3 s. That is open.
 
 ## Faults found
 
@@ -68,6 +81,8 @@ These seeds guided the changes. Rejected: a trial only after 3 s without one pro
 |---|---|---|
 | `gusthaven-60`, seed 2 | Outages of 30 s. With 30 headers waiting, the window evicted the header of each arriving part before the part was attached | The new header is never evicted |
 | Full scenario | A viewer with honest bootstrap relays dialled colluder after colluder. Their referrals and `Regroup` advice refilled the honest referrer's list | Separate lists with weighted turns, links from three origins, and bootstrap relays are asked again |
+| Full scenario | A relay served the probe and refused the backlog, for which the viewer waited up to 1.5 s | A refusal voids the latest requests |
+| `gusthaven-600` | Each new keyframe restarted a join's timeout, so a stale source was kept for 3 s | The first announcement dates it |
 | `gusthaven-600` | A player waited 4.4 s for one part that no relay had, then dropped the 3 s that it held | It skips to the first held keyframe |
 | `eclipse`, seed 12 | A feed 6 s late kept its viewer: it delivered each probed part before the probe returned | A source that does not gain on a backlog is replaced without losing a probe |
 | `eclipse`, real processes | Outages of 7 and 9 s. Suspected: dials to unreachable referrals spent the one budget of timeouts | Bootstrap relays and former sources have their own budget |
