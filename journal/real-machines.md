@@ -79,7 +79,7 @@ An idle machine with 99 tunnels used 2% of its two cores. That predicted 20% for
 | 39745b7 | 15,000 | 43%, 70% | 36%, 56% | 9 ms | 565 ms | 889 ms | Passed |
 | eb3cf53 | 30,000 | 65%, 88% | 59%, 76% | 47 ms | 618 ms | 905 ms | Passed |
 
-The first row has the full run's viewers per machine, so twice that load still passes. A connection's handshake and first requests cost a relay's machine about 2.5 ms (calculated from the first row), most of it outside the relay process.
+The first row has the full run's viewers per machine, so twice that load still passes. A connection's handshake and first requests cost a relay's machine about 2.4 ms (calculated from the first row), most of it outside the relay process.
 
 The third trial found a fault. Relays shed load as a share of their capacity, which on a 2 KB/s channel was the whole audience in one second. Single relays received up to 650 handshakes a second, and viewers kept moving for 20 s. Shedding is now a share of the egress, in batches of at most 40 viewers (eb3cf53).
 
