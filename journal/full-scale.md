@@ -2,7 +2,9 @@
 
 `scenarios/gusthaven.toml` has 6,000 relays, 30,000 channels, 1.5 million viewers and a raid of 150,000. A fifth of the relays collude: 600 attack throughout, 300 deliver 250 ms late, and 300 serve well and then stop together in mid-raid. The honest relays have about 990 Mbit/s each on average, and send about 890.
 
-**The scenario does not pass.** All figures are simulated, from one run of seed 1 each, at commit 6ade81f unless stated.
+The first design failed it. The sections up to "Making it pass" describe that state.
+
+All figures are simulated, from one run of seed 1 each, at commit 6ade81f unless stated.
 
 ```sh
 gust-lab run scenarios/gusthaven.toml --backend simulator --output output/gusthaven
@@ -58,3 +60,73 @@ On a 32-core VM that was shared with other work.
 | `gusthaven-600`, 14 threads | 2.6 min | 30 min | 7.5 GB |
 | `gusthaven`, 3.4 billion events | 20 min | 367 min | 85 GB |
 | `gusthaven` at de9e4a4, 3.9 billion events | 36 min | 443 min | 91 GB |
+
+## Making it pass
+
+All figures are simulated, from one run each on a shared machine. "600" is `gusthaven-600.toml` and "6,000" is `gusthaven.toml`, both cut to 45 s and without the audit. The cut removes calm seconds, so its percentiles are worse than the whole scenario's. The viewer and the publisher changed at the same time, so only the rows marked "alone" show one side's gain.
+
+### The roofline
+
+After the crash at 25 s, seed 1 of 600 has 461 Gbit/s of honest capacity. Its 162,000 viewers on honest relays, 12,000 copies between homes and a minimal 4,000 or so other relay streams need about 88% of that. The first design used 24,000 relay streams, and the median relay was 90% committed. All channels burst in even seconds, so the network's demand also swings by about 5% each way. No referral policy finds room that does not exist: waste had to go first.
+
+### Steps
+
+| Change | Network | P5b | Latency p99, ms | Join p99, ms | Overhead |
+|---|---|---|---|---|---|
+| None (777813a) | 600 | 46 | 1,343 | 2,720 | 1.100 |
+| Admit first and rebalance; 100 viewers a carrier; hand lone viewers back (44462ab with limits 1 to 5 points higher, alone) | 600 | 2 | 1,286 | 2,056 | 1.087 |
+| Four tiers and proximity by domain (8daa28a), with the viewer's new failover | 600 | 0 | 1,204 | 1,909 | 1.132 |
+| The same | 180 relays, 20 s | 0 | 1,057 | 1,450 | 1.129 |
+| Refuse a standby's requests when full; shed from 60%; give lone streams up sooner (8bc661a) | 180 relays, 20 s | 0 | 958 | 1,425 | 1.108 |
+| No lone viewers in an overload (a01f954), with a viewer that spares a queueing source and a publisher that leaves a delaying home | 180 relays, 20 s | 0 | 844 | 1,401 | 1.104 |
+| Bounded fan-out and the rate fix (2d97da4) | 6,000 | 0 | 975 | 1,925 | 1.096 |
+| Room at a viewer's own relays; loads by domain (3fb067c) | 600 | 1 | 893 | 1,745 | 1.077 |
+| Equal durations in the cache (most of 77fe24a), with the viewer's earlier skip | 600 | 0 | 893 | 1,729 | 1.076 |
+
+The first step cut relay streams from 23,900 to 17,800 and refusals during the crash from 151,000 to 51,000 in 5 s. It also raised the calm-period p99 from 760 to 930 ms, because the viewer of that time left its source before the new one delivered. With trials it is 660 ms.
+
+The run at 6,000 passed every property. It missed one goal: the roughly 17 earlier viewers of the raided channel had a p99 of 1,647 ms. Its longest outage was 4.998 s, so it had no margin, and the last two steps followed from its traces. It took 25 min and 305 CPU-minutes with `--diagnose`, and about 80 GB.
+
+### Three faults that showed only at full size
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| Relays sent up to ten times what they had committed while the audience arrived | A channel's rate was a mean over 10 s that included the idle publisher's empty parts | Empty parts are left out, and the last 2 s count too |
+| Each home of a hot channel pushed to up to 240 relays, and parts reached tier 3 with a median age of 575 ms at 4 s | One sampled viewer stands for 1,200, so hundreds of relays took a hot channel for a small one and attached to its homes. The late homes made more viewers insist, which added more such relays | A limit on children, and a step down the tiers on refusal. With both fixes the homes pushed to at most 35, and the median age was 136 ms |
+| Three quarters of the stalls were on the tenth of channels with 600 KB/s | A full cache gave each feed equal bytes. A 10 Gbit/s relay had about 150 feeds, and so held 1.4 s of such a channel (calculated): too little for a failover | Equal durations, and a default size that follows the bandwidth |
+
+The first two were the unexplained latency before the raid. At 6,000 the p99 is now 1,327 ms in the first judged second and under 700 ms from the third. Depth was a wrong guess: each tier adds only 15 to 20 ms to the median.
+
+### What it cost elsewhere
+
+Higher admission limits starved archive reads in `overload.toml`, which come last in the send queue: up to 16 rewinds played nothing within 10 s (P4).
+
+| Remedy | P4 violations, seeds 1 / 2 / 3 |
+|---|---|
+| Lower limits, and no lone viewers while the peers are full | 0 on seed 1; 1 / 3 on seeds 1 and 2 once failovers could borrow from backlogs |
+| Count 6% as used while a reader waits (not kept: refusals and handshakes filled the room) | 2 / 3 / 0 |
+| Above 85% load, a reader's oldest segment overtakes viewers in 3% of the capacity | 0 / 0 / 0 |
+
+That scenario's live share on seed 1 rose from 92.1% to 99.5%. Part of that is luck: its crash takes the busiest relays, which are no longer always both large ones.
+
+On real machines with 2 KB/s channels, shedding 6% of the capacity a second was a CPU-bound relay's whole audience, and single relays got 300 to 650 handshakes a second. The limit is now a share of the egress.
+
+### Shrinking at 600 relays
+
+The relays, attacks and raid of `gusthaven-600.toml`, with 6,000 other viewers, a median stay of 10 s and a duration of 110 s. At 77fe24a, seed 1, honest relays only:
+
+| Time, s | 19 | 34 | 54 | 64 | 74 | 84 | 109 |
+|---|---|---|---|---|---|---|---|
+| Viewers of the raided channel | 9 | 15,045 | 7,203 | 3,508 | 1,982 | 1,197 | 448 |
+| Relays that receive its payloads | 5 | 452 | 435 | 223 | 62 | 28 | 19 |
+
+### Still open: 20 Mbit/s streams on small relays
+
+`raid.toml` with 20 channels of 2,500 KB/s, 120 viewers and 80 raiders. Live share in percent, seeds 1 / 2 / 3:
+
+| Viewers' links, Mbit/s | 777813a | 2d97da4 |
+|---|---|---|
+| 50 and 200 | 99.80 / 99.06 / 99.94 | 99.99 / 99.82 / 99.76 |
+| 20 and 100 | 100 / 100 / 97.76 | 100 / 99.08 / 100 |
+
+Three of the six runs still fail P5b. In the one that was diagnosed, the loss of two homes stalls the raided channel for about 2 s, and the backlog then takes 8 s to drain through relays of 200 to 600 Mbit/s. With links of 20 Mbit/s, overhead rose from 1.42 to 1.64 before to 1.72 to 1.87. The probable cause is that viewers who can never keep up go on insisting at relays that must fetch the channel for them.

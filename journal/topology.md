@@ -1,5 +1,7 @@
 # The swarm's topology
 
+This is the first design. [full-scale.md](full-scale.md) gives the later changes to tiers, admission and balancing.
+
 ## Problem
 
 Of 30,000 channels most have a few dozen viewers, a few have tens of thousands, and any can gain
