@@ -129,8 +129,13 @@ impl Delivery {
             Some(transfer) => now - transfer.sent_at < COPY_TIMEOUT,
             None => now - entry.signed_at < WINDOW_DURATION,
         };
-        if is_prompt {
-            home.reputation.set_slow(now, false);
+        // Such an acknowledgement can follow a copy closely, and still be for another relay's.
+        let is_late = !home.is_joining(entry.signed_at)
+            && entry
+                .spread
+                .is_some_and(|spread| now - spread.seen_at >= ACKNOWLEDGEMENT_TIMEOUT);
+        if is_prompt || is_late {
+            home.reputation.set_slow(now, is_late);
         }
         let Some(push_home) = &mut self.push_home else {
             return;
