@@ -1,6 +1,9 @@
 //! A cold client that fetches one saved segment.
 
+use std::collections::BTreeSet;
+
 use gust_check::{Fetch, Record, Time};
+use gust_log::Hash;
 use gust_viewer::ViewerConfig;
 use gust_viewer::fetch::{FetchConfig, FetchItem, Fetcher};
 use gust_wire::{Node, Now};
@@ -22,7 +25,7 @@ pub(super) struct Auditor {
 impl Auditor {
     pub fn new(environment: &Environment, party: Party, mut fetch: Fetch, now: Now) -> Self {
         fetch.result = Err("the fetch had not finished at the end of the run".into());
-        let fetcher = start_fetcher(environment, party, &fetch, false, now);
+        let fetcher = start_fetcher(environment, party, &fetch, BTreeSet::new(), now);
         Self {
             party,
             fetcher,
@@ -41,7 +44,14 @@ impl Role for Auditor {
     fn advance(&mut self, now: Now, recorder: &mut Recorder) -> Option<Time> {
         let (fetch, environment) = (self.fetch.as_mut()?, recorder.environment.clone());
         let item = self.fetcher.poll_item(now)?;
-        let is_disputed = matches!(&item, FetchItem::Segment(segment) if segment.is_disputed);
+        let disputed_headers = match &item {
+            FetchItem::Segment(segment) if segment.is_disputed => segment
+                .parts
+                .iter()
+                .map(|part| part.header.hash())
+                .collect(),
+            _ => BTreeSet::new(),
+        };
         let result = match item {
             FetchItem::Segment(segment) => Ok(segment
                 .parts
@@ -55,8 +65,9 @@ impl Role for Auditor {
             fetch.rival_result = result.ok();
         } else {
             fetch.result = result;
-            if is_disputed {
-                self.fetcher = start_fetcher(&environment, self.party, fetch, true, now);
+            if !disputed_headers.is_empty() {
+                self.fetcher =
+                    start_fetcher(&environment, self.party, fetch, disputed_headers, now);
                 (self.is_fetching_rival, self.is_fetcher_replaced) = (true, true);
                 return None;
             }
@@ -84,7 +95,7 @@ fn start_fetcher(
     environment: &Environment,
     party: Party,
     fetch: &Fetch,
-    prefers_rival: bool,
+    avoided_headers: BTreeSet<Hash>,
     now: Now,
 ) -> Fetcher {
     let config = FetchConfig::new(
@@ -95,7 +106,8 @@ fn start_fetcher(
     Fetcher::new(
         now,
         FetchConfig {
-            prefers_rival,
+            prefers_rival: !avoided_headers.is_empty(),
+            avoided_headers,
             ..config
         },
         environment.plan.scenario.seed ^ party.to_index(),

@@ -46,7 +46,11 @@ impl RangeFetcher {
             .iter()
             .rposition(|other| best.find_conflict(other).is_some())?;
         let is_on_rival = self.was_disputed && !best.is_link_broken && others[index].is_link_broken;
-        (self.search.config.prefers_rival && !is_on_rival).then_some(index)
+        let config = &self.search.config;
+        let is_avoided =
+            |segment: &FetchedSegment| config.avoided_headers.contains(&segment.id.last_hash);
+        let is_preferred = is_avoided(best) || !is_on_rival && !is_avoided(&others[index]);
+        (config.prefers_rival && is_preferred).then_some(index)
     }
 
     fn has_proven_rival(&self, segment: &FetchedSegment) -> bool {

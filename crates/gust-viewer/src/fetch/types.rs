@@ -1,10 +1,11 @@
 //! The settings and results of a fetch.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use gust_log::{ChannelId, PublicKey, RelayId, VerifiedPart};
+use gust_log::{ChannelId, Hash, PublicKey, RelayId, VerifiedPart};
 use gust_wire::{Contact, SegmentId, Transport};
 
 use crate::ViewerConfig;
@@ -33,6 +34,9 @@ pub struct FetchConfig {
     pub window_segments: usize,
     /// Where the channel forked, take another branch than the longest one that the most domains saved.
     pub prefers_rival: bool,
+    /// With `prefers_rival`: header hashes of the branch that an earlier fetch returned. Close votes
+    /// can differ between two fetches, which would then return the same branch.
+    pub avoided_headers: BTreeSet<Hash>,
     /// Return the first parts of a segment whose other parts are unreachable, instead of none.
     pub allows_truncation: bool,
 }
@@ -49,6 +53,7 @@ impl FetchConfig {
             is_pinned: viewer.is_pinned,
             window_segments: DEFAULT_WINDOW_SEGMENTS,
             prefers_rival: false,
+            avoided_headers: BTreeSet::new(),
             allows_truncation: false,
             allows_proxy: true,
         }

@@ -224,11 +224,18 @@ impl RangeFetcher {
 
     /// Returns whether segment `id` could replace or dispute those that are downloaded.
     fn is_improvement(&self, id: SegmentId) -> bool {
-        self.get_segments(id.sequence).iter().all(|segment| {
+        let segments = self.get_segments(id.sequence);
+        // With both branches complete, a shortened segment is not worth a malicious holder's delay.
+        let has_both_branches = segments
+            .iter()
+            .filter(|segment| segment.id.is_complete)
+            .count()
+            >= 2;
+        segments.iter().all(|segment| {
             segment.id != id
                 && (id.is_complete
                     && (self.search.config.prefers_rival || !self.control.is_revoked(id.serial))
-                    || self.may_be_forked(id.sequence)
+                    || self.may_be_forked(id.sequence) && (id.is_complete || !has_both_branches)
                     || self.breaks_link(segment)
                     || self.rank_segment(id) > self.rank_segment(segment.id))
         })

@@ -122,6 +122,12 @@ fn neither_branch_is_fetched_until_a_later_key_vouches_for_one() {
     assert!(!fork.cluster.path("recording").exists());
     assert_eq!(fork.fetch_parts(&["--majority"]), fork.rival[..10]);
     assert_eq!(fork.fetch_parts(&["--rival"]), fork.parts[..10]);
+    for expected in [&fork.rival, &fork.parts] {
+        assert_eq!(
+            fork.fetch_parts(&["--rival-of", "recording"]),
+            expected[..10]
+        );
+    }
 
     let draft = PartDraft {
         flags: PartFlags {

@@ -2,17 +2,18 @@
 
 mod branch;
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, bail};
 use clap::Args;
-use gust_log::{ChannelControl, MAX_SEQUENCE, SignedHeader, VerifiedPart};
+use gust_log::{ChannelControl, ChannelId, Hash, MAX_SEQUENCE, SignedHeader, VerifiedPart};
 use gust_net::client::Fetch;
 use gust_viewer::fetch::{
-    FetchConfig, FetchItem, FetchedSegment, MissingRange, MissingReason, RecordingWriter,
-    is_link_broken,
+    FetchConfig, FetchItem, FetchedSegment, MissingRange, MissingReason, RecordingReader,
+    RecordingWriter, is_link_broken,
 };
 use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
 use tokio::sync::mpsc;
@@ -48,6 +49,9 @@ pub struct FetchArgs {
     /// Where the channel forked, take the branch that --majority does not, which may be a thief's
     #[arg(long)]
     rival: bool,
+    /// Like --rival, but take the branch that this earlier recording lacks, however close the votes are
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["majority", "rival"])]
+    rival_of: Option<PathBuf>,
 }
 
 #[derive(Default)]
@@ -68,12 +72,19 @@ pub async fn run_fetch(args: FetchArgs) -> anyhow::Result<()> {
         )));
     }
     let (link, config) = args.viewer.resolve_config()?;
+    let avoided_headers = match &args.rival_of {
+        Some(path) => read_header_hashes(path, link.channel)
+            .with_context(|| format!("cannot read {}", path.display()))?,
+        None => BTreeSet::new(),
+    };
     let config = FetchConfig {
-        prefers_rival: args.rival,
+        prefers_rival: args.rival || args.rival_of.is_some(),
+        avoided_headers,
         allows_proxy: !args.no_proxy,
         ..FetchConfig::new(&config, link.channel, args.from..=args.to)
     };
-    let selector = (!args.majority && !args.rival).then(|| BranchSelector::new(config.clone()));
+    let selector =
+        (!args.majority && !config.prefers_rival).then(|| BranchSelector::new(config.clone()));
     let mut fetch = Fetch::start(config, Default::default())?;
     let mut shutdown = ShutdownSignal::new()?;
 
@@ -112,6 +123,15 @@ pub async fn run_fetch(args: FetchArgs) -> anyhow::Result<()> {
         args.output.display()
     );
     summary.report_defects(fetch.control())
+}
+
+fn read_header_hashes(path: &Path, channel: ChannelId) -> anyhow::Result<BTreeSet<Hash>> {
+    let mut reader = RecordingReader::new(io::BufReader::new(File::open(path)?), channel)?;
+    let mut hashes = BTreeSet::new();
+    while let Some(part) = reader.read_part()? {
+        hashes.insert(part.header.hash());
+    }
+    Ok(hashes)
 }
 
 /// Stops early, without an error, if the writer has failed.
@@ -222,7 +242,7 @@ impl Summary {
         }
         if let Some(proof) = control.proof() {
             eprintln!(
-                "warning: the channel forked, at sequence {} and possibly others; --rival selects the other branch",
+                "warning: the channel forked, at sequence {} and possibly others; --rival-of with this recording selects the other branch",
                 proof.first.position.sequence
             );
         }
