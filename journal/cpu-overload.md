@@ -4,7 +4,7 @@
 
 On 1,000 one-core machines a raid saturated the relays, and delivery collapsed for everyone ([real-machines.md](real-machines.md)). Admission saw only bandwidth.
 
-All figures are from real processes, with `gust-lab compare --cases gust-overload,gust-overload-small-parts`: eight relays that run for a twentieth or a sixtieth of the time, 157 established viewers and 2,500 raiders. The first case is about at the relays' capacity and the second above it. "Delivered" is the share of parts played within 1.5 s over 20 s; raiders can reach at most 0.95, since they take 2 s to arrive.
+All figures are from real processes, with `gust-lab compare --cases gust-overload,gust-overload-small-parts`: eight relays that run for a twentieth or a sixtieth of the time, 157 established viewers and 2,500 raiders. The first case is about at the relays' capacity and the second above it. "Delivered" is the share of parts played within 1.5 s over 20 s; raiders reach about 0.95 at best, since they take 2 s to arrive.
 
 ## What we tried
 
@@ -48,6 +48,13 @@ A header costs nearly as much to send as a small part. A relay above half of its
 |---|---|---|
 | Every header | 0.86, 0.93, 0.86, 0.93, 0.87, 0.96 | 0.73, 0.80, 0.76, 0.80, 0.76, 0.79 |
 | **One a segment when busy** | 0.88, 0.99, 0.96, 0.96, 1.00, 0.98 | 0.78, 0.88, 0.84, 0.84, 0.90, 0.88 |
+
+With everything, at cbcb1f7, which also has later changes to the viewer and the swarm:
+
+| | Established | Raiders | Revocation, ms |
+|---|---|---|---|
+| Full-size parts | 1.00, 1.00, 1.00 | 0.97, 0.96, 0.96 | 301, 194, 158 |
+| Small parts | 0.99, 0.99, 0.99 | 0.89, 0.89, 0.89 | 1,533, 669, 2,400 |
 
 ## Limits
 

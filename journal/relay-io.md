@@ -71,6 +71,62 @@ The goal of 3 times nginx with parts is met on one machine and just missed on th
 
 The standby's five small writes a second are the largest avoidable cost. Without them a viewer learns later that its source is behind. Simulated `raid.toml`, seeds 1 and 2: p99 rose from 864 to 901 ms and from 963 to 979 ms; the worst cohort went from 1,303 to 1,262 ms and from 1,442 to 1,516 ms. Latency is the main figure, and a relay at its target share of 250 viewers uses under a tenth of a core (extrapolated), so the headers stay. The change was a scratch build: a filter on `is_last` in `announce_header`.
 
+## Each term of the write
+
+Twice nginx with whole segments means 0.74 CPU-s/GB, or 37 µs for a 50 KB part, against 44 µs. The profile above misled us twice. It came from a Zen 5, while the quiet VM is a Zen 3. And not every write was a part.
+
+| Sealing 50 KB, warm cache | Zen 3 (VAES, no AVX-512) | Zen 5, shared |
+|---|---|---|
+| AWS-LC | 12.3 µs | 3.6-5.0 µs |
+| AWS-LC, 64-byte aligned output | 12.3 µs | 3.5-5.0 µs |
+| ring, with the copy that it needs | 8.2 µs | 6.8 µs |
+
+AWS-LC has vector AES code only for AVX-512, and ring only for AVX2, so the record layer now picks by CPU. The rest of the roofline is the kernel's `sendto`, at 58% of a Zen 5 profile: loopback receive and other softirq work 25 points, page allocation and zeroing 9, and the copy 3. `epoll_wait` took 2%, clock reads 0.4%, BBR 0.3% and memory cgroup accounting 0.1%. A part is one write and one segment, so TSO size and the send buffer's limits have nothing to gain on loopback.
+
+Whole runs differ by 15%, so we also chose a variant at random for each part within one run, and timed the fan-out to 1,000 viewers. Median µs per viewer, in scratch builds:
+
+| Variant | Zen 3, three runs | Zen 5, shared | Outcome |
+|---|---|---|---|
+| Before | 39.9, 44.4, 36.5 | 26.8 | |
+| **ring** | 29.0, 34.3, 32.4 | | Adopted |
+| Queue a frame only when it is written, and preload 16 connections at once | 35.6, 46.4, 42.1 | 25.9 | No gain |
+| Both | 30.2, 34.0, 30.5 | | |
+| io_uring, eight sends a call | 33.2, 44.3, 39.1 | 29.2 | No gain |
+
+Whole runs on the Zen 3, without ring, six each:
+
+| Variant | Mean cost (range) | Outcome |
+|---|---|---|
+| Before | 0.80 (0.73-0.87) | |
+| **Viewers back off their requests for more relays** | 0.76 (0.69-0.87) | Adopted. In a network of under five relays each had asked once a second |
+| That, and `MSG_ZEROCOPY` | 0.95 (0.82-1.09) | Loopback copies anyway; untested on a NIC |
+| That, and glibc's huge page tunable | 0.74 (0.69-0.82) | Within the noise |
+| That, and Cubic | 0.72 (0.63-0.84) | Within the noise |
+
+This kernel has neither kernel TLS nor `netem`, so TLS offload and BBR's pacing timers on slow paths remain unmeasured.
+
+At cbcb1f7 on the Zen 3, three invocations, each the median (range) of five alternating runs:
+
+| Gust | nginx, parts | Ratio | nginx, whole segments | Ratio |
+|---|---|---|---|---|
+| 0.76 (0.73-0.78) | 3.22 (3.08-3.47) | 4.2 | 1.86 (1.73-1.90) | 2.45 |
+| 0.64 (0.54-0.77) | 2.16 (2.08-2.93) | 3.4 | 1.31 (1.27-1.45) | 2.05 |
+| 0.61 (0.56-0.67) | 2.58 (2.21-2.68) | 4.2 | 1.34 (1.21-1.41) | 2.20 |
+
+Both goals are met, the second with little margin. Shortly before, with the same write path and three runs an invocation, its ratios were 2.13, 1.77 and 2.00, and those of 777813a were 1.62, 1.72 and 1.65.
+
+| Single runs, alternating | 777813a | cbcb1f7 |
+|---|---|---|
+| Cost | 0.84, 0.66, 0.67 | See above |
+| Cost with standby and control connections | 1.01, 1.05, 1.01 | 1.14, 0.93, 0.98 |
+| Cost with 100 skewed channels | 1.78, 1.26, 1.36 | 1.26, 1.19, 1.28 |
+| Cost of the write loop | | 0.83, 0.78, 1.10 |
+| Cold joins per CPU-second | | 3,781, 3,868, 3,530 |
+| GB/s of one core | | 1.77, 1.61, 2.06 |
+| GB/s of eight | | 11.57, 11.09, 11.76 |
+
+The two variants gained less than the noise. Standby headers are thinned only on a busy relay ([cpu-overload.md](cpu-overload.md)). With skewed channels, the segment writer takes 18% of a profile, mostly to allocate page cache, and Ed25519 about 8%.
+
 ## Mistakes
 
 - **Queues bounded only in bytes.** After a simulated overload every connection held up to 1 MiB of stale parts, which had to drain before anything fresh. A live queue is now also dropped when its oldest frame has waited 3 s (relays: 4 s) and it is not catching up.
