@@ -43,5 +43,19 @@ relay advertisements now follow one rule. The table shows the run after that fix
 The defects in [the specification review](specification-review.md) were found by reading. None of
 them panics, and no target checks the properties that they broke.
 
+**After the change to `gust.2`.** The targets that reach changed code ran again for 600 s each at
+6ac7e67, with no finding. `state_machines` gained seeds for raid notices, endorsements and checkpoints.
+
+| Target | Executions | Edges |
+|---|---:|---:|
+| `wire_frame` | 35,404,673 | 3,017 |
+| `state_machines` | 24,212 | 22,925 |
+| `share_link` | 6,466,940 | 771 |
+| `toml_file` | 10,640,859 | 4,375 |
+| `proof_file` | 32,959,891 | 617 |
+| `websocket` | 7,078,029 | 543 |
+| `tls_record` | 1,312,007 | 4,534 |
+| `scenario` | 4,671,625 | 4,566 |
+
 **Not covered.** The control database (redb's format), the key file types private to the `gust`
 binary (they use the parser of `toml_file`), and the lab's host lists, fault files and trace filters.
