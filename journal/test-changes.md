@@ -14,14 +14,17 @@ A failing fault test must be answered by fixing the system. So every change sinc
 | Swarm: `referred_viewers_do_not_widen_the_swarm` | The 200 referred viewers ask for headers, not parts; the same new referral | As strict. A relay that pushes to six viewers now admits the next, so the old workload draws no referral to inspect |
 | Swarm: `tiers_partition_the_ranks` | Tier 2 ends at rank 345, not 105 | As strict, for a new design |
 | Lab: `properties_hold_when_the_busiest_relays_turn_malicious` | The new `split_view` is exempt from "changed nothing" | As strict for every earlier behaviour. `split_view` needs a rival encoder, and the next test makes the same assertion with one |
-| Lab: `random_fault_scenarios_have_no_violation` | Seed 921 added | Stricter. The generated scenarios are the same |
+| Lab: `random_fault_scenarios_have_no_violation` | Six regression seeds added | Stricter. The generated scenarios are the same |
 | Audit: `an_unwatched_fork_marks_…` | The restarted publisher saved exactly its own segments. It must now also save what the revoked key left in the spool | Stricter. The old assertion held only because those segments were dropped |
+
+Two tests that are newer than the release also changed with the design. `a_standing_probe_exposes_…` no longer requires a single probe, because the probe now moves every 5 to 10 s so that a colluder cannot hold it; its 6 s limit stands. `full_relay_refuses_the_requests_of_a_standby…` now exempts a standby whose first request was admitted, and still requires the refusal of another.
 
 ## Test doubles and malicious behaviours
 
 | Change | Verdict |
 |---|---|
 | The publisher's scripted relay drops the live parts of a compromised channel, and stores a revoked segment only if it is endorsed | Stricter, and closer to the real relay |
+| The publisher's scripted relay repeats its answer to a subscription every second | As strict. It stands for the headers that a real relay sends |
 | The viewer's scripted relay keeps pushing one channel while it answers a control subscription to another | As strict, and as the real relay does |
 | `lure` also reports no load and rewrites advice to move; `drop_control` also drops claims; `malformed` also sends invalid frames; a malicious relay remembers parts of 4,096 channels, not 128 | Stricter. Half of the `malformed` parts are now invalid frames instead of resized payloads |
 
@@ -29,7 +32,8 @@ A failing fault test must be answered by fixing the system. So every change sinc
 
 | Change | Verdict |
 |---|---|
-| The auditor asks for the rival branch only if the fetcher itself reports a dispute. It used to know from the scenario which channels fork | Stricter: an unflagged thief's segment now breaks P4. As before, P4 on a fork accepts either of two fetches, those of `--majority` and `--rival`. A plain `gust fetch` of an undecided fork fails |
+| The auditor asks for the rival branch only if the fetcher itself reports a dispute. It used to know from the scenario which channels fork | Stricter: an unflagged thief's segment now breaks P4. As before, P4 on a fork accepts either of two fetches, those of `--majority` and `--rival-of`. A plain `gust fetch` of an undecided fork fails |
+| The auditor's second fetch names the branch that its first returned, as `--rival-of` does | As strict. It uses nothing that a cold client lacks, and the checker still compares with the saved bytes |
 | Power loss stops a relay process instead of killing it | Stricter: its peers get no reset |
 | A paused client resumes by its own host's clock, not on the coordinator's message | As strict. The pause has the length that the checker assumes; it used to be longer by a network delay |
 | The simulator replaces Ed25519 by a note of the signing key | As strict for the state machines: a record that is altered, rebuilt or signed by another key still fails. Ed25519 itself is covered only by other tests and the process backend. Reports say so |
@@ -44,3 +48,4 @@ A failing fault test must be answered by fixing the system. So every change sinc
 | `machines-1000.toml`: two-core hosts instead of one-core, and three parts a second instead of one | Not comparable: twice the CPU for three times the messages. Viewers, events, seed and criteria are the same. The earlier run was void, and this one says nothing about one-core hosts |
 | `gust-lab bench` ends its streams | The save p99 no longer includes the wait for an idle part. That corrects the measure, and is no gain |
 | The saturated cases of `gust-lab compare` stream at a hundredth of the rate until every subscriber has joined | The measured window is the same. A saturated relay now refuses newcomers |
+| Its subscribers ask again 50 ms after a `Full` referral, which used to end the run | Looser, for a reason: a relay now refuses when joins saturate its CPU. Only completed joins count, and the refusals' CPU time is charged to them |
