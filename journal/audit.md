@@ -176,9 +176,70 @@ The first checker was wrong in five ways, each corrected after reading the recor
 After run 1, a final fetch that fails on an unreachable range is repeated on either side of it, so
 that finding 27 cannot hide a lost segment.
 
+### Repeat at `ca32a58`
+
+One run with the same timeline, fault seed and machine sizes as runs 2 and 3, and new keys. The busiest
+relay machine was at 68% CPU when sampled. **It fails P5b**, and the checker reports one P2 case (33).
+
+| Promise | Run 4 |
+|---|---|
+| P1, P2: wrong, revoked or reordered bytes in 4.5 GB played | 0 |
+| P2: silent gaps reported | 1 (33) |
+| P3: fork to the last viewer's mark, and the last relay's | 1.7 s, 2.0 s |
+| P3, P6: false marks, and records forgotten after a restart | 0 |
+| P4: saved segments fetched intact, counting repeats | 6,711 |
+| P4: saved segments lost, and wrong answers | 0 |
+| P4: slowest fetch of six segments, and slowest save | 3.8 s, 3.2 s |
+| P5a: highest lag while `live` | 4.7 s |
+| P5b: time with an honest path and not live (28, 32) | **0.15%**, in 26 stalls |
+| P5b: parts lost with an honest path | 0 |
+| P6: revocation to the last viewer, and the last relay | 1.8 s, 3.8 s |
+| P7: growth of the streamer's traffic | 1.08 |
+| P8: unanswered `status` requests, of 8,517 | 0 |
+
+| Finding | State |
+|---|---|
+| 21 | No honest relay was blamed for a replay. 20 were blamed for a revoked key, each within a second of its revocation |
+| 26 | Fixed: across the partition, a fetch says "unreachable" |
+| 27 | Fixed. A range beyond a broadcast with no end marker still fails whole if a home is down, as documented |
+| 28 | **Open.** Eight viewers were live 5.2 to 6.9 s after all relays returned, one 5.6 s after the partition healed, and one 6.1 s after its only relay restarted |
+| 29 | Not seen. It was clear only with one core per relay, which was not repeated |
+| 30 | Fixed: no pinned viewer alternated |
+| 31 | Not seen. It had appeared in one run of three |
+| 32 | **Open.** Revoking a live publisher's key stalled viewers 16 times, for 0.4 to 1.1 s. The new broadcast starts only with the next sequence. This is documented, but P5b has no such exception |
+| 33 | Probably the checker's error. A viewer pinned to a malicious relay played all four parts of a thief's segment, and declared a gap from the next sequence. The checker also expects a gap for the fifth part of the streamer's rival segment. The check was not changed |
+
+In 28, `gust watch` plays nothing until it has the oldest missing segment. The seven late viewers that
+were not pinned were live within 0.2 s of receiving it. It was saved 1.8 to 3.6 s after the restart, and
+reached them 2 to 4 s later. The code suggests why, although no experiment has confirmed it: the fetch
+opens new connections, waits up to 1 s before it asks substitutes and 1 s for each slow holder, and each
+retry forgets which relays sent invalid data.
+
+#### Review of the checker
+
+The earlier corrections were compared with the promises, independently of their author.
+
+| Correction | As strict as the promise? | Change |
+|---|---|---|
+| `flush` marks a break | No: any flush or empty part excused a change of broadcast | A flush counts only if the previous key is known to be revoked. Plays and gaps must also be consecutive |
+| A `conflict` about a revoked key is no mark | Yes, but such an event could erase a newer mark, and needed no fork | Both are checked |
+| The thief and the streamer make a sound mark | Yes, but a relay could keep the mark for 10 s although it knew the revocation | It may not |
+| The interruption after a revocation is exempt | No | It is a violation again (32) |
+| `doctor` may fail on a malicious relay | Yes, but it also exempted the relay that was still honest | Exempt only once malicious |
+| A final fetch is repeated around an unreachable range | Yes for saved segments, but nothing checked the union of the pieces | Each site must hold every saved part |
+
+On the records of runs 2 and 3, the stricter checker adds only finding 32, 16 times each. On run 4 it
+catches all 16 doctored records.
+
+Two changes follow the new interface of `gust fetch`. "Not found" is a wrong answer for a saved segment
+on a connected network. Exit code 3 is accepted only at a real fork, and the fetch is then repeated with
+`--majority` and `--rival`, which together must return both saved branches. They did. No fetch asked for
+the thief's segments where a plain fetch returned the streamer's.
+
 ### Upgrades
 
 A one-machine check writes data with one build and opens it with another: relay configurations,
 certificates, segments and control records after SIGTERM and SIGKILL, every kind of key, a spool with
 unsaved segments, recordings, a proof, a grant file and a share link. Its 18 checks pass with `777813a`
-on both sides, and it fails if stored data is deleted in between.
+on both sides, and it fails if stored data is deleted in between. They also pass with data written by
+`777813a` and opened by `ca32a58`.
