@@ -19,7 +19,8 @@ fn operator_initializes_checks_runs_and_stops_a_relay() {
             .unwrap()
     };
     assert_failure(run("relay init"), 2, "--public-address");
-    let address = TcpListener::bind("127.0.0.1:0")
+    // No other test binds this loopback address, so the port stays free until the relay starts.
+    let address = TcpListener::bind("127.0.41.1:0")
         .unwrap()
         .local_addr()
         .unwrap();
