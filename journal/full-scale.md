@@ -87,6 +87,25 @@ The first step cut relay streams from 23,900 to 17,800 and refusals during the c
 
 The run at 6,000 passed every property. It missed one goal: the roughly 17 earlier viewers of the raided channel had a p99 of 1,647 ms. Its longest outage was 4.998 s, so it had no margin, and the last two steps followed from its traces. It took 25 min and 305 CPU-minutes with `--diagnose`, and about 80 GB.
 
+### Seeds that were not tuned to
+
+At 77fe24a. Every run passed every property. Times are in ms unless stated.
+
+| Scenario | Seed | Latency p99 | Worst cohort p99 | Raiders' join p99 | Live share | Overhead | Longest outage, s |
+|---|---|---|---|---|---|---|---|
+| Goal | | 1,000 | 1,500 | 2,000 | 99.9% | 1.25 | 5 |
+| `gusthaven`, cut to 40 s with a drain of 5 s, no audit | 2 | 909 | **1,630** | 1,499 | 99.999% | 1.076 | 3.9 |
+| `gusthaven-600` | 11 | 721 | 889 | 1,409 | over 99.999% | 1.082 | 1.4 |
+| `gusthaven-600` | 12 | 840 | 1,212 | 1,458 | over 99.999% | 1.080 | 1.6 |
+| `gusthaven-60` | 11 | 877 | 1,163 | 1,712 | over 99.999% | 1.033 | 0.0 |
+| `gusthaven-60` | 12 | 795 | 1,294 | 1,393 | over 99.999% | 1.080 | 0.0 |
+| `gusthaven-60` | 13 | 700 | 1,114 | 1,319 | over 99.999% | 1.086 | 0.2 |
+| `gusthaven-60` | 14 | **1,147** | 1,491 | **2,048** | over 99.999% | 1.050 | 3.8 |
+
+At full size the worst cohort is again the dozen or so earlier viewers of the raided channel; the next is at 1,090 ms. They were not traced. They are on the homes, which the raid fills and the crash then picks as the busiest. Seed 14 was not diagnosed.
+
+The worst case is still not bounded by construction. In the traced long outages, a source's failure coincided with a run of full and malicious relays.
+
 ### Three faults that showed only at full size
 
 | Symptom | Cause | Fix |
@@ -129,4 +148,4 @@ The relays, attacks and raid of `gusthaven-600.toml`, with 6,000 other viewers, 
 | 50 and 200 | 99.80 / 99.06 / 99.94 | 99.99 / 99.82 / 99.76 |
 | 20 and 100 | 100 / 100 / 97.76 | 100 / 99.08 / 100 |
 
-Three of the six runs still fail P5b. In the one that was diagnosed, the loss of two homes stalls the raided channel for about 2 s, and the backlog then takes 8 s to drain through relays of 200 to 600 Mbit/s. With links of 20 Mbit/s, overhead rose from 1.42 to 1.64 before to 1.72 to 1.87. The probable cause is that viewers who can never keep up go on insisting at relays that must fetch the channel for them.
+Three of the six runs still fail P5b. In the one that was diagnosed, the loss of two homes stalls the raided channel for about 2 s, and the backlog then takes 8 s to drain through relays of 200 to 600 Mbit/s. With links of 20 Mbit/s, overhead was 1.42 to 1.64 and is now 1.72 to 1.87. The probable cause is that viewers who can never keep up go on insisting at relays that must fetch the channel for them.
