@@ -11,9 +11,10 @@ A failing fault test must be answered by fixing the system. So every change sinc
 | Fetch: `each_absent_range_…`, `each_failed_fetch_…` | Beyond the head, "not found" replaces "never published" | As strict. The exit code is the same, and nothing signed supported the old words |
 | Publisher: `a_substitute_gets_the_push_before_…` | Push homes `[0, 1, 3, 2, 5]`, now `[0, 1, 5]` | Stricter: two fewer withholding homes get a turn |
 | Swarm: `viewer_of_a_small_channel_is_referred_…` | Only homes, now exactly three homes and one of the next two ranks | As strict, for a new design |
-| Swarm: `referred_viewers_do_not_widen_the_swarm` | The 200 referred viewers ask for headers, not parts; the same new referral | As strict. A relay that pushes to six viewers now admits the next, so the old workload draws no referral to inspect |
+| Swarm: `referred_viewers_do_not_widen_the_swarm` | The 200 referred viewers ask for headers, not parts; the same new referral | As strict. A relay that pushes to six viewers now admits the next, so the old workload draws no referral to inspect. A scratch build that counts referred viewers fails the new test |
 | Swarm: `tiers_partition_the_ranks` | Tier 2 ends at rank 345, not 105 | As strict, for a new design |
 | Lab: `properties_hold_when_the_busiest_relays_turn_malicious` | The new `split_view` is exempt from "changed nothing" | As strict for every earlier behaviour. `split_view` needs a rival encoder, and the next test makes the same assertion with one |
+| CLI: `operator_initializes_…` | The relay listens on a loopback address that no other test binds | As strict. No assertion changed |
 | Lab: `random_fault_scenarios_have_no_violation` | Six regression seeds added | Stricter. The generated scenarios are the same |
 | Audit: `an_unwatched_fork_marks_…` | The restarted publisher saved exactly its own segments. It must now also save what the revoked key left in the spool | Stricter. The old assertion held only because those segments were dropped |
 
