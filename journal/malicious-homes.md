@@ -23,6 +23,7 @@ Evidence now belongs to the relay and not the link. After one failed failover, e
 | Option A: read a segment back from each home | 2.9, 4.4, 2.2 s | 4.0, 4.6, 4.0 s | 1,425, 1,458, 1,516 | 1.19 to 1.20 |
 | Option B: suspect a receipt that precedes its payload | 2.7, 2.5, 2.2 s | 4.0, 3.6, 7.2 s | 1,401, 1,458, 1,270 | 1.18 to 1.19 |
 | 2b839ed: B, with a newer viewer, relay and fetcher | 2.3, 2.3, 2.7 s | 4.0, 0, 3.8 s | 1,204, 1,163, 1,106 | 1.16 to 1.17 |
+| 20c0242 | 2.6, 2.8, 2.6 s | 1.0, 1.2, 0 s | 1,139, 1,106, 1,065 | 1.12 |
 
 The overhead is that of extra homes at eight viewers a channel and 45% malicious relays. Replacing late homes took the p99 from signing to an honest relay, on channels with one malicious home, from 486 to 272 ms (seed 1).
 
@@ -43,4 +44,4 @@ The audit lost 12 and 11 of 1,500 segments whose ackers were all malicious. In t
 
 ## Open
 
-A cold join on a channel with five withholding homes took up to 4.9 s, most of it spent trying the homes. The lab's colluders withhold from each other too. Five that do not are found only by the probe, and not at all if they pass headers on.
+A cold join on a channel with five withholding homes spends most of its time trying them: 4.9 s at 2b839ed, while no join took over 2.6 s at 20c0242. The lab's colluders withhold from each other too. Five that do not are found only by the probe, and not at all if they pass headers on.

@@ -129,13 +129,15 @@ Faster substitution raised streamer growth on `unequal.toml`, and three seeds br
 | Slow homes get offers last; requests of supplied homes do not move the push | 1.58 | 1.27 | 1.15 |
 | Slow homes get no spare copy; a failover postpones overdue receipts by 1.5 s | 1.34 | 1.33 | 1.15 |
 
-At 5b397a1, seeds 6 to 13 gave 1.09 to 1.36, and three runs of `smoke.toml` on real processes 1.16 to 1.27.
+At 5b397a1, seeds 6 to 13 gave 1.09 to 1.36, and three runs of `smoke.toml` on real processes 1.16 to 1.27. After other changes seed 11 gave 1.60: a slow home's late acknowledgements looked like prompt ones for copies, and a failover chose it. With that fixed the eight seeds gave 1.04 to 1.46, so the bound remains close.
 
 ## The benchmark's save time
 
 `gust-lab bench` printed a save p99 of 406 ms, against 6 to 20 ms elsewhere. By the second, the p99 was 10 to 59 ms, and 815 ms in the last. The load stopped without ending its streams, so each channel's last segment waited for an idle part to close it. The benchmark now ends them: 412 ms became 28 ms (real processes, 200 viewers, a shared machine).
 
 ## Open
+
+On 250 ms paths with 1% loss, a fifth of the relays malicious and the two busiest losing power, 24 of 128 seeds missed the live share of 99.9%. Parts waited up to 2.5 s at the publisher. Two causes were removed: a home seen to forward was still denied the backlog, and a partly supplied home was denied parts that only two homes held. That left 22, which is no measurable gain. Shorter handovers and more trials gave 18 to 22. Dialling two substitutes at every failover gave 13, but a lowest share of 92.8%, and was not kept.
 
 With 20 Mbit/s streams on relays of 200 to 600 Mbit/s, that variant was 94.5% to 99.4% live across these versions, and once collapsed to 22% with about ten homes per channel. Each substitute pulls a full copy of the stream, so replacing homes that are merely overloaded adds load. Closing surplus substitutes at once, together with a relay change that stopped probes from pulling payloads, ended the collapse on that seed. The feedback itself remains, bounded by 12 homes.
 

@@ -9,8 +9,11 @@
 | With the publisher's clock and failover fixed | 11 of 400 |
 | With forked fetches and dripping holders handled | 17 of 1,000 |
 | Commit 4cd793d | 2 of 1,000 |
+| 20c0242, seeds 0 to 1,999 | 1 of 2,000 |
+| 81ee1aa, seeds 0 to 999 | 0 of 1,000 |
+| 81ee1aa, unseen seeds 2,000 to 2,999 | 3 of 1,000, not diagnosed: 2287 (P4), 2849 and 2988 (P3) |
 
-In seed 921 the publisher drops a segment that is still unsaved when its key is revoked. That is deliberate, since the segment could never play, but it misses P4's deadline. In seed 150 the default fetch exposed lying holders, which changed the vote, while the rival fetch did not, so both returned the thief's branch. With the rival fetch requesting every branch, only seed 921 fails.
+In seed 921 the publisher dropped a segment that was still unsaved when its key was revoked. Accepting every revoked upload would let a thief fill disks, and signing the media again would make revoked positions playable. An unrevoked key now endorses the segment's hash. In seed 150 the default fetch exposed lying holders, which changed the vote, while the rival fetch did not, so both returned the thief's branch. With the rival fetch requesting every branch, only seed 921 failed.
 
 ## Faults in the product
 
@@ -25,6 +28,10 @@ In seed 921 the publisher drops a segment that is still unsaved when its key is 
 | 180, 321 | P4 | A holder that sent one part every 2 s was never timed out |
 | 52, 150, 419, 864 | P4 | On a forked sequence the fetcher returned a thief's branch and could not be made to return the saved one |
 | 759, 914 | P6 | A viewer whose remaining relays were cut off learned of a revocation after 11 to 13 s |
+| 108, 1585, 1699, 1768 | P4 | Close votes differed between two fetches, so both returned the thief's branch. The second now avoids what the first returned |
+| 1040 | P4 | Each fetch of a fork waited 3 s for a malicious relay's shortened copy |
+| 111 | P4 | Old segments were offered again to full disks, while new substitutes waited for their takeover |
+| 1182, 1257 | P4 | A relay that sent invalid records was redialled at once, and displaced the honest substitute each time |
 | 830 | P3 | A relay had forgotten a header by the time its rival arrived, 20 s later |
 
 The lab's tests run seeds 0 to 23 and one or more seeds of each row.
@@ -43,3 +50,5 @@ The first answer to the forked fetches gave auditors the hash from the receipts.
 ## Not judged
 
 P5b and P8 assume enough capacity, which random faults do not leave. Judging only their 5 s limits failed 21 of 500 seeds. The longest outages, up to 22 s, were viewers with two malicious bootstrap relays that never redialled the honest relays they had used. That is fixed. The others were mostly slow recovery from a capped link or an eclipse.
+
+`--all-properties` judges those limits and P7. At 5b397a1, of seeds 0 to 999, 7 missed P5b, by at most 1.6 s and each during an eclipse or a capped link. None missed P8. 19 missed P7, each with a partition near the raid. In the two such cases that were traced, the partition's uploads and substitutes caused the growth.

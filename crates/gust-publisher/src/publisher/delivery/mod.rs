@@ -10,7 +10,7 @@ use std::time::Duration;
 use gust_log::{HOME_COUNT, Link, MAX_PART_LENGTH, Part, Position, RelayId, SignedHeader};
 use gust_wire::{ConnectionId, Instant, LiveMessage, Outbox, Priority};
 
-use self::entry::{Entry, Transfer, TransferKind};
+use self::entry::{Entry, Transfer, TransferKind, judge_forwarding};
 use super::homes::{ACKNOWLEDGEMENT_TIMEOUT, Home, Homes};
 use super::push_home::{Forwarding, PushHome, rank_candidate};
 
@@ -234,7 +234,8 @@ impl Delivery {
     fn push_payloads(&mut self, now: Instant, home: &mut Home, outbox: &mut Outbox) {
         let connection = home.connection;
         let push_home = self.push_home.as_ref();
-        let is_on_trial = push_home.is_some_and(|push_home| push_home.is_on_trial(now));
+        let is_on_trial = push_home.is_some_and(|push_home| push_home.is_on_trial(now))
+            && judge_forwarding(&self.entries, now, home) != Forwarding::Seen;
         let mut available_bytes = compute_free_window(&self.entries, now, connection);
         for entry in self
             .entries

@@ -14,7 +14,7 @@ use crate::publisher::push_home::rank_candidate;
 
 /// A home gets one part that has not spread in this time, until it is seen to pass one on.
 const TRIAL_INTERVAL: Duration = Duration::from_secs(1);
-/// A home that other relays have supplied this recently will get its missing parts from them too.
+/// A home that other relays have supplied this recently will get the parts that most homes hold.
 const SUPPLY_TIMEOUT: Duration = Duration::from_millis(400);
 /// The copies sent in this time are limited to what was signed in the next constant's, which is one
 /// stream and some catching up. Beyond that they would delay the push, and so cause failovers.
@@ -147,7 +147,8 @@ impl Delivery {
         requesters
             .filter_map(|&connection| homes.get(connection))
             .filter(|home| {
-                now - entry.signed_at >= ACKNOWLEDGEMENT_TIMEOUT
+                entry.is_scarce()
+                    || now - entry.signed_at >= ACKNOWLEDGEMENT_TIMEOUT
                     || home
                         .supplied_at
                         .is_none_or(|instant| now - instant >= SUPPLY_TIMEOUT)
