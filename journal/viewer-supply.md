@@ -90,3 +90,25 @@ Rejected: a trial only after 3 s without one prompt part (99.90 to 99.88, and a 
 | Real processes | Honest relays were reported for replays. A relay forwards a part whenever it first gets it | Only a part that the same relay pushed before, or a header that goes back, is reported |
 | Real processes | A viewer short of CPU reported `live` up to 1.5 s too long | `Live` ends earlier by twice the recent lateness of its timers. A first, sudden stop cannot be covered: the process is not running |
 | Generated scenario 1149 | `Live` began 225 ms early when a thief resumed a stalled broadcast | The margin after a stall also applies to a part that is due at once |
+
+## Lossless viewers after an outage
+
+Audit finding 28: on 26 machines, some were live only 5.2 to 6.9 s after all relays returned. In that
+record three publishers had a push home after 1.6 to 1.8 s, and saved the oldest missed segment after
+3.3 to 3.8 s. The slowest viewers took about 2 to 3 s more, then played the whole backlog at once.
+
+| Cause | Change |
+|---|---|
+| The publisher's redial backoff had reached 2 s | 400 ms for the five homes, while no relay has accepted |
+| The spool went newest first, and viewers need the oldest | One of the two offers carries first copies, oldest first |
+| A fetch that missed closed its connections, and the next dialled them again | It polls on them until 5 s after the stream resumes, and stays open until the source has taken over |
+
+Simulated, with five scripted relays at 180 ms and 11 upload times, from the upload to `live`:
+
+| Viewer | Time |
+|---|---|
+| Before | 510 to 2,120 ms |
+| Polling, but still releasing a shortened first segment, which forced a new fetch | 1,510 to 2,370 ms |
+| Polling for the shortened segment too | 280 to 650 ms |
+
+The gain of the publisher's two changes was not timed.

@@ -34,6 +34,10 @@ const SURPLUS_DURATION: Duration = Duration::from_secs(5);
 const STORAGE_PENALTY: Duration = Duration::from_secs(30);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(125);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
+/// While no relay has accepted, the five homes are redialled after this delay, up to this
+/// many failures each. Every viewer is then waiting for the publisher.
+const OUTAGE_RETRY_DELAY: Duration = Duration::from_millis(400);
+const MAX_OUTAGE_RETRY_COUNT: u32 = 75;
 /// A relay that sent an invalid message is not dialled for this long.
 const BAN_DURATION: Duration = Duration::from_secs(30);
 /// Homes added when the stream does not reach other relays, and how long they stay.
@@ -254,6 +258,7 @@ impl Homes {
         failure: LinkFailure,
         outbox: &mut Outbox,
     ) {
+        let is_outage = failure == LinkFailure::Transient && self.iter_accepted().next().is_none();
         for home in self
             .links
             .extract_if(.., |home| home.connection == connection)
@@ -264,9 +269,13 @@ impl Homes {
             backoff.failure_count += 1;
             backoff.is_denied = failure == LinkFailure::NotAdmitted;
             backoff.needs_receipt |= home.is_accepted();
+            let is_urgent = is_outage
+                && !home.is_substitute()
+                && backoff.failure_count <= MAX_OUTAGE_RETRY_COUNT;
             backoff.retry_at = now
                 + match failure {
                     LinkFailure::InvalidMessage => BAN_DURATION,
+                    _ if is_urgent && backoff.failure_count > 1 => OUTAGE_RETRY_DELAY,
                     _ => MIN_RETRY_DELAY
                         .saturating_mul(2u32.saturating_pow(backoff.failure_count))
                         .min(MAX_RETRY_DELAY),

@@ -47,6 +47,8 @@ pub struct TestNetwork {
     pub connections: BTreeMap<ConnectionId, usize>,
     pub uplink_bytes_per_second: u64,
     pub bootstrap_count: usize,
+    /// Every dial fails at once, as it does when no relay is running.
+    pub is_refusing: bool,
     /// Every message that the client has sent.
     pub sent_messages: Vec<Message>,
     uplink_free_at: Instant,
@@ -84,6 +86,7 @@ impl TestNetwork {
             connections: BTreeMap::new(),
             uplink_bytes_per_second: 100_000_000,
             bootstrap_count: 5,
+            is_refusing: false,
             sent_messages: Vec::new(),
             uplink_free_at: Instant::default(),
             events: BTreeMap::new(),
@@ -249,6 +252,11 @@ impl TestNetwork {
             .position(|relay| relay.advertisement.address == contact.address)
             .unwrap();
         self.connections.insert(connection, index);
+        if self.is_refusing {
+            let reason = CloseReason::Disconnected;
+            let event = Event::ToClient(Input::Closed { connection, reason });
+            return self.schedule_event(ONE_WAY_DELAY, event);
+        }
         let relay = &self.relays[index];
         if relay.behaviour != Behaviour::Silent {
             let welcome = Welcome {

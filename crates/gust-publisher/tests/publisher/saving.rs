@@ -224,6 +224,51 @@ fn a_home_that_forges_a_receipt_is_not_dialled_again_for_30_s() {
 }
 
 #[test]
+fn homes_are_redialled_soon_after_an_outage_of_all_relays() {
+    for extra_ms in (0..2000).step_by(400) {
+        let mut encoder = Encoder::start();
+        encoder.stream_for(3);
+        encoder.network.disconnect_client();
+        encoder.network.is_refusing = true;
+        encoder.stream_for(9);
+        encoder.run_for(Duration::from_millis(extra_ms));
+        assert_eq!(encoder.publisher.status().home_count, 0);
+        encoder.network.is_refusing = false;
+        encoder.run_for(Duration::from_millis(700));
+        assert!(
+            encoder.network.relays[..5]
+                .iter()
+                .all(|relay| relay.publisher.is_some()),
+            "outage of 9 s and {extra_ms} ms"
+        );
+    }
+}
+
+#[test]
+fn the_oldest_segment_of_a_backlog_is_offered_first() {
+    let mut encoder = Encoder::start();
+    encoder.stream_for(3);
+    encoder.network.set_behaviour(0..20, Behaviour::Silent);
+    encoder.stream_for(10);
+    let expected = encoder.publisher.status().saved_through.unwrap() + 1;
+    encoder.network.sent_messages.clear();
+    encoder.network.set_behaviour(0..20, Behaviour::Honest);
+    encoder.stream_for(7);
+    let first_sequence = encoder
+        .network
+        .sent_messages
+        .iter()
+        .find_map(|message| match message {
+            Message::Archive(ArchiveMessage::Store { part, .. }) => {
+                Some(part.header.position.sequence)
+            }
+            _ => None,
+        });
+    assert_eq!(first_sequence, Some(expected));
+    encoder.assert_lossless_finish();
+}
+
+#[test]
 fn a_new_substitute_is_offered_an_old_backlog_at_once() {
     let mut encoder = Encoder::start();
     encoder.stream_for(3);

@@ -35,6 +35,8 @@ pub(super) struct Holder {
     pub fault_count: usize,
     /// Whole segments whose `Sent` has yet to arrive. Any other `Sent` is a fault.
     pub expected_sent_count: usize,
+    /// When the whole remaining range was last requested from it.
+    pub queried_at: Instant,
     progressed_at: Instant,
 }
 
@@ -80,6 +82,7 @@ impl Holder {
             downloads: BTreeMap::new(),
             fault_count: 0,
             expected_sent_count: 0,
+            queried_at: Instant::default(),
             progressed_at: Instant::default(),
         }
     }

@@ -54,6 +54,8 @@ pub struct RangeFetcher {
     released_at: Instant,
     was_disputed: bool,
     started_at: Now,
+    /// Until then, the relays are polled for a segment that is absent or shortened.
+    upload_deadline: Instant,
     rejections: VecDeque<(Option<RelayId>, Rejection)>,
     next_request: u32,
     next_tick_at: Option<Instant>,
@@ -74,6 +76,7 @@ impl RangeFetcher {
             released_at: now.instant,
             was_disputed: false,
             started_at: now,
+            upload_deadline: now.instant,
             rejections: VecDeque::new(),
             next_request: 0,
             next_tick_at: None,
@@ -102,6 +105,12 @@ impl RangeFetcher {
     /// Returns the next relay that sent something invalid. Each is reported once.
     pub fn poll_rejection(&mut self) -> Option<(Option<RelayId>, Rejection)> {
         self.rejections.pop_front()
+    }
+
+    /// Polls the relays until `deadline` for segments that are absent or shortened, because the
+    /// publisher is expected to upload them.
+    pub(crate) fn set_upload_deadline(&mut self, deadline: Instant) {
+        self.upload_deadline = deadline;
     }
 
     /// Raises the end of the range to `last_sequence`.

@@ -1,6 +1,7 @@
 //! Discovery of holders: bootstrap relays, then the homes, then further ranks and pointers.
 
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use gust_log::{Advertisement, ChannelId, HOME_COUNT, SAVED_DOMAIN_COUNT, count_domains};
 use gust_wire::{
@@ -14,6 +15,8 @@ use super::holder::{Holder, HolderState, Origin};
 
 /// Ranks that a wide search asks. They include an old home unless the roster has grown tenfold.
 const WIDE_SEARCH_DEPTH: usize = 20;
+/// Shortest interval between listings from one relay while an upload is awaited.
+const LISTING_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Debug)]
 pub(super) struct Search {
@@ -126,6 +129,21 @@ impl Search {
                     remaining,
                     holder,
                 );
+            }
+        }
+    }
+
+    /// Repeats each listing that has aged. Unlike `restart`, it skips no relay for long that is
+    /// busy at the time of one call.
+    pub fn refresh_listings(
+        &mut self,
+        now: Instant,
+        outbox: &mut Outbox,
+        remaining: &RangeInclusive<u64>,
+    ) {
+        for holder in &mut self.holders {
+            if holder.state == HolderState::Listed && now - holder.queried_at >= LISTING_INTERVAL {
+                list_remaining(self.config.channel, now, outbox, remaining, holder);
             }
         }
     }
@@ -297,7 +315,18 @@ fn query_holder(
     if holder.origin == Origin::Bootstrap {
         request_order(now, outbox, channel, WIDE_SEARCH_DEPTH.max(width), holder);
     }
+    list_remaining(channel, now, outbox, remaining, holder);
+}
+
+fn list_remaining(
+    channel: ChannelId,
+    now: Instant,
+    outbox: &mut Outbox,
+    remaining: &RangeInclusive<u64>,
+    holder: &mut Holder,
+) {
     holder.request_listing(now, outbox, channel, *remaining.start(), *remaining.end());
+    holder.queried_at = now;
 }
 
 fn request_order(

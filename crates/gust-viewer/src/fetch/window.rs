@@ -56,6 +56,9 @@ impl RangeFetcher {
         if !is_awaiting_download && (is_poll_due || self.needs_new_search()) {
             self.search.restart(now, outbox, &remaining);
         }
+        if now < self.upload_deadline && self.is_awaiting_publisher(now) {
+            self.search.refresh_listings(now, outbox, &remaining);
+        }
     }
 
     /// Removes the item at the cursor, if it is decided.
@@ -103,11 +106,15 @@ impl RangeFetcher {
     /// Returns whether the segment at the cursor may be absent only because it is not yet stored.
     pub(super) fn is_awaiting_publisher(&self, now: Instant) -> bool {
         let age_seconds = (self.started_at.unix_ms / 1000).checked_sub(self.cursor);
-        !self.is_finished()
-            && now < self.started_at.instant + LIVE_EDGE_TIMEOUT
+        let segments = self.get_segments(self.cursor);
+        let is_at_live_edge = now < self.started_at.instant + LIVE_EDGE_TIMEOUT
             && age_seconds.is_some_and(|age| age <= LIVE_EDGE_TIMEOUT.as_secs())
-            && self.get_segments(self.cursor).is_empty()
-            && !self.collect_evidence().is_outside_broadcast(self.cursor)
+            && segments.is_empty();
+        let is_upload_expected =
+            now < self.upload_deadline && segments.iter().all(|segment| !segment.id.is_complete);
+        !self.is_finished()
+            && (is_at_live_edge || is_upload_expected)
+            && !(segments.is_empty() && self.collect_evidence().is_outside_broadcast(self.cursor))
     }
 
     pub(super) fn get_remaining(&self) -> RangeInclusive<u64> {

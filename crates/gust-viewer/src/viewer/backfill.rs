@@ -22,6 +22,9 @@ const HOLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Fetches that must find a segment missing before it becomes a gap. A publisher that was cut off
 /// may still be uploading it, and a holder may be restarting.
 const MAX_MISS_COUNT: u8 = 6;
+/// Time for a publisher that was cut off to upload its backlog, from when its stream resumes.
+/// Meanwhile one fetch polls on open connections: a new fetch takes about ten round trips.
+const UPLOAD_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Shortest interval between two fetches of one range.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -65,6 +68,8 @@ impl Session {
         if is_tail_unknown {
             last_sequence = last_sequence.max((now.unix_ms / 1000).saturating_sub(SAVED_SEQUENCES));
         }
+        // The source has yet to take over, so the connections may be needed for the next segment.
+        let is_interrupted = self.timeline.has_backlog(now);
         let Some(backfill) = &mut self.backfill else {
             let is_needed = if is_tail_unknown {
                 now.instant >= self.next_backfill_at
@@ -93,7 +98,9 @@ impl Session {
             self.next_backfill_at =
                 now.instant + ((now.instant - self.released_at) / 8).min(MAX_TAIL_INTERVAL);
         }
-        if is_retry_due || missing.sequence > last_sequence.max(backfill.last_sequence) {
+        if is_retry_due
+            || !is_interrupted && missing.sequence > last_sequence.max(backfill.last_sequence)
+        {
             return self.stop_backfill(pool);
         }
         if last_sequence > backfill.last_sequence {
@@ -193,8 +200,20 @@ impl Session {
             Playback::Lossless => LOSSLESS_WINDOW_SEGMENTS,
             Playback::Paced | Playback::Reported => PLAYER_WINDOW_SEGMENTS,
         };
+        let mut fetcher = RangeFetcher::new(now, config, pool.rng.u64(..), &mut pool.outbox);
+        // A broadcast that continues has completed each earlier segment.
+        if let Some((awaited, last)) = self
+            .timeline
+            .find_awaited(now)
+            .zip(self.timeline.last_header())
+            && awaited.header.broadcast == last.broadcast
+            && self.archive_miss_count <= 1
+            && !self.timeline.is_rewinding()
+        {
+            fetcher.set_upload_deadline(awaited.seen_at + UPLOAD_TIMEOUT);
+        }
         self.backfill = Some(Box::new(Backfill {
-            fetcher: RangeFetcher::new(now, config, pool.rng.u64(..), &mut pool.outbox),
+            fetcher,
             started_at: now.instant,
             last_sequence,
             parts: VecDeque::new(),

@@ -97,6 +97,7 @@ impl Harness {
             .map(|(advertisement, distance)| Relay {
                 advertisement: advertisement.clone(),
                 parts: PARTS.clone(),
+                archive: None,
                 keys: keys.clone(),
                 records: Vec::new(),
                 latency_ms: distance * STEP_MS,

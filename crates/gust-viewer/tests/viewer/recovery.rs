@@ -1,6 +1,6 @@
 //! Bounds on recovery from malicious relays, holes and a starved process.
 
-use gust_log::{LogWriter, PartDraft, Position, Rejection};
+use gust_log::{LogWriter, Part, PartDraft, Position, Rejection};
 use gust_viewer::{Playback, ViewerEvent, ViewerState};
 use gust_wire::{LiveMessage, Message, Node, ReferralReason, SubscriptionMode};
 
@@ -274,4 +274,48 @@ fn backlog_that_a_relay_refuses_after_its_probe_is_requested_elsewhere_at_once()
         .for_each(|relay| relay.feed_delay_ms = 0);
     harness.run_for(550);
     assert!(harness.viewer.lag_ms(harness.now()) < Some(700));
+}
+
+/// Returns a lossless viewer, 180 ms from every relay, that has just learned of a hole of 8 s, and
+/// the whole stream. The archive holds a shortened copy of the hole's first segment.
+fn start_with_hole() -> (Harness, Vec<Part>) {
+    let mut harness = Harness::new(5, |config| config.playback = Playback::Lossless);
+    let parts = harness.relays[0].parts.clone();
+    harness.set_parts(&[&parts[..127], &parts[167..]].concat());
+    for relay in &mut harness.relays {
+        (relay.latency_ms, relay.archive) = (90, Some(parts[..127].to_vec()));
+    }
+    harness.watch_for(13_200);
+    (harness, parts)
+}
+
+#[test]
+fn backlog_is_played_soon_after_its_upload_without_new_dials() {
+    for upload_delay_ms in (1000..=3500).step_by(250) {
+        let (mut harness, parts) = start_with_hole();
+        harness.run_for(500);
+        let dial_count = harness.dialled.len();
+        harness.run_for(upload_delay_ms - 500);
+        assert_eq!(harness.viewer.state(), ViewerState::Stalled);
+        harness.relays[2].archive = Some(parts[..170].to_vec());
+        harness.run_for(1000);
+        assert_eq!(
+            harness.viewer.state(),
+            ViewerState::Live,
+            "upload after {upload_delay_ms} ms"
+        );
+        assert_eq!(harness.dialled.len(), dial_count);
+        assert!(harness.list_gaps().is_empty());
+    }
+}
+
+#[test]
+fn backlog_that_is_never_uploaded_becomes_a_gap() {
+    let (mut harness, parts) = start_with_hole();
+    for relay in &mut harness.relays {
+        relay.archive = Some([&parts[..127], &parts[170..]].concat());
+    }
+    harness.run_for(15_000);
+    assert!(!harness.list_gaps().is_empty());
+    assert_eq!(harness.viewer.state(), ViewerState::Live);
 }

@@ -4,8 +4,8 @@ use gust_log::{
     Advertisement, ChannelId, ControlRecord, FreshnessStatement, Hash, Part, Position, SessionKey,
 };
 use gust_wire::{
-    ControlMessage, LiveMessage, Message, ReferralReason, SessionMessage, Start, Subscription,
-    SubscriptionMode,
+    ArchiveMessage, ControlMessage, Listing, LiveMessage, Message, ReferralReason, SegmentId,
+    SessionMessage, Start, Subscription, SubscriptionMode,
 };
 
 /// A part is signed this long after its capture began.
@@ -20,6 +20,8 @@ pub struct Relay {
     pub advertisement: Advertisement,
     /// Parts of any channel, ordered by capture time.
     pub parts: Vec<Part>,
+    /// The parts of the stored segments, or `None` if archive requests are ignored.
+    pub archive: Option<Vec<Part>>,
     /// The keys that answer challenges.
     pub keys: Vec<SessionKey>,
     pub records: Vec<ControlRecord>,
@@ -87,6 +89,45 @@ impl Relay {
                     .into(),
                 ]
             }
+            Message::Archive(message) => self.answer_archive_request(message),
+            _ => Vec::new(),
+        }
+    }
+
+    fn answer_archive_request(&self, message: ArchiveMessage) -> Vec<Message> {
+        let Some(archive) = &self.archive else {
+            return Vec::new();
+        };
+        let segments =
+            archive.chunk_by(|a, b| a.header.position.sequence == b.header.position.sequence);
+        match message {
+            ArchiveMessage::List {
+                channel,
+                first_sequence,
+                last_sequence,
+            } => {
+                let listing = Listing {
+                    channel,
+                    segments: segments
+                        .map(|parts| SegmentId::from_last_header(&parts[parts.len() - 1].header))
+                        .filter(|id| (first_sequence..=last_sequence).contains(&id.sequence))
+                        .collect(),
+                    repaired_indices: Vec::new(),
+                    is_truncated: false,
+                    pointers: Vec::new(),
+                    retained_from_sequence: 0,
+                    is_synchronized: true,
+                };
+                vec![ArchiveMessage::Listing(Box::new(listing)).into()]
+            }
+            ArchiveMessage::Get {
+                request, sequence, ..
+            } => archive
+                .iter()
+                .filter(|part| part.header.position.sequence == sequence)
+                .cloned()
+                .map(|part| ArchiveMessage::Data { request, part }.into())
+                .collect(),
             _ => Vec::new(),
         }
     }

@@ -40,12 +40,28 @@ pub(super) struct Offer {
     is_sent: bool,
 }
 
+impl Offer {
+    fn new(now: Instant, segment: &Segment, connection: ConnectionId) -> Self {
+        let transfer_time =
+            Duration::from_millis(segment.content.byte_count / MIN_OFFER_BYTES_PER_MS);
+        Self {
+            sequence: segment.content.last.position.sequence,
+            connection,
+            deadline: now + OFFER_TIMEOUT + transfer_time,
+            is_sent: false,
+        }
+    }
+}
+
 impl Spool {
     /// Starts offers, first those that add a domain to an unsaved segment. Recent segments go
     /// newest first, so that an outage's backlog does not delay those signed after it.
     pub fn start_offers(&mut self, now: Instant, homes: &Homes, output: &mut Output) {
         // Only a fifth receipt frees space, so a filling spool completes its oldest segments first.
         let has_space = self.byte_count <= self.max_bytes / 2;
+        if has_space {
+            self.offer_first_copy(now, homes, output);
+        }
         let newest_sequence = self
             .segments
             .keys()
@@ -72,14 +88,7 @@ impl Spool {
                 while self.offers.len() < max_count
                     && let Some(connection) = self.choose_home(now, segment, homes, needs_domain)
                 {
-                    let transfer_time =
-                        Duration::from_millis(segment.content.byte_count / MIN_OFFER_BYTES_PER_MS);
-                    self.offers.push(Offer {
-                        sequence,
-                        connection,
-                        deadline: now + OFFER_TIMEOUT + transfer_time,
-                        is_sent: false,
-                    });
+                    self.offers.push(Offer::new(now, segment, connection));
                 }
                 if self.offers.len() > initial_count {
                     output.request_disk(DiskRequest::ReadSegment(sequence));
@@ -155,6 +164,22 @@ impl Spool {
             && let Some(home) = homes.get_mut(offer.connection)
         {
             self.fail_offer(now, home, offer.sequence);
+        }
+    }
+
+    /// Uses one offer for the oldest segment that no relay holds. A lossless viewer plays nothing
+    /// until it has that segment.
+    fn offer_first_copy(&mut self, now: Instant, homes: &Homes, output: &mut Output) {
+        let oldest = self.segments.iter().find(|(_, segment)| {
+            segment.is_overdue && segment.receipts.is_empty() && now >= segment.retry_at
+        });
+        if let Some((&sequence, segment)) = oldest
+            && self.offers.len() < MAX_OFFER_COUNT
+            && self.offers.iter().all(|offer| offer.sequence != sequence)
+            && let Some(connection) = self.choose_home(now, segment, homes, true)
+        {
+            self.offers.push(Offer::new(now, segment, connection));
+            output.request_disk(DiskRequest::ReadSegment(sequence));
         }
     }
 
