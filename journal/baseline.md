@@ -22,3 +22,17 @@ Relay CPU fell by 1.5% and joins became 1.5 ms slower; neither was isolated.
 The CPU figure is over twice that of `gust-lab compare`. Here each relay has only 200 viewers, and
 the figure includes five stored copies, swarm links and the lab's recording. How it divides among
 those has not been profiled.
+
+## 0.2.0 against the baseline
+
+Real processes, 5ba6dc9 alternating with the baseline on an otherwise idle 32-vCPU VM, `gust-lab bench`:
+
+| | Baseline | 5ba6dc9 |
+|---|---|---|
+| Relay CPU-s/GB | 3.59, 3.24, 3.22 | 3.56, 3.53, 3.57 |
+| Latency p99, ms | 214, 214, 214 | 213, 212, 214 |
+| Join p99, ms | 14.0, 12.5, 13.8 | 13.7, 12.7, 12.8 |
+| Save p99, ms | 406, 408, 406 | 11.5, 10.3, 11.1 |
+
+The median CPU cost is 10% higher. That lies inside the baseline's range, but 0.1.0 was below it, so it
+is probably a regression. It was not profiled. The save time fell only because the benchmark now ends its streams.

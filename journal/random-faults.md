@@ -11,7 +11,8 @@
 | Commit 4cd793d | 2 of 1,000 |
 | 20c0242, seeds 0 to 1,999 | 1 of 2,000 |
 | 81ee1aa, seeds 0 to 999 | 0 of 1,000 |
-| 81ee1aa, unseen seeds 2,000 to 2,999 | 3 of 1,000, not diagnosed: 2287 (P4), 2849 and 2988 (P3) |
+| 81ee1aa, unseen seeds 2,000 to 2,999 | 3 of 1,000: 2287 (P4), 2849 and 2988 (P3). See the last section |
+| 1a52ad1, seeds 0 to 999 | None |
 
 In seed 921 the publisher dropped a segment that was still unsaved when its key was revoked. Accepting every revoked upload would let a thief fill disks, and signing the media again would make revoked positions playable. An unrevoked key now endorses the segment's hash. In seed 150 the default fetch exposed lying holders, which changed the vote, while the rival fetch did not, so both returned the thief's branch. With the rival fetch requesting every branch, only seed 921 failed.
 
@@ -52,3 +53,9 @@ The first answer to the forked fetches gave auditors the hash from the receipts.
 P5b and P8 assume enough capacity, which random faults do not leave. Judging only their 5 s limits failed 21 of 500 seeds. The longest outages, up to 22 s, were viewers with two malicious bootstrap relays that never redialled the honest relays they had used. That is fixed. The others were mostly slow recovery from a capped link or an eclipse.
 
 `--all-properties` judges those limits and P7. At 5b397a1, of seeds 0 to 999, 7 missed P5b, by at most 1.6 s and each during an eclipse or a capped link. None missed P8. 19 missed P7, each with a partition near the raid. In the two such cases that were traced, the partition's uploads and substitutes caused the growth.
+
+## Open: three unseen seeds
+
+- **2849, P3, a fault in the product.** A home in a partition received a rival of a part that it held, and made no proof. It had stopped acknowledging the streamer's parts too, so it was probably deferring the channel's messages until it had caught up. The revocation arrived first, and revoked headers are dropped uncompared. A deferred message that expires is not compared either. Not tried: comparing each header when it is deferred.
+- **2988, P3, probably a fault in the checker.** The viewer was `compromised` from 8.8 to 40.3 s and held the second proof from 20.9 s. The checker demands a new mark after a revocation, but the floor and the new proof came in one message, so the state never changed.
+- **2287, P4.** A fetch returns a revoked rival branch and never requests the streamer's saved one.

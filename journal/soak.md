@@ -1,7 +1,9 @@
-# A soak of 2 h 10 min
+# Soaks
+
+## 2 h 10 min, on an early commit
 
 Real processes at 8f77d0f, the first commit that ran end to end, in the dev profile on a busy
-machine. It predates most fault fixes, so it says little about later builds and must be repeated.
+machine. It predates most fault fixes, so it says little about later builds.
 
 Ten relays in five domains carried three channels (600, 200 and 30 kbit/s) with the default
 retention and key lifetime. Each channel had one viewer throughout, and one of twelve others was
@@ -17,3 +19,18 @@ replaced every 5 s. After 25 and 58 minutes the relay with the most data was kil
 Three relays were still growing, by 1 to 5 MB a minute. Copies made by repair are younger than their
 segments, so those relays should level off two hours after the losses. The run was too short to
 confirm that.
+
+## 2 h 31 min, on 0.1.0
+
+The same workload at 777813a in the release profile, on a busy machine, with the losses after 3 and 8
+minutes. Version 0.2.0 has not been soaked.
+
+| Check | Result |
+|---|---|
+| The three steady viewers, read at 2 h 11 min | `live` throughout with no gap, across 13 key rotations and both losses |
+| Fetch from the segment saved 7,200 s earlier to the head | Verified on all three channels, with the published byte count |
+| Disk use | Level on all eight relays from 8,170 s |
+| Resident memory of six relays | 16 to 20 MB throughout |
+| Resident memory of the two substitutes | Rose by 3.8 KB a second for each channel, then stayed at 40 to 43 MB |
+
+The rise looked like a leak. It is the header history of a relay that is not a home, which stops at its limit of 25 MB.
