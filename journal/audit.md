@@ -236,10 +236,71 @@ on a connected network. Exit code 3 is accepted only at a real fork, and the fet
 `--majority` and `--rival`, which together must return both saved branches. They did. No fetch asked for
 the thief's segments where a plain fetch returned the streamer's.
 
+### Repeats at `a873366` and `1a52ad1`
+
+One run each, with the timeline, fault seed and machine sizes of run 4, and new keys. `1a52ad1` adds a
+change aimed at finding 28. The busiest relay machines were at 65% and 68% CPU when sampled.
+**Both runs fail P5b, and each fails P4 for one segment of a forked channel.**
+
+| Promise | Run 5, `a873366` | Run 6, `1a52ad1` |
+|---|---|---|
+| P1, P2: wrong, revoked or reordered bytes, or silent gaps, in 4.7 GB played | 0 | 0 |
+| P3: fork to the last viewer's mark, and the last relay's | 3.4 s, 4.2 s | 1.6 s, 2.1 s |
+| P3, P6: false marks, and records forgotten after a restart | 0 | 0 |
+| P4: saved segments fetched intact, counting repeats | 6,688 | 6,699 |
+| P4: saved segments lost | 0 | 0 |
+| P4: fetches that missed a saved segment which another fetch returned | **3** (35) | **3** (34) |
+| P4: slowest fetch of six segments, and slowest save | 4.5 s, 3.7 s | 4.9 s, 5.3 s |
+| P5a: highest lag while `live` | 4.7 s | 4.8 s |
+| P5b: time with an honest path and not live (28, 32) | **0.17%**, in 31 stalls | **0.17%**, in 28 stalls |
+| P5b: parts lost with an honest path | 0 | 0 |
+| P6: revocation to the last viewer, and the last relay | 1.4 s, 3.7 s | 1.6 s, 3.3 s |
+| P7: growth of the streamer's traffic | 0.99 | 1.04 |
+| P8: unanswered `status` requests, of over 8,400 | 0 | 0 |
+
+| Finding | State |
+|---|---|
+| 21 | An honest relay was blamed once for a replay in run 5, and once in each run for a broken link, as the duplicated encoder's branches met |
+| 28 | **Open.** After all relays returned, 15 viewers took 5.2 to 7.7 s to be live in run 5, and 12 took 5.2 to 8.1 s in run 6. These single runs show no clear gain from the change. The slowest viewer, on the channel with three malicious homes, waited 2.8 s in the middle of its backlog |
+| 32 | **Open.** 16 stalls in each run, of at most 0.8 s |
+| 34 | **Open.** `gust fetch --majority` took one part of the duplicated encoder's unsaved segment instead of the complete, saved rival. It then changed branch and exited 3. `choose_segment` ranks an unbroken link above completeness, although `docs/storage.md` promises a complete branch. `--rival` returned the saved segment |
+| 35 | **Open.** `gust fetch --rival` failed whole as "unreachable" at the sequence of the second equivocation, whose saved segment `--majority` returned. Not diagnosed, and not seen in run 6 |
+
+As in run 4, no fetch asked for the thief's 17 saved segments where a plain fetch returned the streamer's,
+so P4 is unchecked for them. The workload does not use `--rival-of`.
+
+#### Second review of the checker
+
+Before these runs, a model that had written neither the product nor the checker compared the changes of
+run 4 with the promises. They hold, with two omissions, now corrected: a final fetch could pass over the
+streamer's branch as well as the thief's, and "not found" was recognized only in its plural form, which
+is the only one printed today. Neither changes the result of run 4.
+
+Finding 32 stands: the streamer keeps sending and the viewers have an honest path. P3's 10 s for recovery
+applies to a marked channel, and this one had no fork.
+
+Finding 33 was the checker's error. The output bytes were all four parts of the thief's closed segment, so
+the played branch had no fifth part. The check now exempts only a rival's parts beyond the end of the closed
+segment that was played. It still catches five doctored forms of that session: the last part omitted, four
+of the streamer's five parts played, and the gap omitted, started late or ended early. This replacement
+has had no second reader.
+
+#### Review of other changes
+
+These were read, not run, by a model that had not made them.
+
+| Change | Verdict |
+|---|---|
+| `54fc972`, limits on claims | The limits hold. **One defect:** a header enters the history before the limits are applied, so a refused one is never claimed by that relay, even if shown again. About 25 client connections can exhaust the shared budget for old headers. `docs/forks.md` now says so; the code is unchanged |
+| `an_unwatched_fork_marks_…` also requires the spooled segments | Stricter. The equality could fail spuriously if both runs report one segment as saved |
+| Two publisher tests expect push homes `[0, 1, 5]` | Stricter: fewer withholding homes get the push |
+| The publisher's scripted relay | Stricter for revoked uploads and compromised channels. Repeated subscription answers, and slow forwarders passing a probe, weaken no assertion |
+| The operator test binds `127.0.41.1` | As strict: no assertion changes. A wildcard listener could still take the port, but other loopback listeners cannot |
+
 ### Upgrades
 
 A one-machine check writes data with one build and opens it with another: relay configurations,
 certificates, segments and control records after SIGTERM and SIGKILL, every kind of key, a spool with
 unsaved segments, recordings, a proof, a grant file and a share link. Its 18 checks pass with `777813a`
 on both sides, and it fails if stored data is deleted in between. They also pass with data written by
-`777813a` and opened by `ca32a58`.
+`777813a` and opened by `ca32a58` or `1a52ad1`.
