@@ -65,3 +65,29 @@ Holding copies of a killed relay's sockets in the supervisor was rejected, becau
 A stopped process is not quite a dead machine: its kernel acknowledges packets until the buffers fill, and at the restart peers see the close at once instead of at their next packet.
 
 At 39745b7, one `storage-loss` run on separate machines failed because the next scenario's relay hosts were started on the same coordinator port, and replaced its relays at 72 s. The coordinator accepts a second host for a relay, since that is how a host rejoins after a silent loss. Give each run its own port.
+
+## Third pass
+
+Real processes at 1a52ad1, one run each, with emulated links on 100 two-core machines: 40 for relays, 59 for load and a coordinator. Two to five scenarios ran at once, and `raid` beside `smoke` alone. Times are in milliseconds.
+
+| Scenario | Verdict | Latency p50; p99 | Worst cohort p99 | Join p99 | Live share | Overhead | Revocation; proof | Generator lateness p99 |
+|---|---|---|---|---|---|---|---|---|
+| `raid`, simulated | Passed | 360; 745 | 1,040 | 1,196 | 100.000% | 1.084 | 635; 137 | n/a |
+| `raid` | Passed | 360; 786 | 1,044 | 1,229 | 100.000% | 1.113 | 655; 146 | 5 |
+| `smoke` | Passed | 375; 2,654 | 2,769 | 836 | 100.000% | 1.781 | 291; 116 | 8 |
+| `control-links` | Passed | 1,188; 1,311 | 1,335 | 987 | 99.968% | 1.238 | 1,401; 4,850 | 7 |
+| `control-spread` | Passed | 356; 569 | 606 | 1,303 | 100.000% | 1.074 | 510; 301 | 6 |
+| `eclipse` | Passed | 328; 762 | 1,843 | 1,573 | 100.000% | 1.308 | n/a; n/a | 7 |
+| `storage-loss` | Passed | 342; 1,057 | 1,376 | 1,876 | 100.000% | 1.253 | n/a; n/a | 6 |
+| `churn` | Passed | 365; 1,524 | 1,712 | 1,606 | 99.970% | 1.614 | n/a; n/a | 4 |
+| `forks` | Passed | 346; 1,090 | 1,688 | 1,556 | 100.000% | 2.509 | 520; 412 | 4 |
+| `leak-partition` | Passed | 334; 1,556 | Infinite | 1,606 | 99.989% | 1.574 | 602; 107 | 4 |
+| `raid-announced` | Passed | 360; 627 | 762 | 1,229 | 100.000% | 1.189 | n/a; n/a | 9 |
+| `unequal` | Passed | 426; 1,622 | 2,228 | 1,278 | 100.000% | 1.252 | n/a; n/a | 4 |
+
+A pass at e477e03 also ran on separate machines, but its reports were lost.
+
+On one 32-core machine, shared with builds and simulations, each of these scenarios passed at some commit from 6ac7e67 to e477e03. None was run there at 1a52ad1. Two things went wrong on that machine:
+
+- `raid` and `control-links` were each void three times, with the generator 117 to 1,188 ms late. In the void `raid` runs, delivery collapsed. When the machine was quieter, `raid` gave a p99 of 770 ms against 762 ms simulated (e477e03).
+- **Open.** `churn` failed once at e477e03: one of 20 paused viewers reported `live` 23 ms after its pause ended, 3 ms beyond the allowance. The generator was 14 ms late at p99, so the harness probably woke it late. That is not proven, because the true time of the resume is not recorded. Recording it would settle the question.
