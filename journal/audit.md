@@ -304,3 +304,5 @@ certificates, segments and control records after SIGTERM and SIGKILL, every kind
 unsaved segments, recordings, a proof, a grant file and a share link. Its 18 checks pass with `777813a`
 on both sides, and it fails if stored data is deleted in between. They also pass with data written by
 `777813a` and opened by `ca32a58` or `1a52ad1`.
+
+The replacement of the check behind finding 33 had a second reader. It exempts only positions that the played, closed segment does not have, and is as strict otherwise.
