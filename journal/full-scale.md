@@ -149,3 +149,26 @@ The relays, attacks and raid of `gusthaven-600.toml`, with 6,000 other viewers, 
 | 20 and 100 | 100 / 100 / 97.76 | 100 / 99.08 / 100 |
 
 Three of the six runs still fail P5b. In the one that was diagnosed, the loss of two homes stalls the raided channel for about 2 s, and the backlog then takes 8 s to drain through relays of 200 to 600 Mbit/s. With links of 20 Mbit/s, overhead was 1.42 to 1.64 and is now 1.72 to 1.87. The probable cause is that viewers who can never keep up go on insisting at relays that must fetch the channel for them.
+
+## The unmodified scenarios at 1a52ad1
+
+Simulated, seed 1, one run each. All pass every property. The full run took 19 min 42 s beside other work, 399 CPU-minutes and 88 GB.
+
+| | Goal | `gusthaven-60` | `gusthaven-600` | `gusthaven` |
+|---|---|---|---|---|
+| Relays |  | 60 | 600 | 6,000 |
+| Sessions |  | 19,880 | 199,454 | 1,993,498 |
+| Latency p50 |  | 389 ms | 403 ms | 412 ms |
+| Latency p99 | 1,000 ms | 705 ms | 815 ms | 860 ms |
+| Worst cohort p99 | 1,500 ms | 782 ms | 1,065 ms | 1,458 ms |
+| Raiders' join p99 | 2,000 ms | 1,270 ms | 1,622 ms | 1,614 ms |
+| Live share | 99.9% | 100.0000% | 99.9998% | 99.9996% |
+| Longest outage | 5 s | 0.0 s | 3.6 s | 4.0 s |
+| Revocation to the last node | 2,000 ms | 639 ms | 729 ms | 815 ms |
+| Proof to the last node | 2,000 ms | 518 ms | 729 ms | 729 ms |
+| Payload copies per relay | 1.15 | 1.008 | 1.009 | 1.009 |
+| Overhead | 1.25 | 1.081 | 1.072 | 1.078 |
+| Growth of the raided streamer's traffic | 1.5 | 1.03 | 1.02 | 1.02 |
+| Audited saved segments lost | 0 | 0 of 100 | 0 of 300 | 0 of 3,000 |
+| Mean egress per relay from 30 to 50 s |  | 693 Mbit/s | 684 Mbit/s | 671 Mbit/s |
+| Modelled relay CPU-s/GB |  | 2.2 | 2.4 | 2.6 |
