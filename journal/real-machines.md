@@ -111,3 +111,5 @@ No other property was violated, in 15.3 million plays of 160,592 sessions. In th
 The report names 30 of the affected viewers. Of those, 27 ran on those five hosts. The other three were given only honest relays that were among the 22 machines. So the violations are probably viewers with no honest path in fact, which the checker cannot know. That is not proven: the report lists only the earliest and worst cases, and the history was not kept.
 
 The run was not repeated. A next attempt should replace the machines whose tunnels stay closed before it starts the load, and keep `history.bin`.
+
+The committed `machines-1000.toml` has its original `part_ms = 1000` again, because 334 ms parts give P5 more slack. The two-core runs above used 334.
