@@ -213,6 +213,7 @@ impl<'a> Replay<'a> {
         let capture_time = sign.capture_time;
         let delay = self
             .display_delay
+            .filter(|_| !self.session.info.is_lossless)
             .unwrap_or(Time::MIN)
             .max(release_time - capture_time);
         self.display_delay = Some(delay);

@@ -31,6 +31,9 @@ pub struct SessionInfo {
     pub is_raider: bool,
     /// The session plays from a saved segment instead of the live edge.
     pub is_rewind: bool,
+    /// The client writes to a file, so a part counts as displayed when it is released.
+    #[serde(default)]
+    pub is_lossless: bool,
     /// The scheduled time of joining, before any lookup or connection.
     pub join_time: Time,
     /// The relays that the client was given.

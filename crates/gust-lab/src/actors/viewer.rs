@@ -238,7 +238,12 @@ fn create_viewer(environment: &Environment, client: u32, now: Now) -> Viewer {
         session.next_session.map(get_session)
     });
     let config = ViewerConfig {
-        playback: Playback::Paced,
+        playback: if plan.is_lossless(party) {
+            Playback::Lossless
+        } else {
+            Playback::Paced
+        },
+        is_pinned: plan.is_pinned(party),
         reports_headers: sessions.any(|session| plan.get_channel(session.channel).is_contested),
         ..ViewerConfig::new(&environment.build_network(party))
     };

@@ -158,6 +158,10 @@ pub struct Viewers {
     pub link_weights: Vec<f64>,
     #[serde(default)]
     pub rewind_share: f64,
+    #[serde(default)]
+    pub lossless_share: f64,
+    #[serde(default)]
+    pub pinned_share: f64,
 }
 
 impl Scenario {

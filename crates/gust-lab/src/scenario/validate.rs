@@ -150,6 +150,8 @@ impl Scenario {
         check_range("viewers.stay_sigma", viewers.stay_sigma, SIGMA)?;
         check_range("viewers.switch_share", viewers.switch_share, SHARE)?;
         check_range("viewers.rewind_share", viewers.rewind_share, SHARE)?;
+        check_range("viewers.lossless_share", viewers.lossless_share, SHARE)?;
+        check_range("viewers.pinned_share", viewers.pinned_share, SHARE)?;
         check_range(
             "viewers.bootstrap_relays",
             viewers.bootstrap_relays,

@@ -140,8 +140,25 @@ impl Plan {
         let indices = rand::seq::index::sample(&mut rng, self.initial_relays.len(), count);
         indices
             .iter()
+            .take(if self.is_pinned(party) { 1 } else { count })
             .map(|index| self.initial_relays[index])
             .collect()
+    }
+
+    /// Returns whether `party` is a viewer that contacts one relay only.
+    pub fn is_pinned(&self, party: Party) -> bool {
+        self.is_in_share(party, "pinned", self.scenario.viewers.pinned_share)
+    }
+
+    /// Returns whether `party` is a viewer that writes every part to a file.
+    pub fn is_lossless(&self, party: Party) -> bool {
+        self.is_in_share(party, "lossless", self.scenario.viewers.lossless_share)
+    }
+
+    fn is_in_share(&self, party: Party, label: &str, share: f64) -> bool {
+        matches!(party, Party::Viewer(_))
+            && share > 0.0
+            && derive_rng(self.scenario.seed, label, party.to_index()).random_bool(share)
     }
 
     /// Returns the error of the wall clock of `party`, before any `clock_step`.
@@ -171,6 +188,7 @@ impl Plan {
             link_class,
             is_raider,
             is_rewind,
+            is_lossless: self.is_lossless(Party::Viewer(client)),
             join_time,
             bootstrap_relays,
         }
