@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use rustc_hash::FxHashMap;
 
-use super::spread::{Holders, Node, describe_delay};
+use super::spread::{Holders, Node, Role, describe_delay};
 use super::summary::{Counter, Summary};
 use super::{Context, format_time};
 use crate::channel_log::is_conflict;
@@ -239,27 +239,7 @@ fn check_delivery(
         (!connected.is_empty()).into(),
     );
 
-    // A mark for an earlier fork still stands, unless a revocation has come in between.
-    let earlier_revocations = context
-        .channel
-        .revocations
-        .iter()
-        .map(|revocation| revocation.time)
-        .filter(|&time| time < fork.start_time);
-    let reset_time = earlier_revocations.max().unwrap_or(-END_OF_TIME);
-    let revoked_times = node
-        .floors
-        .iter()
-        .filter(|&&(_, floor)| floor > fork.key)
-        .map(|&(time, _)| time);
-    let mark_times: Vec<Time> = node
-        .marks
-        .iter()
-        .copied()
-        .filter(|&time| time >= reset_time)
-        .chain(revoked_times)
-        .collect();
-
+    let mark_times = list_mark_times(context, node, fork);
     let proof_miss = node.find_missed_deadline(
         &connected,
         &list_proof_times(context, node, fork),
@@ -281,4 +261,38 @@ fn check_delivery(
         );
         summary.add_violation(node.build_violation(context, Property::P3, start + bound, &message));
     }
+}
+
+/// Returns when `node` marked the channel for `fork`, or learned of the revocation that ends it.
+///
+/// A mark for an earlier fork counts unless a revocation has come in between. A relay records a new
+/// mark with each proof. A viewer records only changes of state, so its earlier mark also counts if
+/// it is never cleared until the key of `fork` is revoked.
+fn list_mark_times(context: &Context, node: &Node, fork: &Fork) -> Vec<Time> {
+    let earlier_revocations = context
+        .channel
+        .revocations
+        .iter()
+        .map(|revocation| revocation.time)
+        .filter(|&time| time < fork.start_time);
+    let reset_time = earlier_revocations.max().unwrap_or(-END_OF_TIME);
+    let revoked_times = node
+        .floors
+        .iter()
+        .filter(|&&(_, floor)| floor > fork.key)
+        .map(|&(time, _)| time);
+    let revoked_time = revoked_times.clone().min().unwrap_or(END_OF_TIME);
+    let is_retained = |mark_time: Time| {
+        matches!(node.role, Role::Viewer(_))
+            && !node
+                .unmarked_times
+                .iter()
+                .any(|time| (mark_time..revoked_time).contains(time))
+    };
+    node.marks
+        .iter()
+        .copied()
+        .filter(|&time| time >= reset_time || is_retained(time))
+        .chain(revoked_times)
+        .collect()
 }

@@ -7,10 +7,7 @@ use super::summary::{Cohort, Counter, Summary, WorstCases};
 use super::{Context, format_time, storage};
 use crate::interval::{END_OF_TIME, IntervalSet};
 use crate::report::WorstCase;
-use crate::{Property, SessionLog, Time, to_seconds};
-
-/// A fault records the scheduled end of a pause. The harness resumes the viewer up to this much later.
-const RESUME_DELAY: Time = 20 * crate::MILLISECOND;
+use crate::{MAX_RESUME_DELAY, Property, SessionLog, Time, to_seconds};
 
 pub fn check_liveness(
     context: &Context,
@@ -166,7 +163,7 @@ impl SessionCheck<'_> {
             .topology
             .get_viewer_faults(self.session.info.session)
             .stopped;
-        let unobserved = stopped.trim(0, -RESUME_DELAY);
+        let unobserved = stopped.trim(0, -MAX_RESUME_DELAY);
         let stale = self.playback.live.subtract(fresh).subtract(&unobserved);
         for Range { start, end } in stale
             .iter()

@@ -21,6 +21,8 @@ pub struct Node<'a> {
     pub floors: Vec<(Time, KeySerial)>,
     pub proofs: Vec<(Time, [Digest; 2])>,
     pub marks: Vec<Time>,
+    /// When a viewer reported any state other than `compromised`.
+    pub unmarked_times: Vec<Time>,
 }
 
 #[derive(Clone, Copy)]
@@ -84,6 +86,7 @@ impl<'a> Node<'a> {
             floors: knowledge.floors.clone(),
             proofs: knowledge.proofs.clone(),
             marks: knowledge.marks.clone(),
+            unmarked_times: Vec::new(),
         }
     }
 
@@ -98,6 +101,7 @@ impl<'a> Node<'a> {
             floors: Vec::new(),
             proofs: Vec::new(),
             marks: Vec::new(),
+            unmarked_times: Vec::new(),
         };
         for (time, entry) in &session.entries {
             match entry {
@@ -108,6 +112,7 @@ impl<'a> Node<'a> {
                 Entry::Other(ViewerRecord::State(ViewerState::Compromised)) => {
                     node.marks.push(*time)
                 }
+                Entry::Other(ViewerRecord::State(_)) => node.unmarked_times.push(*time),
                 _ => {}
             }
         }

@@ -4,6 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{ChannelRank, RelayIndex, SessionIndex, SiteIndex, Time};
 
+/// A fault records the scheduled end of a pause. The harness must resume a viewer within this time.
+pub const MAX_RESUME_DELAY: Time = 20 * super::MILLISECOND;
+
 /// A scenario event with its targets resolved. It is recorded once, when it starts.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Fault {

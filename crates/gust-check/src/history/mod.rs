@@ -8,7 +8,7 @@ mod session;
 
 use serde::{Deserialize, Serialize};
 
-pub use fault::{CrashMode, EclipsedViewer, Fault, FaultKind, Targets};
+pub use fault::{CrashMode, EclipsedViewer, Fault, FaultKind, MAX_RESUME_DELAY, Targets};
 pub(crate) use session::{Entry, PlayRun};
 pub use session::{SessionInfo, SessionLog, ViewerRecord, ViewerState};
 

@@ -164,6 +164,46 @@ fn uninformed_viewer_violates_p3() {
 }
 
 #[test]
+fn viewer_mark_counts_for_a_second_fork_only_if_it_is_never_cleared() {
+    let mut run = build_proven_fork();
+    deliver_proof(&mut run, 5, 22);
+    let revocation = Record::Revoke {
+        channel: CHANNEL,
+        floor: FLOOR,
+        site: 0,
+        bootstrap_relays: vec![0],
+    };
+    run.add_record(25 * SECOND, revocation);
+    let headers = [Digest(3), Digest(4)];
+    for header in headers {
+        let mut sign = build_rival(PART_COUNT);
+        (sign.part.key, sign.part.header) = (FLOOR, header);
+        run.add_record(26 * SECOND, Record::Sign(sign));
+    }
+    for relay in 0..RELAY_COUNT {
+        let channel = CHANNEL;
+        deliver_revocation(&mut run, relay, 26);
+        run.add_record(
+            27 * SECOND,
+            Record::Proof {
+                relay,
+                channel,
+                headers,
+            },
+        );
+        run.add_record(27 * SECOND, Record::Mark { relay, channel });
+    }
+    run.add_viewer_record(27 * SECOND, ViewerRecord::Learn { floor: FLOOR });
+    run.add_viewer_record(27 * SECOND, ViewerRecord::Proof { headers });
+    run.assert_holds(P3);
+    for clear_s in [26, 27, 50] {
+        run.add_viewer_record(clear_s * SECOND, ViewerRecord::State(ViewerState::Stalled));
+        run.assert_violates(P3, "marked the channel never");
+        run.viewer_records.pop();
+    }
+}
+
+#[test]
 fn mark_lost_in_a_restart_violates_p3() {
     let mut run = build_proven_fork();
     deliver_proof(&mut run, 5, 22);

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use gust_check::{FaultKind, MILLISECOND, Record, SECOND, Targets, Time, convert_seconds};
+use gust_check::{
+    FaultKind, MAX_RESUME_DELAY, MILLISECOND, Record, SECOND, Targets, Time, convert_seconds,
+};
 use gust_net::{Clock, Driver, DriverOptions};
 use gust_wire::Now;
 use rustc_hash::FxHashMap;
@@ -204,6 +206,16 @@ impl Shared {
         });
     }
 
+    /// Voids the run if `party` was paused for longer than the checker assumes.
+    fn check_resume_delay(&self, party: Party, resume_time: Time) {
+        let delay = self.network.clock.read_time() - resume_time;
+        if delay > MAX_RESUME_DELAY {
+            self.record(Record::Void {
+                reason: format!("{party:?} was resumed {} ms late", delay / MILLISECOND),
+            });
+        }
+    }
+
     fn handle_output(&self, output: Output) {
         match output {
             Output::Observation(_) => {
@@ -225,9 +237,9 @@ struct Client {
     driver: Driver<ClientActor>,
     /// Bytes sent plus received since the last sample.
     byte_count: Arc<AtomicU64>,
-    /// The end of the latest pause. It is timed on the clock that stamps this client's records: the
+    /// The end of the current pause. It is timed on the clock that stamps this client's records: the
     /// coordinator's `EndFault` would be late by the network delay and the offset between the clocks.
-    resume_time: Time,
+    resume_time: Option<Time>,
 }
 
 impl Client {
@@ -261,7 +273,7 @@ impl Client {
             clock,
             driver,
             byte_count,
-            resume_time: Time::MIN,
+            resume_time: None,
         }
     }
 
@@ -276,7 +288,11 @@ impl Client {
         let mut sample_time = 0;
         while !self.driver.node().is_finished() {
             let step = async {
-                clock.sleep_until(self.resume_time).await;
+                if let Some(resume_time) = self.resume_time {
+                    clock.sleep_until(resume_time).await;
+                    self.resume_time = None;
+                    self.shared.check_resume_delay(self.party, resume_time);
+                }
                 self.driver.step().await;
             };
             tokio::select! {
@@ -308,7 +324,7 @@ impl Client {
             Some((event, FaultKind::Pause { .. }, true)) => {
                 let for_s = self.shared.environment.plan.scenario.events[event as usize].for_s;
                 let end_time = for_s.map_or(Time::MAX, |for_s| issue_time + convert_seconds(for_s));
-                self.resume_time = self.resume_time.max(end_time);
+                self.resume_time = self.resume_time.max(Some(end_time));
             }
             Some((_, FaultKind::ClockStep { offset, .. }, is_starting)) => {
                 self.clock.step_wall_clock(*offset, is_starting)
