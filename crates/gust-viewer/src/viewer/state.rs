@@ -72,13 +72,17 @@ impl Session {
         }
     }
 
+    /// Media counts as no newer than its key's expiry. A thief could otherwise sign the unused
+    /// sequences of a crashed broadcast with current capture times.
     fn get_proven_lag_ms(&self, now: Now, events: &EventQueue) -> Option<i64> {
-        let broadcast = self.timeline.last_header()?.broadcast;
+        let last = self.timeline.last_header()?;
+        let broadcast = last.broadcast;
+        let expiry_ms = (last.delegation.last_sequence as i64 + 1) * 1000;
         let bound_ms = self
             .timeline
             .clock
             .get_upper_bound_ms(now.instant, broadcast)?;
-        Some(bound_ms - self.get_displayed_ms(now.instant, events)?)
+        Some(bound_ms - self.get_displayed_ms(now.instant, events)?.min(expiry_ms))
     }
 
     /// Returns the age of the displayed frame: proven if possible, else by the wall clock.

@@ -1,13 +1,16 @@
 //! Revocations, conflicts and stolen keys.
 
-use gust_log::fixtures::derive_key;
+use gust_log::fixtures::{create_session_key, create_stream, derive_key};
 use gust_log::{
-    ConflictProof, ControlRecord, LogWriter, Part, PartDraft, Rejection, Revocation, Signed,
+    ConflictProof, ControlRecord, LogWriter, Part, PartDraft, Rejection, Revocation, SessionKey,
+    Signed,
 };
 use gust_viewer::{Playback, StartAt, ViewerEvent, ViewerState};
 use gust_wire::{ControlMessage, LiveMessage, Message, SubscriptionMode};
 
-use crate::harness::{Harness, create_key, create_parts, create_revocation, get_channel};
+use crate::harness::{
+    BASE, Harness, create_key, create_parts, create_revocation, get_channel, get_identity,
+};
 
 #[track_caller]
 fn assert_no_play_after_revocation(harness: &Harness, floor: u64) {
@@ -292,5 +295,59 @@ fn viewer_that_followed_a_jump_follows_the_new_key() {
         harness.run_for(3000);
         assert_eq!(harness.viewer.state(), ViewerState::Live);
         assert_no_play_after_revocation(&harness, 2);
+    }
+}
+
+/// Signs every sequence of `key`. From `late_second` on, parts are captured `delay_ms` late.
+fn create_late_stream(key: &SessionKey, late_second: u64, delay_ms: u64) -> Vec<Part> {
+    let parts = create_stream(
+        key,
+        key.delegation.first_sequence..=key.delegation.last_sequence,
+        0,
+    );
+    let mut writer = LogWriter::new(parts[0].header.broadcast, None);
+    let sign_part = |Part { header, .. }: Part| {
+        let is_late = header.position.sequence >= BASE + late_second;
+        let draft = PartDraft {
+            flags: header.flags,
+            capture_time_ms: header.capture_time_ms + u64::from(is_late) * delay_ms,
+            ..Default::default()
+        };
+        writer.append_part(key, draft).unwrap()
+    };
+    parts.into_iter().map(sign_part).collect()
+}
+
+#[test]
+fn expired_key_that_continues_a_proven_broadcast_is_not_live() {
+    let mut harness = Harness::new(5, |_| {});
+    let key = create_session_key(&get_identity(), 1, BASE..=BASE + 30);
+    harness.set_parts(&create_late_stream(&key, 25, 15_000));
+    for relay in &mut harness.relays {
+        relay.keys.push(key.clone());
+    }
+    harness.watch_for(3000);
+    assert_eq!(harness.viewer.state(), ViewerState::Live);
+    harness.run_for(20_000);
+    let (_, last_play) = *harness.list_plays().last().unwrap();
+    assert!(last_play.part.header.position.sequence > BASE + 25);
+    assert_eq!(harness.viewer.state(), ViewerState::Stalled);
+}
+
+#[test]
+fn new_key_cannot_repeat_positions_that_were_not_ahead_of_the_clock() {
+    for playback in [Playback::Lossless, Playback::Paced] {
+        let mut harness = Harness::start_live(|config| config.playback = playback);
+        harness.publish_record(4, create_revocation(2));
+        harness.run_for(500);
+        let key = create_session_key(&get_identity(), 2, BASE + 5..=BASE + 10);
+        let play_count = harness.list_plays().len();
+        for part in create_late_stream(&key, 5, 18_000).into_iter().take(5) {
+            for relay in 0..5 {
+                harness.send_from(relay, LiveMessage::Part(part.clone()));
+            }
+        }
+        harness.run_for(3000);
+        assert_eq!(harness.list_plays().len(), play_count);
     }
 }

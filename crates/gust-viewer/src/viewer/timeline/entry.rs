@@ -63,12 +63,19 @@ impl Timeline {
         slots
             .filter(move |slot| Some(slot.header.capture_time_ms + MAX_ENTRY_AGE_MS) >= newest_ms)
             .map(move |slot| (self.get_entry(now, &slot.header), slot))
-            .filter(|(entry, slot)| {
+            .filter(move |(entry, slot)| {
                 self.uncovered.is_none_or(|uncovered| {
-                    *entry >= uncovered
-                        || slot.position.sequence + MAX_WAIT_SEQUENCES < uncovered.sequence
+                    *entry >= uncovered || self.is_far_ahead(now, uncovered, &slot.header)
                 })
             })
+    }
+
+    /// Returns whether `position` is ahead of both `header` and its clock by more than
+    /// `MAX_WAIT_SEQUENCES`. Only a thief signs such a position, so the streamer's are never repeated.
+    fn is_far_ahead(&self, now: Now, position: Position, header: &PartHeader) -> bool {
+        let age_ms = self.clock.estimate_age_ms(now, header).max(0) as u64;
+        let clock_sequence = (header.capture_time_ms + age_ms) / 1000;
+        clock_sequence.max(header.position.sequence) + MAX_WAIT_SEQUENCES < position.sequence
     }
 
     /// Returns the start of the broadcast if the session was waiting for it, else the keyframe.
