@@ -43,6 +43,8 @@ fn build_sign(channel: ChannelRank, index: u32) -> Sign {
     Sign {
         channel,
         author: Author::Streamer,
+        signed_capture_time: 0,
+        session_key: Digest::default(),
         part: Part {
             position,
             key: 1,
@@ -62,6 +64,7 @@ fn record_channel(history: &mut History, channel: ChannelRank) {
     history.record(
         0,
         Record::Delegate {
+            session_key: Digest::default(),
             channel,
             key: 1,
             first_sequence: 0,

@@ -18,7 +18,7 @@ pub struct ChannelLog {
     pub offers: Vec<(Time, u32)>,
     /// The signing log, in position order.
     pub signs: Vec<(Time, Sign)>,
-    pub delegations: FxHashMap<KeySerial, Delegation>,
+    pub delegations: FxHashMap<(KeySerial, Digest), Delegation>,
     pub revocations: Vec<Revocation>,
     /// The start of each leak (`true`) or equivocation (`false`).
     pub attacks: Vec<(Time, bool)>,

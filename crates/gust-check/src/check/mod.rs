@@ -329,6 +329,7 @@ impl Grouper {
             Record::Sign(sign) => self.get_channel(sign.channel).signs.push((time, sign)),
             Record::Delegate {
                 channel,
+                session_key,
                 key,
                 first_sequence,
                 last_sequence,
@@ -340,7 +341,7 @@ impl Grouper {
                 };
                 self.get_channel(channel)
                     .delegations
-                    .insert(key, delegation);
+                    .insert((key, session_key), delegation);
             }
             Record::Revoke {
                 channel,

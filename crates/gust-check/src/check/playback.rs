@@ -114,6 +114,7 @@ impl<'a> Replay<'a> {
         for (index, time) in indices.into_iter().zip(run.iter_times(first_time)) {
             let (sign_time, sign) = &self.context.channel.signs[index];
             self.check_authenticity(time, *sign_time, sign);
+            self.rebase_display(sign);
             self.check_order(time, sign);
             self.display_part(time, sign);
             self.playback.plays.push((index, time));
@@ -127,7 +128,7 @@ impl<'a> Replay<'a> {
             .context
             .channel
             .delegations
-            .get(&key)
+            .get(&(key, sign.session_key))
             .filter(|delegation| delegation.sequences.contains(&position.sequence));
         // P5a bounds the age of the streamer's own parts. A thief can sign at any time.
         let expiry_tolerance =
@@ -207,6 +208,17 @@ impl<'a> Replay<'a> {
             .any(|(_, sign)| get_successor(sign.part.position, sign.is_last) == position);
         self.expected
             .filter(|&expected| expected != position && !is_successor)
+    }
+
+    /// A player paces parts by their signed times. Where another signer continues the chain, the
+    /// offset between the two signers' clocks therefore changes the display delay.
+    fn rebase_display(&mut self, sign: &Sign) {
+        let get_offset = |sign: &Sign| sign.signed_capture_time - sign.capture_time;
+        if let Some(delay) = &mut self.display_delay
+            && let Some(last) = self.last_played.filter(|last| last.author != sign.author)
+        {
+            *delay += get_offset(sign) - get_offset(last);
+        }
     }
 
     fn display_part(&mut self, release_time: Time, sign: &Sign) {

@@ -114,9 +114,13 @@ pub struct Sign {
     pub author: Author,
     /// What was signed.
     pub part: Part,
+    /// The public session key. Two keys may have one serial.
+    pub session_key: Digest,
     /// The `capture_time` of the offer that holds the part's first byte. For a part with no
     /// offer (an empty part, a rival) it is the time of signing.
     pub capture_time: Time,
+    /// The capture time in the header, on the signer's clock. Lag is never judged by it.
+    pub signed_capture_time: Time,
     /// Payload length in bytes.
     pub length: u32,
     /// The part is the last of its segment.
@@ -162,6 +166,7 @@ pub enum Record {
     /// The identity key delegated an inclusive sequence range, which ends at `expiry_time`.
     Delegate {
         channel: ChannelRank,
+        session_key: Digest,
         key: KeySerial,
         first_sequence: u64,
         last_sequence: u64,

@@ -29,6 +29,7 @@ pub fn build_sign(index: i64) -> Sign {
     Sign {
         channel: CHANNEL,
         author: Author::Streamer,
+        session_key: Digest::default(),
         part: Part {
             position,
             key: KEY,
@@ -37,6 +38,7 @@ pub fn build_sign(index: i64) -> Sign {
             previous,
         },
         capture_time: index * PART_DURATION,
+        signed_capture_time: index * PART_DURATION,
         length: 1000,
         is_last: index % PARTS_PER_SEGMENT == PARTS_PER_SEGMENT - 1,
         is_discontinuity: index == 0,
@@ -121,6 +123,7 @@ impl Run {
         run.add_record(
             0,
             Record::Delegate {
+                session_key: Digest::default(),
                 channel: CHANNEL,
                 key: KEY,
                 first_sequence: 0,

@@ -55,6 +55,24 @@ fn lag_is_measured_behind_the_players_buffer() {
 }
 
 #[test]
+fn thiefs_continuation_is_paced_by_its_signed_time_and_judged_by_true_time() {
+    let build_run = |clock_offset: Time| {
+        let mut run = Run::new();
+        for (_, record) in &mut run.records {
+            if let Record::Sign(sign) = record
+                && sign.capture_time >= 30 * SECOND
+            {
+                sign.author = Author::Thief;
+                sign.signed_capture_time += clock_offset;
+            }
+        }
+        run
+    };
+    build_run(-6 * SECOND).assert_holds(P5a);
+    build_run(6 * SECOND).assert_violates(P5a, "reported `live`");
+}
+
+#[test]
 fn endless_start_violates_p5a_and_p8() {
     let mut run = Run::new();
     run.viewer_records.clear();

@@ -49,6 +49,7 @@ fn part_of_another_channel_violates_p1() {
 fn part_outside_its_delegation_violates_p1() {
     let mut run = Run::new();
     run.records[0].1 = Record::Delegate {
+        session_key: Digest::default(),
         channel: CHANNEL,
         key: KEY,
         first_sequence: 0,
@@ -56,6 +57,24 @@ fn part_outside_its_delegation_violates_p1() {
         expiry_time: 31 * SECOND,
     };
     run.assert_violates(P1, "played 31.0 of key 10 that no delegation covers");
+}
+
+#[test]
+fn keys_with_one_serial_have_separate_delegations() {
+    let mut run = Run::new();
+    let delegate_key = |session_key, last_sequence| Record::Delegate {
+        session_key,
+        channel: CHANNEL,
+        key: KEY,
+        first_sequence: 0,
+        last_sequence,
+        expiry_time: 100 * SECOND,
+    };
+    run.add_record(SECOND, delegate_key(Digest(1), 30));
+    run.assert_passes();
+    run.add_record(SECOND, delegate_key(Digest(2), 99));
+    run.records[0].1 = delegate_key(Digest::default(), 30);
+    run.assert_violates(P1, "that no delegation covers");
 }
 
 #[test]
@@ -68,6 +87,7 @@ fn live_play_of_a_thiefs_expired_key_violates_p1() {
         },
     );
     run.records[0].1 = Record::Delegate {
+        session_key: Digest::default(),
         channel: CHANNEL,
         key: KEY,
         first_sequence: 0,

@@ -356,6 +356,7 @@ pub(super) fn describe_delegation(
     let expiry_time = convert_to_time(now.instant) + remaining_time;
     Record::Delegate {
         channel,
+        session_key: gust_check::Digest::from_bytes(&delegation.session_key.0),
         key: serial,
         first_sequence,
         last_sequence,

@@ -31,9 +31,9 @@ link_weights = [1]
 "#;
 
 /// Seeds of the scenario generator that each found a fault.
-const REGRESSION_SEEDS: [u32; 22] = [
+const REGRESSION_SEEDS: &[u32] = &[
     43, 52, 108, 111, 145, 150, 180, 269, 393, 419, 566, 681, 687, 759, 830, 864, 914, 921, 926,
-    1040, 1182, 1257,
+    1040, 1182, 1257, 2988, 3346, 3717, 4246, 6537,
 ];
 
 fn simulate(text: &str) -> Report {
@@ -200,7 +200,7 @@ fn fork_that_colluders_show_only_to_viewers_is_proven() {
 #[test]
 fn random_fault_scenarios_have_no_violation() {
     std::thread::scope(|scope| {
-        for seed in (0..24).chain(REGRESSION_SEEDS) {
+        for seed in (0..24).chain(REGRESSION_SEEDS.iter().copied()) {
             scope.spawn(move || {
                 let report = simulate(&generate_scenario(seed, false));
                 assert!(report.violations.is_empty(), "{report}");
