@@ -8,11 +8,16 @@ use gust_log::{
 
 use crate::{Credentials, MAX_KEY_LIFETIME, PublishError};
 
+/// The highest valid serial. Only the floor that retires the channel revokes it.
+const MAX_SERIAL: u64 = u64::MAX - 1;
+
 /// A publisher's keys. Automatic session keys exist only here, and are erased when replaced.
 #[derive(Debug)]
 pub(crate) struct KeyRing {
     credentials: Credentials,
     current: Option<SessionKey>,
+    /// The identity key, delegated to itself for the sequences of `current`.
+    delegated_identity: Option<SessionKey>,
     /// Derives the next session key, and is then replaced, so it reveals no earlier key.
     ratchet: SecretKey,
     lifetime_seconds: u64,
@@ -30,6 +35,7 @@ impl KeyRing {
         Self {
             credentials,
             current: None,
+            delegated_identity: None,
             ratchet: SecretKey::from_seed(seed),
             lifetime_seconds: lifetime.as_secs().clamp(1, MAX_KEY_LIFETIME.as_secs()),
             highest_serial,
@@ -39,6 +45,12 @@ impl KeyRing {
 
     pub fn current_key(&self) -> Option<&SessionKey> {
         self.current.as_ref()
+    }
+
+    /// Returns the key for freshness statements: the identity key if it is available, because
+    /// viewers keep its statements when a session key is revoked.
+    pub fn freshness_key(&self) -> Option<&SessionKey> {
+        self.delegated_identity.as_ref().or(self.current_key())
     }
 
     /// Returns the sequence after which no key is available, if there is one.
@@ -116,6 +128,13 @@ impl KeyRing {
                     .max(unix_ms)
                     .max(floor);
                 let sequences = sequence..=sequence + self.lifetime_seconds - 1;
+                self.delegated_identity = Some(delegate_key(
+                    identity,
+                    identity.clone(),
+                    sequences.clone(),
+                    MAX_SERIAL,
+                    0,
+                ));
                 delegate_key(
                     identity,
                     derive_key("gust publisher session key"),

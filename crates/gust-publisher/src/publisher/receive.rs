@@ -287,15 +287,15 @@ impl Publisher {
         else {
             return;
         };
-        let (Some(head), Some(key)) = (&self.head, self.keys.current_key()) else {
+        let (Some(head), Some(key)) = (&self.head, self.keys.freshness_key()) else {
             return;
         };
-        if self.control.is_revoked(head.serial()) {
+        if self.control.is_revoked(key.delegation.serial) {
             return;
         }
         let statement = key.sign_record(FreshnessStatement {
             channel: head.channel,
-            delegation_hash: head.delegation_hash,
+            delegation_hash: key.delegation.hash(),
             broadcast: head.broadcast,
             root: nonce,
             time_ms: clock.to_unix_ms(now),

@@ -79,6 +79,34 @@ fn the_identity_key_continues_above_a_floor_that_is_ahead_of_the_clock() {
 }
 
 #[test]
+fn freshness_statements_of_the_identity_holder_survive_a_revocation() {
+    let mut encoder = Encoder::start();
+    encoder.stream_for(3);
+    let (channel, nonce) = (get_channel(), Hash::compute(b"nonce"));
+    encoder
+        .network
+        .send_to_publisher(0, LiveMessage::Challenge { channel, nonce });
+    encoder.stream_for(1);
+    encoder
+        .network
+        .flood_record(create_revocation(encoder.network.now.unix_ms));
+    let mut messages = encoder.network.sent_messages.iter();
+    let statement = messages
+        .find_map(|message| match message {
+            Message::Live(LiveMessage::Freshness { statement, .. }) => Some(statement),
+            _ => None,
+        })
+        .unwrap();
+    assert_eq!(statement.verify_nonce(channel, nonce, &[]), Ok(()));
+    assert!(!encoder.network.control.is_revoked(statement.serial()));
+    // Any other key with this serial would be an irrevocable secret.
+    assert_eq!(
+        statement.delegation.session_key,
+        get_identity().public_key()
+    );
+}
+
+#[test]
 fn a_revocation_that_every_home_hides_is_learned_from_other_relays() {
     let mut encoder = start_with_session_key(0, 100);
     encoder.stream_for(3);

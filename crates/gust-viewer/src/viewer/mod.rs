@@ -12,6 +12,7 @@ mod dial_budget;
 mod display;
 mod downlink;
 mod events;
+mod handover;
 mod link;
 mod pace;
 mod pool;

@@ -118,6 +118,7 @@ impl Session {
         let is_floor = !matches!(record, ControlRecord::Conflict(_));
         events.push_record(record);
         if is_floor {
+            self.start_handover(now.instant, events);
             self.has_revoked_key |=
                 self.timeline
                     .remove_revoked(now.instant, self.control.floor(), events);
@@ -125,8 +126,12 @@ impl Session {
             for link in &mut pool.links {
                 link.feed.remove_revoked(head.unwrap_or_default());
             }
-        } else if self.control.is_compromised() && !was_compromised {
-            self.timeline.flush_display(events);
+        } else {
+            // The frame on display may be a thief's.
+            self.handover = None;
+            if self.control.is_compromised() && !was_compromised {
+                self.timeline.flush_display(events);
+            }
         }
         self.wake_at = now.instant;
         Ok(true)

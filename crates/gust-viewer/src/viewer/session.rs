@@ -8,6 +8,7 @@ use gust_wire::{Instant, LiveMessage, Now, ReferralReason};
 use super::backfill::Backfill;
 use super::chain_ends::ChainEnds;
 use super::events::EventQueue;
+use super::handover::Handover;
 use super::link::Link;
 use super::pool::Pool;
 use super::raid::Raid;
@@ -75,6 +76,8 @@ pub(super) struct Session {
     pub has_records: bool,
     /// A revoked key was playing or offered, and no other key has played since.
     pub has_revoked_key: bool,
+    /// Set from a revocation until the next broadcast is proven or the state stops being `Live`.
+    pub handover: Option<Box<Handover>>,
     /// The lowest header that was ahead of the clock, kept for comparison.
     pub premature_header: Option<VerifiedHeader>,
     pub raid: Option<Box<Raid>>,
@@ -110,6 +113,7 @@ impl Session {
             is_query: false,
             has_records: false,
             has_revoked_key: false,
+            handover: None,
             premature_header: None,
             raid: None,
             superseded_raid: None,
@@ -348,8 +352,11 @@ impl Session {
         }
         let edge = timeline.find_edge(now.instant);
         let Some(edge) = edge.filter(|edge| timeline.is_fresh(now, &edge.header)) else {
-            return match self.state {
-                ViewerState::Ended => Health::Degraded,
+            return match (self.state, &self.handover) {
+                (ViewerState::Ended, _) => Health::Degraded,
+                (_, Some(handover)) if handover.is_awaiting_broadcast(now.instant) => {
+                    Health::Degraded
+                }
                 _ => Health::Starved(now.instant - timeline.started_at()),
             };
         };

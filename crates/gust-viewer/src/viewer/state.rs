@@ -7,6 +7,7 @@ use gust_log::CLOCK_TOLERANCE_SECONDS;
 use gust_wire::{Instant, Now, ReferralReason};
 
 use super::events::EventQueue;
+use super::handover::Handover;
 use super::pool::Pool;
 use super::session::Session;
 use crate::{Play, Playback, ViewerEvent, ViewerState, ViewerWarning};
@@ -26,19 +27,23 @@ impl Session {
             ViewerState::Live => MAX_LIVE_LAG_MS,
             _ => RESUME_LIVE_LAG_MS,
         };
-        let live_lag_ms = self
-            .get_proven_lag_ms(now, events)
+        let proven_lag_ms = self.get_proven_lag_ms(now, events);
+        let live_lag_ms = proven_lag_ms
+            .or_else(|| self.get_handover_lag_ms(now.instant, events))
             .map(|lag_ms| lag_ms + margin_ms)
             .filter(|&lag_ms| lag_ms < limit_ms);
         let state = self.compute_state(now.instant, live_lag_ms.is_some(), events);
         if std::mem::replace(&mut self.state, state) != state {
             events.push(ViewerEvent::State(state));
         }
+        if proven_lag_ms.is_some() || state != ViewerState::Live {
+            self.handover = None;
+        }
         let lag_ms = live_lag_ms.filter(|_| state == ViewerState::Live)?;
         if self.backfill.is_none() {
             self.timeline.finish_rewind();
         }
-        self.has_revoked_key = false;
+        self.has_revoked_key &= self.timeline.last_header().is_none();
         self.warning = None;
         Some(now.instant + Duration::from_millis((MAX_LIVE_LAG_MS - lag_ms) as u64))
     }
@@ -83,6 +88,31 @@ impl Session {
             .clock
             .get_upper_bound_ms(now.instant, broadcast)?;
         Some(bound_ms - self.get_displayed_ms(now.instant, events)?.min(expiry_ms))
+    }
+
+    /// Records the frame on display, before a revocation drops the buffer.
+    pub fn start_handover(&mut self, now: Instant, events: &EventQueue) {
+        let clock = &self.timeline.clock;
+        // A player that reports its frames blanks the picture at a flush.
+        if self.state == ViewerState::Live
+            && self.timeline.playback() != Playback::Reported
+            && let Some(broadcast) = self.timeline.last_header().map(|last| last.broadcast)
+            && let Some(released_ms) = clock.get_upper_bound_ms(self.released_at, broadcast)
+            && let Some(displayed_ms) = self.get_displayed_ms(now, events)
+        {
+            self.handover = Some(Box::new(Handover {
+                broadcast,
+                // A thief can sign a capture time that is in the future.
+                capture_time_ms: displayed_ms.min(released_ms),
+                started_at: now,
+            }));
+        }
+    }
+
+    fn get_handover_lag_ms(&self, now: Instant, events: &EventQueue) -> Option<i64> {
+        let handover = self.handover.as_ref()?;
+        let displayed_ms = self.get_displayed_ms(now, events);
+        handover.get_lag_ms(now, &self.timeline.clock, displayed_ms)
     }
 
     /// Returns the age of the displayed frame: proven if possible, else by the wall clock.

@@ -99,6 +99,7 @@ impl Harness {
                 parts: PARTS.clone(),
                 archive: None,
                 keys: keys.clone(),
+                freshness_key: None,
                 records: Vec::new(),
                 latency_ms: distance * STEP_MS,
                 feed_delay_ms: 0,

@@ -4,6 +4,7 @@ mod control;
 mod control_links;
 mod delivery;
 mod freshness;
+mod handover;
 mod harness;
 mod integrity;
 mod raid;

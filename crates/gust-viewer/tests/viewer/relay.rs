@@ -24,6 +24,8 @@ pub struct Relay {
     pub archive: Option<Vec<Part>>,
     /// The keys that answer challenges.
     pub keys: Vec<SessionKey>,
+    /// Signs the freshness statements instead of `keys`.
+    pub freshness_key: Option<SessionKey>,
     pub records: Vec<ControlRecord>,
     /// One-way delay to the viewer.
     pub latency_ms: u64,
@@ -200,9 +202,10 @@ impl Relay {
             .keys
             .iter()
             .find(|key| key.delegation == head.delegation)?;
+        let key = self.freshness_key.as_ref().unwrap_or(key);
         let statement = key.sign_record(FreshnessStatement {
             channel,
-            delegation_hash: head.delegation_hash,
+            delegation_hash: key.delegation.hash(),
             broadcast: head.broadcast,
             root: nonce,
             time_ms,
