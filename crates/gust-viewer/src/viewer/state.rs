@@ -77,8 +77,8 @@ impl Session {
         }
     }
 
-    /// Media counts as no newer than its key's expiry. A thief could otherwise sign the unused
-    /// sequences of a crashed broadcast with current capture times.
+    /// Media counts as no newer than its key's expiry or the newest release, since a thief who
+    /// continues a proven broadcast can sign any capture time.
     fn get_proven_lag_ms(&self, now: Now, events: &EventQueue) -> Option<i64> {
         let last = self.timeline.last_header()?;
         let broadcast = last.broadcast;
@@ -87,7 +87,8 @@ impl Session {
             .timeline
             .clock
             .get_upper_bound_ms(now.instant, broadcast)?;
-        Some(bound_ms - self.get_displayed_ms(now.instant, events)?.min(expiry_ms))
+        let lag_ms = bound_ms - self.get_displayed_ms(now.instant, events)?.min(expiry_ms);
+        Some(lag_ms.max((now.instant - self.released_at).as_millis() as i64))
     }
 
     /// Records the frame on display, before a revocation drops the buffer.

@@ -351,3 +351,19 @@ fn new_key_cannot_repeat_positions_that_were_not_ahead_of_the_clock() {
         assert_eq!(harness.list_plays().len(), play_count);
     }
 }
+
+#[test]
+fn postdated_part_does_not_keep_a_frozen_frame_live() {
+    let mut harness = Harness::new(5, |config| config.playback = Playback::Lossless);
+    let parts = create_late_stream(&create_key(1), 23, 3000);
+    let (on_time, postdated) = parts.split_at(23 * 5);
+    harness.set_parts(on_time);
+    harness.watch_for(3500);
+    harness.send_from(0, LiveMessage::Part(postdated[0].clone()));
+    harness.run_for(100);
+    let (_, last_play) = *harness.list_plays().last().unwrap();
+    assert_eq!(last_play.part.header.position, postdated[0].header.position);
+    assert_eq!(harness.viewer.state(), ViewerState::Live);
+    harness.run_for(4900);
+    assert_eq!(harness.viewer.state(), ViewerState::Stalled);
+}
