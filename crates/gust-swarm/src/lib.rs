@@ -8,6 +8,7 @@ pub mod control;
 
 mod dial_budget;
 mod live;
+mod recent_set;
 mod relay;
 
 pub use relay::{ChannelPolicy, ChannelStats, Relay, RelayEvent, RelaySettings, RelayStats};

@@ -1,24 +1,29 @@
 //! The read path: disk reads, what each is for, and comparison of late headers with stored ones.
 
-use gust_log::{
-    ChannelId, ConflictProof, Part, Position, SignedHeader, VerifiedHeader, is_conflict,
+use gust_log::{ChannelId, ConflictProof, Part, Position, SignedHeader, is_conflict};
+use gust_wire::{
+    ArchiveMessage, Audit, ConnectionId, Digest, LiveMessage, ReplicaStatus, compute_digest,
 };
-use gust_wire::{ArchiveMessage, Audit, ConnectionId, LiveMessage, ReplicaStatus};
 use rustc_hash::FxHashMap;
 
 use super::index::Entry;
 use super::inventory::compute_audit_hash;
 use super::{Archive, ArchiveContext, ArchiveEvent, DiskError, DiskRequest, Location};
+use crate::recent_set::RecentSet;
 
-/// Pending reads above which late headers are not compared. The other homes compare them too.
+/// Pending reads above which the comparison of late headers waits.
 const MAX_READS_FOR_WITNESS: usize = 4096;
 /// Pending reads above which header requests and audits are not answered.
 const MAX_READS_FOR_QUERY: usize = 1024;
 /// Headers and queries that may share one read: a rival for each part, twice over.
 const MAX_PURPOSES_PER_READ: usize = 512;
+/// Digests in one generation of [`Reads::header_digests`], 9 MB: two hours of twelve channels.
+const HEADER_DIGEST_COUNT: usize = 458_000;
 
 #[derive(Debug, Default)]
 pub(super) struct Reads {
+    /// The headers of the segments that were read for a comparison. Their replays need no read.
+    header_digests: RecentSet<Digest, HEADER_DIGEST_COUNT>,
     pending: FxHashMap<u64, PendingRead>,
     tokens: FxHashMap<Location, u64>,
     next_token: u64,
@@ -60,10 +65,21 @@ impl Archive {
         self.reads.pending_head_count == 0
     }
 
-    /// Compares `header` with the stored segments of its sequence. A rival yields
-    /// [`ArchiveEvent::Conflict`].
-    pub fn handle_witness(&mut self, header: &VerifiedHeader) {
-        self.compare_header(header);
+    /// Returns whether a segment with the channel and sequence of `header` is stored.
+    pub fn has_sequence(&self, header: &SignedHeader) -> bool {
+        let sequence = header.position.sequence;
+        !self.index.get_variants(header.channel, sequence).is_empty()
+    }
+
+    /// Returns whether a comparison has read the stored header with `digest`.
+    pub fn has_read_header(&self, digest: &Digest) -> bool {
+        self.reads.header_digests.contains(digest)
+    }
+
+    /// Returns whether only a read can show that no stored header conflicts with `header`.
+    pub fn needs_comparison(&self, header: &SignedHeader) -> bool {
+        self.iter_possible_rivals(header).next().is_some()
+            && !self.has_read_header(&compute_digest(header))
     }
 
     /// Sends each stored header at `position` to `connection` as a `Witness`.
@@ -85,21 +101,22 @@ impl Archive {
         }
     }
 
-    pub(super) fn compare_header(&mut self, header: &SignedHeader) {
-        for entry in self
-            .index
-            .get_variants(header.channel, header.position.sequence)
-            .to_vec()
-        {
-            let may_conflict = entry.id.is_complete || header.position.part <= entry.id.last_part;
-            if may_conflict && entry.id.last_hash != header.hash() {
-                self.try_read_segment(
-                    header.channel,
-                    entry,
-                    ReadPurpose::CompareHeader(header.clone()),
-                );
-            }
-        }
+    /// Compares `header` with the stored segments of its sequence. A rival yields
+    /// [`ArchiveEvent::Conflict`]. Returns false if a read exceeds a limit.
+    pub fn compare_header(&mut self, header: &SignedHeader) -> bool {
+        let entries: Vec<_> = self.iter_possible_rivals(header).collect();
+        entries.into_iter().all(|entry| {
+            let purpose = ReadPurpose::CompareHeader(header.clone());
+            self.try_read_segment(header.channel, entry, purpose)
+        })
+    }
+
+    fn iter_possible_rivals(&self, header: &SignedHeader) -> impl Iterator<Item = Entry> {
+        let Position { sequence, part } = header.position;
+        let variants = self.index.get_variants(header.channel, sequence);
+        variants.iter().copied().filter(move |Entry { id, .. }| {
+            (id.is_complete || part <= id.last_part) && id.last_hash != header.hash()
+        })
     }
 
     /// Compares a new `entry` with the other variants, which may have been written concurrently.
@@ -227,6 +244,11 @@ impl Archive {
                 }
             }
             ReadPurpose::CompareHeader(second) => {
+                for part in parts {
+                    self.reads
+                        .header_digests
+                        .insert(compute_digest(&part.header));
+                }
                 if let Some(part) = parts.iter().find(|part| is_conflict(&part.header, &second)) {
                     self.events.push_back(ArchiveEvent::Conflict(ConflictProof {
                         first: part.header.clone(),
@@ -234,9 +256,11 @@ impl Archive {
                     }));
                 }
             }
-            ReadPurpose::CompareVariants => parts
-                .iter()
-                .for_each(|part| self.compare_header(&part.header)),
+            ReadPurpose::CompareVariants => {
+                for part in parts {
+                    self.compare_header(&part.header);
+                }
+            }
             ReadPurpose::PrepareAudit(audit) => self.start_round(
                 context,
                 channel,

@@ -77,10 +77,16 @@ impl RecordSet {
             .map_or(0, ControlRecord::version)
     }
 
+    /// Returns the lower serial of the proof of `channel`, even if a revocation has cleared it.
+    pub fn proof_serial(&self, channel: ChannelId) -> Option<u64> {
+        self.get_register(channel, RecordKind::Conflict)
+            .map(ControlRecord::version)
+    }
+
     /// Returns whether `channel` has a proof in which neither key is revoked.
     pub fn is_compromised(&self, channel: ChannelId) -> bool {
-        self.get_register(channel, RecordKind::Conflict)
-            .is_some_and(|proof| proof.version() >= self.floor(channel))
+        self.proof_serial(channel)
+            .is_some_and(|serial| serial >= self.floor(channel))
     }
 
     /// Returns the floor record and proof of `channel`, as its subscribers receive them.

@@ -48,7 +48,7 @@ impl Channel {
         {
             context
                 .header_history
-                .insert_headers(context.now.instant, feed.window.into_headers());
+                .insert_headers(context.now, feed.window.into_headers());
         }
         self.regroup_viewers(context);
     }

@@ -50,14 +50,18 @@ impl Context {
         RelayTag::from_relay(self.control.advertisement())
     }
 
+    /// Returns whether claims reach `home` without an intermediate relay.
+    pub(super) fn is_direct(&mut self, home: RelayTag) -> bool {
+        self.update_groups();
+        (home.0 ^ self.get_own_tag().0) & self.claim_routes.group_mask == 0
+    }
+
     /// Queues this relay's own `claim` for `home`.
     pub(super) fn route_claim(&mut self, home: &Advertisement, claim: Claim) {
-        self.update_groups();
-        let mask = self.claim_routes.group_mask;
-        let hop = if (claim.home.0 ^ self.get_own_tag().0) & mask == 0 {
+        let hop = if self.is_direct(claim.home) {
             Hop::Home(claim.home)
         } else {
-            Hop::Group(claim.home.0 & mask)
+            Hop::Group(claim.home.0 & self.claim_routes.group_mask)
         };
         self.queue_claim(hop, home, claim);
     }

@@ -1,19 +1,19 @@
 //! Checks headers against their channels' homes by digest, and shows those that a home lacks.
 
-use std::hash::Hash;
 use std::time::Duration;
 
 use gust_log::{Advertisement, ChannelId, HOME_COUNT, Rejection, SignedHeader};
 use gust_wire::{
     CheckpointMessage, Claim, ConnectionId, Digest, Instant, LiveMessage, MAX_CLAIMS_PER_MESSAGE,
-    Now, RelayTag, TokenBucket,
+    RelayTag, compute_digest,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
-use smallvec::SmallVec;
 
 use super::Live;
-use super::placement::Placement;
+use super::comparison::{Purpose, ReceivedHeader};
+use super::fair_queue::Source;
 use super::subscribers::Peer;
+use crate::recent_set::RecentSet;
 use crate::relay::Context;
 
 /// Longest wait of a claim at each of its two hops.
@@ -21,23 +21,17 @@ const FLUSH_INTERVAL: Duration = Duration::from_millis(750);
 /// A claimed header is kept this long for a home's answer. It exceeds the time in which the overlay
 /// notices a partition.
 const CLAIM_LIFETIME: Duration = Duration::from_secs(8);
-/// Claimed headers that are kept, about 13 MB: twelve times the number at the target scale.
-const MAX_PENDING_COUNT: usize = 16_384;
-/// Homes have confirmed few of the headers older than this many sequences, so a claim of one costs
-/// about eleven verifications. Any relay can replay such headers through its viewers.
-const MAX_RECENT_AGE: u64 = 30;
-/// Older headers claimed a second: four times what rewinding viewers show at the target scale.
-const OLD_HEADER_RATE: u64 = 50;
-const OLD_HEADER_BURST: u64 = 200;
 /// Answers passed from one connection to another between two flushes. They are sent ahead of media,
 /// on links that carry it.
-const MAX_FORWARDED_ANSWER_COUNT: usize = 64;
+pub(super) const MAX_FORWARDED_ANSWER_COUNT: usize = 64;
 /// Entries of one generation of a [`RecentSet`], 1 MB: two hours of checkpoints of 39 channels.
 const RECENT_COUNT: usize = 57_000;
 /// This many silent overlay neighbours indicate a partition.
 const PARTITION_NEIGHBOUR_COUNT: usize = 2;
-/// Channels whose newest header is claimed again after a partition, about 3 MB.
-const MAX_UNSETTLED_COUNT: usize = 4096;
+/// Channels whose headers are claimed again after a partition.
+const MAX_UNSETTLED_CHANNEL_COUNT: usize = 4096;
+/// Such headers of one channel. The first half and the newest half bracket a branch.
+const MAX_UNSETTLED_HEADER_COUNT: usize = 8;
 /// Claims are repeated when a partition heals, and once more after the links that it broke have
 /// timed out.
 const REPEAT_COUNT: u8 = 2;
@@ -46,18 +40,17 @@ const REPEAT_INTERVAL: Duration = Duration::from_secs(3);
 #[derive(Debug, Default)]
 pub(crate) struct Claims {
     /// The checkpoints and witnesses that this relay has verified and compared.
-    compared: RecentSet<Digest>,
+    compared: RecentSet<Digest, RECENT_COUNT>,
     /// The connections whose claims this relay has passed on.
-    claimants: RecentSet<ConnectionId>,
+    claimants: RecentSet<ConnectionId, RECENT_COUNT>,
     /// The answers passed on since the last flush, by sender and recipient.
     answer_counts: FxHashMap<(ConnectionId, ConnectionId), usize>,
     /// The headers passed on since the last flush. A home that lags is shown each by every relay.
     forwarded: FxHashSet<(RelayTag, Digest)>,
     /// This relay's own claims. Their headers may be unverified.
     pending: FxHashMap<Digest, PendingClaim>,
-    old_header_budget: OldHeaderBudget,
-    /// The newest header of each channel whose claim expired during a partition.
-    unsettled: FxHashMap<ChannelId, SignedHeader>,
+    /// The headers of each channel whose claims expired during a partition.
+    unsettled: FxHashMap<ChannelId, Vec<SignedHeader>>,
     silent_neighbour_count: usize,
     remaining_repeat_count: u8,
     next_repeat_at: Instant,
@@ -70,15 +63,6 @@ struct PendingClaim {
     expires_at: Instant,
     /// Each link on which the header was shown, with the home that lacked it.
     shown: Vec<(ConnectionId, RelayTag)>,
-}
-
-#[derive(Debug)]
-struct OldHeaderBudget(TokenBucket);
-
-impl Default for OldHeaderBudget {
-    fn default() -> Self {
-        Self(TokenBucket::new(OLD_HEADER_RATE, OLD_HEADER_BURST))
-    }
 }
 
 impl PendingClaim {
@@ -95,12 +79,6 @@ impl Claims {
     /// Makes this relay confirm claims of `header`.
     pub(super) fn record_comparison(&mut self, header: &SignedHeader) {
         self.compared.insert(compute_digest(header));
-    }
-
-    fn admit_header(&mut self, now: Now, header: &SignedHeader) -> bool {
-        let age = (now.unix_ms / 1000).saturating_sub(header.position.sequence);
-        self.pending.len() < MAX_PENDING_COUNT
-            && (age <= MAX_RECENT_AGE || self.old_header_budget.0.try_acquire(now.instant, 1))
     }
 
     fn admit_answer(&mut self, sender: ConnectionId, recipient: ConnectionId) -> bool {
@@ -122,10 +100,14 @@ impl Claims {
         expired.sort_by_key(|claim| claim.expires_at);
         for PendingClaim { header, .. } in expired {
             if is_unsettled
-                && (self.unsettled.len() < MAX_UNSETTLED_COUNT
+                && (self.unsettled.len() < MAX_UNSETTLED_CHANNEL_COUNT
                     || self.unsettled.contains_key(&header.channel))
             {
-                self.unsettled.insert(header.channel, header);
+                let headers = self.unsettled.entry(header.channel).or_default();
+                if headers.len() == MAX_UNSETTLED_HEADER_COUNT {
+                    headers.remove(MAX_UNSETTLED_HEADER_COUNT / 2);
+                }
+                headers.push(header);
             }
         }
     }
@@ -144,44 +126,30 @@ impl Claims {
         let pending = self.pending.drain().map(|(_, claim)| claim.header);
         std::mem::take(&mut self.unsettled)
             .into_values()
+            .flatten()
             .chain(pending)
             .collect()
     }
 }
 
 impl Context {
-    /// Compares `header`, which may be unverified, with the header history. If it is new there,
-    /// claims it to the homes in `placement`, as far as the limits allow, and returns true.
-    pub(super) fn check_header(
-        &mut self,
-        placement: &mut Placement,
-        header: &SignedHeader,
-    ) -> Result<bool, Rejection> {
-        if !self.record_header(header)? {
-            return Ok(false);
+    /// Queues a claim of `header`, which may be unverified, for each of `homes`.
+    pub(super) fn send_claims(&mut self, homes: &[Advertisement], header: &SignedHeader) {
+        let digest = compute_digest(header);
+        // A copy with a false signature has the same digest, and must not replace the true header.
+        if self.claims.pending.contains_key(&digest) && header.verify(header.channel).is_err() {
+            return;
         }
-        if self.claims.admit_header(self.now, header) {
-            self.send_claims(placement, header);
-        }
-        Ok(true)
-    }
-
-    fn send_claims(&mut self, placement: &mut Placement, header: &SignedHeader) {
         let pending = PendingClaim {
             header: header.clone(),
             expires_at: self.now.instant + CLAIM_LIFETIME,
             shown: Vec::new(),
         };
-        self.claims.pending.insert(compute_digest(header), pending);
-        placement.update(&self.control, header.channel, HOME_COUNT);
-        let homes: SmallVec<[Advertisement; HOME_COUNT]> = placement
-            .get_relays(self.control.records().roster(), 0..HOME_COUNT)
-            .cloned()
-            .collect();
-        for home in &homes {
+        self.claims.pending.insert(digest, pending);
+        for home in homes {
             let claim = Claim {
                 home: RelayTag::from_relay(home),
-                digest: compute_digest(header),
+                digest,
                 return_path: None,
             };
             if claim.home != self.get_own_tag() {
@@ -201,7 +169,9 @@ impl Context {
                     ..*claim
                 });
             }
-            claim.home == own_tag && !self.claims.compared.contains(&claim.digest)
+            claim.home == own_tag
+                && !self.claims.compared.contains(&claim.digest)
+                && !self.archive.has_read_header(&claim.digest)
         });
         if !claims.is_empty() {
             self.outbox
@@ -247,7 +217,6 @@ impl Context {
             return Ok(());
         }
         header.verify(header.channel)?;
-        self.compare_with_history(&header);
         if let Some(connection) = self.open_member_link(home)
             && self.claims.admit_answer(sender, connection)
         {
@@ -296,38 +265,13 @@ impl Live {
         context.claims.next_flush_at = (context.claims.next_flush_at + FLUSH_INTERVAL).max(now);
         let silent_neighbour_count = context.control.count_silent_neighbours();
         for header in context.claims.poll_repeats(now, silent_neighbour_count) {
-            self.update_channel(context, header.channel, |channel, context| {
-                context.send_claims(&mut channel.placement, &header)
-            });
+            context.header_history.set_claimed(&header, false);
+            let (source, purpose) = (Source::Channel(header.channel), Purpose::Comparison);
+            let waiting = &mut context.claim_budget.waiting;
+            waiting.push_item(source, ReceivedHeader { header, purpose });
         }
         context.claims.expire_entries(now);
+        self.serve_waiting_claims(context);
         context.flush_claims();
-    }
-}
-
-fn compute_digest(header: &SignedHeader) -> Digest {
-    header.hash().0.as_chunks().0[0]
-}
-
-/// A set that keeps at least its newest `RECENT_COUNT` entries, and at most twice as many.
-#[derive(Debug)]
-struct RecentSet<T>([FxHashSet<T>; 2]);
-
-impl<T> Default for RecentSet<T> {
-    fn default() -> Self {
-        Self(Default::default())
-    }
-}
-
-impl<T: Eq + Hash> RecentSet<T> {
-    fn insert(&mut self, value: T) {
-        if self.0[0].len() == RECENT_COUNT {
-            self.0[1] = std::mem::take(&mut self.0[0]);
-        }
-        self.0[0].insert(value);
-    }
-
-    fn contains(&self, value: &T) -> bool {
-        self.0.iter().any(|set| set.contains(value))
     }
 }

@@ -3,6 +3,7 @@
 use gust_log::{ControlRecord, Part, Rejection, SignedHeader, VerifiedHeader, VerifiedPart};
 use gust_wire::{ConnectionId, LiveMessage, Priority};
 
+use super::fair_queue::Source;
 use super::feed::Carrier;
 use super::ingest::Arrival;
 use super::subscribers::Group;
@@ -150,6 +151,8 @@ impl Carrier<'_> {
     }
 
     fn insert_header(&mut self, sender: ConnectionId, index: usize, header: &VerifiedHeader) {
+        self.context
+            .compare_with_archive(Source::Connection(sender), header);
         self.report_discontinuity(sender, header);
         let head = self.feed.window.head();
         if head.is_none_or(|head| head.position < header.position) {

@@ -236,7 +236,7 @@ impl Carrier<'_> {
             let headers = std::mem::take(&mut self.feed.window).into_headers();
             self.context
                 .header_history
-                .insert_headers(self.now, headers);
+                .insert_headers(self.context.now, headers);
             (self.feed.fetching_since, self.feed.announced) = (None, None);
         }
         self.detach_upstreams();
@@ -277,7 +277,9 @@ impl Carrier<'_> {
         let excess = self.feed.window.drain_excess_headers();
         // A home compares old headers with its archive.
         if !self.placement.is_home() {
-            self.context.header_history.insert_headers(self.now, excess);
+            self.context
+                .header_history
+                .insert_headers(self.context.now, excess);
         }
     }
 

@@ -1,11 +1,14 @@
-//! Headers that have left their channel's window, or that clients have shown. They expose a rival
-//! while the homes are unreachable, whether or not the relay carries the channel.
+//! Received headers that are not in their channel's window. They expose a rival while the homes
+//! are unreachable, whether or not the relay carries the channel.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use gust_log::{ChannelId, ConflictProof, Rejection, SignedHeader, VerifiedHeader, is_conflict};
-use gust_wire::Instant;
+use gust_log::{
+    CLOCK_TOLERANCE_SECONDS, ChannelId, Position, Rejection, SessionRecord, SignedHeader,
+    VerifiedHeader, is_conflict,
+};
+use gust_wire::{Instant, Now};
 use rustc_hash::FxHashMap;
 
 use crate::relay::Context;
@@ -23,69 +26,101 @@ pub(crate) struct HeaderHistory {
 
 #[derive(Debug, Default)]
 struct ChannelHistory {
-    /// In position order. Those from clients may be unverified.
-    headers: VecDeque<SignedHeader>,
+    /// In position order, with at most one per position.
+    entries: VecDeque<Entry>,
     updated_at: Instant,
 }
 
+#[derive(Debug)]
+struct Entry {
+    /// It may be unverified.
+    header: SignedHeader,
+    /// It was claimed, or is part of a chain whose checkpoints were.
+    is_claimed: bool,
+}
+
 impl Context {
-    /// Adds `header` to the history, submits the proof of any conflict, and returns whether it is new.
-    /// It is verified only if it disputes a held header, so an invalid one displaces no valid one.
-    pub(super) fn record_header(&mut self, header: &SignedHeader) -> Result<bool, Rejection> {
-        let mut is_disputed = false;
-        for held in self.header_history.iter_neighbours(header) {
-            if is_identical(held, header) {
-                return Ok(false);
-            }
-            is_disputed |= held.position == header.position || is_conflict(held, header);
+    /// Adds `header` to the history, and submits the proof of any conflict. It is verified only if
+    /// it disputes a held header, so an invalid one displaces no valid one.
+    pub(super) fn record_header(&mut self, header: &SignedHeader) -> Result<(), Rejection> {
+        if self.header_history.contains(header) {
+            return Ok(());
         }
-        if is_disputed {
+        header.check_fields()?;
+        let is_disputed =
+            |held: &SignedHeader| held.position == header.position || is_conflict(held, header);
+        if self.header_history.iter_sequence(header).any(is_disputed) {
             header.verify(header.channel)?;
             self.compare_with_history(header);
         }
         self.header_history
-            .insert_header(self.now.instant, header.clone());
-        Ok(true)
+            .insert_header(self.now, header.clone(), false);
+        Ok(())
     }
 
-    /// Submits a proof for each rival of `header`. The control plane verifies the proofs.
+    /// Submits a proof for each valid rival of `header`, and removes the invalid ones.
     pub(super) fn compare_with_history(&mut self, header: &SignedHeader) {
-        for rival in self.header_history.find_rivals(header) {
-            self.submit_proof(ConflictProof {
-                first: rival,
-                second: header.clone(),
-            });
+        let held = self.header_history.iter_sequence(header);
+        let rivals = held.filter(|held| is_conflict(held, header));
+        for rival in rivals.cloned().collect::<Vec<_>>() {
+            if rival.verify(rival.channel).is_ok() {
+                self.submit_rivals(rival, header.clone());
+            } else {
+                self.header_history.remove_header(&rival);
+            }
         }
     }
 }
 
 impl HeaderHistory {
+    /// Adds headers that leave a window.
     pub(super) fn insert_headers(
         &mut self,
-        now: Instant,
+        now: Now,
         headers: impl Iterator<Item = VerifiedHeader>,
     ) {
         for header in headers {
-            self.insert_header(now, header.to_signed());
+            self.insert_header(now, header.to_signed(), true);
         }
     }
 
-    /// Returns the held headers that conflict with `header`.
-    fn find_rivals(&self, header: &SignedHeader) -> Vec<SignedHeader> {
-        self.iter_neighbours(header)
-            .filter(|held| is_conflict(held, header))
-            .cloned()
-            .collect()
+    /// Returns whether `header` is held with the same signatures.
+    pub(super) fn contains(&self, header: &SignedHeader) -> bool {
+        self.find_entry(header).is_some()
     }
 
-    /// Replaces any header at the same position.
-    fn insert_header(&mut self, now: Instant, header: SignedHeader) {
+    pub(super) fn is_claimed(&self, header: &SignedHeader) -> bool {
+        self.find_entry(header)
+            .is_some_and(|entry| entry.is_claimed)
+    }
+
+    pub(super) fn set_claimed(&mut self, header: &SignedHeader, is_claimed: bool) {
+        if let Some(history) = self.channels.get_mut(&header.channel)
+            && let Some(index) = history.find_identical(header)
+        {
+            history.entries[index].is_claimed = is_claimed;
+        }
+    }
+
+    fn find_entry(&self, header: &SignedHeader) -> Option<&Entry> {
+        let history = self.channels.get(&header.channel)?;
+        history.entries.get(history.find_identical(header)?)
+    }
+
+    /// Replaces a header at the same position, unless that is valid and has a higher serial: a
+    /// revoked key must not displace its successor's headers.
+    fn insert_header(&mut self, now: Now, header: SignedHeader, is_claimed: bool) {
         let history = self.channels.entry(header.channel).or_default();
-        history.updated_at = now;
-        match history.find_index(&header) {
-            Ok(index) => history.headers[index] = header,
+        history.updated_at = now.instant;
+        match history.find_index(header.position) {
+            Ok(index) => {
+                let held = &history.entries[index].header;
+                if held.serial() <= header.serial() || held.verify(held.channel).is_err() {
+                    history.entries[index] = Entry { header, is_claimed };
+                }
+            }
             Err(index) => {
-                history.headers.insert(index, header);
+                history.entries.insert(index, Entry { header, is_claimed });
                 self.header_count += 1;
             }
         }
@@ -94,46 +129,75 @@ impl HeaderHistory {
         }
     }
 
-    /// Returns the last held header before the position of `header`, and the next.
-    fn iter_neighbours(&self, header: &SignedHeader) -> impl Iterator<Item = &SignedHeader> {
-        self.channels
-            .get(&header.channel)
-            .into_iter()
-            .flat_map(|history| {
-                let (Ok(index) | Err(index)) = history.find_index(header);
-                history.headers.range(index.saturating_sub(1)..).take(2)
-            })
+    fn remove_header(&mut self, header: &SignedHeader) {
+        if let Some(history) = self.channels.get_mut(&header.channel)
+            && let Some(index) = history.find_identical(header)
+        {
+            history.entries.remove(index);
+            self.header_count -= 1;
+            if history.entries.is_empty() {
+                self.channels.remove(&header.channel);
+            }
+        }
     }
 
-    /// Drops the older half of each channel that has at least half the mean count. That frees a
-    /// quarter of the limit or more, and a channel with many parts cannot displace the others.
-    fn evict_headers(&mut self, now: Instant) {
+    /// Returns the held headers with the channel and sequence of `header`.
+    fn iter_sequence(&self, header: &SignedHeader) -> impl Iterator<Item = &SignedHeader> {
+        let sequence = header.position.sequence;
+        let history = self.channels.get(&header.channel).into_iter();
+        history
+            .flat_map(move |history| history.entries.range(history.count_before(sequence)..))
+            .map(|entry| &entry.header)
+            .take_while(move |held| held.position.sequence == sequence)
+    }
+
+    /// Drops half of each channel that has at least half the mean count. That frees a quarter of
+    /// the limit or more, and a channel with many parts cannot displace the others.
+    fn evict_headers(&mut self, now: Now) {
         let mean_count = self.header_count / self.channels.len();
         self.header_count = 0;
         self.channels.retain(|_, history| {
-            let headers = &mut history.headers;
-            if now - history.updated_at >= IDLE_TIMEOUT {
+            if now.instant - history.updated_at >= IDLE_TIMEOUT {
                 return false;
             }
-            if headers.len() * 2 >= mean_count {
-                headers.drain(..headers.len().div_ceil(2));
-                headers.shrink_to_fit();
+            if history.entries.len() * 2 >= mean_count {
+                history.drop_half(now);
             }
-            self.header_count += headers.len();
-            !headers.is_empty()
+            self.header_count += history.entries.len();
+            !history.entries.is_empty()
         });
     }
 }
 
 impl ChannelHistory {
     /// Almost every header is above the last, and needs no search.
-    fn find_index(&self, header: &SignedHeader) -> Result<usize, usize> {
-        match self.headers.back() {
-            Some(last) if last.position >= header.position => self
-                .headers
-                .binary_search_by_key(&header.position, |held| held.position),
-            _ => Err(self.headers.len()),
+    fn find_index(&self, position: Position) -> Result<usize, usize> {
+        match self.entries.back() {
+            Some(last) if last.header.position >= position => self
+                .entries
+                .binary_search_by_key(&position, |held| held.header.position),
+            _ => Err(self.entries.len()),
         }
+    }
+
+    fn find_identical(&self, header: &SignedHeader) -> Option<usize> {
+        let index = self.find_index(header.position).ok()?;
+        is_identical(&self.entries[index].header, header).then_some(index)
+    }
+
+    fn count_before(&self, sequence: u64) -> usize {
+        let (Ok(index) | Err(index)) = self.find_index(Position::new(sequence, 0));
+        index
+    }
+
+    /// Drops the headers far ahead of the clock first, since a thief can sign any number of those
+    /// without a conflict, and then the oldest.
+    fn drop_half(&mut self, now: Now) {
+        let kept_count = self.entries.len() / 2;
+        let due_count = self.count_before(now.unix_ms / 1000 + CLOCK_TOLERANCE_SECONDS);
+        self.entries.truncate(due_count.max(kept_count));
+        self.entries.drain(..self.entries.len() - kept_count);
+        self.entries.shrink_to_fit();
     }
 }
 

@@ -4,13 +4,16 @@ mod admission;
 mod backlog;
 mod balance;
 mod channel;
+mod claim_budget;
 mod claim_routes;
 mod claims;
+mod comparison;
 mod congestion;
 mod cpu_load;
 mod deferred;
 mod delivery;
 mod dispatch;
+mod fair_queue;
 mod feed;
 mod freshness;
 mod header_history;
@@ -46,11 +49,13 @@ use smallvec::SmallVec;
 use crate::ChannelStats;
 use crate::relay::Context;
 use channel::Channel;
+pub(crate) use claim_budget::ClaimBudget;
 pub(crate) use claim_routes::ClaimRoutes;
 pub(crate) use claims::Claims;
+pub(crate) use comparison::{ArchiveComparisons, ReceivedHeader};
 pub(crate) use congestion::RepairBudget;
 use deferred::Deferred;
-use feed::Carrier;
+use feed::{Carrier, Feed};
 pub(crate) use header_history::HeaderHistory;
 pub(crate) use links::{LinkFailure, Links};
 pub(crate) use load::Load;
@@ -136,6 +141,7 @@ impl Live {
             .grant_reader_allowance(context.load.compute_reader_allowance(interval));
         self.shed_load(context);
         context.retry_reports();
+        context.serve_archive_comparisons();
         self.maintain_claims(context);
         self.expire_deferred(context);
     }
@@ -173,6 +179,8 @@ impl Live {
     /// Discards the state of an accepted connection.
     pub fn remove_connection(&mut self, context: &mut Context, connection: ConnectionId) {
         self.deferred.remove_connection(connection);
+        context.claim_budget.waiting.remove_connection(connection);
+        context.archive_comparisons.remove_connection(connection);
         for id in self.memberships.remove(&connection).unwrap_or_default() {
             self.update_channel(context, id, |channel, context| {
                 channel.subscribers.remove(connection);
@@ -269,6 +277,10 @@ impl Live {
                 channel.feed = None;
             }
         });
+    }
+
+    fn get_feed(&self, id: ChannelId) -> Option<&Feed> {
+        self.channels.get(&id)?.feed.as_deref()
     }
 
     /// Runs `update` on a channel, then brings the load, the timer heap and the table up to date.

@@ -1,16 +1,12 @@
-//! Headers that peers show to a relay, whether or not it carries their channel.
+//! Decides which shown headers are reported whole, whether or not the relay carries their channel.
 
-use gust_log::{ChannelId, Rejection, SignedHeader};
+use gust_log::{ChannelId, HOME_COUNT, SignedHeader};
 use gust_wire::{TokenBucket, is_checkpoint};
 
 use super::Live;
 use super::claim_routes::MAX_FULLY_LINKED_ROSTER_SIZE;
 use super::subscribers::Peer;
 use crate::relay::Context;
-
-/// One in this many new headers from clients is verified at once, which disconnects a client that
-/// sends invalid ones. The others are verified only if they conflict or a home lacks them.
-const VERIFICATION_SAMPLE_PERIOD: u32 = 16;
 
 /// Limits the headers that a relay of a large network reports by dialling the homes.
 #[derive(Debug)]
@@ -29,41 +25,35 @@ impl Live {
         peer: Peer,
         header: SignedHeader,
     ) {
-        let result = self.process_witness(context, peer, header);
-        context.record_result(peer.connection, result);
+        let id = header.channel;
+        if peer.relay.is_some() || self.is_carrying(id) || self.needs_report(context, &header) {
+            let result = self.update_channel(context, id, |channel, context| {
+                channel
+                    .start_carrying(context)
+                    .handle_witness(peer.connection, header)
+            });
+            context.record_result(peer.connection, result);
+        }
     }
 
-    fn process_witness(
-        &mut self,
-        context: &mut Context,
-        peer: Peer,
-        header: SignedHeader,
-    ) -> Result<(), Rejection> {
+    fn needs_report(&mut self, context: &mut Context, header: &SignedHeader) -> bool {
         let id = header.channel;
-        if peer.relay.is_none() {
-            let (is_new, is_home) = self.update_channel(context, id, |channel, context| {
-                let is_new = context.check_header(&mut channel.placement, &header)?;
-                Ok::<_, Rejection>((is_new, channel.placement.is_home()))
-            })?;
-            if is_new && context.rng.u32(..VERIFICATION_SAMPLE_PERIOD) == 0 {
-                header.verify(id)?;
-            }
-            if !(is_home || self.is_carrying(id) || is_new && self.admit_report(context, &header)) {
-                return Ok(());
-            }
+        let feed = self.get_feed(id);
+        if context.header_history.is_claimed(header)
+            || feed.is_some_and(|feed| feed.witnessed.contains(header))
+            || !context.can_improve_proof(header)
+        {
+            return false;
         }
-        self.update_channel(context, id, |channel, context| {
-            channel
-                .start_carrying(context)
-                .handle_witness(peer.connection, header)
-        })
+        let is_home = self.update_channel(context, id, |channel, context| {
+            channel.placement.update(&context.control, id, HOME_COUNT);
+            channel.placement.is_home()
+        });
+        is_home || self.admit_report(context, header)
     }
 
     fn is_carrying(&self, id: ChannelId) -> bool {
-        let feed = self
-            .channels
-            .get(&id)
-            .and_then(|channel| channel.feed.as_ref());
+        let feed = self.get_feed(id);
         feed.is_some_and(|feed| feed.is_attached() || !feed.publishers.is_empty())
     }
 

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use gust_log::{Continuity, Position, VerifiedHeader, VerifiedPart, is_conflict};
+use gust_log::{Continuity, Position, SignedHeader, VerifiedHeader, VerifiedPart, is_conflict};
 use gust_wire::{ConnectionId, Instant};
 
 use super::repair::REQUEST_LIFETIME;
@@ -132,7 +132,7 @@ impl Window {
 
     /// Returns a held header that conflicts with `header`. The slots never conflict with each
     /// other, so only the neighbours of its position can.
-    pub fn find_rival(&self, header: &VerifiedHeader) -> Option<&VerifiedHeader> {
+    pub fn find_rival(&self, header: &SignedHeader) -> Option<&VerifiedHeader> {
         let (Ok(index) | Err(index)) = self.find_index(header.position);
         let next = self.slots.get(index).map(|slot| &slot.header);
         self.header_before(index)

@@ -9,6 +9,8 @@ use gust_log::{
 };
 use gust_wire::{ConnectionId, Instant, LiveMessage, Priority, TokenBucket, is_checkpoint};
 
+use super::comparison::{Purpose, ReceivedHeader};
+use super::fair_queue::Source;
 use super::feed::Carrier;
 use super::subscribers::Role;
 
@@ -53,6 +55,10 @@ impl Witnessed {
             .is_some_and(|entry| now - entry.received_at < WITNESS_LIFETIME)
     }
 
+    pub fn contains(&self, header: &SignedHeader) -> bool {
+        self.headers().any(|held| held.record == header.record)
+    }
+
     pub fn remove_revoked(&mut self, floor: u64) {
         self.entries.retain(|entry| entry.header.serial() >= floor);
     }
@@ -77,7 +83,10 @@ impl Carrier<'_> {
             return Ok(());
         }
         let header = self.feed.verifier.verify_header(header)?;
-        self.context.claims.record_comparison(&header);
+        // A stored header is confirmed once its segment has been read.
+        if !self.context.archive.needs_comparison(&header) {
+            self.context.claims.record_comparison(&header);
+        }
         self.check_revocation(&header)?;
         if !self.detect_conflict(&header) {
             self.hold_witness(sender, header);
@@ -210,7 +219,6 @@ impl Carrier<'_> {
             self.forward_witness(&unconfirmed);
         }
         if is_from_publisher {
-            self.context.archive.handle_witness(header);
             self.report_to_homes(header);
         }
     }
@@ -233,7 +241,6 @@ impl Carrier<'_> {
     /// Uses the tiers where it can, so that a header shown to every relay reaches each home only
     /// a few times.
     fn forward_witness(&mut self, header: &VerifiedHeader) {
-        self.context.archive.handle_witness(header);
         let upstreams = self
             .feed
             .upstreams
@@ -268,8 +275,14 @@ impl Carrier<'_> {
 
     /// Bypasses the upstreams, which may all be malicious.
     fn claim_header(&mut self, header: &VerifiedHeader) {
-        // Only verification can fail.
-        let _ = self.context.check_header(self.placement, header);
+        if !self.context.header_history.is_claimed(header) {
+            let (header, purpose) = (header.to_signed(), Purpose::Comparison);
+            self.context.request_claim(
+                self.placement,
+                Source::Channel(self.channel),
+                ReceivedHeader { header, purpose },
+            );
+        }
     }
 
     fn send_to_suppliers(&mut self, message: &LiveMessage) {

@@ -8,7 +8,8 @@ use super::{ChannelPolicy, RelaySettings, RelayStats};
 use crate::archive::{Archive, ArchiveContext, ArchiveSettings, Recovered};
 use crate::control::{ControlConfig, ControlPlane, RecordSet};
 use crate::live::{
-    ClaimRoutes, Claims, HeaderHistory, Links, Load, PeerLoads, RepairBudget, Reports,
+    ArchiveComparisons, ClaimBudget, ClaimRoutes, Claims, HeaderHistory, Links, Load, PeerLoads,
+    RepairBudget, Reports,
 };
 
 #[derive(Debug)]
@@ -21,7 +22,9 @@ pub(crate) struct Context {
     pub links: Links,
     pub header_history: HeaderHistory,
     pub reports: Reports,
+    pub archive_comparisons: ArchiveComparisons,
     pub claims: Claims,
+    pub claim_budget: ClaimBudget,
     pub claim_routes: ClaimRoutes,
     pub repair_budget: RepairBudget,
     pub load: Load,
@@ -80,7 +83,9 @@ impl Context {
             links: Links::default(),
             header_history: HeaderHistory::default(),
             reports: Reports::default(),
+            archive_comparisons: ArchiveComparisons::default(),
             claims: Claims::default(),
+            claim_budget: ClaimBudget::default(),
             claim_routes: ClaimRoutes::default(),
             repair_budget: RepairBudget::default(),
             load: Load::new(bandwidth_mbit, cache_bytes),
@@ -154,6 +159,10 @@ impl Context {
 
     pub fn submit_proof(&mut self, proof: ConflictProof) {
         self.stats.conflicts_total += u64::from(self.submit_record(ControlRecord::Conflict(proof)));
+    }
+
+    pub fn submit_rivals(&mut self, first: SignedHeader, second: SignedHeader) {
+        self.submit_proof(ConflictProof { first, second });
     }
 
     /// Counts a rejected message, and marks its sender if the message proves misbehaviour.

@@ -16,7 +16,7 @@ use gust_wire::{
 
 use crate::archive::{ArchiveEvent, ArchiveStats, DiskRequest, DiskResponse, Recovered};
 use crate::control::{ControlEvent, RecordSet};
-use crate::live::{LinkFailure, Live, Peer};
+use crate::live::{LinkFailure, Live, Peer, ReceivedHeader};
 pub(crate) use context::Context;
 use sessions::Sessions;
 pub use settings::{ChannelPolicy, RelaySettings};
@@ -178,6 +178,29 @@ impl Relay {
     }
 
     fn handle_message(&mut self, connection: ConnectionId, message: Message) {
+        let received = ReceivedHeader::from_message(&message);
+        self.dispatch_message(connection, message);
+        if let Some(received) = received {
+            self.compare_header(connection, received);
+        }
+    }
+
+    /// Compares the header of every message, since no handler has to accept it.
+    fn compare_header(&mut self, connection: ConnectionId, received: ReceivedHeader) {
+        while let Some(event) = self.context.archive.poll_event() {
+            self.handle_archive_event(event);
+        }
+        let context = &mut self.context;
+        let is_rejected = context.offenders.contains(&connection);
+        let result = self
+            .live
+            .compare_header(context, connection, received, !is_rejected);
+        if !is_rejected {
+            context.record_result(connection, result);
+        }
+    }
+
+    fn dispatch_message(&mut self, connection: ConnectionId, message: Message) {
         let Context {
             now, links, stats, ..
         } = &mut self.context;
@@ -341,7 +364,8 @@ impl Relay {
     }
 
     fn close_connection(&mut self, connection: ConnectionId, failure: LinkFailure) {
-        if self.sessions.contains(connection) {
+        // A link is closed when it is removed.
+        if !self.context.links.contains(connection) {
             self.context.outbox.close(connection);
         }
         self.context.control.remove_connection(connection);
@@ -375,11 +399,7 @@ impl Relay {
         match event {
             ArchiveEvent::Conflict(proof) => self.context.submit_proof(proof),
             ArchiveEvent::Rejected { connection, reason } => {
-                self.context.stats.count_rejection(reason);
-                // The archive closes the connections that it dialled itself.
-                if reason.is_misbehaviour() && self.sessions.contains(connection) {
-                    self.close_connection(connection, LinkFailure::Misbehaviour);
-                }
+                self.context.record_result(connection, Err(reason))
             }
             ArchiveEvent::Unresponsive(connection) => {
                 self.close_connection(connection, LinkFailure::Unreachable)

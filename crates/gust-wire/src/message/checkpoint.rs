@@ -45,6 +45,11 @@ impl RelayTag {
     }
 }
 
+/// Returns the digest that names `header` in a [`Claim`].
+pub fn compute_digest(header: &SignedHeader) -> Digest {
+    header.hash().0.as_chunks().0[0]
+}
+
 /// Returns whether `header` is one that every viewer of its channel shows to its relays. The hash
 /// chain makes it stand for all earlier ones. The phase differs by channel, which spreads the load.
 pub fn is_checkpoint(header: &PartHeader) -> bool {

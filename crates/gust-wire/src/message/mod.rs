@@ -15,6 +15,7 @@ pub use ingest::*;
 pub use live::*;
 pub use session::*;
 
+use gust_log::SignedHeader;
 use serde::{Deserialize, Serialize};
 
 /// The content of one frame.
@@ -32,6 +33,27 @@ pub enum Message {
     Archive(ArchiveMessage),
     /// Fork detection between relays.
     Checkpoint(CheckpointMessage),
+}
+
+impl Message {
+    /// Returns the part header that the message carries. Those in conflict proofs are left out.
+    pub fn header(&self) -> Option<&SignedHeader> {
+        match self {
+            Self::Live(LiveMessage::Part(part))
+            | Self::Archive(
+                ArchiveMessage::Store { part, .. } | ArchiveMessage::Data { part, .. },
+            ) => Some(&part.header),
+            Self::Live(LiveMessage::Header(header) | LiveMessage::Witness(header))
+            | Self::Checkpoint(CheckpointMessage::Show { header, .. }) => Some(header),
+            Self::Live(LiveMessage::Subscribed { head, .. })
+            | Self::Ingest(IngestMessage::Accepted { head, .. }) => head.as_ref(),
+            Self::Archive(ArchiveMessage::Proxied { message, .. }) => match &**message {
+                FetchMessage::Data { part, .. } => Some(&part.header),
+                _ => None,
+            },
+            _ => None,
+        }
+    }
 }
 
 macro_rules! impl_from_message {

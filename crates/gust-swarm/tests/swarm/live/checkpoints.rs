@@ -22,7 +22,7 @@ fn start_fork(network: &mut TestNetwork) -> (Encoder, Vec<SignedHeader>) {
     (encoder, checkpoints)
 }
 
-fn show_header(network: &mut TestNetwork, rank: usize, header: &SignedHeader) {
+pub fn show_header(network: &mut TestNetwork, rank: usize, header: &SignedHeader) {
     let client = network.connect_client(rank);
     network.send_message(client, LiveMessage::Witness(header.clone()));
     network.close_client(client);
@@ -180,9 +180,19 @@ fn replayed_old_headers_cause_a_bounded_number_of_claims() {
         let client = open_connection(&mut network, None);
         count_reactions(&mut network, client, LiveMessage::Witness(header));
     }
-    let claims = collect_claims(&mut network);
-    let digests: BTreeSet<_> = claims.iter().map(|(_, claim)| claim.digest).collect();
-    assert_eq!(digests.len(), 200);
+    let mut digests = BTreeSet::new();
+    for seconds in 1..=2 {
+        digests.extend(
+            collect_claims(&mut network)
+                .iter()
+                .map(|(_, claim)| claim.digest),
+        );
+        assert!(
+            (200..=200 + 50 * seconds).contains(&digests.len()),
+            "{} headers claimed in {seconds} s",
+            digests.len()
+        );
+    }
 }
 
 #[test]

@@ -16,7 +16,7 @@ fn has_proof(network: &TestNetwork, client: Client) -> bool {
     })
 }
 
-fn revoke_first_key(network: &mut TestNetwork, rank: usize) {
+pub fn revoke_first_key(network: &mut TestNetwork, rank: usize) {
     let revocation = Signed::sign(
         Revocation {
             channel: network.channel,

@@ -3,7 +3,9 @@
 mod admission;
 mod balance;
 mod checkpoints;
+mod comparison;
 mod delivery;
+mod floods;
 mod forks;
 mod freshness;
 mod network;

@@ -1,0 +1,211 @@
+//! A relay compares every header that it receives, also if it does not accept the message.
+
+use std::time::Duration;
+
+use gust_log::fixtures::create_stream;
+use gust_log::{Hash, Link, Part, PartHeader, Position, Signed};
+use gust_wire::{
+    ArchiveMessage, CheckpointMessage, FetchMessage, IngestMessage, LiveMessage, Message, RelayTag,
+    SessionMessage, SubscriptionMode,
+};
+
+use super::checkpoints::show_header;
+use super::forks::revoke_first_key;
+use super::network::{FIRST_SEQUENCE, TestNetwork};
+
+const SECOND: Duration = Duration::from_secs(1);
+const MESSAGE_KIND_COUNT: usize = 9;
+
+/// Returns `part`, or its header, in each kind of message that can carry one.
+fn wrap_part(network: &TestNetwork, part: &Part) -> [Message; MESSAGE_KIND_COUNT] {
+    let (channel, header, relay) = (
+        network.channel,
+        &part.header,
+        network.relays[0].advertisement(),
+    );
+    [
+        LiveMessage::Part(part.clone()).into(),
+        LiveMessage::Header(header.clone()).into(),
+        LiveMessage::Witness(header.clone()).into(),
+        LiveMessage::Subscribed {
+            channel,
+            mode: SubscriptionMode::Push,
+            head: Some(header.clone()),
+        }
+        .into(),
+        IngestMessage::Accepted {
+            channel,
+            head: Some(header.clone()),
+        }
+        .into(),
+        ArchiveMessage::Store {
+            part: part.clone(),
+            is_final: false,
+        }
+        .into(),
+        ArchiveMessage::Data {
+            request: 0,
+            part: part.clone(),
+        }
+        .into(),
+        ArchiveMessage::Proxied {
+            relay: relay.id(),
+            message: Box::new(FetchMessage::Data {
+                request: 0,
+                part: part.clone(),
+            }),
+        }
+        .into(),
+        CheckpointMessage::Show {
+            home: RelayTag::from_relay(relay),
+            header: header.clone(),
+        }
+        .into(),
+    ]
+}
+
+/// Returns part 1 of the first sequence, which is no checkpoint.
+fn sign_part(network: &TestNetwork, serial: u64, variant: u32) -> Part {
+    let key = network.create_key(serial);
+    create_stream(&key, FIRST_SEQUENCE..=FIRST_SEQUENCE, variant).remove(1)
+}
+
+fn count_proofs(network: &TestNetwork) -> usize {
+    let relays = network.relays.iter();
+    relays
+        .filter_map(|relay| relay.records().proof_serial(network.channel))
+        .count()
+}
+
+fn create_network_with_isolated_relay() -> TestNetwork {
+    let mut network = TestNetwork::new(12);
+    network.is_reachable = |from, to| (from == 11) == (to == 11);
+    network
+}
+
+#[test]
+fn rivals_in_any_two_kinds_of_message_yield_a_proof_without_another_relay() {
+    for index in 0..MESSAGE_KIND_COUNT.pow(2) {
+        let kinds = [index / MESSAGE_KIND_COUNT, index % MESSAGE_KIND_COUNT];
+        let mut network = create_network_with_isolated_relay();
+        for (variant, kind) in (0..).zip(kinds) {
+            let message = wrap_part(&network, &sign_part(&network, 1, variant))[kind].clone();
+            let client = network.connect_client(11);
+            network.send_message(client, message);
+        }
+        network.run_for(SECOND / 10);
+        assert_eq!(network.count_compromised(), 1, "message kinds {kinds:?}");
+    }
+}
+
+#[test]
+fn rival_in_a_message_that_the_relay_ignores_reaches_the_homes() {
+    // A `Show` is already on its way to a home.
+    for kind in 0..MESSAGE_KIND_COUNT - 1 {
+        let mut network = TestNetwork::new(12);
+        let mut encoder = network.add_encoder(0..5, 0);
+        network.stream_for(&mut encoder, 1);
+        let client = network.connect_client(11);
+        let message = wrap_part(&network, &sign_part(&network, 1, 1))[kind].clone();
+        network.send_message(client, message);
+        network.close_client(client);
+        network.stream_for(&mut encoder, 2);
+        assert_eq!(network.count_compromised(), 12, "message kind {kind}");
+    }
+}
+
+#[test]
+fn rival_in_a_rate_limited_message_is_compared() {
+    let mut network = TestNetwork::new(12);
+    let mut encoder = network.add_encoder(0..5, 0);
+    network.stream_for(&mut encoder, 1);
+    let client = network.connect_client(11);
+    for _ in 0..200 {
+        network.send_message(client, SessionMessage::Ping);
+    }
+    network.send_message(
+        client,
+        LiveMessage::Witness(sign_part(&network, 1, 1).header),
+    );
+    network.stream_for(&mut encoder, 2);
+    assert_eq!(network.relays[11].stats().rate_limited_total, 1);
+    assert_eq!(network.count_compromised(), 12);
+}
+
+#[test]
+fn rival_that_a_relay_defers_while_catching_up_is_compared() {
+    // The home holds the true header. The other relay must claim the rival after it has caught up.
+    for (rank, expected_count) in [(0, 1), (11, 0)] {
+        let mut network = TestNetwork::new(12);
+        let mut encoder = network.add_encoder([1, 0, 2, 3, 4], 0);
+        network.stream_for(&mut encoder, 1);
+        network.paused.insert(rank);
+        network.stream_for(&mut encoder, 2);
+        network.is_reachable = |from, to| from % 11 != 0 && to % 11 != 0;
+        network.paused.clear();
+        let link = network.add_encoder([rank], 1).links[0];
+        network.send_message(link, LiveMessage::Part(sign_part(&network, 1, 1)));
+        network.stream_for(&mut encoder, 4);
+        assert!(!network.relays[rank].is_ready(network.now));
+        assert_eq!(network.count_compromised(), expected_count);
+        network.heal_partition();
+        network.stream_for(&mut encoder, 6);
+        assert_eq!(network.count_compromised(), 12, "rank {rank}");
+    }
+}
+
+#[test]
+fn rival_that_its_revocation_overtakes_yields_a_proof_and_no_mark() {
+    let mut network = TestNetwork::new(12);
+    let mut encoder = network.add_encoder(0..5, 0);
+    network.stream_for(&mut encoder, 2);
+    revoke_first_key(&mut network, 0);
+    let link = network.add_encoder([0], 1).links[0];
+    network.send_message(link, LiveMessage::Part(sign_part(&network, 1, 1)));
+    network.run_for(SECOND);
+    assert_eq!(
+        (count_proofs(&network), network.count_compromised()),
+        (12, 0)
+    );
+}
+
+#[test]
+fn revoked_key_does_not_displace_a_header_of_its_successor() {
+    let mut network = create_network_with_isolated_relay();
+    revoke_first_key(&mut network, 11);
+    for (serial, variant) in [(2, 0), (1, 1), (2, 2)] {
+        let client = network.connect_client(11);
+        network.send_message(
+            client,
+            LiveMessage::Part(sign_part(&network, serial, variant)),
+        );
+    }
+    network.run_for(SECOND / 10);
+    assert_eq!(network.count_compromised(), 1);
+}
+
+#[test]
+fn forged_header_between_a_last_part_and_a_higher_one_hides_nothing() {
+    let mut network = create_network_with_isolated_relay();
+    let (key, template) = (network.create_key(1), sign_part(&network, 1, 0).header);
+    let [higher, mut forged, last] = [6, 5, 4].map(|part| {
+        let mut header = PartHeader {
+            position: Position::new(FIRST_SEQUENCE, part),
+            previous: Some(Link {
+                position: Position::new(FIRST_SEQUENCE, part - 1),
+                hash: Hash([1; 32]),
+            }),
+            ..template.content().clone()
+        };
+        header.flags.is_last = part == 4;
+        key.sign_record(header)
+    });
+    forged.record = Signed::from_parts(forged.content().clone(), [7; 64]);
+    for header in [higher, forged] {
+        let client = network.connect_client(11);
+        network.send_message(client, LiveMessage::Header(header));
+    }
+    show_header(&mut network, 11, &last);
+    network.run_for(SECOND / 10);
+    assert_eq!(network.count_compromised(), 1);
+}

@@ -1,0 +1,108 @@
+//! Floods of validly signed headers do not hide a fork.
+
+use std::ops::Range;
+
+use gust_log::fixtures::{create_session_key, create_stream};
+use gust_log::{Payload, SignedHeader};
+use gust_wire::{LiveMessage, is_checkpoint};
+
+use super::network::{Encoder, FIRST_SEQUENCE, TestNetwork};
+
+/// Streams for `seconds`, and returns the encoder and a rival of its first checkpoint.
+fn start_stream(network: &mut TestNetwork, seconds: u64) -> (Encoder, SignedHeader) {
+    let rivals = sign_headers(network, FIRST_SEQUENCE..FIRST_SEQUENCE + 5);
+    let rival = rivals.into_iter().find(|header| is_checkpoint(header));
+    let mut encoder = network.add_encoder(0..5, 0);
+    encoder.payload = Payload::new("media");
+    network.stream_for(&mut encoder, seconds);
+    (encoder, rival.unwrap())
+}
+
+fn sign_headers(network: &TestNetwork, sequences: Range<u64>) -> Vec<SignedHeader> {
+    let sequences = sequences.start..=sequences.end - 1;
+    let key = create_session_key(&network.identity, 1, sequences.clone());
+    let parts = create_stream(&key, sequences, 1);
+    parts.into_iter().map(|part| part.header).collect()
+}
+
+/// Shows `headers` to the relay at `rank`, `chunk_length` of them on each connection.
+fn show_headers(
+    network: &mut TestNetwork,
+    rank: usize,
+    headers: &[SignedHeader],
+    chunk_length: usize,
+) {
+    for chunk in headers.chunks(chunk_length) {
+        let client = network.connect_client(rank);
+        for header in chunk {
+            network.send_message(client, LiveMessage::Witness(header.clone()));
+        }
+    }
+}
+
+#[test]
+fn old_rival_overtakes_a_flood_from_a_thousand_connections() {
+    let mut network = TestNetwork::new(12);
+    let (mut encoder, rival) = start_stream(&mut network, 40);
+    let mut flood = sign_headers(&network, FIRST_SEQUENCE - 7000..FIRST_SEQUENCE);
+    // The attacker shows the rival first, where it will be dropped.
+    flood[1000] = rival.clone();
+    show_headers(&mut network, 11, &flood, 35);
+    network.stream_for(&mut encoder, 2);
+    assert_eq!(network.count_compromised(), 0);
+    show_headers(&mut network, 11, &[rival], 1);
+    network.stream_for(&mut encoder, 1);
+    assert_eq!(network.count_compromised(), 12);
+}
+
+#[test]
+fn rival_behind_a_flood_on_its_own_connection_is_claimed_later() {
+    let mut network = TestNetwork::new(12);
+    let (mut encoder, rival) = start_stream(&mut network, 40);
+    let mut flood = sign_headers(&network, FIRST_SEQUENCE - 80..FIRST_SEQUENCE);
+    flood[399] = rival;
+    show_headers(&mut network, 11, &flood, 200);
+    network.stream_for(&mut encoder, 3);
+    assert_eq!(network.count_compromised(), 0);
+    network.stream_for(&mut encoder, 3);
+    assert_eq!(network.count_compromised(), 12);
+}
+
+#[test]
+fn rival_in_a_flood_passes_the_intermediate_relays() {
+    let mut network = TestNetwork::new(70);
+    let (mut encoder, rival) = start_stream(&mut network, 5);
+    let get_group = |rank: usize| network.relays[rank].advertisement().certificate.rank_salt % 8;
+    let rank = (5..70).find(|&rank| (0..5).all(|home| get_group(home) != get_group(rank)));
+    let mut flood = sign_headers(&network, FIRST_SEQUENCE - 750..FIRST_SEQUENCE);
+    flood.retain(|header| is_checkpoint(header));
+    flood.push(rival);
+    show_headers(&mut network, rank.unwrap(), &flood, 200);
+    network.stream_for(&mut encoder, 7);
+    assert_eq!(network.count_compromised(), 70);
+}
+
+#[test]
+fn replays_do_not_keep_a_home_from_reading_its_archive() {
+    let mut network = TestNetwork::new(12);
+    let (mut encoder, rival) = start_stream(&mut network, 150);
+    network.is_reachable = |from, to| !(1..5).contains(&from) && !(1..5).contains(&to);
+    let stored = encoder.parts[25..425].iter();
+    let mut flood: Vec<_> = stored.map(|part| part.header.clone()).collect();
+    flood[300] = rival;
+    show_headers(&mut network, 0, &flood, 200);
+    network.stream_for(&mut encoder, 2);
+    assert_eq!(network.count_compromised(), 8);
+}
+
+#[test]
+fn headers_far_ahead_of_the_clock_do_not_evict_a_rival_that_is_slightly_ahead() {
+    let mut network = TestNetwork::new(12);
+    network.is_reachable = |from, to| (from == 11) == (to == 11);
+    let rival = sign_headers(&network, FIRST_SEQUENCE + 5..FIRST_SEQUENCE + 6);
+    let flood = sign_headers(&network, FIRST_SEQUENCE + 1000..FIRST_SEQUENCE + 8000);
+    show_headers(&mut network, 11, &[rival, flood].concat(), 200);
+    let mut encoder = network.add_encoder([11], 0);
+    network.stream_for(&mut encoder, 7);
+    assert_eq!(network.count_compromised(), 1);
+}
