@@ -33,7 +33,7 @@ link_weights = [1]
 /// Seeds of the scenario generator that each found a fault.
 const REGRESSION_SEEDS: &[u32] = &[
     43, 52, 108, 111, 145, 150, 180, 269, 393, 419, 566, 681, 687, 759, 830, 864, 914, 921, 926,
-    1040, 1182, 1257, 2988, 3346, 3717, 4246, 6537, 7507,
+    1040, 1182, 1257, 2849, 2988, 3346, 3717, 4246, 6537, 7507,
 ];
 
 fn simulate(text: &str) -> Report {
