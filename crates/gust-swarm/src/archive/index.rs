@@ -171,11 +171,3 @@ pub(super) fn has_variant_capacity(
         .count()
         < limit
 }
-
-/// Returns whether `id` was cut short and `variants` has a longer segment from the same key.
-pub(super) fn is_superseded(id: SegmentId, variants: &[Entry]) -> bool {
-    !id.is_complete
-        && variants
-            .iter()
-            .any(|other| other.id.serial == id.serial && other.id.last_part > id.last_part)
-}

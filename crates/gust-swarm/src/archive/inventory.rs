@@ -3,7 +3,7 @@
 use gust_log::{ChannelId, Hash, Part};
 use gust_wire::{INVENTORY_BLOCK_LENGTH, Instant, InventoryBlock, MAX_INVENTORY_BLOCKS};
 
-use super::index::{Entry, Index, is_superseded};
+use super::index::{Entry, Index};
 
 /// Bytes that an audit samples from each part: too many to guess.
 const AUDIT_SAMPLE_LENGTH: usize = 32;
@@ -17,9 +17,11 @@ pub(super) struct Difference {
     pub missing_count: u32,
 }
 
-/// Returns the entries that an inventory includes at `now`.
+/// Returns the entries that an inventory includes at `now`. A shortened segment is included beside a
+/// longer one, since the index cannot tell a prefix from another branch.
 pub(super) fn select_offered(entries: &[Entry], now: Instant) -> impl Iterator<Item = &Entry> {
-    skip_superseded(entries)
+    entries
+        .iter()
         .filter(move |entry| (entry.offer_from..entry.offer_until).contains(&now))
 }
 
@@ -67,7 +69,9 @@ pub(super) fn compare_inventory(
     for block in offered {
         let entries = index.get_range(channel, block.first_sequence..=get_last_sequence(block));
         let held = summarize_entries(
-            skip_superseded(entries).filter(|entry| includes_sequence(block, entry.id.sequence)),
+            entries
+                .iter()
+                .filter(|entry| includes_sequence(block, entry.id.sequence)),
         )
         .pop();
         if held != Some(*block) {
@@ -97,16 +101,6 @@ pub(super) fn compute_audit_hash(nonce: u64, parts: &[Part]) -> Hash {
         hasher.update(&payload[offset..payload.len().min(offset + AUDIT_SAMPLE_LENGTH)]);
     }
     Hash(hasher.finalize().into())
-}
-
-fn skip_superseded(entries: &[Entry]) -> impl Iterator<Item = &Entry> {
-    entries
-        .chunk_by(|left, right| left.id.sequence == right.id.sequence)
-        .flat_map(|variants| {
-            variants
-                .iter()
-                .filter(|entry| !is_superseded(entry.id, variants))
-        })
 }
 
 fn to_mask_bit(sequence: u64) -> u64 {

@@ -10,7 +10,7 @@ use gust_wire::{
     Outbox, ReplicaStatus, SegmentDownload, SegmentId,
 };
 
-use super::index::{has_variant_capacity, is_superseded};
+use super::index::has_variant_capacity;
 use super::inventory::{compare_inventory, get_last_sequence, includes_sequence, is_well_formed};
 use super::read::ReadPurpose;
 use super::save::Origin;
@@ -460,7 +460,6 @@ impl Archive {
         !self
             .list_variants(channel, id.sequence)
             .any(|held| held == id)
-            && !is_superseded(id, self.index.get_variants(channel, id.sequence))
             && has_variant_capacity(id, self.list_variants(channel, id.sequence))
     }
 }

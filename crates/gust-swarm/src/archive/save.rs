@@ -268,13 +268,16 @@ impl Archive {
         if let Some(entry) = self.index.find_entry(channel, id.sequence, id.last_hash)
             && self.has_full_retention(context.now, &entry)
         {
-            self.index.insert_entry(
-                channel,
-                Entry {
-                    provenance: Provenance::Published,
-                    ..entry
-                },
-            );
+            if origin != Origin::Repair {
+                let provenance = Provenance::Published;
+                self.index.insert_entry(
+                    channel,
+                    Entry {
+                        provenance,
+                        ..entry
+                    },
+                );
+            }
             return self.send_receipt(context, channel, id, &[origin]);
         }
         if let Some(write) = self.saves.writes.values_mut().find(|write| write.id == id) {

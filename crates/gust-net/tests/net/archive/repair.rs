@@ -257,6 +257,24 @@ fn both_branches_of_a_fork_are_repaired_and_the_saved_one_is_fetched() {
 }
 
 #[test]
+fn shortened_branch_is_repaired_beside_a_complete_one_of_the_same_key() {
+    let mut network = VirtualNetwork::start(8);
+    let order = network.get_order();
+    let [parts, rival] = [0, 1].map(|variant| sign_stream(1, START..=START, variant));
+    network.store_parts(&order[..3], &parts[..3]);
+    network.store_parts(&order[..5], &rival);
+    network.run_for_seconds(30);
+    order[..3]
+        .iter()
+        .for_each(|&index| network.cut_power(index));
+    network.start_fetch(FetchConfig {
+        prefers_rival: true,
+        ..network.configure_fetch(order[7], START..=START)
+    });
+    assert_eq!(collect_parts(&network.finish_fetch()), parts[..3]);
+}
+
+#[test]
 fn repair_keeps_to_its_rate_limit() {
     let key = create_session_key(&derive_key("channel", 0), 1, START - 399..=START);
     let mut writer = LogWriter::new(
