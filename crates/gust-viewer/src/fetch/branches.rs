@@ -1,134 +1,105 @@
-//! Chooses among the conflicting segments of one sequence.
+//! The verified branches of one sequence.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Deref;
 
-use gust_log::{ChannelControl, ConflictProof, Hash, is_conflict};
+use gust_log::{
+    ConflictProof, Continuity, MAX_PARTS_PER_SEGMENT, RelayId, SignedHeader, VerifiedHeader,
+    VerifiedPart,
+};
 use gust_wire::SegmentId;
 
-use super::{FetchedSegment, RangeFetcher};
+use super::FetchedSegment;
 
-impl RangeFetcher {
-    /// Returns the best of one sequence's `segments`, with its rivals.
-    pub(super) fn choose_segment(
-        &self,
-        mut segments: Vec<FetchedSegment>,
-    ) -> Option<FetchedSegment> {
-        for segment in &mut segments {
-            segment.is_link_broken = self.breaks_link(segment);
-        }
-        segments.sort_by_key(|segment| {
-            (
-                !self.control.is_revoked(segment.id.serial),
-                !segment.is_link_broken,
-                self.rank_segment(segment.id),
-            )
-        });
-        let mut best = segments.pop()?;
-        if let Some(index) = self.find_preferred_rival(&best, &segments) {
-            std::mem::swap(&mut best, &mut segments[index]);
-        }
-        segments.retain(|other| {
-            self.can_dispute(other.id.serial, &best) && best.find_conflict(other).is_some()
-        });
-        best.rivals = segments;
-        best.is_disputed = !best.rivals.is_empty() || self.has_proven_rival(&best);
-        Some(best)
+/// Most branches of one sequence that are retrieved. A stolen key can sign any number.
+pub(super) const MAX_BRANCH_COUNT: usize = 128;
+/// Headers of one sequence that are kept for comparison: two branches of the greatest length.
+const MAX_HEADER_COUNT: usize = 2 * MAX_PARTS_PER_SEGMENT as usize;
+
+/// Segments of one sequence, none of which is a prefix of another, so that any two conflict.
+#[derive(Debug, Default)]
+pub(super) struct BranchSet {
+    segments: Vec<FetchedSegment>,
+    /// The distinct headers that have arrived, those of unfinished downloads included.
+    headers: Vec<VerifiedHeader>,
+}
+
+impl BranchSet {
+    /// Returns whether segment `id`, if it exists, would add a part to the set.
+    pub fn needs_segment(&self, id: SegmentId) -> bool {
+        self.len() < MAX_BRANCH_COUNT && !self.iter().any(|branch| branch.has_prefix(id))
     }
 
-    /// Returns the index in `others` of the best rival, if one is requested and `best` does not
-    /// already continue one.
-    fn find_preferred_rival(
-        &self,
-        best: &FetchedSegment,
-        others: &[FetchedSegment],
-    ) -> Option<usize> {
-        let index = others
+    /// Returns the strongest proof that `header` conflicts with an earlier one.
+    pub fn compare_header(&mut self, header: VerifiedHeader) -> Option<ConflictProof> {
+        if self
+            .headers
             .iter()
-            .rposition(|other| best.find_conflict(other).is_some())?;
-        let is_on_rival = self.was_disputed && !best.is_link_broken && others[index].is_link_broken;
-        let config = &self.search.config;
-        let is_avoided =
-            |segment: &FetchedSegment| config.avoided_headers.contains(&segment.id.last_hash);
-        let is_preferred = is_avoided(best) || !is_on_rival && !is_avoided(&others[index]);
-        (config.prefers_rival && is_preferred).then_some(index)
+            .any(|known| known.hash() == header.hash())
+        {
+            return None;
+        }
+        let proof = self
+            .headers
+            .iter()
+            .filter_map(|known| ConflictProof::from_headers(known, &header))
+            .max_by_key(ConflictProof::lower_serial);
+        if self.headers.len() < MAX_HEADER_COUNT {
+            self.headers.push(header);
+        }
+        proof
     }
 
-    fn has_proven_rival(&self, segment: &FetchedSegment) -> bool {
-        let proven_headers = self
-            .control
-            .proof()
-            .into_iter()
-            .flat_map(|proof| [&proof.first, &proof.second]);
-        proven_headers
-            .filter(|header| self.can_dispute(header.serial(), segment))
-            .any(|header| {
-                segment
-                    .parts
-                    .iter()
-                    .any(|part| is_conflict(&part.header, header))
-            })
+    /// Adds a segment that the set needs.
+    pub fn insert_segment(&mut self, id: SegmentId, parts: Vec<VerifiedPart>, relay: RelayId) {
+        let segment = FetchedSegment {
+            id,
+            parts,
+            relay,
+            is_link_broken: false,
+            is_truncated: false,
+            rivals: Vec::new(),
+            is_disputed: false,
+            has_unsupplied_claim: false,
+        };
+        self.segments
+            .retain(|branch| !segment.has_prefix(branch.id));
+        self.segments.push(segment);
     }
 
-    /// A revoked key disputes nothing that an unrevoked key signed.
-    fn can_dispute(&self, serial: u64, segment: &FetchedSegment) -> bool {
-        !self.control.is_revoked(serial) || self.control.is_revoked(segment.id.serial)
+    pub fn into_vec(self) -> Vec<FetchedSegment> {
+        self.segments
+    }
+}
+
+impl Deref for BranchSet {
+    type Target = [FetchedSegment];
+
+    fn deref(&self) -> &[FetchedSegment] {
+        &self.segments
     }
 }
 
 impl FetchedSegment {
-    pub(super) fn find_conflict(&self, other: &Self) -> Option<ConflictProof> {
-        self.parts
-            .iter()
-            .zip(&other.parts)
-            .find_map(|(first, second)| {
-                ConflictProof::from_headers(
-                    &first.to_verified_header(),
-                    &second.to_verified_header(),
-                )
-            })
+    /// Returns the header of part 0.
+    pub fn first_header(&self) -> &SignedHeader {
+        &self.parts[0].header
+    }
+
+    /// Returns the header of the highest part.
+    pub fn last_header(&self) -> &SignedHeader {
+        &self.parts[self.parts.len() - 1].header
+    }
+
+    fn has_prefix(&self, id: SegmentId) -> bool {
+        let part = self.parts.get(usize::from(id.last_part));
+        part.is_some_and(|part| part.header.hash() == id.last_hash)
     }
 }
 
-/// Follows the branches of a fork to a key that is neither revoked nor implicated in the proof.
-/// That key's hash chain vouches for one of them.
-#[derive(Debug, Default)]
-pub struct BranchTracer {
-    /// Each segment by its last hash, with the hash that it continues.
-    segments: BTreeMap<Hash, (SegmentId, Option<Hash>)>,
-}
-
-impl BranchTracer {
-    /// Adds the next sequence, starting with a forked one. Once the trace has ended, returns the
-    /// segments that are vouched for, which are none if every branch ended first.
-    pub fn push_segment(
-        &mut self,
-        segment: &FetchedSegment,
-        control: &ChannelControl,
-    ) -> Option<BTreeSet<SegmentId>> {
-        let highest_implicated = control
-            .proof()
-            .map(|proof| proof.first.serial().max(proof.second.serial()));
-        let old_count = self.segments.len();
-        for branch in segment.rivals.iter().chain([segment]) {
-            let (id, first) = (branch.id, &branch.parts[0].header);
-            // A new broadcast links to whichever head the relays reported, which may be a thief's.
-            let previous = first
-                .previous
-                .filter(|_| !first.is_broadcast_start())
-                .map(|link| link.hash);
-            if old_count > 0 && previous.is_none_or(|hash| !self.segments.contains_key(&hash)) {
-                continue;
-            }
-            self.segments.insert(id.last_hash, (id, previous));
-            if highest_implicated.is_some_and(|serial| id.serial > serial)
-                && !control.is_revoked(id.serial)
-            {
-                let chain = std::iter::successors(Some((id, previous)), |(_, previous)| {
-                    self.segments.get(&(*previous)?).copied()
-                });
-                return Some(chain.map(|(id, _)| id).collect());
-            }
-        }
-        (self.segments.len() == old_count).then(BTreeSet::new)
-    }
+/// Returns whether `next` continues a broadcast from the sequence of `previous` without linking
+/// to it. A new broadcast may link elsewhere, as it does after a revocation.
+pub fn is_link_broken(previous: &SignedHeader, next: &SignedHeader) -> bool {
+    next.position.sequence <= previous.position.sequence + 1
+        && !next.is_broadcast_start()
+        && previous.check_continuity(next) != Continuity::Linked
 }

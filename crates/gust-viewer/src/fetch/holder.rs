@@ -1,16 +1,28 @@
 //! One relay that a fetch asks, and the segments that it claims to hold.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use gust_log::{Advertisement, ChannelId};
+use gust_log::{Advertisement, ChannelId, RelayId};
 use gust_wire::{
     ArchiveMessage, ConnectionId, Contact, Instant, Listing, MAX_LISTING_LENGTH,
-    MAX_LISTING_POINTERS, Message, Outbox, SEARCH_STEP_DURATION, SegmentDownload, SegmentId,
+    MAX_LISTING_POINTERS, Message, Outbox, RelayQuery, SEARCH_STEP_DURATION, SegmentId,
+    SessionMessage,
 };
+
+use super::pipeline::{Downlink, Pipeline};
 
 /// A relay that owes an answer and makes no progress for this long has failed.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Limits the time that a relay gains for its downloads by delaying its listing.
+const MAX_ROUND_TRIP: Duration = Duration::from_millis(300);
+/// The next page of a listing is requested when fewer claims than this remain.
+const MIN_PAGE_LENGTH: usize = MAX_LISTING_LENGTH / 2;
+/// Claims kept for one relay. An honest relay's overlapping pages add up to under half of this.
+const MAX_CLAIM_COUNT: usize = 4 * MAX_LISTING_LENGTH;
+/// Claims of one relay for one sequence that count. An honest relay stores at most six per key.
+const MAX_CLAIMS_PER_SEQUENCE: usize = 24;
 
 #[derive(Debug)]
 pub(super) struct Holder {
@@ -23,21 +35,29 @@ pub(super) struct Holder {
     pub origin: Origin,
     pub state: HolderState,
     pub is_awaiting_relays: bool,
+    /// The pending query only repeats an earlier one, so the search does not wait for it.
+    pub is_polled: bool,
     pub is_synchronized: bool,
+    /// Known once the relay has sent a listing.
     pub retained_from_sequence: Option<u64>,
     pub pointers: Vec<Advertisement>,
-    /// Sorted by ID.
-    pub claims: VecDeque<SegmentId>,
-    /// The claims that came to the relay by repair.
-    pub repaired_claims: BTreeSet<SegmentId>,
-    pub downloads: BTreeMap<u32, SegmentDownload>,
-    /// Requests that the relay refused, or that another relay had to answer for it.
-    pub fault_count: usize,
-    /// Whole segments whose `Sent` has yet to arrive. Any other `Sent` is a fault.
-    pub expected_sent_count: usize,
-    /// When the whole remaining range was last requested from it.
+    pub pipeline: Pipeline,
+    /// A connection has closed since the relay last supplied a segment.
+    pub has_reconnected: bool,
+    pub round_trip: Duration,
+    /// When a listing or the storage order was last requested.
     pub queried_at: Instant,
-    progressed_at: Instant,
+    connected_at: Instant,
+    /// Sorted. They remain after a failure, as votes.
+    claims: VecDeque<Claim>,
+    /// The lowest needed sequence that no listing has covered.
+    first_unlisted_sequence: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Claim {
+    id: SegmentId,
+    is_repaired: bool,
 }
 
 /// How the fetch learned of a relay.
@@ -52,10 +72,7 @@ pub(super) enum Origin {
 pub(super) enum HolderState {
     AwaitingListing {
         first_sequence: u64,
-    },
-    /// Its claims continue at `next_sequence`.
-    Truncated {
-        next_sequence: u64,
+        last_sequence: u64,
     },
     Listed,
     /// It timed out or disconnected. The next search tries it again.
@@ -74,16 +91,17 @@ impl Holder {
             origin,
             state: HolderState::Failed,
             is_awaiting_relays: false,
+            is_polled: false,
             is_synchronized: false,
             retained_from_sequence: None,
             pointers: Vec::new(),
-            claims: VecDeque::new(),
-            repaired_claims: BTreeSet::new(),
-            downloads: BTreeMap::new(),
-            fault_count: 0,
-            expected_sent_count: 0,
+            pipeline: Pipeline::new(),
+            has_reconnected: false,
+            round_trip: MAX_ROUND_TRIP,
             queried_at: Instant::default(),
-            progressed_at: Instant::default(),
+            connected_at: Instant::default(),
+            claims: VecDeque::new(),
+            first_unlisted_sequence: 0,
         }
     }
 
@@ -95,18 +113,11 @@ impl Holder {
         }
     }
 
-    /// Sends `message`, dialling if necessary. Call it before recording the request as pending.
-    pub fn send_request(&mut self, now: Instant, outbox: &mut Outbox, message: impl Into<Message>) {
-        if self.deadline().is_none() {
-            self.progressed_at = now;
-        }
-        self.send_message(outbox, message.into());
-    }
-
-    pub fn send_message(&mut self, outbox: &mut Outbox, message: Message) {
+    /// Sends `message`, dialling if necessary.
+    pub fn send_message(&mut self, outbox: &mut Outbox, message: impl Into<Message>) {
         if let Some((proxy, relay)) = self.proxy.zip(self.contact.id) {
             // Control records come from the proxy itself.
-            if let Message::Archive(message) = message
+            if let Message::Archive(message) = message.into()
                 && let Ok(message) = message.try_into().map(Box::new)
             {
                 outbox.send_control(proxy, ArchiveMessage::Proxied { relay, message });
@@ -119,16 +130,36 @@ impl Holder {
         outbox.send_control(connection, message);
     }
 
+    pub fn request_order(
+        &mut self,
+        now: Instant,
+        outbox: &mut Outbox,
+        channel: ChannelId,
+        count: usize,
+    ) {
+        if !std::mem::replace(&mut self.is_awaiting_relays, true) {
+            let (query, count) = (
+                RelayQuery::StorageOrder { channel, offset: 0 },
+                count as u16,
+            );
+            self.send_message(outbox, SessionMessage::GetRelays { query, count });
+            self.queried_at = now;
+        }
+    }
+
     pub fn request_listing(
         &mut self,
         now: Instant,
         outbox: &mut Outbox,
         channel: ChannelId,
-        first_sequence: u64,
-        last_sequence: u64,
+        sequences: &RangeInclusive<u64>,
     ) {
-        self.send_request(
-            now,
+        if !self.is_usable() {
+            self.claims.clear();
+            self.relay.take_if(|_| self.proxy.is_none());
+        }
+        let (first_sequence, last_sequence) = (*sequences.start(), *sequences.end());
+        self.send_message(
             outbox,
             ArchiveMessage::List {
                 channel,
@@ -136,98 +167,217 @@ impl Holder {
                 last_sequence,
             },
         );
-        self.state = HolderState::AwaitingListing { first_sequence };
+        self.state = HolderState::AwaitingListing {
+            first_sequence,
+            last_sequence,
+        };
+        self.first_unlisted_sequence = self.first_unlisted_sequence.max(first_sequence);
+        (self.queried_at, self.is_polled) = (now, false);
+    }
+
+    /// Discards the claims below `remaining`, and requests its unlisted end once few claims are left.
+    pub fn continue_listing(
+        &mut self,
+        now: Instant,
+        outbox: &mut Outbox,
+        channel: ChannelId,
+        remaining: &RangeInclusive<u64>,
+    ) {
+        self.claims
+            .drain(..self.find_claim_index(*remaining.start()));
+        self.first_unlisted_sequence = self.first_unlisted_sequence.max(*remaining.start());
+        let unlisted = self.first_unlisted_sequence..=*remaining.end();
+        if self.state == HolderState::Listed
+            && !unlisted.is_empty()
+            && self.find_claim_index(*unlisted.start()) < MIN_PAGE_LENGTH
+        {
+            self.request_listing(now, outbox, channel, &unlisted);
+        }
+    }
+
+    /// Makes the search wait until the relay has listed the remaining range again.
+    pub fn invalidate_listing(&mut self) {
+        (self.first_unlisted_sequence, self.is_polled) = (0, false);
+    }
+
+    pub fn handle_connected(&mut self, now: Instant, peer: Option<RelayId>) {
+        self.contact.id = peer.or(self.contact.id);
+        self.connected_at = now;
     }
 
     pub fn handle_listing(&mut self, now: Instant, listing: Listing) {
-        let HolderState::AwaitingListing { first_sequence } = self.state else {
+        let HolderState::AwaitingListing {
+            first_sequence,
+            mut last_sequence,
+        } = self.state
+        else {
             return;
         };
-        self.repaired_claims.extend(
-            listing
-                .repaired_indices
-                .iter()
-                .filter_map(|&index| listing.segments.get(usize::from(index))),
-        );
-        let mut claims: Vec<_> = self.claims.drain(..).chain(listing.segments).collect();
-        claims.sort_unstable();
-        claims.dedup();
-        self.claims = claims.into();
+        let page = collect_claims(&listing, first_sequence);
         // A short page is final, or a malicious relay could prolong the search for ever.
-        let is_truncated = listing.is_truncated
-            && self.get_claims_from(first_sequence).count() >= MAX_LISTING_LENGTH / 2;
-        self.state = match self.claims.back() {
-            Some(last) if is_truncated => HolderState::Truncated {
-                next_sequence: last.sequence.saturating_add(1),
-            },
-            _ => HolderState::Listed,
-        };
+        if listing.is_truncated && page.len() >= MIN_PAGE_LENGTH {
+            last_sequence = last_sequence.min(page[page.len() - 1].id.sequence);
+        }
+        if (first_sequence..=last_sequence).contains(&self.first_unlisted_sequence) {
+            self.first_unlisted_sequence = last_sequence + 1;
+        }
+        let claims = self.claims.drain(..).chain(page).collect();
+        self.claims = normalize_claims(claims).into();
+        self.state = HolderState::Listed;
+        self.round_trip = self
+            .round_trip
+            .min(now - self.queried_at.max(self.connected_at));
         self.is_synchronized = listing.is_synchronized;
         self.retained_from_sequence = Some(listing.retained_from_sequence);
         self.pointers = listing.pointers;
         self.pointers.truncate(MAX_LISTING_POINTERS);
-        if self.downloads.is_empty() {
-            self.record_progress(now);
+    }
+
+    pub fn handle_not_held(&mut self, request: u32) {
+        if let Some(id) = self.pipeline.handle_not_held(request) {
+            self.claims.retain(|claim| claim.id != id);
         }
     }
 
-    pub fn record_progress(&mut self, now: Instant) {
-        self.progressed_at = now;
+    /// Relays close idle connections, so the claims stay valid and the next request dials again.
+    pub fn handle_closed(&mut self, outbox: &mut Outbox) {
+        if self.retained_from_sequence.is_none() || self.has_reconnected {
+            return self.disconnect(outbox, HolderState::Failed);
+        }
+        self.has_reconnected = true;
+        self.close_connection(outbox, HolderState::Listed);
     }
 
-    /// Returns when the relay fails, if it owes an answer.
-    pub fn deadline(&self) -> Option<Instant> {
-        (self.is_searching() || !self.downloads.is_empty())
-            .then(|| self.progressed_at + RESPONSE_TIMEOUT)
+    /// Returns whether the relay has now failed or stalled.
+    pub fn handle_timeout(
+        &mut self,
+        now: Instant,
+        outbox: &mut Outbox,
+        downlink: &Downlink,
+    ) -> bool {
+        if self
+            .poll_timeout(downlink)
+            .is_none_or(|due_at| now < due_at)
+        {
+            return false;
+        }
+        if self
+            .compute_deadline()
+            .is_some_and(|deadline| now >= deadline)
+        {
+            self.disconnect(outbox, HolderState::Failed);
+        } else {
+            self.pipeline.mark_stalled();
+        }
+        true
+    }
+
+    /// Returns when the relay fails or stalls, if it owes an answer.
+    pub fn poll_timeout(&self, downlink: &Downlink) -> Option<Instant> {
+        let stall_time = self.pipeline.compute_stall_time(downlink, self.round_trip);
+        self.compute_deadline().into_iter().chain(stall_time).min()
+    }
+
+    pub fn restart_timers(&mut self, now: Instant) {
+        self.pipeline.progressed_at = now;
     }
 
     /// Returns whether the relay has failed, or has not introduced itself in the usual time.
     pub fn is_silent(&self, now: Instant) -> bool {
-        self.relay.is_none() && now - self.progressed_at >= SEARCH_STEP_DURATION
+        let is_late = self.relay.is_none() && now - self.queried_at >= SEARCH_STEP_DURATION;
+        self.proxy.is_none() && (is_late || !self.is_usable())
     }
 
     pub fn is_searching(&self) -> bool {
         self.is_awaiting_relays || matches!(self.state, HolderState::AwaitingListing { .. })
     }
 
+    /// Returns the lowest sequence for which the search awaits the relay's answer.
+    pub fn find_first_unanswered(&self) -> Option<u64> {
+        let sequence = if self.is_awaiting_relays {
+            0
+        } else {
+            self.first_unlisted_sequence
+        };
+        (self.is_searching() && !self.is_polled).then_some(sequence)
+    }
+
     pub fn is_usable(&self) -> bool {
         !matches!(self.state, HolderState::Failed | HolderState::Banned)
     }
 
-    pub fn is_downloading(&self, sequence: u64) -> bool {
-        self.downloads
-            .values()
-            .any(|download| download.id().sequence == sequence)
+    pub fn can_supply(&self, id: SegmentId) -> bool {
+        self.is_usable() && self.get_claims(id.sequence).any(|claim| claim == id)
     }
 
-    pub fn discard_claims_before(&mut self, sequence: u64) {
-        while let Some(id) = self.claims.pop_front_if(|id| id.sequence < sequence) {
-            self.repaired_claims.remove(&id);
-        }
+    /// Returns whether the relay claims to have received segment `id` from a publisher.
+    pub fn has_vote(&self, id: SegmentId) -> bool {
+        let is_repaired = false;
+        self.claims
+            .binary_search(&Claim { id, is_repaired })
+            .is_ok()
     }
 
     pub fn get_claims(&self, sequence: u64) -> impl Iterator<Item = SegmentId> {
         self.get_claims_from(sequence)
             .take_while(move |id| id.sequence == sequence)
+            .take(MAX_CLAIMS_PER_SEQUENCE)
     }
 
     /// Returns the claims from `sequence` on.
     pub fn get_claims_from(&self, sequence: u64) -> impl Iterator<Item = SegmentId> {
-        self.claims
-            .range(self.claims.partition_point(|id| id.sequence < sequence)..)
-            .copied()
+        let claims = self.claims.range(self.find_claim_index(sequence)..);
+        claims.map(|claim| claim.id)
     }
 
-    /// Closes the connection, and discards the relay's claims and pending requests.
+    /// Closes the connection, and discards the relay's answers and pending requests.
     pub fn disconnect(&mut self, outbox: &mut Outbox, state: HolderState) {
-        if let Some(connection) = self.connection {
+        self.close_connection(outbox, state);
+        (self.is_synchronized, self.retained_from_sequence) = (false, None);
+        self.pointers.clear();
+    }
+
+    fn close_connection(&mut self, outbox: &mut Outbox, state: HolderState) {
+        if let Some(connection) = self.connection.take() {
             outbox.close(connection);
         }
-        *self = Self {
-            state,
-            proxy: self.proxy,
-            relay: self.relay.take().filter(|_| self.proxy.is_some()),
-            ..Self::new(self.contact.clone(), self.origin)
-        };
+        (self.state, self.is_awaiting_relays) = (state, false);
+        self.pipeline.reset();
     }
+
+    /// A listing does not extend the deadline of a download.
+    fn compute_deadline(&self) -> Option<Instant> {
+        let progressed_at = self.pipeline.progressed_at;
+        if !self.pipeline.is_empty() {
+            return Some(progressed_at + RESPONSE_TIMEOUT);
+        }
+        self.is_searching()
+            .then(|| progressed_at.max(self.queried_at) + RESPONSE_TIMEOUT)
+    }
+
+    fn find_claim_index(&self, sequence: u64) -> usize {
+        self.claims
+            .partition_point(|claim| claim.id.sequence < sequence)
+    }
+}
+
+/// Returns the distinct claims of `listing` from `first_sequence` on, sorted.
+fn collect_claims(listing: &Listing, first_sequence: u64) -> Vec<Claim> {
+    let is_repaired = false;
+    let segments = listing.segments.iter().take(MAX_LISTING_LENGTH);
+    let mut claims: Vec<_> = segments.map(|&id| Claim { id, is_repaired }).collect();
+    for &index in &listing.repaired_indices {
+        if let Some(claim) = claims.get_mut(usize::from(index)) {
+            claim.is_repaired = true;
+        }
+    }
+    claims.retain(|claim| claim.id.sequence >= first_sequence);
+    normalize_claims(claims)
+}
+
+fn normalize_claims(mut claims: Vec<Claim>) -> Vec<Claim> {
+    claims.sort_unstable();
+    claims.dedup_by_key(|claim| claim.id);
+    claims.truncate(MAX_CLAIM_COUNT);
+    claims
 }

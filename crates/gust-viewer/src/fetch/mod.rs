@@ -1,10 +1,21 @@
 //! Fetches a range of saved segments from untrusted relays, and reads and writes recordings.
+//!
+//! A fetch has four stages, and no stage depends on the preferences of a later one:
+//!
+//! 1. `search` collects the relays' claims of what they hold.
+//! 2. `window` retrieves and verifies every claimed segment, into one set of `branches` per sequence.
+//! 3. `release` decides when that set is final.
+//! 4. `choice` ranks the set, as a pure function.
 
 mod branches;
+mod choice;
 mod holder;
 mod missing;
+mod pipeline;
 mod recording;
+mod release;
 mod search;
+mod tracer;
 mod types;
 mod window;
 
@@ -12,30 +23,27 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use gust_log::{
-    ChannelControl, ChannelVerifier, ControlRecord, MAX_SEQUENCE, Part, Rejection, RelayId,
-    SignedHeader,
+    Advertisement, ChannelControl, ChannelVerifier, ControlRecord, MAX_SEQUENCE, Part, Rejection,
+    RelayId, SignedHeader, VerifiedHeader,
 };
 use gust_wire::{
     ArchiveMessage, CloseReason, Command, ConnectionId, ControlMessage, Input, Instant, Message,
     Node, Now, Outbox, SessionMessage,
 };
 
-pub use branches::BranchTracer;
+pub use branches::is_link_broken;
+use choice::ChainEnds;
 use holder::HolderState;
+use pipeline::Downlink;
 pub use recording::{RecordingError, RecordingReader, RecordingWriter};
-use search::Search;
-pub use types::{FetchConfig, FetchItem, FetchedSegment, MissingRange, MissingReason};
-pub use window::is_link_broken;
+use search::{POLL_INTERVAL, Search};
+pub use tracer::BranchTracer;
+pub use types::{FetchConfig, FetchItem, FetchMode, FetchedSegment, MissingRange, MissingReason};
 
 /// Resolution of the timeouts while a request is pending.
 const TICK_INTERVAL: Duration = Duration::from_millis(250);
 /// A tick this late means that the client itself was not reading, so no relay is blamed.
 const MAX_TICK_LATENESS: Duration = Duration::from_secs(1);
-/// How long a fetch waits for the segments that were being published when it started: one
-/// second of media, and the 3 s after which a relay stores a segment that was cut short.
-const LIVE_EDGE_TIMEOUT: Duration = Duration::from_secs(4);
-/// Faults after which a relay's remaining claims are discarded.
-const MAX_FAULT_COUNT: usize = 8;
 
 /// Fetches one range over connections of its own, in an [`Outbox`] that it may share.
 #[derive(Debug)]
@@ -47,12 +55,16 @@ pub struct RangeFetcher {
     cursor: u64,
     last_sequence: u64,
     slots: BTreeMap<u64, window::Slot>,
-    /// Claims, holders or the time have changed, so requests within the window may need repeating.
+    downlink: Downlink,
+    /// Claims or holders have changed, so requests within the window may need repeating.
     needs_rescan: bool,
-    /// The last header of the last released segment, and when it was released.
-    previous: Option<SignedHeader>,
-    released_at: Instant,
-    was_disputed: bool,
+    chain_ends: ChainEnds,
+    /// When the fetch began to wait for the sequence at the cursor.
+    waiting_since: Instant,
+    /// The wait for further branches of the sequence at the cursor has timed out.
+    is_rival_wait_over: bool,
+    /// The cursor when a pinned fetch last lost its relay.
+    proxy_loss_sequence: Option<u64>,
     started_at: Now,
     /// Until then, the relays are polled for a segment that is absent or shortened.
     upload_deadline: Instant,
@@ -69,12 +81,14 @@ impl RangeFetcher {
             control: ChannelControl::new(config.channel),
             cursor: *config.sequences.start(),
             last_sequence: MAX_SEQUENCE.min(*config.sequences.end()),
+            downlink: Downlink::new(config.mode),
             search: Search::new(now.instant, config, seed),
             slots: BTreeMap::new(),
             needs_rescan: false,
-            previous: None,
-            released_at: now.instant,
-            was_disputed: false,
+            chain_ends: ChainEnds::default(),
+            waiting_since: now.instant,
+            is_rival_wait_over: false,
+            proxy_loss_sequence: None,
             started_at: now,
             upload_deadline: now.instant,
             rejections: VecDeque::new(),
@@ -95,6 +109,12 @@ impl RangeFetcher {
         &self.control
     }
 
+    /// Returns the roster entry of a relay that has answered.
+    pub fn find_advertisement(&self, id: RelayId) -> Option<&Advertisement> {
+        let mut relays = self.search.holders.iter().flat_map(|holder| &holder.relay);
+        relays.find(|relay| relay.id() == id)
+    }
+
     /// Returns the next item in order. Requests stop once a window of segments is waiting here.
     pub fn poll_item(&mut self, now: Now, outbox: &mut Outbox) -> Option<FetchItem> {
         let item = self.take_item(now.instant)?;
@@ -109,24 +129,41 @@ impl RangeFetcher {
 
     /// Polls the relays until `deadline` for segments that are absent or shortened, because the
     /// publisher is expected to upload them.
-    pub(crate) fn set_upload_deadline(&mut self, deadline: Instant) {
+    pub fn set_upload_deadline(&mut self, deadline: Instant) {
         self.upload_deadline = deadline;
+    }
+
+    /// Names the header that precedes the next sequence. A segment that continues it is released
+    /// without waiting for control records, which the caller must receive by other means.
+    pub fn set_previous(&mut self, header: SignedHeader) {
+        self.chain_ends = ChainEnds::from_header(header);
     }
 
     /// Raises the end of the range to `last_sequence`.
     pub fn extend_to(&mut self, now: Now, outbox: &mut Outbox, last_sequence: u64) {
-        let first_sequence = self.last_sequence + 1;
+        if self.is_finished() {
+            self.move_cursor(now.instant, self.cursor);
+        }
         self.last_sequence = last_sequence.clamp(self.last_sequence, MAX_SEQUENCE);
-        for holder in &mut self.search.holders {
-            if holder.state == HolderState::Listed && first_sequence <= last_sequence {
-                holder.request_listing(
-                    now.instant,
-                    outbox,
-                    self.control.channel(),
-                    first_sequence,
-                    last_sequence,
-                );
-            }
+        self.update_requests(now, outbox);
+    }
+
+    /// Omits the unreleased sequences below `sequence`.
+    pub fn skip_to(&mut self, now: Now, outbox: &mut Outbox, sequence: u64) {
+        if sequence > self.cursor {
+            self.move_cursor(now.instant, sequence);
+            self.update_requests(now, outbox);
+        }
+    }
+
+    /// Searches again from `sequence`, which may have been released. Unlike a new fetch, it keeps
+    /// the connections, the storage order and the record of which relays misbehaved.
+    pub fn retry_from(&mut self, now: Now, outbox: &mut Outbox, sequence: u64) {
+        self.move_cursor(now.instant, sequence);
+        self.chain_ends = ChainEnds::default();
+        if !self.is_finished() {
+            self.search
+                .restart(now.instant, outbox, &self.get_remaining());
         }
         self.update_requests(now, outbox);
     }
@@ -150,7 +187,7 @@ impl RangeFetcher {
             Input::Message {
                 message: Message::Archive(ArchiveMessage::Data { request, part }),
                 ..
-            } => match self.handle_data(now.instant, index, request, part) {
+            } => match self.handle_data(now.instant, outbox, index, request, part) {
                 Ok(false) => return,
                 result => result.map(drop),
             },
@@ -158,28 +195,21 @@ impl RangeFetcher {
                 message: Message::Archive(ArchiveMessage::Sent { token }),
                 ..
             } => {
-                holder.send_message(outbox, ArchiveMessage::Received { token }.into());
-                if let Some(count) = holder.expected_sent_count.checked_sub(1) {
-                    holder.expected_sent_count = count;
+                holder.send_message(outbox, ArchiveMessage::Received { token });
+                if holder.pipeline.handle_sent() {
                     return;
                 }
-                // Another holder is asked at once. The parts may still follow, from the only copy.
-                holder.fault_count += 1;
                 self.needs_rescan = true;
                 Ok(())
             }
             Input::Message { message, .. } => self.handle_message(now.instant, index, message),
-            Input::Connected { peer, .. } => {
-                holder.contact.id = peer.or(holder.contact.id);
-                return;
-            }
+            Input::Connected { peer, .. } => return holder.handle_connected(now.instant, peer),
             Input::Closed {
                 reason: CloseReason::InvalidFrame(rejection),
                 ..
             } => Err(rejection),
             Input::Closed { .. } => {
-                self.needs_rescan = true;
-                holder.disconnect(outbox, HolderState::Failed);
+                self.handle_closed(now.instant, outbox, index);
                 Ok(())
             }
             Input::Accepted { .. } | Input::Overflowed { .. } => return,
@@ -189,6 +219,8 @@ impl RangeFetcher {
             self.needs_rescan = true;
             self.rejections.push_back((holder.contact.id, rejection));
             holder.disconnect(outbox, HolderState::Banned);
+        } else if holder.pipeline.has_too_many_faults() {
+            holder.disconnect(outbox, HolderState::Failed);
         }
         self.update_requests(now, outbox);
     }
@@ -198,17 +230,16 @@ impl RangeFetcher {
         let Some(due_at) = self.next_tick_at.take_if(|due_at| *due_at <= now.instant) else {
             return;
         };
-        self.needs_rescan = true;
-        for holder in &mut self.search.holders {
-            if now.instant - due_at >= MAX_TICK_LATENESS {
-                holder.record_progress(now.instant);
-            } else if holder
-                .deadline()
-                .is_some_and(|deadline| now.instant >= deadline)
-            {
-                holder.disconnect(outbox, HolderState::Failed);
+        if now.instant - due_at >= MAX_TICK_LATENESS {
+            self.waiting_since = now.instant;
+            for holder in &mut self.search.holders {
+                holder.restart_timers(now.instant);
             }
         }
+        for holder in &mut self.search.holders {
+            self.needs_rescan |= holder.handle_timeout(now.instant, outbox, &self.downlink);
+        }
+        self.enforce_rival_timeout(now.instant, outbox);
         self.update_requests(now, outbox);
     }
 
@@ -218,23 +249,35 @@ impl RangeFetcher {
     }
 
     fn update_requests(&mut self, now: Now, outbox: &mut Outbox) {
-        for holder in self
-            .search
-            .holders
-            .iter_mut()
-            .filter(|holder| holder.fault_count >= MAX_FAULT_COUNT)
-        {
-            holder.disconnect(outbox, HolderState::Failed);
+        let now = now.instant;
+        self.advance_window(now, outbox);
+        let holders = self.search.holders.iter();
+        let due_at = holders
+            .filter_map(|holder| holder.poll_timeout(&self.downlink))
+            .chain(self.needs_polling(now).then(|| now + POLL_INTERVAL / 2))
+            .min();
+        let tick_at = self.next_tick_at.unwrap_or(now + TICK_INTERVAL);
+        self.next_tick_at = due_at.map(|due_at| due_at.max(now).min(tick_at));
+    }
+
+    fn handle_closed(&mut self, now: Instant, outbox: &mut Outbox, index: usize) {
+        self.needs_rescan = true;
+        let holder = &mut self.search.holders[index];
+        let Some(proxy) = holder.connection.filter(|_| self.search.config.is_pinned) else {
+            return holder.handle_closed(outbox);
+        };
+        let has_answered = holder.retained_from_sequence.is_some();
+        for holder in &mut self.search.holders {
+            if holder.connection.or(holder.proxy) == Some(proxy) && holder.is_usable() {
+                holder.disconnect(outbox, HolderState::Failed);
+            }
         }
-        self.advance_window(now.instant, outbox);
-        let is_waiting = self.is_awaiting_publisher(now.instant)
-            || self
-                .search
-                .holders
-                .iter()
-                .any(|holder| holder.deadline().is_some());
-        self.next_tick_at =
-            is_waiting.then(|| self.next_tick_at.unwrap_or(now.instant + TICK_INTERVAL));
+        if has_answered
+            && !self.is_finished()
+            && self.proxy_loss_sequence.replace(self.cursor) != Some(self.cursor)
+        {
+            self.search.restart(now, outbox, &self.get_remaining());
+        }
     }
 
     fn handle_message(
@@ -265,10 +308,7 @@ impl RangeFetcher {
                 holder.handle_listing(now, *listing)
             }
             Message::Archive(ArchiveMessage::NotHeld { request }) => {
-                if let Some(download) = holder.downloads.remove(&request) {
-                    holder.claims.retain(|&id| id != download.id());
-                    holder.fault_count += 1;
-                }
+                holder.handle_not_held(request)
             }
             _ => {}
         }
@@ -279,57 +319,60 @@ impl RangeFetcher {
     fn handle_data(
         &mut self,
         now: Instant,
+        outbox: &mut Outbox,
         index: usize,
         request: u32,
         part: Part,
     ) -> Result<bool, Rejection> {
-        let holder = &mut self.search.holders[index];
-        let (Some(download), Some(relay)) = (
-            holder.downloads.get_mut(&request),
-            holder.relay.as_ref().map(|relay| relay.id()),
-        ) else {
+        let holder = &self.search.holders[index];
+        let relay = holder.relay.as_ref().map(|relay| relay.id());
+        let Some((id, relay)) = holder.pipeline.find_id(request).zip(relay) else {
             return Ok(false);
         };
-        let (id, parts) = (download.id(), download.push_part(&mut self.verifier, part)?);
-        holder.record_progress(now);
-        let Some(parts) = parts else { return Ok(false) };
-        holder.downloads.remove(&request);
-        holder.expected_sent_count += 1;
-        self.control.apply_record(&ControlRecord::Delegation(
-            parts[0].header.delegation.clone(),
-        ))?;
-        for holder in &mut self.search.holders {
-            let is_overtaken = holder
-                .downloads
-                .range(..request)
-                .any(|(_, download)| download.id().sequence == id.sequence);
-            holder.fault_count += usize::from(is_overtaken);
-        }
-        if let Some(slot) = self
-            .slots
-            .get_mut(&id.sequence)
-            .filter(|slot| slot.segments.iter().all(|segment| segment.id != id))
-        {
-            let segment = FetchedSegment {
-                id,
-                parts,
-                relay,
-                is_link_broken: false,
-                rivals: Vec::new(),
-                is_disputed: false,
-            };
-            if let Some(proof) = slot
-                .segments
-                .iter()
-                .find_map(|other| segment.find_conflict(other))
-            {
-                self.control.apply_record(&ControlRecord::Conflict(proof))?;
-            }
-            slot.segments.push(segment);
-            let holder = &mut self.search.holders[index];
-            holder.fault_count = holder.fault_count.saturating_sub(1);
+        // A part caches its verification, so the download's own check costs almost nothing.
+        let part = self.verifier.verify_part(part)?;
+        self.witness_header(outbox, part.to_verified_header())?;
+        let slot = self.slots.get_mut(&id.sequence);
+        let slot = slot.filter(|slot| slot.branches.needs_segment(id));
+        let holder = &mut self.search.holders[index];
+        let pipeline = &mut holder.pipeline;
+        self.downlink
+            .record_part(now, pipeline, &part, slot.is_some());
+        let Some(parts) = pipeline.push_part(now, &mut self.verifier, request, part.to_part())?
+        else {
+            return Ok(false);
+        };
+        pipeline.finish_download(request, &mut self.downlink, slot.is_some());
+        holder.has_reconnected = false;
+        if let Some(slot) = slot {
+            slot.branches.insert_segment(id, parts, relay);
         }
         Ok(true)
+    }
+
+    /// Applies the revocation floor of `header`, and reports a new conflict to the connected relays.
+    fn witness_header(
+        &mut self,
+        outbox: &mut Outbox,
+        header: VerifiedHeader,
+    ) -> Result<(), Rejection> {
+        self.control
+            .apply_record(&ControlRecord::Delegation(header.delegation.clone()))?;
+        let slot = self.slots.get_mut(&header.position.sequence);
+        let proof = slot.and_then(|slot| slot.branches.compare_header(header));
+        if let Some(record) = proof.map(ControlRecord::Conflict)
+            && self.control.apply_record(&record)?
+        {
+            for connection in self
+                .search
+                .holders
+                .iter()
+                .filter_map(|holder| holder.connection)
+            {
+                outbox.send_control(connection, ControlMessage::Records(vec![record.clone()]));
+            }
+        }
+        Ok(())
     }
 
     /// Returns the index of the holder that `input` concerns, and unwraps what a proxy forwarded.

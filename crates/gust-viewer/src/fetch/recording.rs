@@ -9,7 +9,7 @@ use gust_log::{
 use gust_wire::MAX_FRAME_LENGTH;
 use serde::{Deserialize, Serialize};
 
-use super::window::is_link_broken;
+use super::is_link_broken;
 
 /// The first bytes of a recording. The version follows.
 const RECORDING_MAGIC: &[u8; 8] = b"GUSTRECD";

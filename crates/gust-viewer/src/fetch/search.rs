@@ -3,20 +3,22 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use gust_log::{Advertisement, ChannelId, HOME_COUNT, SAVED_DOMAIN_COUNT, count_domains};
+use gust_log::{Advertisement, HOME_COUNT, SAVED_DOMAIN_COUNT, count_domains};
 use gust_wire::{
-    ConnectionId, Contact, ControlMessage, Instant, MAX_LISTING_LENGTH, MAX_RELAYS_PER_MESSAGE,
-    MIN_SEARCH_WIDTH, Outbox, RelayQuery, SegmentId, SessionMessage, StorageOrder,
-    compute_search_width,
+    ConnectionId, Contact, ControlMessage, Instant, MAX_RELAYS_PER_MESSAGE, MIN_SEARCH_WIDTH,
+    Outbox, SegmentId, StorageOrder, compute_search_width,
 };
 
 use super::FetchConfig;
+use super::choice::Votes;
 use super::holder::{Holder, HolderState, Origin};
 
 /// Ranks that a wide search asks. They include an old home unless the roster has grown tenfold.
 const WIDE_SEARCH_DEPTH: usize = 20;
 /// Shortest interval between listings from one relay while an upload is awaited.
-const LISTING_INTERVAL: Duration = Duration::from_millis(250);
+pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Shortest interval between dials of one failed relay while an upload is awaited.
+const REDIAL_INTERVAL: Duration = Duration::from_millis(300);
 
 #[derive(Debug)]
 pub(super) struct Search {
@@ -49,14 +51,14 @@ impl Search {
         }
     }
 
-    /// Contacts the relays that the search now includes, and continues truncated listings.
+    /// Contacts the relays that the search now includes, and continues their listings.
     pub fn send_requests(
         &mut self,
         now: Instant,
         outbox: &mut Outbox,
         remaining: &RangeInclusive<u64>,
     ) {
-        self.update_width(now, outbox);
+        self.update_width(now, outbox, *remaining.start());
         while self
             .holders
             .iter()
@@ -98,18 +100,7 @@ impl Search {
             }
         }
         for holder in &mut self.holders {
-            holder.discard_claims_before(*remaining.start());
-            if let HolderState::Truncated { next_sequence } = holder.state
-                && holder.claims.len() < MAX_LISTING_LENGTH / 2
-            {
-                holder.request_listing(
-                    now,
-                    outbox,
-                    self.config.channel,
-                    next_sequence,
-                    *remaining.end(),
-                );
-            }
+            holder.continue_listing(now, outbox, self.config.channel, remaining);
         }
     }
 
@@ -117,40 +108,72 @@ impl Search {
     pub fn restart(&mut self, now: Instant, outbox: &mut Outbox, remaining: &RangeInclusive<u64>) {
         (self.started_at, self.first_sequence) = (now, *remaining.start());
         for index in 0..self.holders.len() {
-            let proxy = self.find_proxy();
-            let holder = &mut self.holders[index];
-            holder.proxy = holder.proxy.map(|previous| proxy.unwrap_or(previous));
-            if holder.state != HolderState::Banned && !holder.is_searching() {
-                query_holder(
-                    self.config.channel,
-                    self.width,
-                    now,
-                    outbox,
-                    remaining,
-                    holder,
-                );
+            match self.holders[index].state {
+                HolderState::Banned => {}
+                HolderState::AwaitingListing { .. } => self.holders[index].invalidate_listing(),
+                HolderState::Listed | HolderState::Failed => {
+                    self.query_holder(now, outbox, remaining, index)
+                }
             }
         }
     }
 
-    /// Repeats each listing that has aged. Unlike `restart`, it skips no relay for long that is
-    /// busy at the time of one call.
-    pub fn refresh_listings(
+    /// Lists `sequences` again wherever the last request has aged, and redials failed relays.
+    /// The search does not wait for these answers.
+    pub fn poll_holders(
         &mut self,
         now: Instant,
         outbox: &mut Outbox,
-        remaining: &RangeInclusive<u64>,
+        sequences: &RangeInclusive<u64>,
     ) {
-        for holder in &mut self.holders {
-            if holder.state == HolderState::Listed && now - holder.queried_at >= LISTING_INTERVAL {
-                list_remaining(self.config.channel, now, outbox, remaining, holder);
+        self.first_sequence = *sequences.start();
+        for index in 0..self.holders.len() {
+            let holder = &mut self.holders[index];
+            match (holder.state, now - holder.queried_at) {
+                (HolderState::Listed, age) if age >= POLL_INTERVAL => {
+                    holder.request_listing(now, outbox, self.config.channel, sequences)
+                }
+                (HolderState::Failed, age) if age >= REDIAL_INTERVAL => {
+                    self.query_holder(now, outbox, sequences, index)
+                }
+                _ => continue,
             }
+            self.holders[index].is_polled = true;
         }
     }
 
-    /// Returns whether every contacted relay has answered or failed.
-    pub fn is_settled(&self) -> bool {
-        !self.holders.iter().any(Holder::is_searching)
+    /// Returns whether every contacted relay has failed, or has listed `sequence` and the next.
+    pub fn is_settled(&self, sequence: u64) -> bool {
+        self.find_first_unanswered() > sequence.saturating_add(1)
+    }
+
+    /// Returns the lowest sequence for which an answer is awaited, or `u64::MAX`.
+    pub fn find_first_unanswered(&self) -> u64 {
+        let sequences = self
+            .holders
+            .iter()
+            .filter_map(Holder::find_first_unanswered);
+        sequences.min().unwrap_or(u64::MAX)
+    }
+
+    pub fn is_awaiting_bootstrap(&self) -> bool {
+        self.holders
+            .iter()
+            .any(|holder| holder.origin == Origin::Bootstrap && holder.is_searching())
+    }
+
+    /// Returns how many homes have answered or failed.
+    pub fn count_settled_homes(&self) -> usize {
+        let is_settled = |home: &&Advertisement| {
+            self.holders
+                .iter()
+                .any(|holder| holder.contact.id == Some(home.id()) && !holder.is_searching())
+        };
+        self.order
+            .iter()
+            .take(HOME_COUNT)
+            .filter(is_settled)
+            .count()
     }
 
     pub fn count_synchronized(&self) -> usize {
@@ -196,11 +219,10 @@ impl Search {
             .unwrap_or(0)
     }
 
-    /// Counts the domains, and the homes, that claim to have received `id` from a publisher.
-    pub fn count_votes(&self, id: SegmentId) -> (usize, usize) {
-        let voters = self.holders.iter().filter(|holder| {
-            holder.claims.binary_search(&id).is_ok() && !holder.repaired_claims.contains(&id)
-        });
+    /// Counts the relays that claim to have received `id` from a publisher. Relays that have since
+    /// failed count too, so that the result does not depend on which of them were asked for data.
+    pub fn count_votes(&self, id: SegmentId) -> Votes {
+        let voters = self.holders.iter().filter(|holder| holder.has_vote(id));
         let voters: Vec<_> = voters.filter_map(|holder| holder.relay.as_ref()).collect();
         let domain_count = count_domains(voters.iter().map(|relay| relay.domain()));
         let homes = self
@@ -208,21 +230,25 @@ impl Search {
             .iter()
             .take(HOME_COUNT)
             .filter(|home| voters.iter().any(|voter| voter.id() == home.id()));
-        (domain_count, homes.count())
+        Votes {
+            domain_count,
+            home_count: homes.count(),
+        }
     }
 
     /// Returns the lowest claimed sequence from `sequence` on.
     pub fn find_next_claimed(&self, sequence: u64) -> Option<u64> {
         self.holders
             .iter()
+            .filter(|holder| holder.is_usable())
             .filter_map(|holder| holder.get_claims_from(sequence).next())
             .map(|id| id.sequence)
             .min()
     }
 
-    fn update_width(&mut self, now: Instant, outbox: &mut Outbox) {
+    fn update_width(&mut self, now: Instant, outbox: &mut Outbox, sequence: u64) {
         // Refused connections settle a search before any time has passed.
-        let width = if self.is_wide && self.is_settled() {
+        let width = if self.is_wide && self.is_settled(sequence) {
             MAX_RELAYS_PER_MESSAGE
         } else {
             compute_search_width(now - self.started_at)
@@ -237,17 +263,8 @@ impl Search {
         }
         self.width = width;
         for holder in &mut self.holders {
-            if holder.origin == Origin::Bootstrap
-                && holder.relay.is_some()
-                && !holder.is_awaiting_relays
-            {
-                request_order(
-                    now,
-                    outbox,
-                    self.config.channel,
-                    MAX_RELAYS_PER_MESSAGE,
-                    holder,
-                );
+            if holder.origin == Origin::Bootstrap && holder.is_usable() && holder.relay.is_some() {
+                holder.request_order(now, outbox, self.config.channel, MAX_RELAYS_PER_MESSAGE);
             }
         }
     }
@@ -277,7 +294,7 @@ impl Search {
         now: Instant,
         outbox: &mut Outbox,
         remaining: &RangeInclusive<u64>,
-        mut holder: Holder,
+        holder: Holder,
     ) {
         let (contact, origin) = (&holder.contact, holder.origin);
         let is_same = |holder: &&mut Holder| {
@@ -290,56 +307,28 @@ impl Search {
             }
             return;
         }
-
-        query_holder(
-            self.config.channel,
-            self.width,
-            now,
-            outbox,
-            remaining,
-            &mut holder,
-        );
         self.holders.push(holder);
+        self.query_holder(now, outbox, remaining, self.holders.len() - 1);
     }
-}
 
-fn query_holder(
-    channel: ChannelId,
-    width: usize,
-    now: Instant,
-    outbox: &mut Outbox,
-    remaining: &RangeInclusive<u64>,
-    holder: &mut Holder,
-) {
-    holder.send_request(now, outbox, ControlMessage::GetChannel(channel));
-    if holder.origin == Origin::Bootstrap {
-        request_order(now, outbox, channel, WIDE_SEARCH_DEPTH.max(width), holder);
+    fn query_holder(
+        &mut self,
+        now: Instant,
+        outbox: &mut Outbox,
+        sequences: &RangeInclusive<u64>,
+        index: usize,
+    ) {
+        let (channel, proxy) = (self.config.channel, self.find_proxy());
+        let holder = &mut self.holders[index];
+        if let Some(previous_proxy) = &mut holder.proxy {
+            let Some(proxy) = proxy else { return };
+            *previous_proxy = proxy;
+        }
+        holder.invalidate_listing();
+        holder.send_message(outbox, ControlMessage::GetChannel(channel));
+        if holder.origin == Origin::Bootstrap {
+            holder.request_order(now, outbox, channel, WIDE_SEARCH_DEPTH.max(self.width));
+        }
+        holder.request_listing(now, outbox, channel, sequences);
     }
-    list_remaining(channel, now, outbox, remaining, holder);
-}
-
-fn list_remaining(
-    channel: ChannelId,
-    now: Instant,
-    outbox: &mut Outbox,
-    remaining: &RangeInclusive<u64>,
-    holder: &mut Holder,
-) {
-    holder.request_listing(now, outbox, channel, *remaining.start(), *remaining.end());
-    holder.queried_at = now;
-}
-
-fn request_order(
-    now: Instant,
-    outbox: &mut Outbox,
-    channel: ChannelId,
-    count: usize,
-    holder: &mut Holder,
-) {
-    let (query, count) = (
-        RelayQuery::StorageOrder { channel, offset: 0 },
-        count as u16,
-    );
-    holder.send_request(now, outbox, SessionMessage::GetRelays { query, count });
-    holder.is_awaiting_relays = true;
 }

@@ -32,13 +32,26 @@ pub struct FetchConfig {
     pub allows_proxy: bool,
     /// Most segments that are requested or buffered ahead of the consumer.
     pub window_segments: usize,
-    /// Where the channel forked, take another branch than the longest one that the most domains saved.
+    /// Where the channel forked, choose the branch that ranks second. `docs/storage.md` has the rule.
     pub prefers_rival: bool,
     /// With `prefers_rival`: header hashes of the branch that an earlier fetch returned. Close votes
     /// can differ between two fetches, which would then return the same branch.
     pub avoided_headers: BTreeSet<Hash>,
-    /// Return the first parts of a segment whose other parts are unreachable, instead of none.
-    pub allows_truncation: bool,
+    /// What the segments are needed for.
+    pub mode: FetchMode,
+}
+
+/// How far a fetch searches before it releases a sequence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FetchMode {
+    /// Release the first complete, linked segment of an unrevoked key, without its rivals. Where
+    /// there is none, release whatever exists, without checking it for truncation.
+    Playback,
+    /// Retrieve every listed branch, from beyond the homes too if the channel has a conflict proof.
+    /// A truncated segment counts as unreachable, unless its sequence forked.
+    Recording,
+    /// Retrieve every listed branch, always from beyond the homes too, and keep truncated segments.
+    Evidence,
 }
 
 impl FetchConfig {
@@ -54,7 +67,7 @@ impl FetchConfig {
             window_segments: DEFAULT_WINDOW_SEGMENTS,
             prefers_rival: false,
             avoided_headers: BTreeSet::new(),
-            allows_truncation: false,
+            mode: FetchMode::Recording,
             allows_proxy: true,
         }
     }
@@ -80,10 +93,14 @@ pub struct FetchedSegment {
     pub relay: RelayId,
     /// It follows the preceding segment within one broadcast, but does not link to it.
     pub is_link_broken: bool,
-    /// The verified segments that conflict with it, except those of a revoked key if its own is not.
+    /// It is cut short although its broadcast continued, so its other parts are unreachable.
+    pub is_truncated: bool,
+    /// Every other branch of the sequence, of revoked keys too, in descending order of rank.
     pub rivals: Vec<FetchedSegment>,
     /// The channel forked here, so it may be a thief's, however many relays hold it.
     pub is_disputed: bool,
+    /// A relay listed a further segment of the sequence and then failed. The claim may be false.
+    pub has_unsupplied_claim: bool,
 }
 
 /// An inclusive range of sequences that is absent for one reason.

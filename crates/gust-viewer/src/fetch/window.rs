@@ -1,31 +1,38 @@
-//! The request window: which segments to request from whom, and which to release.
+//! The request window: retrieves every claimed segment that would add to the known branches.
+//!
+//! A claim is unsigned, so it never justifies omitting another one. It stays pending until a
+//! verified segment contains it, or until every relay that made it has failed.
 
-use std::cmp::Reverse;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use gust_log::{Continuity, SAVED_DOMAIN_COUNT, SignedHeader};
-use gust_wire::{ArchiveMessage, Instant, Outbox, SegmentDownload, SegmentId};
+use gust_wire::{ArchiveMessage, Instant, Outbox, SegmentId};
 
-use super::holder::Holder;
-use super::missing::Evidence;
-use super::{FetchItem, FetchedSegment, LIVE_EDGE_TIMEOUT, RangeFetcher, TICK_INTERVAL};
+use super::branches::{BranchSet, MAX_BRANCH_COUNT};
+use super::pipeline::Pipeline;
+use super::{FetchMode, FetchedSegment, RangeFetcher};
 
-/// The next segment is also requested from a further holder each time that it takes this long.
+/// The downloads of the next segment double each time that it takes this long, even if its holders
+/// keep sending. Only idle relays are added: if all are busy, the client's own link is the limit.
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// How long a silent relay can delay the wide search, or the first segment.
-const SEARCH_DELAY: Duration = Duration::from_secs(1);
+pub(super) const SEARCH_DELAY: Duration = Duration::from_secs(1);
+/// The search widens once this many homes have failed or lack the segment, and none has listed it.
+const WIDENING_HOME_COUNT: usize = 2;
 /// Parts in the window, which bounds it to 24 MiB, so that it fits in the send queue of a proxy.
 const MAX_WINDOW_PARTS: usize = 384;
-/// A fault weighs as much as this many pending downloads when a holder is chosen.
-const FAULT_WEIGHT: usize = 16;
+/// Holders whose round trips differ by less than this take turns.
+const ROUND_TRIP_RESOLUTION_MS: u128 = 50;
 
 /// One sequence in the window.
 #[derive(Debug, Default)]
 pub(super) struct Slot {
-    pub segments: Vec<FetchedSegment>,
+    pub branches: BranchSet,
     requested_at: Instant,
+    /// Parts that are downloaded or claimed.
     part_count: usize,
+    /// Every pending claim is being downloaded from a relay that has not stalled.
+    is_covered: bool,
 }
 
 impl RangeFetcher {
@@ -35,333 +42,243 @@ impl RangeFetcher {
             return;
         }
         let remaining = self.get_remaining();
-        // In a fork, the homes' segment may be the rival of one that only substitutes hold.
-        self.search.is_wide |= self.control.is_compromised() || self.may_be_forked(self.cursor);
-        self.search.send_requests(now, outbox, &remaining);
         self.fill_window(now, outbox);
-        let is_awaiting_download = self.is_awaiting_download();
-        let is_overdue = now >= self.released_at + SEARCH_DELAY + HEDGE_DELAY;
-        if self.has_final_segment(self.cursor) || (is_awaiting_download && !is_overdue) {
-            return;
-        }
-        if !self.search.is_wide
-            && (self.search.is_settled() || now >= self.search.started_at + SEARCH_DELAY)
-        {
+        self.search.is_wide = self.search.is_wide || self.needs_wide_search(now);
+        self.search.send_requests(now, outbox, &remaining);
+        if !self.search.is_wide && self.search.is_settled(self.cursor) && !self.has_supply(now) {
             self.search.is_wide = true;
             self.search.send_requests(now, outbox, &remaining);
         }
-        let is_poll_due = self.is_awaiting_publisher(now)
-            && self.search.is_wide
-            && now >= self.search.started_at + 2 * TICK_INTERVAL;
-        if !is_awaiting_download && (is_poll_due || self.needs_new_search()) {
+        if self.needs_new_search() && !self.is_awaiting_publisher(now) {
             self.search.restart(now, outbox, &remaining);
+        } else if self.needs_polling(now) {
+            self.search.poll_holders(now, outbox, &self.get_window());
         }
-        if now < self.upload_deadline && self.is_awaiting_publisher(now) {
-            self.search.refresh_listings(now, outbox, &remaining);
-        }
-    }
-
-    /// Removes the item at the cursor, if it is decided.
-    pub(super) fn take_item(&mut self, now: Instant) -> Option<FetchItem> {
-        let search = &self.search;
-        let is_decided = if self.has_final_segment(self.cursor) {
-            // A malicious relay may answer first, with a revoked segment and no revocation.
-            let has_enough_answers = search.count_synchronized() >= SAVED_DOMAIN_COUNT
-                || self.previous.is_some()
-                || now >= search.started_at + SEARCH_DELAY;
-            search.is_settled() || (has_enough_answers && self.control.proof().is_none())
-        } else {
-            search.is_wide
-                && search.is_settled()
-                && !self.is_awaiting_download()
-                && !self.is_awaiting_successor()
-                && !self.needs_new_search()
-                && !self.is_awaiting_publisher(now)
-        };
-        if self.is_finished() || !is_decided {
-            return None;
-        }
-        let segments = self.slots.remove(&self.cursor).unwrap_or_default().segments;
-        let Some(segment) = self
-            .choose_segment(segments)
-            .filter(|segment| !self.is_truncated(segment))
-        else {
-            let evidence = self.collect_evidence();
-            let last_sequence = evidence
-                .next
-                .map_or(u64::MAX, |next| next.position.sequence - 1)
-                .min(self.last_sequence);
-            let range = evidence.explain_range(self.cursor, last_sequence);
-            self.cursor = range.last_sequence + 1;
-            self.slots = self.slots.split_off(&self.cursor);
-            return Some(FetchItem::Missing(range));
-        };
-        self.previous = segment.parts.last().map(|part| part.header.clone());
-        self.was_disputed = segment.is_disputed;
-        self.cursor += 1;
-        self.released_at = now;
-        Some(FetchItem::Segment(segment))
-    }
-
-    /// Returns whether the segment at the cursor may be absent only because it is not yet stored.
-    pub(super) fn is_awaiting_publisher(&self, now: Instant) -> bool {
-        let age_seconds = (self.started_at.unix_ms / 1000).checked_sub(self.cursor);
-        let segments = self.get_segments(self.cursor);
-        let is_at_live_edge = now < self.started_at.instant + LIVE_EDGE_TIMEOUT
-            && age_seconds.is_some_and(|age| age <= LIVE_EDGE_TIMEOUT.as_secs())
-            && segments.is_empty();
-        let is_upload_expected =
-            now < self.upload_deadline && segments.iter().all(|segment| !segment.id.is_complete);
-        !self.is_finished()
-            && (is_at_live_edge || is_upload_expected)
-            && !(segments.is_empty() && self.collect_evidence().is_outside_broadcast(self.cursor))
     }
 
     pub(super) fn get_remaining(&self) -> RangeInclusive<u64> {
         self.cursor..=self.last_sequence
     }
 
-    /// A segment beyond the range is requested only to explain a gap or a short segment at its end.
-    fn fill_window(&mut self, now: Instant, outbox: &mut Outbox) {
-        let (mut next_sequence, mut part_count) = (self.cursor, 0);
-        let needs_rescan = std::mem::take(&mut self.needs_rescan);
-        for index in 0..self.search.config.window_segments.max(1) {
-            if let Some(slot) = self
-                .slots
-                .get(&next_sequence)
-                .filter(|_| index > 0 && !needs_rescan)
-            {
-                part_count += slot.part_count;
-                next_sequence = next_sequence.saturating_add(1);
-                continue;
-            }
-            let is_in_window = |&sequence: &u64| {
-                index == 0
-                    || (index == 1 && self.needs_successor())
-                    || (sequence <= self.last_sequence && part_count < MAX_WINDOW_PARTS)
-            };
-            let Some(sequence) = self.find_next_sequence(next_sequence).filter(is_in_window) else {
-                return;
-            };
-            if !self.has_final_segment(sequence) {
-                let is_overdue = index == 0
-                    && self.slots.get(&sequence).is_some_and(|slot| {
-                        now >= slot.requested_at.max(self.released_at) + HEDGE_DELAY
-                    });
-                let is_covered = self
-                    .find_downloaders(sequence)
-                    .enumerate()
-                    .any(|(index, holder)| index > 0 || holder.fault_count == 0);
-                if is_overdue || !is_covered {
-                    self.request_segment(now, outbox, sequence);
-                }
-            }
-            part_count += self.slots.get(&sequence).map_or(0, |slot| slot.part_count);
-            next_sequence = sequence.saturating_add(1);
-        }
+    pub(super) fn get_branches(&self, sequence: u64) -> &[FetchedSegment] {
+        self.slots.get(&sequence).map_or(&[], |slot| &slot.branches)
     }
 
-    /// Requests the best segment of `sequence` from its least busy holder, if it is an improvement.
-    fn request_segment(&mut self, now: Instant, outbox: &mut Outbox, sequence: u64) {
-        let holders = self
-            .search
-            .holders
-            .iter()
-            .enumerate()
-            .filter(|(_, holder)| !holder.is_downloading(sequence));
-        let candidates = holders.flat_map(|(index, holder)| {
-            let load = Reverse(holder.downloads.len() + holder.fault_count * FAULT_WEIGHT);
-            let claims = holder.get_claims(sequence);
-            claims
-                .filter(|&id| self.is_improvement(id))
-                .map(move |id| (id, load, index))
-        });
-        // Equally busy holders take turns.
-        let rotate_index = |index: usize| {
-            (index + sequence as usize % self.search.holders.len()) % self.search.holders.len()
-        };
-        let Some((id, _, index)) = candidates
-            .max_by_key(|&(id, load, index)| (self.rank_segment(id), load, rotate_index(index)))
-        else {
-            return;
-        };
-        let request = self.next_request;
-        self.next_request = request.wrapping_add(1);
-        let holder = &mut self.search.holders[index];
-        holder.send_request(
-            now,
-            outbox,
-            ArchiveMessage::Get {
-                request,
-                channel: self.control.channel(),
-                sequence,
-                last_hash: id.last_hash,
-            },
-        );
-        holder.downloads.insert(request, SegmentDownload::new(id));
-        let slot = self.slots.entry(sequence).or_default();
-        (slot.requested_at, slot.part_count) = (now, usize::from(id.last_part) + 1);
+    /// Returns the claimed segments of `sequence` that remain to be retrieved, the greatest first.
+    pub(super) fn list_pending(&self, sequence: u64) -> Vec<SegmentId> {
+        if self.search.config.mode == FetchMode::Playback && self.has_playable_branch(sequence) {
+            return Vec::new();
+        }
+        let slot = self.slots.get(&sequence);
+        let holders = self.search.holders.iter();
+        let mut pending: Vec<_> = holders
+            .filter(|holder| holder.is_usable())
+            .flat_map(|holder| holder.get_claims(sequence))
+            .filter(|&id| slot.is_none_or(|slot| slot.branches.needs_segment(id)))
+            .collect();
+        pending.sort_unstable_by(|left, right| right.cmp(left));
+        pending.dedup();
+        pending.truncate(MAX_BRANCH_COUNT);
+        pending
     }
 
     /// Returns the lowest sequence from `sequence` on that is claimed or downloaded.
-    fn find_next_sequence(&self, sequence: u64) -> Option<u64> {
-        let downloaded = self
-            .find_next_segment(sequence)
-            .map(|segment| segment.id.sequence);
-        downloaded
+    pub(super) fn find_next_sequence(&self, sequence: u64) -> Option<u64> {
+        let mut slots = self.slots.range(sequence..);
+        let downloaded = slots.find(|(_, slot)| !slot.branches.is_empty());
+        let claimed = self.search.find_next_claimed(sequence);
+        claimed
             .into_iter()
-            .chain(self.search.find_next_claimed(sequence))
+            .chain(downloaded.map(|(&sequence, _)| sequence))
             .min()
     }
 
-    fn find_next_segment(&self, sequence: u64) -> Option<&FetchedSegment> {
-        self.slots
-            .range(sequence..)
-            .find_map(|(_, slot)| slot.segments.iter().max_by_key(|segment| segment.id))
-    }
-
-    /// Returns the holders that are sending an improvement for `sequence`.
-    fn find_downloaders(&self, sequence: u64) -> impl Iterator<Item = &Holder> {
-        self.search.holders.iter().filter(move |holder| {
-            holder.downloads.values().any(|download| {
-                download.id().sequence == sequence && self.is_improvement(download.id())
-            })
-        })
-    }
-
-    /// Returns whether segment `id` could replace or dispute those that are downloaded.
-    fn is_improvement(&self, id: SegmentId) -> bool {
-        let segments = self.get_segments(id.sequence);
-        // With both branches complete, a shortened segment is not worth a malicious holder's delay.
-        let has_both_branches = segments
-            .iter()
-            .filter(|segment| segment.id.is_complete)
-            .count()
-            >= 2;
-        segments.iter().all(|segment| {
-            segment.id != id
-                && (id.is_complete
-                    && (self.search.config.prefers_rival || !self.control.is_revoked(id.serial))
-                    || self.may_be_forked(id.sequence) && (id.is_complete || !has_both_branches)
-                    || self.breaks_link(segment)
-                    || self.rank_segment(id) > self.rank_segment(segment.id))
-        })
-    }
-
-    /// Returns whether the conflict proof implicates every downloaded segment of `sequence`.
-    fn may_be_forked(&self, sequence: u64) -> bool {
-        let serial = self
-            .get_segments(sequence)
-            .iter()
-            .map(|segment| segment.id.serial)
-            .max();
-        self.control
-            .proof()
-            .zip(serial)
-            .is_some_and(|(proof, serial)| {
-                serial <= proof.first.serial().max(proof.second.serial())
-            })
-    }
-
-    /// Returns whether only the next segment can show that the one at the cursor was cut short by
-    /// its publisher, and not by the loss of its holders.
-    fn needs_successor(&self) -> bool {
-        let segments = self.get_segments(self.cursor);
-        !self.search.config.allows_truncation
-            && !segments.is_empty()
-            && segments.iter().all(|segment| !segment.id.is_complete)
-    }
-
-    fn is_awaiting_successor(&self) -> bool {
-        self.needs_successor()
-            && self
-                .find_next_sequence(self.cursor + 1)
-                .is_some_and(|sequence| {
-                    self.get_segments(sequence).is_empty()
-                        && self.find_downloaders(sequence).next().is_some()
-                })
-    }
-
-    /// A broadcast that went on has completed each earlier segment.
-    fn is_truncated(&self, segment: &FetchedSegment) -> bool {
-        !self.search.config.allows_truncation
-            && !segment.id.is_complete
-            && self.find_next_segment(self.cursor).is_some_and(|next| {
-                next.parts[0].header.broadcast == segment.parts[0].header.broadcast
-            })
-    }
-
-    fn is_awaiting_download(&self) -> bool {
-        self.find_next_sequence(self.cursor)
-            .is_some_and(|sequence| {
-                !self.has_final_segment(sequence)
-                    && self.find_downloaders(sequence).next().is_some()
-            })
-    }
-
-    /// Returns whether the cursor has moved since the relays were last asked, so that their
-    /// answers may be stale. The space between two broadcasts needs no second search.
-    fn needs_new_search(&self) -> bool {
-        self.search.first_sequence != self.cursor
-            && self.get_segments(self.cursor).is_empty()
-            && !self.collect_evidence().is_outside_broadcast(self.cursor)
-    }
-
-    /// Returns whether `sequence` has a segment so good that no other is worth waiting for.
-    fn has_final_segment(&self, sequence: u64) -> bool {
-        self.get_segments(sequence).iter().any(|segment| {
-            let mut claims = self
-                .search
-                .holders
+    /// Returns whether the publisher is expected to store a segment that the window lacks.
+    pub(super) fn needs_polling(&self, now: Instant) -> bool {
+        let is_absent = |sequence| {
+            !self
+                .get_branches(sequence)
                 .iter()
-                .flat_map(|holder| holder.get_claims(sequence));
-            segment.id.is_complete
-                && !self.control.is_revoked(segment.id.serial)
-                && !self.breaks_link(segment)
-                && !claims.any(|id| self.is_improvement(id))
+                .any(|branch| branch.id.is_complete)
+                && !self.is_downloading_playable(sequence)
+        };
+        self.search.is_wide
+            && (self.is_awaiting_publisher(now) || now < self.upload_deadline)
+            && self.get_window().any(is_absent)
+    }
+
+    fn get_window(&self) -> RangeInclusive<u64> {
+        let length = self.search.config.window_segments.max(1) as u64;
+        self.cursor
+            ..=self
+                .cursor
+                .saturating_add(length - 1)
+                .min(self.last_sequence)
+    }
+
+    /// Returns whether to ask substitutes before every home has answered.
+    fn needs_wide_search(&self, now: Instant) -> bool {
+        self.may_have_remote_branch()
+            || !self.has_supply(now)
+                && (now < self.upload_deadline
+                    || now >= self.search.started_at + SEARCH_DELAY
+                        && now >= self.waiting_since + SEARCH_DELAY
+                    || self.search.first_sequence == self.cursor
+                        && self.search.count_settled_homes() >= WIDENING_HOME_COUNT)
+    }
+
+    /// Returns whether a playable segment of the cursor has arrived, or is arriving in time.
+    fn has_supply(&self, now: Instant) -> bool {
+        self.has_playable_branch(self.cursor)
+            || now < self.waiting_since + SEARCH_DELAY + HEDGE_DELAY
+                && self.is_downloading_playable(self.cursor)
+    }
+
+    fn is_downloading_playable(&self, sequence: u64) -> bool {
+        self.list_pending(sequence).into_iter().any(|id| {
+            id.is_complete && !self.control.is_revoked(id.serial) && self.has_active_download(id)
         })
     }
 
-    fn get_segments(&self, sequence: u64) -> &[FetchedSegment] {
-        self.slots.get(&sequence).map_or(&[], |slot| &slot.segments)
-    }
-
-    /// Orders the segments of one sequence. Votes are counted only once a fork is proven.
-    pub(super) fn rank_segment(&self, id: SegmentId) -> impl Ord + use<> {
-        let extent = if id.is_complete {
-            u16::MAX
-        } else {
-            id.last_part
-        };
-        let votes = self.control.proof().map(|_| self.search.count_votes(id));
-        (!self.control.is_revoked(id.serial), extent, votes, id)
-    }
-
-    pub(super) fn breaks_link(&self, segment: &FetchedSegment) -> bool {
-        self.previous
-            .as_ref()
-            .is_some_and(|previous| is_link_broken(previous, &segment.parts[0].header))
-    }
-
-    fn collect_evidence(&self) -> Evidence<'_> {
-        Evidence {
-            previous: self.previous.as_ref(),
-            next: self
-                .find_next_segment(self.cursor)
-                .map(|segment| &segment.parts[0].header),
-            retained_from_sequence: self.search.estimate_retained_from(),
-            has_home_quorum: self.search.has_home_quorum(),
-            has_silent_home: self.search.count_homes().1 > 0,
-            live_from_sequence: (self.started_at.unix_ms / 1000)
-                .saturating_sub(LIVE_EDGE_TIMEOUT.as_secs()),
+    /// A segment beyond the range is requested only to explain a gap or a short segment at its end.
+    fn fill_window(&mut self, now: Instant, outbox: &mut Outbox) {
+        if std::mem::take(&mut self.needs_rescan) {
+            self.slots
+                .values_mut()
+                .for_each(|slot| slot.is_covered = false);
+        }
+        let (mut sequence, mut part_count) = (self.cursor, 0);
+        let urgent_count = 1 + usize::from(self.needs_truncation_check());
+        for index in 0..self.search.config.window_segments.max(urgent_count) {
+            let is_urgent = index < urgent_count;
+            part_count += match self.slots.get(&sequence) {
+                Some(slot) if slot.is_covered && !is_urgent => slot.part_count,
+                _ => {
+                    let is_in_window = |&next: &u64| {
+                        is_urgent || next <= self.last_sequence && part_count < MAX_WINDOW_PARTS
+                    };
+                    let Some(next) = self.find_next_sequence(sequence).filter(is_in_window) else {
+                        return;
+                    };
+                    sequence = next;
+                    self.request_pending(now, outbox, sequence, is_urgent)
+                }
+            };
+            sequence = sequence.saturating_add(1);
         }
     }
-}
 
-/// Returns whether `next` continues a broadcast from the sequence of `previous` without linking
-/// to it. A new broadcast may link elsewhere, as it does after a revocation.
-pub fn is_link_broken(previous: &SignedHeader, next: &SignedHeader) -> bool {
-    next.position.sequence <= previous.position.sequence + 1
-        && !next.is_broadcast_start()
-        && previous.check_continuity(next) != Continuity::Linked
+    /// Requests the pending claims of `sequence`, and returns its part count. `is_urgent` means
+    /// that the next item depends on it.
+    fn request_pending(
+        &mut self,
+        now: Instant,
+        outbox: &mut Outbox,
+        sequence: u64,
+        is_urgent: bool,
+    ) -> usize {
+        let slot = self.slots.entry(sequence).or_insert_with(|| Slot {
+            requested_at: now,
+            ..Slot::default()
+        });
+        let is_overdue =
+            is_urgent && now >= slot.requested_at.max(self.waiting_since) + HEDGE_DELAY;
+        let mut part_count = slot.branches.iter().map(|branch| branch.parts.len()).sum();
+        // A shortened claim is usually a prefix of a complete one, whose download then resolves it.
+        let may_defer = slot.branches.is_empty() && !is_overdue;
+        let (mut is_covered, mut has_complete_download) = (true, false);
+        for id in self.list_pending(sequence) {
+            if may_defer && has_complete_download && !id.is_complete {
+                is_covered = false;
+                continue;
+            }
+            let hedge_count = if is_overdue {
+                self.find_pipelines(id).count()
+            } else {
+                0
+            };
+            for _ in 0..hedge_count {
+                if let Some(index) = self.choose_holder(id, Pipeline::is_empty) {
+                    self.request_segment(now, outbox, index, id);
+                }
+            }
+            while self.needs_download(id, is_urgent)
+                && let Some(index) =
+                    self.choose_holder(id, |pipeline| pipeline.has_capacity(is_urgent))
+            {
+                self.request_segment(now, outbox, index, id);
+            }
+            let is_active = self.has_active_download(id);
+            is_covered &= is_active;
+            has_complete_download |= is_active && id.is_complete;
+            part_count += usize::from(id.last_part) + 1;
+        }
+        let slot = self.slots.entry(sequence).or_default();
+        (slot.is_covered, slot.part_count) = (is_covered, part_count);
+        part_count
+    }
+
+    /// Each stall doubles the downloads of an urgent segment from unproven relays, so that four
+    /// withholding holders cost two timeouts. After the rival timeout, every remaining holder is asked.
+    fn needs_download(&self, id: SegmentId, is_urgent: bool) -> bool {
+        if is_urgent && self.is_rival_wait_over {
+            return true;
+        }
+        let (mut active_count, mut stalled_count) = (0, 0);
+        for pipeline in self.find_pipelines(id) {
+            if pipeline.is_proven() {
+                return false;
+            }
+            active_count += usize::from(!pipeline.is_stalled);
+            stalled_count += usize::from(pipeline.is_stalled);
+        }
+        active_count == 0 || is_urgent && active_count <= stalled_count
+    }
+
+    /// Returns the index of the least loaded eligible holder of `id` that is not yet sending it.
+    fn choose_holder(
+        &self,
+        id: SegmentId,
+        is_eligible: impl Fn(&Pipeline) -> bool,
+    ) -> Option<usize> {
+        let holders = &self.search.holders;
+        let candidates = holders.iter().enumerate().filter(|(_, holder)| {
+            is_eligible(&holder.pipeline)
+                && holder.can_supply(id)
+                && !holder.pipeline.is_downloading(id)
+        });
+        let best = candidates.min_by_key(|(index, holder)| {
+            (
+                holder.pipeline.is_stalled,
+                holder.pipeline.compute_load(),
+                holder.round_trip.as_millis() / ROUND_TRIP_RESOLUTION_MS,
+                (*index as u64).wrapping_add(id.sequence) % holders.len() as u64,
+            )
+        });
+        best.map(|(index, _)| index)
+    }
+
+    fn request_segment(&mut self, now: Instant, outbox: &mut Outbox, index: usize, id: SegmentId) {
+        let request = self.next_request;
+        self.next_request = request.wrapping_add(1);
+        let message = ArchiveMessage::Get {
+            request,
+            channel: self.control.channel(),
+            sequence: id.sequence,
+            last_hash: id.last_hash,
+        };
+        let holder = &mut self.search.holders[index];
+        holder.send_message(outbox, message);
+        holder.pipeline.start_download(now, request, id);
+        self.slots.entry(id.sequence).or_default().requested_at = now;
+    }
+
+    fn has_active_download(&self, id: SegmentId) -> bool {
+        self.find_pipelines(id).any(|pipeline| !pipeline.is_stalled)
+    }
+
+    fn find_pipelines(&self, id: SegmentId) -> impl Iterator<Item = &Pipeline> {
+        let pipelines = self.search.holders.iter().map(|holder| &holder.pipeline);
+        pipelines.filter(move |pipeline| pipeline.is_downloading(id))
+    }
 }

@@ -9,7 +9,7 @@ use gust_wire::{Input, Instant, Now};
 use super::events::EventQueue;
 use super::pool::Pool;
 use super::session::Session;
-use crate::fetch::{FetchConfig, FetchItem, MissingReason, RangeFetcher};
+use crate::fetch::{FetchConfig, FetchItem, FetchMode, MissingReason, RangeFetcher};
 use crate::{GapReason, Playback, StartAt};
 
 /// Relays keep at least 10 s in memory. Within this many sequences of the edge, the source is
@@ -195,7 +195,7 @@ impl Session {
             self.channel(),
             first_sequence..=last_sequence,
         );
-        config.allows_truncation = true;
+        config.mode = FetchMode::Playback;
         config.window_segments = match pool.config.playback {
             Playback::Lossless => LOSSLESS_WINDOW_SEGMENTS,
             Playback::Paced | Playback::Reported => PLAYER_WINDOW_SEGMENTS,

@@ -3,6 +3,7 @@
 mod control;
 mod control_links;
 mod delivery;
+mod fetch;
 mod freshness;
 mod handover;
 mod harness;

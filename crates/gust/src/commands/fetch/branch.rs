@@ -33,9 +33,10 @@ impl BranchSelector {
         mut segment: FetchedSegment,
     ) -> anyhow::Result<FetchedSegment> {
         let sequence = segment.id.sequence;
-        if (segment.is_disputed || !segment.rivals.is_empty())
-            && Some(sequence) > self.last_traced_sequence
-        {
+        if !segment.is_disputed {
+            return Ok(segment);
+        }
+        if Some(sequence) > self.last_traced_sequence {
             self.vouched = self.trace_branches(sequence).await?;
         }
         if let Some(index) = segment
@@ -43,12 +44,15 @@ impl BranchSelector {
             .iter()
             .position(|rival| self.vouched.contains(&rival.id))
         {
-            return Ok(segment.rivals.swap_remove(index));
+            let mut vouched = segment.rivals.remove(index);
+            vouched.rivals = std::mem::take(&mut segment.rivals);
+            vouched.rivals.insert(0, segment);
+            return Ok(vouched);
         }
-        if segment.is_disputed && !self.vouched.contains(&segment.id) {
+        if !self.vouched.contains(&segment.id) {
             bail!(VerificationError(format!(
                 "the channel forked at sequence {sequence}, and nothing shows which branch is the streamer's; \
-                 --majority and --rival each save one branch as evidence"
+                 --all-branches saves every branch as evidence, and --majority and --rival one each"
             )));
         }
         Ok(segment)

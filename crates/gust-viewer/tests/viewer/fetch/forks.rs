@@ -1,0 +1,159 @@
+//! Which branches a fetch returns, and which one it chooses.
+
+use gust_log::{ConflictProof, ControlRecord, Part};
+use gust_viewer::fetch::{FetchConfig, FetchItem, MissingReason};
+
+use super::network::{
+    FIRST, ModelNetwork, collect_parts, configure_fetch, create_relays, expect_segment,
+    sign_branch, sign_parts, sign_revocation, start_broadcast,
+};
+use super::relay::{Behaviour, ModelRelay, get_segment_id};
+
+/// Returns relays that hold each chain at the given ranks, and a proof against the first two chains.
+fn store_chains(chains: &[(&[Part], std::ops::Range<usize>)]) -> Vec<ModelRelay> {
+    let (first, second) = std::iter::zip(chains[0].0, chains[1].0)
+        .map(|(first, second)| (first.header.clone(), second.header.clone()))
+        .find(|(first, second)| first != second)
+        .unwrap();
+    let (mut relays, record) = (
+        create_relays(),
+        ControlRecord::Conflict(ConflictProof { first, second }),
+    );
+    add_record(&mut relays, &record);
+    for (parts, ranks) in chains {
+        relays[ranks.clone()]
+            .iter_mut()
+            .for_each(|relay| relay.store_parts(parts));
+    }
+    relays
+}
+
+fn add_record(relays: &mut [ModelRelay], record: &ControlRecord) {
+    relays
+        .iter_mut()
+        .for_each(|relay| relay.records.push(record.clone()));
+}
+
+fn fetch_items(relays: &[ModelRelay], last_sequence: u64, prefers_rival: bool) -> Vec<FetchItem> {
+    let config = FetchConfig {
+        prefers_rival,
+        ..configure_fetch(FIRST..=last_sequence)
+    };
+    ModelNetwork::new(relays, config, 0).finish_fetch()
+}
+
+#[track_caller]
+fn assert_branches(item: &FetchItem, expected: &[&[Part]]) {
+    let segment = expect_segment(item);
+    let ids: Vec<_> = [segment]
+        .into_iter()
+        .chain(&segment.rivals)
+        .map(|branch| branch.id)
+        .collect();
+    assert_eq!(
+        ids,
+        Vec::from_iter(expected.iter().map(|parts| get_segment_id(parts)))
+    );
+}
+
+#[test]
+fn shortened_third_branch_is_returned() {
+    let [first, second] = [b"a", b"b"].map(|payload| sign_branch(&[], 1, 5, payload));
+    let third = sign_branch(&first[..1], 1, 2, b"c");
+    let relays = store_chains(&[(&first, 0..5), (&second, 0..4), (&third, 2..5)]);
+    assert_branches(
+        &fetch_items(&relays, FIRST, false)[0],
+        &[&first, &second, &third],
+    );
+}
+
+#[test]
+fn revoked_branches_are_returned_but_dispute_nothing() {
+    let [first, second, unrevoked] = [(1, b"a"), (1, b"b"), (2, b"c")]
+        .map(|(serial, payload)| sign_branch(&[], serial, 5, payload));
+    let mut relays = store_chains(&[(&first, 0..5), (&second, 10..13), (&unrevoked, 0..1)]);
+    add_record(&mut relays, &sign_revocation(2));
+    let items = fetch_items(&relays, FIRST, false);
+    assert_branches(&items[0], &[&unrevoked, &first, &second]);
+    assert!(!expect_segment(&items[0]).is_disputed);
+}
+
+#[test]
+fn complete_saved_segment_is_preferred_to_a_linked_fragment() {
+    let (stopped, continued) = (sign_branch(&[], 1, 6, b"a"), sign_branch(&[], 1, 10, b"b"));
+    let relays = store_chains(&[(&stopped[..5], 0..5), (&continued, 0..3), (&stopped, 0..1)]);
+    let majority = collect_parts(&fetch_items(&relays, FIRST + 1, false));
+    assert_eq!(majority, [&stopped[..5], &continued[5..]].concat());
+    assert_eq!(
+        collect_parts(&fetch_items(&relays, FIRST + 1, true)),
+        continued
+    );
+}
+
+#[test]
+fn rival_fetch_takes_a_fragment_of_a_continuing_broadcast_only_if_it_was_saved() {
+    let parts = sign_branch(&[], 1, 15, b"a");
+    let fragment = sign_branch(&parts[..5], 1, 1, b"b");
+    for (holder_count, expected) in [(1, parts.clone()), (3, [&fragment, &parts[10..]].concat())] {
+        let relays = store_chains(&[(&parts, 0..5), (&fragment, 0..holder_count)]);
+        assert_eq!(
+            collect_parts(&fetch_items(&relays, FIRST + 2, true)),
+            expected
+        );
+    }
+}
+
+#[test]
+fn dripped_false_claims_delay_a_whole_range_once() {
+    let (mut relays, parts) = (create_relays(), sign_branch(&[], 1, 100, b"a"));
+    relays[0].store_parts(&parts);
+    for (index, segment) in (0..).zip(parts.chunks(5)) {
+        relays[1].add_false_claim(segment, 2 * index);
+    }
+    relays[1].behaviour = Behaviour::Drip { interval_ms: 2500 };
+    let mut network = ModelNetwork::new(&relays, configure_fetch(FIRST..=FIRST + 19), 0);
+    assert_eq!(collect_parts(&network.finish_fetch()), parts);
+    assert!(network.time_ms < 10_000, "{} ms", network.time_ms);
+}
+
+#[test]
+fn branch_is_fetched_from_a_relay_that_closed_its_idle_connection() {
+    let parts = sign_branch(&[], 1, 15, b"a");
+    let rival = sign_branch(&parts[..10], 1, 5, b"b");
+    let mut relays = store_chains(&[(&parts[10..], 0..5), (&rival[10..], 9..10), (&parts, 0..5)]);
+    relays[9].downtime_ms = 30_000..30_001;
+    let config = FetchConfig {
+        window_segments: 1,
+        ..configure_fetch(FIRST..=FIRST + 2)
+    };
+    let mut network = ModelNetwork::new(&relays, config, 0);
+    network.run_until(31_000);
+    assert_branches(&network.finish_fetch()[2], &[&parts, &rival]);
+}
+
+#[test]
+fn rival_broadcast_cannot_make_a_lost_sequence_never_published() {
+    let (mut relays, parts) = (create_relays(), sign_branch(&[], 1, 10, b"a"));
+    relays[0].store_parts(&parts[5..]);
+    relays[1].store_parts(&sign_parts(start_broadcast(FIRST + 1, 1), 2, 5, b"b"));
+    let items = fetch_items(&relays, FIRST, false);
+    assert!(
+        matches!(items[..], [FetchItem::Missing(range)] if range.reason == MissingReason::Unreachable)
+    );
+}
+
+#[test]
+fn conflict_in_an_unfinished_download_is_proven_and_reported() {
+    let mut relays = create_relays();
+    let [parts, rival] = [b"a", b"b"].map(|payload| sign_branch(&[], 1, 5, payload));
+    relays[0].store_parts(&parts);
+    relays[1]
+        .segments
+        .insert(get_segment_id(&rival), rival[..2].to_vec());
+    let mut network = ModelNetwork::new(&relays, configure_fetch(FIRST..=FIRST), 0);
+    assert!(expect_segment(&network.finish_fetch()[0]).is_disputed);
+    assert!(matches!(
+        network.reported_records[..],
+        [ControlRecord::Conflict(_), ..]
+    ));
+}

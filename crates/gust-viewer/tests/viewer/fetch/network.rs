@@ -1,0 +1,373 @@
+//! Connects a fetcher to modelled relays, with handshakes, round trips and a shared downlink.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
+use std::sync::LazyLock;
+
+use gust_log::fixtures::{create_relay, create_session_key, derive_key};
+use gust_log::{
+    Advertisement, BroadcastId, ChannelId, ControlRecord, LogWriter, Part, PartDraft, PartFlags,
+    Payload, Revocation, SessionKey, Signed,
+};
+use gust_viewer::ViewerConfig;
+use gust_viewer::fetch::{FetchConfig, FetchItem, FetchedSegment, RangeFetcher};
+use gust_wire::{
+    Admission, ArchiveMessage, CloseReason, Command, ConnectionId, Contact, ControlMessage, Input,
+    Instant, Message, Network, Now, Outbox, SessionMessage, StorageOrder, Welcome,
+};
+
+use super::relay::{Behaviour, ModelRelay};
+
+/// The first sequence of every stream, an hour before the fetch.
+pub const FIRST: u64 = 1_800_000_000;
+pub const RELAY_COUNT: usize = 25;
+pub const ROUND_TRIP_MS: u64 = 100;
+/// TCP and TLS.
+const HANDSHAKE_ROUND_TRIPS: u64 = 2;
+
+/// In storage order.
+static ROSTER: LazyLock<Vec<Advertisement>> = LazyLock::new(|| {
+    let authority = derive_key("authority", 0);
+    let relays = (0..RELAY_COUNT as u64)
+        .map(|index| create_relay(&authority, index, &format!("d{index}"), 1000).1);
+    let mut order = StorageOrder::new(get_channel(), [authority.public_key()].into());
+    order.add_relays(relays.collect()).unwrap();
+    order.to_vec()
+});
+
+/// Indexed by serial.
+static KEYS: LazyLock<[SessionKey; 4]> = LazyLock::new(|| {
+    [0, 1, 2, 3]
+        .map(|serial| create_session_key(&derive_key("channel", 0), serial, FIRST..=FIRST + 7200))
+});
+
+pub struct ModelNetwork {
+    /// In storage order.
+    pub relays: Vec<ModelRelay>,
+    pub fetcher: RangeFetcher,
+    pub outbox: Outbox,
+    pub time_ms: u64,
+    /// Shared equally by the connections that have data in transit.
+    pub downlink_bytes_per_ms: usize,
+    pub received_bytes: usize,
+    /// The index of each dialled relay.
+    pub dials: Vec<usize>,
+    /// The control records that the fetcher sent.
+    pub reported_records: Vec<ControlRecord>,
+    connections: BTreeMap<ConnectionId, Connection>,
+}
+
+struct Connection {
+    relay_index: usize,
+    established_at_ms: u64,
+    /// Each input with its earliest arrival time, in that order.
+    inputs: VecDeque<(u64, Input)>,
+    /// Bytes of the next inputs that have crossed the downlink.
+    transferred_bytes: usize,
+}
+
+pub fn get_channel() -> ChannelId {
+    KEYS[0].delegation.channel
+}
+
+/// Returns honest relays with empty disks.
+pub fn create_relays() -> Vec<ModelRelay> {
+    let create_model = |advertisement| ModelRelay {
+        advertisement,
+        segments: BTreeMap::new(),
+        records: Vec::new(),
+        behaviour: Behaviour::Honest,
+        round_trip_ms: ROUND_TRIP_MS,
+        downtime_ms: 0..0,
+    };
+    ROSTER.iter().cloned().map(create_model).collect()
+}
+
+/// Returns the settings of a cold client that knows the five relays of the worst ranks.
+pub fn configure_fetch(sequences: RangeInclusive<u64>) -> FetchConfig {
+    let network = Network {
+        authorities: [ROSTER[0].certificate.authority].into(),
+        admission: Admission::Open,
+        bootstrap: ROSTER[RELAY_COUNT - 5..]
+            .iter()
+            .map(|relay| Contact::from_relay(relay))
+            .collect(),
+    };
+    FetchConfig::new(&ViewerConfig::new(&network), get_channel(), sequences)
+}
+
+pub fn start_broadcast(first_sequence: u64, nonce: u32) -> LogWriter {
+    LogWriter::new(
+        BroadcastId {
+            first_sequence,
+            nonce,
+        },
+        None,
+    )
+}
+
+/// Appends `part_count` parts with `payload`, five to a segment, with the key numbered `serial`.
+pub fn sign_parts(
+    mut writer: LogWriter,
+    serial: u64,
+    part_count: usize,
+    payload: &[u8],
+) -> Vec<Part> {
+    let payload = Payload::new(payload.to_vec());
+    let sign_part = |_| {
+        let draft = PartDraft {
+            payload: payload.clone(),
+            flags: PartFlags {
+                is_last: writer.next_position().part == 4,
+                ..PartFlags::default()
+            },
+            ..PartDraft::default()
+        };
+        writer.append_part(&KEYS[serial as usize], draft).unwrap()
+    };
+    (0..part_count).map(sign_part).collect()
+}
+
+/// Returns `prefix` and `part_count` further parts. Without a prefix, the broadcast starts at [`FIRST`].
+pub fn sign_branch(prefix: &[Part], serial: u64, part_count: usize, payload: &[u8]) -> Vec<Part> {
+    let writer = prefix.last().map_or(start_broadcast(FIRST, 0), |last| {
+        LogWriter::from_head(&last.header)
+    });
+    [prefix, &sign_parts(writer, serial, part_count, payload)].concat()
+}
+
+pub fn sign_revocation(floor: u64) -> ControlRecord {
+    let revocation = Revocation {
+        channel: get_channel(),
+        floor,
+    };
+    ControlRecord::Revocation(Signed::sign(revocation, &derive_key("channel", 0)))
+}
+
+#[track_caller]
+pub fn expect_segment(item: &FetchItem) -> &FetchedSegment {
+    match item {
+        FetchItem::Segment(segment) => segment,
+        FetchItem::Missing(range) => panic!("expected a segment, but {range}"),
+    }
+}
+
+/// Returns the parts of `items`, which must all be segments.
+pub fn collect_parts(items: &[FetchItem]) -> Vec<Part> {
+    let parts = items.iter().flat_map(|item| &expect_segment(item).parts);
+    parts.map(|part| part.to_part()).collect()
+}
+
+impl ModelNetwork {
+    pub fn new(relays: &[ModelRelay], config: FetchConfig, seed: u64) -> Self {
+        let mut outbox = Outbox::default();
+        Self {
+            relays: relays.to_vec(),
+            fetcher: RangeFetcher::new(convert_to_now(0), config, seed, &mut outbox),
+            outbox,
+            time_ms: 0,
+            downlink_bytes_per_ms: 1 << 30,
+            received_bytes: 0,
+            dials: Vec::new(),
+            reported_records: Vec::new(),
+            connections: BTreeMap::new(),
+        }
+    }
+
+    pub fn now(&self) -> Now {
+        convert_to_now(self.time_ms)
+    }
+
+    pub fn finish_fetch(&mut self) -> Vec<FetchItem> {
+        std::iter::from_fn(|| self.fetch_next()).collect()
+    }
+
+    pub fn fetch_next(&mut self) -> Option<FetchItem> {
+        let deadline_ms = self.time_ms + 120_000;
+        while !self.fetcher.is_finished() {
+            if let Some(item) = self.fetcher.poll_item(self.now(), &mut self.outbox) {
+                return Some(item);
+            }
+            assert!(
+                self.fetcher.poll_timeout().is_some(),
+                "the fetch waits without a timer"
+            );
+            assert!(self.time_ms < deadline_ms, "the fetch makes no progress");
+            self.advance_time(deadline_ms);
+        }
+        None
+    }
+
+    /// Runs the network without consuming items.
+    pub fn run_until(&mut self, time_ms: u64) {
+        while self.time_ms < time_ms {
+            self.advance_time(time_ms);
+        }
+    }
+
+    fn advance_time(&mut self, limit_ms: u64) {
+        while let Some(command) = self.outbox.poll_command() {
+            self.execute_command(command);
+        }
+        self.time_ms = self.find_next_event().clamp(self.time_ms + 1, limit_ms);
+        let now = self.now();
+        for input in self.take_inputs() {
+            self.received_bytes += measure_input(&input);
+            self.fetcher.handle_input(now, &mut self.outbox, input);
+        }
+        self.fetcher.handle_timeout(now, &mut self.outbox);
+    }
+
+    fn find_next_event(&self) -> u64 {
+        let timer = self
+            .fetcher
+            .poll_timeout()
+            .map(|due_at| (due_at - convert_to_now(0).instant).as_millis() as u64);
+        let events = self.connections.values().flat_map(|connection| {
+            let crash_ms = self.relays[connection.relay_index].downtime_ms.start;
+            let arrival_ms = connection.inputs.front().map(|&(time_ms, _)| time_ms);
+            [arrival_ms, (crash_ms > self.time_ms).then_some(crash_ms)]
+        });
+        events.chain([timer]).flatten().min().unwrap_or(u64::MAX)
+    }
+
+    fn take_inputs(&mut self) -> Vec<Input> {
+        let time_ms = self.time_ms;
+        let is_active = |state: &Connection| {
+            state
+                .inputs
+                .front()
+                .is_some_and(|&(due_ms, _)| due_ms <= time_ms)
+        };
+        let active_count = self
+            .connections
+            .values()
+            .filter(|state| is_active(state))
+            .count();
+        let mut inputs = Vec::new();
+        self.connections.retain(|&connection, state| {
+            if self.relays[state.relay_index].downtime_ms.start == time_ms {
+                inputs.push(Input::Closed {
+                    connection,
+                    reason: CloseReason::Disconnected,
+                });
+                return false;
+            }
+            state.transferred_bytes += self.downlink_bytes_per_ms / active_count.max(1);
+            while let Some((_, input)) = state.inputs.pop_front_if(|(due_ms, input)| {
+                *due_ms <= time_ms && measure_input(input) <= state.transferred_bytes
+            }) {
+                state.transferred_bytes -= measure_input(&input);
+                inputs.push(input);
+            }
+            if !is_active(state) {
+                state.transferred_bytes = 0;
+            }
+            true
+        });
+        inputs
+    }
+
+    fn execute_command(&mut self, command: Command) {
+        match command {
+            Command::Connect {
+                connection,
+                contact,
+            } => self.open_connection(connection, &contact),
+            Command::Send {
+                message: Message::Control(ControlMessage::Records(records)),
+                ..
+            } => self.reported_records.extend(records),
+            Command::Send {
+                connection,
+                message,
+                ..
+            } => {
+                let Some(state) = self.connections.get_mut(&connection) else {
+                    return;
+                };
+                let relay = &self.relays[state.relay_index];
+                let arrival_ms = self.time_ms.max(state.established_at_ms) + relay.round_trip_ms;
+                for (delay_ms, message) in relay.answer_message(message, &ROSTER) {
+                    let due_ms = arrival_ms + delay_ms;
+                    let index = state
+                        .inputs
+                        .partition_point(|&(time_ms, _)| time_ms <= due_ms);
+                    state.inputs.insert(
+                        index,
+                        (
+                            due_ms,
+                            Input::Message {
+                                connection,
+                                message,
+                            },
+                        ),
+                    );
+                }
+            }
+            Command::Close { connection } => drop(self.connections.remove(&connection)),
+            Command::Broadcast { .. } => panic!("a fetcher does not broadcast"),
+        }
+    }
+
+    fn open_connection(&mut self, connection: ConnectionId, contact: &Contact) {
+        let relay_index = ROSTER
+            .iter()
+            .position(|relay| relay.address == contact.address)
+            .unwrap();
+        let relay = &self.relays[relay_index];
+        self.dials.push(relay_index);
+        let established_at_ms = self.time_ms + HANDSHAKE_ROUND_TRIPS * relay.round_trip_ms;
+        let inputs = if relay.behaviour == Behaviour::Silent {
+            return;
+        } else if relay.downtime_ms.contains(&self.time_ms) {
+            let reason = CloseReason::ConnectFailed;
+            vec![(
+                self.time_ms + relay.round_trip_ms,
+                Input::Closed { connection, reason },
+            )]
+        } else {
+            let (advertisement, peer) =
+                (relay.advertisement.clone(), Some(relay.advertisement.id()));
+            let message = SessionMessage::Welcome(Welcome {
+                advertisement,
+                unix_ms: self.now().unix_ms,
+            })
+            .into();
+            vec![
+                (established_at_ms, Input::Connected { connection, peer }),
+                (
+                    established_at_ms + relay.round_trip_ms,
+                    Input::Message {
+                        connection,
+                        message,
+                    },
+                ),
+            ]
+        };
+        let state = Connection {
+            relay_index,
+            established_at_ms,
+            inputs: inputs.into(),
+            transferred_bytes: 0,
+        };
+        self.connections.insert(connection, state);
+    }
+}
+
+fn convert_to_now(time_ms: u64) -> Now {
+    Now {
+        instant: Instant::from_micros((60_000 + time_ms) * 1000),
+        unix_ms: (FIRST + 3600) * 1000 + time_ms,
+    }
+}
+
+fn measure_input(input: &Input) -> usize {
+    match input {
+        Input::Message {
+            message: Message::Archive(ArchiveMessage::Data { part, .. }),
+            ..
+        } => part.payload.len(),
+        _ => 0,
+    }
+}

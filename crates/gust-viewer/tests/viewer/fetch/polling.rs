@@ -1,0 +1,76 @@
+//! A playback fetch that outlasts an outage, while the publisher uploads its backlog.
+
+use std::time::Duration;
+
+use gust_viewer::fetch::{FetchConfig, FetchItem, FetchMode};
+
+use super::network::{
+    FIRST, ModelNetwork, ROUND_TRIP_MS, collect_parts, configure_fetch, create_relays, sign_branch,
+};
+use super::relay::{Behaviour, ModelRelay};
+
+fn start_playback(relays: &[ModelRelay], last_sequence: u64) -> ModelNetwork {
+    let config = FetchConfig {
+        mode: FetchMode::Playback,
+        ..configure_fetch(FIRST..=last_sequence)
+    };
+    ModelNetwork::new(relays, config, 0)
+}
+
+#[test]
+fn upload_after_a_restart_of_all_relays_arrives_within_three_round_trips() {
+    let (mut relays, parts) = (create_relays(), sign_branch(&[], 1, 15, b"a"));
+    relays
+        .iter_mut()
+        .for_each(|relay| relay.downtime_ms = 0..2000);
+    for upload_ms in (3500..4000).step_by(70) {
+        let mut network = start_playback(&relays, FIRST + 2);
+        network
+            .fetcher
+            .set_upload_deadline(network.now().instant + Duration::from_secs(20));
+        network.run_until(upload_ms);
+        network.relays[12].store_parts(&parts);
+        assert_eq!(collect_parts(&network.finish_fetch()), parts);
+        let delay_ms = network.time_ms - upload_ms;
+        assert!(delay_ms <= 3 * ROUND_TRIP_MS, "{delay_ms} ms");
+    }
+}
+
+#[test]
+fn retry_keeps_connections_and_bans() {
+    let (mut relays, parts) = (create_relays(), sign_branch(&[], 1, 5, b"a"));
+    relays[0].store_parts(&parts);
+    relays[0].behaviour = Behaviour::Alter;
+    let mut network = start_playback(&relays, FIRST);
+    assert!(matches!(
+        network.finish_fetch()[..],
+        [FetchItem::Missing(_)]
+    ));
+    network.relays[1].store_parts(&parts);
+    network.dials.clear();
+    let retried_at_ms = network.time_ms;
+    network
+        .fetcher
+        .retry_from(network.now(), &mut network.outbox, FIRST);
+    assert_eq!(collect_parts(&network.finish_fetch()), parts);
+    assert_eq!(
+        (network.time_ms - retried_at_ms, network.dials.len()),
+        (2 * ROUND_TRIP_MS, 0)
+    );
+}
+
+#[test]
+fn range_can_be_extended_and_skipped_while_listings_are_pending() {
+    let (mut relays, parts) = (create_relays(), sign_branch(&[], 1, 25, b"a"));
+    relays[0].store_parts(&parts);
+    let mut network = start_playback(&relays, FIRST);
+    network.run_until(4 * ROUND_TRIP_MS);
+    network
+        .fetcher
+        .extend_to(network.now(), &mut network.outbox, FIRST + 4);
+    network
+        .fetcher
+        .skip_to(network.now(), &mut network.outbox, FIRST + 2);
+    assert_eq!(collect_parts(&network.finish_fetch()), parts[10..]);
+    assert_eq!(network.time_ms, 8 * ROUND_TRIP_MS);
+}

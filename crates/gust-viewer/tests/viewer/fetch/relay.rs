@@ -1,0 +1,158 @@
+//! A model of one relay's archive, honest or malicious.
+
+use std::collections::BTreeMap;
+
+use gust_log::{Advertisement, ControlRecord, Hash, Part, Payload};
+use gust_wire::{ArchiveMessage, ControlMessage, Listing, Message, SegmentId, SessionMessage};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Behaviour {
+    Honest,
+    /// Never completes a handshake.
+    Silent,
+    /// Lists its segments and ignores `Get`.
+    Withhold,
+    /// Lists its segments and answers `Get` with `NotHeld` after `delay_ms`.
+    Refuse {
+        delay_ms: u64,
+    },
+    /// Sends the parts of each segment `interval_ms` apart.
+    Drip {
+        interval_ms: u64,
+    },
+    /// Delays every answer.
+    Delay {
+        delay_ms: u64,
+    },
+    /// Replaces payloads.
+    Alter,
+}
+
+#[derive(Clone)]
+pub struct ModelRelay {
+    pub advertisement: Advertisement,
+    /// The parts that the relay sends for each claim.
+    pub segments: BTreeMap<SegmentId, Vec<Part>>,
+    pub records: Vec<ControlRecord>,
+    pub behaviour: Behaviour,
+    pub round_trip_ms: u64,
+    /// During this interval the relay has no connections and refuses new ones.
+    pub downtime_ms: std::ops::Range<u64>,
+}
+
+pub fn get_segment_id(parts: &[Part]) -> SegmentId {
+    SegmentId::from_last_header(&parts[parts.len() - 1].header)
+}
+
+impl ModelRelay {
+    pub fn store_parts(&mut self, parts: &[Part]) {
+        for parts in parts.chunk_by(|_, next| next.header.position.part > 0) {
+            self.segments.insert(get_segment_id(parts), parts.to_vec());
+        }
+    }
+
+    /// Lists a segment that does not exist, and sends `parts` for it.
+    pub fn add_false_claim(&mut self, parts: &[Part], nonce: u64) {
+        let id = SegmentId {
+            last_hash: Hash::compute(&nonce.to_le_bytes()),
+            is_complete: nonce.is_multiple_of(2),
+            serial: nonce % 5,
+            ..get_segment_id(parts)
+        };
+        self.segments.insert(id, parts.to_vec());
+    }
+
+    /// Returns the answers to `message`, each with its delay in ms.
+    pub fn answer_message(&self, message: Message, order: &[Advertisement]) -> Vec<(u64, Message)> {
+        let is_get = matches!(message, Message::Archive(ArchiveMessage::Get { .. }));
+        let compute_delay = |index: u64| match self.behaviour {
+            Behaviour::Delay { delay_ms } => delay_ms,
+            Behaviour::Refuse { delay_ms } if is_get => delay_ms,
+            Behaviour::Drip { interval_ms } if is_get => interval_ms * index,
+            _ => 0,
+        };
+        (1..)
+            .map(compute_delay)
+            .zip(self.build_answers(message, order))
+            .collect()
+    }
+
+    fn build_answers(&self, message: Message, order: &[Advertisement]) -> Vec<Message> {
+        let is_synchronized = true;
+        match message {
+            Message::Session(SessionMessage::GetRelays { query, count }) => {
+                let relays = order.iter().take(count.into()).cloned().collect();
+                vec![
+                    SessionMessage::Relays {
+                        query,
+                        relays,
+                        is_synchronized,
+                    }
+                    .into(),
+                ]
+            }
+            Message::Control(ControlMessage::GetChannel(channel)) => {
+                let records = self.records.clone();
+                vec![
+                    ControlMessage::Channel {
+                        channel,
+                        records,
+                        is_synchronized,
+                    }
+                    .into(),
+                ]
+            }
+            Message::Archive(ArchiveMessage::List {
+                channel,
+                first_sequence,
+                last_sequence,
+            }) => {
+                let ids = self.segments.keys().copied();
+                let next = ids.clone().find(|id| id.sequence > last_sequence);
+                let sequences = first_sequence..=next.map_or(last_sequence, |id| id.sequence);
+                let listing = Listing {
+                    channel,
+                    segments: ids.filter(|id| sequences.contains(&id.sequence)).collect(),
+                    repaired_indices: Vec::new(),
+                    is_truncated: false,
+                    pointers: Vec::new(),
+                    retained_from_sequence: 0,
+                    is_synchronized,
+                };
+                vec![ArchiveMessage::Listing(Box::new(listing)).into()]
+            }
+            Message::Archive(ArchiveMessage::Get {
+                request, last_hash, ..
+            }) => self
+                .answer_get(request, last_hash)
+                .into_iter()
+                .map(Message::from)
+                .collect(),
+            _ => Vec::new(),
+        }
+    }
+
+    fn answer_get(&self, request: u32, last_hash: Hash) -> Vec<ArchiveMessage> {
+        let segment = self
+            .segments
+            .iter()
+            .find(|(id, _)| id.last_hash == last_hash);
+        let mut parts = match (self.behaviour, segment) {
+            (Behaviour::Withhold, _) => return Vec::new(),
+            (Behaviour::Refuse { .. }, _) | (_, None) => {
+                return vec![ArchiveMessage::NotHeld { request }];
+            }
+            (_, Some((_, parts))) => parts.clone(),
+        };
+        if self.behaviour == Behaviour::Alter {
+            let index = request as usize % parts.len();
+            parts[index].payload = Payload::new("altered");
+        }
+        let messages = parts
+            .into_iter()
+            .map(|part| ArchiveMessage::Data { request, part });
+        messages
+            .chain([ArchiveMessage::Sent { token: 0 }])
+            .collect()
+    }
+}

@@ -1,0 +1,139 @@
+//! `gust fetch --all-branches`: saves every stored segment, as one recording per unbroken chain.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail};
+use gust_log::{ControlRecord, SignedHeader};
+use gust_net::client::Fetch;
+use gust_viewer::fetch::{
+    FetchConfig, FetchItem, FetchMode, FetchedSegment, RecordingWriter, is_link_broken,
+};
+use tokio::sync::mpsc;
+
+use super::WRITE_QUEUE_LENGTH;
+use super::summary::Summary;
+use crate::exit::UsageError;
+use crate::shutdown::ShutdownSignal;
+
+/// One sequence with its rivals, and the control records that were known when it was released.
+type Batch = (FetchedSegment, Vec<ControlRecord>);
+
+struct Recording {
+    writer: RecordingWriter<File>,
+    last_header: SignedHeader,
+}
+
+/// Creates `output_directory`. Unlike a single recording, it is kept if some sequences are unavailable.
+pub async fn save_all_branches(config: FetchConfig, output_directory: &Path) -> anyhow::Result<()> {
+    let is_empty = fs::read_dir(output_directory).is_ok_and(|mut entries| entries.next().is_none());
+    if output_directory == Path::new("-") || output_directory.exists() && !is_empty {
+        bail!(UsageError(format!(
+            "--all-branches needs a new or empty directory, but --output is {}",
+            output_directory.display()
+        )));
+    }
+    let describe_failure = || format!("cannot write {}", output_directory.display());
+    let destination =
+        fs::canonicalize(output_directory).or_else(|_| std::path::absolute(output_directory))?;
+    let staging = tempfile::Builder::new()
+        .prefix(".gust-")
+        .tempdir_in(destination.parent().unwrap_or(&destination))
+        .with_context(describe_failure)?;
+
+    let mut summary = Summary::new(&config.sequences)?;
+    let mode = FetchMode::Evidence;
+    let mut fetch = Fetch::start(FetchConfig { mode, ..config }, Default::default())?;
+    let mut shutdown = ShutdownSignal::new()?;
+    let (sender, receiver) = mpsc::channel(WRITE_QUEUE_LENGTH);
+    let staging_path = staging.path().to_owned();
+    let writer = tokio::task::spawn_blocking(|| write_recordings(staging_path, receiver));
+    tokio::select! {
+        () = download_branches(&mut fetch, sender, &mut summary) => {}
+        () = shutdown.recv() => bail!("interrupted; {} is unchanged", output_directory.display()),
+    }
+    let recording_count = writer.await?.with_context(describe_failure)?;
+    if recording_count > 0 {
+        fs::rename(staging.path(), &destination).with_context(describe_failure)?;
+        summary.print_results(output_directory, fetch.control());
+        eprintln!("note: the segments form {recording_count} recordings");
+    }
+    summary.check_reachable(&fetch)?;
+    summary.check_not_empty()
+}
+
+/// Stops early if the writer has failed.
+async fn download_branches(fetch: &mut Fetch, writer: mpsc::Sender<Batch>, summary: &mut Summary) {
+    while let Some(item) = fetch.next_item().await {
+        match item {
+            FetchItem::Segment(segment) => {
+                summary.add_sequence(&segment, segment.rivals.iter().chain([&segment]));
+                summary.add_truncation(&segment);
+                if writer
+                    .send((segment, fetch.control().to_records()))
+                    .await
+                    .is_err()
+                {
+                    return;
+                }
+            }
+            FetchItem::Missing(range) => summary.add_missing(range),
+        }
+    }
+}
+
+/// Returns the number of recordings. A recording ends at the first sequence that does not continue it.
+fn write_recordings(directory: PathBuf, mut batches: mpsc::Receiver<Batch>) -> io::Result<usize> {
+    let (mut recordings, mut last_records, mut recording_count) =
+        (Vec::<Recording>::new(), Vec::new(), 0);
+    while let Some((segment, records)) = batches.blocking_recv() {
+        let mut previous_recordings = std::mem::take(&mut recordings);
+        for branch in [&segment].into_iter().chain(&segment.rivals) {
+            let index = previous_recordings
+                .iter()
+                .position(|recording| recording.is_continued_by(branch));
+            recording_count += usize::from(index.is_none());
+            let mut writer = match index {
+                Some(index) => previous_recordings.swap_remove(index).writer,
+                None => create_recording(&directory, branch)?,
+            };
+            branch
+                .parts
+                .iter()
+                .try_for_each(|part| writer.write_part(part))?;
+            recordings.push(Recording {
+                writer,
+                last_header: branch.last_header().clone(),
+            });
+        }
+        finish_recordings(previous_recordings, &records)?;
+        last_records = records;
+    }
+    finish_recordings(recordings, &last_records)?;
+    Ok(recording_count)
+}
+
+/// The name identifies the first segment, so it is the same for every client.
+fn create_recording(directory: &Path, first: &FetchedSegment) -> io::Result<RecordingWriter<File>> {
+    let name = format!(
+        "{}-{:.32}.gust",
+        first.id.sequence,
+        first.id.last_hash.to_string()
+    );
+    RecordingWriter::new(File::create_new(directory.join(name))?)
+}
+
+fn finish_recordings(recordings: Vec<Recording>, records: &[ControlRecord]) -> io::Result<()> {
+    for recording in recordings {
+        recording.writer.finish(records.to_vec())?;
+    }
+    Ok(())
+}
+
+impl Recording {
+    fn is_continued_by(&self, segment: &FetchedSegment) -> bool {
+        let next = segment.first_header();
+        next.previous == Some(self.last_header.link()) && !is_link_broken(&self.last_header, next)
+    }
+}
