@@ -149,8 +149,15 @@ fn check_fetch(context: &Context, end_time: Time, fetch: &Fetch, summary: &mut S
     // A cold client cannot always tell which of two signed branches was saved.
     let is_ambiguous = !contains_sign(payloads, &is_saved)
         && contains_sign(payloads, &|sign| sign.author != Author::Streamer)
-        && contains_sign(fetch.rival_result.as_ref(), &is_saved);
-    let is_exact = is_ambiguous || contains_sign(payloads, &is_saved);
+        && fetch
+            .rival_results
+            .iter()
+            .any(|rival| contains_sign(Some(rival), &is_saved));
+    let are_rivals_signed = fetch
+        .rival_results
+        .iter()
+        .all(|rival| contains_sign(Some(rival), &|_| true));
+    let is_exact = are_rivals_signed && (is_ambiguous || contains_sign(payloads, &is_saved));
     summary.add_count(Counter::AmbiguousFetches, is_ambiguous.into());
     summary.add_count(Counter::Checks(Property::P4), 1);
     summary

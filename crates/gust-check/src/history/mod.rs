@@ -146,8 +146,8 @@ pub struct Fetch {
     pub bootstrap_relays: Vec<RelayIndex>,
     /// The payload digest of every part in order (also if its key is revoked), or the error.
     pub result: Result<Vec<Digest>, String>,
-    /// On a channel with a fork: what the same client got when it then asked for the other branch.
-    pub rival_result: Option<Vec<Digest>>,
+    /// The other branches that the same fetch returned, if it reported `result` as disputed.
+    pub rival_results: Vec<Vec<Digest>>,
 }
 
 /// Everything that is recorded outside viewer sessions.

@@ -22,7 +22,7 @@ fn build_fetch(end_s: Time, result: Result<Vec<Digest>, String>) -> Run {
         start_time: 55 * SECOND,
         site: 0,
         bootstrap_relays: vec![4],
-        rival_result: None,
+        rival_results: Vec::new(),
         result,
     };
     run.add_record(end_s * SECOND, Record::Fetch(Box::new(fetch)));
@@ -159,7 +159,7 @@ fn second_fetch_counts_only_after_a_signed_rival_branch() {
     let build_run = |result| {
         let mut run = build_fetch(56, result);
         if let Some((_, Record::Fetch(fetch))) = run.records.last_mut() {
-            fetch.rival_result = Some(list_payloads());
+            fetch.rival_results = vec![list_payloads()];
         }
         run.add_record(3 * SECOND, Record::Sign(build_rival(14)));
         run
@@ -175,4 +175,13 @@ fn second_fetch_counts_only_after_a_signed_rival_branch() {
     );
     build_run(Ok(shared_payloads.to_vec())).assert_violates(P4, "returned other bytes");
     build_run(Err("not found".into())).assert_violates(P4, "failed");
+}
+
+#[test]
+fn unsigned_rival_branch_is_a_violation() {
+    let mut run = build_fetch(56, Ok(list_payloads()));
+    if let Some((_, Record::Fetch(fetch))) = run.records.last_mut() {
+        fetch.rival_results = vec![vec![build_rival(14).part.payload]];
+    }
+    run.assert_violates(P4, "returned other bytes");
 }

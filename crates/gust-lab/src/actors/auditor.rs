@@ -1,11 +1,8 @@
 //! A cold client that fetches one saved segment.
 
-use std::collections::BTreeSet;
-
 use gust_check::{Fetch, Record, Time};
-use gust_log::Hash;
 use gust_viewer::ViewerConfig;
-use gust_viewer::fetch::{FetchConfig, FetchItem, Fetcher};
+use gust_viewer::fetch::{FetchConfig, FetchItem, FetchedSegment, Fetcher};
 use gust_wire::{Node, Now};
 
 use super::client::Role;
@@ -13,25 +10,23 @@ use super::{Environment, Recorder, convert_to_time};
 use crate::workload::Party;
 
 pub(super) struct Auditor {
-    party: Party,
     fetcher: Fetcher,
     /// The record, until the fetch ends.
     fetch: Option<Fetch>,
-    /// If the fetcher reports that it cannot tell two branches apart, the auditor asks for both.
-    is_fetching_rival: bool,
-    is_fetcher_replaced: bool,
 }
 
 impl Auditor {
     pub fn new(environment: &Environment, party: Party, mut fetch: Fetch, now: Now) -> Self {
         fetch.result = Err("the fetch had not finished at the end of the run".into());
-        let fetcher = start_fetcher(environment, party, &fetch, BTreeSet::new(), now);
+        let config = FetchConfig::new(
+            &ViewerConfig::new(&environment.build_network(party)),
+            environment.get_channel_id(fetch.channel),
+            fetch.sequence..=fetch.sequence,
+        );
+        let seed = environment.plan.scenario.seed ^ party.to_index();
         Self {
-            party,
-            fetcher,
+            fetcher: Fetcher::new(now, config, seed),
             fetch: Some(fetch),
-            is_fetching_rival: false,
-            is_fetcher_replaced: false,
         }
     }
 }
@@ -43,41 +38,24 @@ impl Role for Auditor {
 
     fn advance(&mut self, now: Now, recorder: &mut Recorder) -> Option<Time> {
         let (fetch, environment) = (self.fetch.as_mut()?, recorder.environment.clone());
-        let item = self.fetcher.poll_item(now)?;
-        let disputed_headers = match &item {
-            FetchItem::Segment(segment) if segment.is_disputed => segment
-                .parts
-                .iter()
-                .map(|part| part.header.hash())
-                .collect(),
-            _ => BTreeSet::new(),
-        };
-        let result = match item {
-            FetchItem::Segment(segment) => Ok(segment
-                .parts
-                .iter()
+        let digest_payloads = |segment: &FetchedSegment| {
+            let parts = segment.parts.iter();
+            parts
                 .map(|part| environment.digest_payload(&part.payload))
-                .collect()),
-            FetchItem::Missing(range) => Err(range.to_string()),
+                .collect()
         };
-        recorder.trace(format_args!("{result:?}"));
-        if self.is_fetching_rival {
-            fetch.rival_result = result.ok();
-        } else {
-            fetch.result = result;
-            if !disputed_headers.is_empty() {
-                self.fetcher =
-                    start_fetcher(&environment, self.party, fetch, disputed_headers, now);
-                (self.is_fetching_rival, self.is_fetcher_replaced) = (true, true);
-                return None;
+        match self.fetcher.poll_item(now)? {
+            FetchItem::Segment(segment) => {
+                fetch.result = Ok(digest_payloads(&segment));
+                if segment.is_disputed {
+                    fetch.rival_results = segment.rivals.iter().map(digest_payloads).collect();
+                }
             }
+            FetchItem::Missing(range) => fetch.result = Err(range.to_string()),
         }
+        recorder.trace(format_args!("{:?} {:?}", fetch.result, fetch.rival_results));
         self.finish(now, recorder);
         None
-    }
-
-    fn poll_node_replaced(&mut self) -> bool {
-        std::mem::take(&mut self.is_fetcher_replaced)
     }
 
     fn is_finished(&self) -> bool {
@@ -89,27 +67,4 @@ impl Role for Auditor {
             recorder.record(convert_to_time(now.instant), Record::Fetch(Box::new(fetch)));
         }
     }
-}
-
-fn start_fetcher(
-    environment: &Environment,
-    party: Party,
-    fetch: &Fetch,
-    avoided_headers: BTreeSet<Hash>,
-    now: Now,
-) -> Fetcher {
-    let config = FetchConfig::new(
-        &ViewerConfig::new(&environment.build_network(party)),
-        environment.get_channel_id(fetch.channel),
-        fetch.sequence..=fetch.sequence,
-    );
-    Fetcher::new(
-        now,
-        FetchConfig {
-            prefers_rival: !avoided_headers.is_empty(),
-            avoided_headers,
-            ..config
-        },
-        environment.plan.scenario.seed ^ party.to_index(),
-    )
 }

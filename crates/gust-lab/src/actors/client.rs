@@ -94,7 +94,7 @@ impl ClientActor {
                     site,
                     bootstrap_relays,
                     result: Ok(Vec::new()),
-                    rival_result: None,
+                    rival_results: Vec::new(),
                 };
                 Box::new(Auditor::new(&environment, party, fetch, now))
             }

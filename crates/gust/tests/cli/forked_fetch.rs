@@ -46,7 +46,7 @@ async fn store_parts(cluster: &Cluster, relay_count: usize, parts: &[Part]) {
     for relay in &cluster.relays[..relay_count] {
         let connection = uploader.outbox.connect(relay.address.parse().unwrap());
         for part in parts.iter().cloned() {
-            let is_final = part.header.flags.is_last;
+            let is_final = part.header.flags.is_last || Some(&part) == parts.last();
             expected_count += usize::from(is_final);
             uploader
                 .outbox
@@ -141,4 +141,32 @@ fn neither_branch_is_fetched_until_a_later_key_vouches_for_one() {
         .unwrap();
     store_parts(&fork.cluster, 3, &[next]);
     assert_eq!(fork.fetch_parts(&[]), fork.parts[..10]);
+}
+
+#[test]
+fn every_branch_is_saved_as_a_recording_of_its_own() {
+    let fork = Fork::start(3, 5);
+    let third = create_stream(
+        &create_key(1, fork.sequence),
+        fork.sequence..=fork.sequence,
+        2,
+    );
+    store_parts(&fork.cluster, 3, &third[..2]);
+    assert_success(fork.run_fetch(&["--all-branches"]));
+    let read_parts = |entry: std::io::Result<fs::DirEntry>| {
+        let bytes = fs::read(entry.unwrap().path()).unwrap();
+        let mut reader = RecordingReader::new(&bytes[..], third[0].header.channel).unwrap();
+        std::iter::from_fn(|| Some(reader.read_part().unwrap()?.to_part())).collect()
+    };
+    assert_failure(
+        fork.run_fetch(&["--all-branches"]),
+        2,
+        "new or empty directory",
+    );
+    let entries = fs::read_dir(fork.cluster.path("recording")).unwrap();
+    let recordings: Vec<Vec<Part>> = entries.map(read_parts).collect();
+    assert_eq!(recordings.len(), 3);
+    for expected in [&fork.parts[..10], &fork.rival[..10], &third[..2]] {
+        assert!(recordings.iter().any(|parts| parts == expected));
+    }
 }
