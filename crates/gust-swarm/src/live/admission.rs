@@ -1,7 +1,7 @@
 //! Decides which subscriptions a relay serves, and where it refers the others.
 
 use gust_log::HOME_COUNT;
-use gust_wire::{LiveMessage, ReferralReason, Subscription, SubscriptionMode};
+use gust_wire::{LiveMessage, ReferralReason, Start, Subscription, SubscriptionMode};
 
 use super::channel::Channel;
 use super::load::get_rate;
@@ -73,6 +73,10 @@ impl Channel {
             |previous| previous.is_sampled,
         );
         let subscriber = Subscriber {
+            start: match subscription.start {
+                Start::Position(position) => position,
+                Start::Keyframe => Default::default(),
+            },
             role,
             mode,
             is_sampled,

@@ -12,7 +12,7 @@ use rustc_hash::FxHashSet;
 use super::channel::Channel;
 use super::feed::{Carrier, Feed};
 use super::repair::REQUEST_LIFETIME;
-use super::subscribers::{Peer, Role};
+use super::subscribers::{Peer, Role, Subscriber};
 use crate::relay::Context;
 
 /// A link whose queue and round trip exceed this is congested.
@@ -134,16 +134,23 @@ impl Carrier<'_> {
 
     /// Sends a new part to the standbys that asked for it too early.
     pub fn serve_waiting_requests(&mut self, part: &VerifiedPart) {
+        let position = part.header.position;
+        let is_late = self.feed.window.is_behind_latest(position);
+        let needs_copy = |subscriber: Subscriber| match subscriber.mode {
+            SubscriptionMode::Control => false,
+            SubscriptionMode::Headers => true,
+            SubscriptionMode::Push => is_late && !subscriber.is_pushed(position),
+        };
         let mut served = FxHashSet::default();
         for WaitingRequest {
             peer, positions, ..
         } in &self.feed.waiting_requests
         {
-            if positions.contains(&part.header.position)
+            if positions.contains(&position)
                 && self
                     .subscribers
                     .get(peer.connection)
-                    .is_some_and(|subscriber| subscriber.mode == SubscriptionMode::Headers)
+                    .is_some_and(needs_copy)
                 && served.insert(peer.connection)
             {
                 self.context.load.record_backlog(part.payload.len() as u64);

@@ -168,11 +168,21 @@ impl Carrier<'_> {
 
     /// Child relays come first, since each stands for many viewers.
     fn forward_part(&mut self, part: &VerifiedPart) {
-        for (group, priority) in [
-            (Group::PushRelays, Priority::Relay),
-            (Group::PushViewers, Priority::Viewer),
+        let position = part.header.position;
+        // A backlog that is fetched for one viewer would fill the slow links of the others.
+        let viewers = if self.feed.window.is_behind_latest(position) {
+            self.subscribers.find_viewers_of(position)
+        } else {
+            self.subscribers.get_group(Group::PushViewers)
+        };
+        for (connections, priority) in [
+            (
+                self.subscribers.get_group(Group::PushRelays),
+                Priority::Relay,
+            ),
+            (viewers, Priority::Viewer),
         ] {
-            if let Some(connections) = self.subscribers.get_group(group) {
+            if let Some(connections) = connections {
                 self.context.outbox.broadcast(
                     connections,
                     LiveMessage::Part(part.to_part()),

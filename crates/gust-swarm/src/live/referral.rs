@@ -45,6 +45,7 @@ impl Channel {
             context.now.instant,
             peer.connection,
             Subscriber {
+                start: Default::default(),
                 role,
                 mode: SubscriptionMode::Control,
                 is_sampled,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use gust_log::RelayId;
+use gust_log::{Position, RelayId};
 use gust_wire::{ConnectionId, Instant, Priority, SubscriptionMode};
 use rustc_hash::FxHashMap;
 
@@ -43,6 +43,8 @@ pub(super) struct Subscriber {
     /// The viewer chose this relay at random. One that was referred says nothing about the audience.
     pub is_sampled: bool,
     pub is_browser: bool,
+    /// The lowest position that the subscription covers, or the default.
+    pub start: Position,
 }
 
 /// The recipients of one broadcast.
@@ -87,6 +89,11 @@ impl Subscriber {
             (SubscriptionMode::Push, Role::Viewer) => Some(Group::PushViewers),
             (SubscriptionMode::Push, _) => Some(Group::PushRelays),
         }
+    }
+
+    /// Returns whether a part at `position` that arrives out of order is sent without a request.
+    pub fn is_pushed(self, position: Position) -> bool {
+        self.mode == SubscriptionMode::Push && (self.role != Role::Viewer || position >= self.start)
     }
 
     pub fn receives_media(self) -> bool {
@@ -177,6 +184,15 @@ impl Subscribers {
                 .get_or_insert_with(|| members.map(|(&connection, _)| connection).collect())
                 .clone(),
         )
+    }
+
+    /// Returns the viewers whose push covers `position`, unless there is none.
+    pub fn find_viewers_of(&self, position: Position) -> Option<Recipients> {
+        let members = self.iter().filter(|(_, subscriber)| {
+            subscriber.group() == Some(Group::PushViewers) && subscriber.is_pushed(position)
+        });
+        let connections: Recipients = members.map(|(connection, _)| connection).collect();
+        (!connections.is_empty()).then_some(connections)
     }
 
     fn count_surge_arrivals(&self) -> usize {

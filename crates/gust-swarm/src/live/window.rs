@@ -71,6 +71,12 @@ impl Window {
         self.latest.as_ref()
     }
 
+    /// Returns whether a part above `position` has been held.
+    pub fn is_behind_latest(&self, position: Position) -> bool {
+        self.latest()
+            .is_some_and(|latest| position < latest.position)
+    }
+
     pub fn payload_bytes(&self) -> u64 {
         self.payload_bytes
     }

@@ -178,3 +178,36 @@ fn relay_that_left_the_channel_offers_no_stale_head() {
     network.stream_for(&mut encoder, 1);
     assert!(network.get_parts(viewer)[0].header.position >= encoder.parts[40].header.position);
 }
+
+#[test]
+fn late_part_reaches_only_the_viewers_that_asked_for_it() {
+    let mut network = TestNetwork::new(1);
+    let mut encoder = network.add_encoder([0], 0);
+    network.stream_for(&mut encoder, 1);
+    let late = encoder.sign_part(network.now);
+    let position = late.header.position;
+    let next = late.header.next_position();
+    let viewers = [position, next, next].map(|start| {
+        network.subscribe_client(0, SubscriptionMode::Push, Start::Position(start), true)
+    });
+    let (channel, first, last) = (network.channel, position, position);
+    network.send_message(
+        viewers[1],
+        LiveMessage::GetParts {
+            channel,
+            first,
+            last,
+        },
+    );
+    network.stream_for(&mut encoder, 1);
+    network.send_message(encoder.links[0], LiveMessage::Part(late.clone()));
+    network.run_for(Duration::from_millis(100));
+    let count_copies = |viewer| {
+        network
+            .get_parts(viewer)
+            .iter()
+            .filter(|&part| *part == late)
+            .count()
+    };
+    assert_eq!(viewers.map(count_copies), [1, 1, 0]);
+}
