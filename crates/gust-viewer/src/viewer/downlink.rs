@@ -20,6 +20,8 @@ const FAST_RATE_PERCENT: u32 = 200;
 /// decays in `BACKOFF_DECAY_RATIO` times as long.
 const MAX_BACKOFF: Duration = Duration::from_millis(600);
 const BACKOFF_DECAY_RATIO: u32 = 20;
+/// Two parts can arrive together by chance.
+const MIN_PROMPT_COUNT: u8 = 2;
 
 #[derive(Debug, Default)]
 pub(super) struct Downlink {
@@ -29,12 +31,17 @@ pub(super) struct Downlink {
     busy_until: Instant,
     fast_until: Instant,
     backoff_ends_at: Instant,
+    /// When the latest part arrived, and how many in a row have each arrived above the lowest rate.
+    received_at: Instant,
+    prompt_count: u8,
 }
 
 impl Downlink {
     /// Records a part of `media_duration` at the stream's mean rate, from any relay.
     pub fn record_part(&mut self, now: Instant, media_duration: Duration) {
         let transfer_time = media_duration * 100 / MIN_RATE_PERCENT;
+        let is_prompt = now - std::mem::replace(&mut self.received_at, now) <= transfer_time;
+        self.prompt_count = self.prompt_count.saturating_add(1) * u8::from(is_prompt);
         let finished_at = self.paced_at.max(now - (MAX_OFFSET + MAX_BACKOFF)) + transfer_time;
         self.paced_at = self.paced_at.max(finished_at.min(now + MAX_OFFSET));
         self.busy_until =
@@ -59,6 +66,17 @@ impl Downlink {
     /// Returns when the suppliers together are too slow to catch up, unless more parts arrive.
     pub fn get_pace_deadline(&self) -> Instant {
         self.paced_at + MAX_OFFSET + self.get_backoff(self.paced_at) / 2
+    }
+
+    /// Returns when the latest part arrived, if parts now arrive above the lowest rate. An earlier
+    /// pause then says nothing about the suppliers.
+    pub fn get_prompt_time(&self) -> Option<Instant> {
+        (self.prompt_count >= MIN_PROMPT_COUNT).then_some(self.received_at)
+    }
+
+    /// Returns whether parts arrive at most singly, so that further requests delay nothing.
+    pub fn is_idle(&self, now: Instant) -> bool {
+        self.prompt_count == 0 || now - self.received_at >= MAX_OFFSET
     }
 
     /// Returns whether duplicates have arrived since the link last proved fast.

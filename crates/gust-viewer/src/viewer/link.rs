@@ -87,11 +87,15 @@ pub(super) struct Feed {
     pub highest_part: Position,
     /// The parts that the relay has pushed in order since it was asked to.
     pub pushed_parts: PushedParts,
+    /// When the part at `highest_part` arrived.
+    pub highest_part_at: Instant,
     /// When the relay last sent a part that was missing.
     pub delivered_at: Option<Instant>,
     /// The same for a part that was requested.
     pub repaired_at: Option<Instant>,
     pub repaired_position: Position,
+    /// When the relay was last asked for missing parts.
+    pub probed_at: Instant,
     /// Consecutive duplicates, far behind the edge, while the relay was not a source.
     pub stale_part_count: u8,
     /// Low bits of the first sequence of the broadcast of `head`. Another broadcast resets `head`.

@@ -74,15 +74,25 @@ impl Repair {
         timeline: &Timeline,
     ) -> Option<Instant> {
         let (ranges, now) = (timeline.list_missing(now), now.instant);
-        let is_wasteful = |link: &Link| link.feed.stale_part_count >= MAX_STALE_PART_COUNT;
+        // A queue matters only if it can be longer than a probe, and delays another relay's parts.
+        let is_wasteful = |link: &Link| {
+            link.feed.stale_part_count >= MAX_STALE_PART_COUNT
+                && link.feed.delivered_at.is_some()
+                && pool.links.iter().any(|other| {
+                    other.connection != link.connection && other.feed.is_delivering(now)
+                })
+        };
         if let Some(index) = pool.links.iter().position(is_wasteful) {
             pool.close_link(now, index, REDIAL_DELAY);
         }
         self.remove_finished_requests(now, pool, &ranges);
         let sent_count = self.requests.len();
         self.mark_overdue_suppliers(now, pool, &ranges, timeline);
-        self.assign_ranges(now, pool, &ranges);
+        self.assign_ranges(now, pool, &ranges, timeline);
         for request in &self.requests[sent_count..] {
+            if let Some(index) = pool.find_index(request.connection) {
+                pool.links[index].feed.probed_at = now;
+            }
             let (first, last) = request.positions.clone().into_inner();
             pool.outbox.send_control(
                 request.connection,
@@ -125,11 +135,21 @@ impl Repair {
             && age_ms >= STALE_PART_MS;
         link.feed.stale_part_count =
             link.feed.stale_part_count.saturating_add(1) * u8::from(is_stale);
+        let media_duration = timeline.pace.get_media_duration(header.length);
+        if is_in_order {
+            let interval = now - std::mem::replace(&mut link.feed.highest_part_at, now);
+            // The player has skipped the part, but the relay was only slow to start.
+            if interval < media_duration
+                && timeline.is_skipped(header.position)
+                && !link.is_source()
+            {
+                link.feed.is_overdue = false;
+            }
+        }
         if !is_new && (!is_in_order && link.is_source() || age_ms >= REPLAY_AGE_MS) {
             // A replay earns no supplier any time.
             return;
         }
-        let media_duration = timeline.pace.get_media_duration(header.length);
         self.downlink.record_part(now, media_duration);
         if is_new {
             if !link.feed.is_delivering(now) || link.feed.is_overdue && link.feed.failure_count == 1
@@ -182,7 +202,13 @@ impl Repair {
     }
 
     /// Adds a request for each of `ranges` that is not on its way, as far as the probes allow.
-    fn assign_ranges(&mut self, now: Instant, pool: &Pool, ranges: &[Missing]) {
+    fn assign_ranges(
+        &mut self,
+        now: Instant,
+        pool: &Pool,
+        ranges: &[Missing],
+        timeline: &Timeline,
+    ) {
         let Some(first) = ranges.first() else {
             return;
         };
@@ -194,6 +220,8 @@ impl Repair {
         let has_proven = pool
             .count_links(|link| link.feed.is_delivering(now) && link.feed.failure_count == 0)
             > 0;
+        // A skip voids the requests, and with them the evidence against their suppliers.
+        let is_urgent = timeline.is_skipping() && self.downlink.is_idle(now);
         for (index, missing) in ranges.iter().enumerate() {
             let link = self.find_supplier(now, pool, missing);
             let Some(link) = link.filter(|link| !self.is_on_its_way(now, pool, missing, link))
@@ -205,7 +233,8 @@ impl Repair {
                 !link.feed.is_delivering(now) && !link.feed.is_overdue && self.has_request(link)
             });
             let may_probe = index == 0
-                || !link.feed.is_overdue && !has_proven && probe_count < overdue_count.max(1);
+                || !link.feed.is_overdue
+                    && (is_urgent || !has_proven && probe_count < overdue_count.max(1));
             if self.requests.len() >= MAX_REQUEST_COUNT || is_new_probe && !may_probe {
                 break;
             }
@@ -301,6 +330,13 @@ impl Repair {
             return deadline;
         }
         let deadline = deadline + self.downlink.get_backoff(started_at);
+        // A supplier that loses the race for each part is still working through its queue.
+        let deadline = match self.downlink.get_prompt_time() {
+            Some(prompt_at) if !has_skipped && feed.highest_part_at >= started_at => {
+                deadline.max((prompt_at + timeout).min(feed.highest_part_at + timeout * 2))
+            }
+            _ => deadline,
+        };
 
         // Pushed parts can overtake requested ones. Only the latter then show progress.
         let progressed_at = if has_skipped {

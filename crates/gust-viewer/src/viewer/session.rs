@@ -180,6 +180,7 @@ impl Session {
         let is_maintenance_due = urgency == Urgency::Maintain || now.instant >= self.get_timeout();
         self.timeline.clock.observe_time(now);
         self.timer_lag.record_wakeup(now.instant, self.timer_due_at);
+        self.timeline.margin_ms = self.timer_lag.get_margin(now.instant).as_millis() as i64;
         events.now = now.instant;
         if is_maintenance_due {
             pool.maintain_links(now, self.control.is_compromised());

@@ -123,7 +123,10 @@ impl Supply {
             if link.is_source() && (is_new || source.is_some_and(is_accepted)) {
                 self.demote_others(now, pool, index, timeline);
             }
-        } else if link.is_standby() && has_earned_push(now, &link.feed, source, timeline) {
+        } else if link.is_standby()
+            && !timeline.is_skipped(header.position)
+            && has_earned_push(now, &link.feed, source, timeline)
+        {
             self.successor = Some(link.connection);
             let feed = &mut pool.links[index].feed;
             (feed.delivered_at, feed.stale_part_count) = (Some(now.instant), 0);
@@ -308,6 +311,7 @@ fn has_earned_push(now: Now, standby: &Feed, source: Option<&Feed>, timeline: &T
     // A source that only keeps pace far behind the edge wins every probe, which takes a round trip.
     let distance = timeline.get_edge_distance(now.instant) + timeline.pace.part_duration();
     source.failure_count > 0
+        && standby.probed_at > standby.requested_at
         && now.instant - source.requested_at >= CATCH_UP_DURATION
         && standby.failure_count == 0
         && timeline.has_backlog(now)

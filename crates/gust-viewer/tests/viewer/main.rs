@@ -11,3 +11,4 @@ mod integrity;
 mod raid;
 mod recovery;
 mod relay;
+mod starvation;

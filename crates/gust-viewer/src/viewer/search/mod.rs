@@ -111,8 +111,9 @@ impl Search {
         if let Health::Starved(wait) = health {
             let started_at = self.starved_period.map_or(now, |(first, _)| first);
             self.starved_period = Some((started_at, now));
+            // A relay that delivers one part and then fails must not restart the stages.
             return self.widen_search(
-                wait,
+                wait.max(now - started_at),
                 (now - started_at).saturating_sub(URGENT_DURATION),
                 &mut round,
             );
@@ -138,7 +139,7 @@ impl Search {
         let stage = stage.map_or(SLOW_STAGE, |&(_, stage)| stage);
         let answer_timeout = ANSWER_TIMEOUT + (overtime / 2).min(MAX_EXTRA_ANSWER_TIME);
         let retry_interval = (RETRY_INTERVAL + overtime).min(SLOW_RETRY_INTERVAL);
-        round.insist_on_control_links(stage.insisting_count, retry_interval);
+        round.insist_on_control_links(stage.insisting_count, retry_interval, answer_timeout);
         if stage.insisting_count == usize::MAX {
             // A relay that lost power closes no connection.
             round

@@ -112,9 +112,19 @@ impl Round<'_> {
     }
 
     /// Any one honest relay then suffices.
-    pub(super) fn insist_on_control_links(&mut self, count: usize, retry_interval: Duration) {
+    pub(super) fn insist_on_control_links(
+        &mut self,
+        count: usize,
+        retry_interval: Duration,
+        answer_timeout: Duration,
+    ) {
         while self.pool.count_links(|link| {
-            link.is_control() && link.is_media() && link.feed.is_insisting && !link.feed.is_overdue
+            link.is_control()
+                && link.is_media()
+                && link.feed.is_insisting
+                && !link.feed.is_overdue
+                && (link.feed.is_announcing(self.now.instant)
+                    || !self.has_had_time(link, answer_timeout))
         }) < count
             && self.ask_control_link(retry_interval, true, |_| true)
         {}

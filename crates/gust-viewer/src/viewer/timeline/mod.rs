@@ -45,6 +45,8 @@ pub(super) struct Timeline {
     pub clock: PublisherClock,
     pub display: Display,
     pub pace: Pace,
+    /// How much earlier than usual `Live` ends, because the viewer's timers have run late.
+    pub margin_ms: i64,
     playback: Playback,
     started_at: Instant,
     /// When a part was last released, or late ones were skipped.
@@ -82,6 +84,7 @@ impl Timeline {
             key_change: None,
             is_rewinding: start != StartAt::Live,
             pace: Pace::default(),
+            margin_ms: 0,
         }
     }
 
@@ -115,7 +118,10 @@ impl Timeline {
         let is_buffer_stale = !self.is_rewinding
             && header.flags.is_keyframe
             && queueing_ms >= MIN_SKIP_GAIN_MS
-            && lag_ms + queueing_ms + (self.pace.part_ms() - DEFAULT_PART_MS).max(0)
+            && lag_ms
+                + queueing_ms
+                + self.margin_ms
+                + (self.pace.part_ms() - DEFAULT_PART_MS).max(0)
                 >= RESUME_LIVE_LAG_MS;
         if is_buffer_stale || skipped_from.is_some() || header.is_broadcast_start() {
             self.restart_display(events);
@@ -173,6 +179,16 @@ impl Timeline {
             self.next = Some(position);
             self.gap_reason = reason;
         }
+    }
+
+    /// Returns whether a player has given up late parts, and awaits the keyframe after them.
+    pub fn is_skipping(&self) -> bool {
+        self.gap_reason == GapReason::Late
+    }
+
+    /// Returns whether `position` lies in a gap that the next released part will declare.
+    pub fn is_skipped(&self, position: Position) -> bool {
+        (self.uncovered..self.next).contains(&Some(position))
     }
 
     /// Returns the position to release, after giving up on the expected one if that is due.

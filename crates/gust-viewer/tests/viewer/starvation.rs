@@ -1,0 +1,157 @@
+//! A player whose only honest relay is distant, slow to start, or behind a slow link.
+
+use gust_log::Position;
+use gust_viewer::{Playback, ViewerEvent, ViewerState};
+use gust_wire::{LiveMessage, Message, SubscriptionMode};
+
+use crate::delivery::delay_parts;
+use crate::harness::Harness;
+use crate::relay::PART_MS;
+
+fn start_player() -> Harness {
+    Harness::start_live(|config| config.playback = Playback::Paced)
+}
+
+/// Returns the relay and the first position of each request for parts.
+fn list_requests(harness: &Harness) -> Vec<(usize, Position)> {
+    let sent = harness.sent.iter();
+    sent.filter_map(|(index, message)| match message {
+        Message::Live(LiveMessage::GetParts { first, .. }) => Some((*index, *first)),
+        _ => None,
+    })
+    .collect()
+}
+
+/// Sends `count` consecutive parts from `first` on, from the relay at `index`.
+fn send_parts(harness: &mut Harness, index: usize, first: Position, count: usize) {
+    let parts = harness.relays[index].parts.clone().into_iter();
+    for part in parts
+        .filter(|part| part.header.position >= first)
+        .take(count)
+    {
+        harness.send_from(index, LiveMessage::Part(part));
+    }
+}
+
+/// Returns a player that has skipped because every relay withholds, and its first missing position.
+fn start_skipping() -> (Harness, Position) {
+    let mut harness = start_player();
+    for relay in &mut harness.relays {
+        relay.filter = delay_parts(|_| None);
+    }
+    harness.run_for(4400);
+    let missing = list_requests(&harness)[0].1;
+    (harness, missing)
+}
+
+#[test]
+fn relay_whose_probe_arrives_after_a_skip_is_kept_and_asked_first() {
+    let (mut harness, missing) = start_skipping();
+    harness.relays[4].filter = None;
+    send_parts(&mut harness, 4, missing, 5);
+    harness.sent.clear();
+    harness.run_for(1000);
+    assert_eq!(harness.dialled.len(), 5);
+    assert_eq!(list_requests(&harness)[0].0, 4);
+    assert_eq!(harness.viewer.state(), ViewerState::Live);
+}
+
+#[test]
+fn skip_probes_every_relay_that_has_not_failed() {
+    let mut harness = start_player();
+    let parts = harness.relays[0].parts.clone();
+    harness.set_parts(&[&parts[..120], &parts[150..]].concat());
+    harness.run_for(2000);
+    for relay in &mut harness.relays {
+        (relay.filter, relay.feed_delay_ms) = (delay_parts(|_| None), 2000);
+    }
+    harness.run_for(6400);
+    harness.sent.clear();
+    for relay in &mut harness.relays {
+        relay.feed_delay_ms = 0;
+    }
+    harness.run_for(250);
+    let requests = list_requests(&harness);
+    assert!(
+        requests.iter().any(|request| request.0 != requests[0].0),
+        "{requests:?}"
+    );
+}
+
+#[test]
+fn occasional_parts_do_not_hold_the_search_at_its_first_stage() {
+    let mut harness = Harness::new(5, |config| config.playback = Playback::Paced);
+    for relay in &mut harness.relays[1..] {
+        relay.referrals = Some(Vec::new());
+    }
+    harness.watch_for(3000);
+    // Headers stay fresh, and parts arrive at half of the stream's rate.
+    let mut delay_ms = 0;
+    harness.relays[0].filter = Some(Box::new(move |message| match &message {
+        Message::Live(LiveMessage::Part(part)) => {
+            delay_ms += PART_MS;
+            vec![
+                (0, LiveMessage::Header(part.header.clone()).into()),
+                (delay_ms, message),
+            ]
+        }
+        _ => vec![(0, message)],
+    }));
+    harness.run_for(8000);
+    let latency_ms = harness.get_max_latency_ms(8000);
+    assert!(latency_ms <= 1900, "{latency_ms} ms");
+}
+
+#[test]
+fn player_drops_its_buffer_if_late_timers_keep_it_from_being_live() {
+    let mut harness = start_player();
+    harness.elapsed_ms += 4000;
+    harness.run_for(1000);
+    assert!(harness.find_event(&ViewerEvent::Flush).is_some());
+    assert_eq!(harness.viewer.state(), ViewerState::Live);
+}
+
+/// Returns a player whose source pauses for 2.5 s, and then sends at 1.54 times the stream's rate.
+/// The standbys have yet to deliver their probes.
+fn start_catching_up() -> Harness {
+    let mut harness = start_player();
+    harness.run_for(2000);
+    for relay in &mut harness.relays {
+        relay.filter = delay_parts(|_| None);
+    }
+    // TCP slow start, with a loss, spaces the first three parts.
+    harness.relays[0].filter = delay_parts(|index| match index {
+        ..3 => Some(700 + index * 600),
+        _ => Some(2700u64.saturating_sub(index * 70)),
+    });
+    harness
+}
+
+#[test]
+fn supplier_that_fills_a_slow_link_is_not_blamed_for_its_slow_start() {
+    let mut harness = start_catching_up();
+    harness.run_for(3700);
+    harness.sent.clear();
+    harness.run_for(3000);
+    assert_eq!(list_requests(&harness), []);
+}
+
+#[test]
+fn unrequested_duplicate_does_not_earn_the_push() {
+    let mut harness = start_player();
+    harness.run_for(2000);
+    let played = harness.list_plays().last().unwrap().1.part.header.position;
+    for relay in &mut harness.relays[1..] {
+        relay.feed_delay_ms = 5000;
+    }
+    harness.relays[0].filter = Some(Box::new(|message| match &message {
+        Message::Live(LiveMessage::Part(part)) => {
+            vec![(0, LiveMessage::Header(part.header.clone()).into())]
+        }
+        _ => vec![(0, message)],
+    }));
+    harness.run_for(2000);
+    send_parts(&mut harness, 1, played, 1);
+    harness.run_for(200);
+    assert_eq!(harness.list_subscribed(SubscriptionMode::Push), [0]);
+}
