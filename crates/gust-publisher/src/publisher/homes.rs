@@ -68,6 +68,7 @@ pub(super) struct Home {
     pub relay: Advertisement,
     pub connection: ConnectionId,
     pub opened_at: Instant,
+    pub connected_at: Option<Instant>,
     pub accepted_at: Option<Instant>,
     /// Index in the storage order.
     pub rank: usize,
@@ -126,9 +127,13 @@ impl Home {
         self.complaint_limit.try_acquire(now, COMPLAINT_COST)
     }
 
-    /// Accepting takes three round trips: TCP, TLS and `Publish`.
+    /// Accepting takes three round trips: TCP, TLS and `Publish`. A relay that has just started
+    /// delays the third until it has caught up.
     pub fn estimate_round_trip(&self) -> Duration {
-        (self.accepted_at.unwrap_or(self.opened_at) - self.opened_at) / 3
+        let round_trip = (self.accepted_at.unwrap_or(self.opened_at) - self.opened_at) / 3;
+        self.connected_at.map_or(round_trip, |connected_at| {
+            round_trip.min((connected_at - self.opened_at) / 2)
+        })
     }
 
     pub fn measure_silence(&self, now: Instant) -> Duration {
@@ -410,6 +415,7 @@ impl Homes {
             relay: relay.clone(),
             connection,
             opened_at: now,
+            connected_at: None,
             accepted_at: None,
             rank: 0,
             reputation: self.reputations.remove(&relay.id()).unwrap_or_default(),

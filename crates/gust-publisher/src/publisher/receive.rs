@@ -48,7 +48,13 @@ impl Publisher {
             Input::Closed { .. } | Input::Overflowed { .. } => {
                 return self.fail_home(now.instant, connection, LinkFailure::Transient);
             }
-            Input::Connected { .. } | Input::Accepted { .. } => return,
+            Input::Connected { .. } => {
+                if let Some(home) = self.homes.get_mut(connection) {
+                    home.connected_at = Some(now.instant);
+                }
+                return;
+            }
+            Input::Accepted { .. } => return,
         };
         // Each connection can cost at most one failed signature check.
         if let Err(rejection) = result {
