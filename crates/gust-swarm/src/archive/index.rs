@@ -7,12 +7,17 @@ use gust_log::{ChannelId, Hash, SignedHeader};
 use gust_wire::{Instant, SegmentId};
 
 use super::Location;
+use super::save::Origin;
 
 /// Complete segments per sequence and key: both branches of a fork. The limits are per key, so a
 /// thief cannot use up the space of the key that replaces the stolen one.
 const MAX_COMPLETE_VARIANTS: usize = 2;
 /// Segments cut short per sequence and key. Anyone can submit each prefix of a valid segment.
 const MAX_INCOMPLETE_VARIANTS: usize = 4;
+/// The limit for a complete segment that comes by repair: it may be saved on other relays.
+const MAX_REPAIRED_COMPLETE_VARIANTS: usize = 4;
+/// The limit for a shortened segment that is longer than the others, so that prefixes do not exclude it.
+const MAX_LONGEST_INCOMPLETE_VARIANTS: usize = 8;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Entry {
@@ -158,16 +163,20 @@ impl Index {
 /// Returns whether `id` may be stored beside the `existing` segments of its channel.
 pub(super) fn has_variant_capacity(
     id: SegmentId,
+    origin: Origin,
     existing: impl Iterator<Item = SegmentId>,
 ) -> bool {
-    let limit = if id.is_complete {
-        MAX_COMPLETE_VARIANTS
-    } else {
-        MAX_INCOMPLETE_VARIANTS
-    };
     let get_class = |id: SegmentId| (id.sequence, id.serial, id.is_complete);
-    existing
+    let variants: Vec<_> = existing
         .filter(|&other| get_class(other) == get_class(id))
-        .count()
-        < limit
+        .collect();
+    let limit = match id.is_complete {
+        true if origin == Origin::Repair => MAX_REPAIRED_COMPLETE_VARIANTS,
+        true => MAX_COMPLETE_VARIANTS,
+        false if variants.iter().all(|other| other.last_part < id.last_part) => {
+            MAX_LONGEST_INCOMPLETE_VARIANTS
+        }
+        false => MAX_INCOMPLETE_VARIANTS,
+    };
+    variants.len() < limit
 }

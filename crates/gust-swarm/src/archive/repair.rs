@@ -460,7 +460,7 @@ impl Archive {
         !self
             .list_variants(channel, id.sequence)
             .any(|held| held == id)
-            && has_variant_capacity(id, self.list_variants(channel, id.sequence))
+            && has_variant_capacity(id, Origin::Repair, self.list_variants(channel, id.sequence))
     }
 }
 

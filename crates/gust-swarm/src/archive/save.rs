@@ -289,11 +289,9 @@ impl Archive {
         for part in &parts {
             self.compare_header(&part.header);
         }
-        let has_capacity = has_variant_capacity(
-            id,
-            self.list_variants(channel, id.sequence)
-                .filter(|&other| other != id),
-        );
+        let list_variants = || self.list_variants(channel, id.sequence);
+        let has_capacity = list_variants().any(|held| held == id)
+            || has_variant_capacity(id, origin, list_variants());
         if !has_capacity || !self.is_accepting(context.now) {
             return self.send_refusal(context, channel, id.sequence, &[origin]);
         }

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use gust_log::fixtures::{create_session_key, derive_key};
 use gust_log::{BroadcastId, LogWriter, Part, PartDraft, PartFlags, Payload};
 use gust_swarm::archive::{DiskError, DiskRequest, DiskResponse, Location, MemoryStore};
-use gust_viewer::fetch::FetchConfig;
+use gust_viewer::fetch::{FetchConfig, FetchItem};
 use gust_wire::{ArchiveMessage, ReplicaStatus};
 
 use super::network::{START, VirtualNetwork, collect_parts, sign_stream};
@@ -272,6 +272,36 @@ fn shortened_branch_is_repaired_beside_a_complete_one_of_the_same_key() {
         ..network.configure_fetch(order[7], START..=START)
     });
     assert_eq!(collect_parts(&network.finish_fetch()), parts[..3]);
+}
+
+#[test]
+fn third_complete_branch_of_one_key_survives_the_loss_of_its_ackers() {
+    let mut network = VirtualNetwork::start(8);
+    let order = network.get_order();
+    for (variant, ranks) in [(0, 0..5), (1, 0..5), (2, 5..8)] {
+        network.store_parts(&order[ranks], &sign_stream(1, SEQUENCES, variant));
+    }
+    network.run_for_seconds(30);
+    order[5..]
+        .iter()
+        .for_each(|&index| network.cut_power(index));
+    for item in network.fetch_range(SEQUENCES) {
+        assert!(matches!(item, FetchItem::Segment(segment) if segment.rivals.len() == 2));
+    }
+}
+
+#[test]
+fn shorter_fragments_do_not_exclude_a_saved_one_from_repair() {
+    let mut network = VirtualNetwork::start(5);
+    for variant in 1..=4 {
+        network.store_parts(&[3, 4], &sign_stream(1, START..=START, variant)[..1]);
+    }
+    let parts = sign_stream(1, START..=START, 0);
+    network.store_parts(&[0, 1, 2], &parts[..4]);
+    network.run_for_seconds(30);
+    (0..3).for_each(|index| network.cut_power(index));
+    let items = network.fetch_range(START..=START);
+    assert!(matches!(&items[..], [FetchItem::Segment(segment)] if segment.rivals.len() == 4));
 }
 
 #[test]
