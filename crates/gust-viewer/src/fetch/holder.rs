@@ -21,8 +21,8 @@ const MAX_ROUND_TRIP: Duration = Duration::from_millis(300);
 const MIN_PAGE_LENGTH: usize = MAX_LISTING_LENGTH / 2;
 /// Claims kept for one relay. An honest relay's overlapping pages add up to under half of this.
 const MAX_CLAIM_COUNT: usize = 4 * MAX_LISTING_LENGTH;
-/// Claims of one relay for one sequence that count. An honest relay stores at most six per key.
-const MAX_CLAIMS_PER_SEQUENCE: usize = 24;
+/// Claims of one relay for one sequence that count. An honest relay stores at most 12 per key.
+const MAX_CLAIMS_PER_SEQUENCE: usize = 48;
 
 #[derive(Debug)]
 pub(super) struct Holder {

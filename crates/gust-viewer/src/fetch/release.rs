@@ -198,7 +198,9 @@ impl RangeFetcher {
         let successors = self.get_successors();
         let truncations: Vec<_> = branches
             .iter()
-            .map(|branch| is_truncated(branch, &branches, successors))
+            .map(|branch| {
+                is_truncated(branch, &branches, successors) && !self.is_saved_fragment(branch)
+            })
             .collect();
         let candidates = std::iter::zip(branches.into_vec(), truncations)
             .map(|(segment, is_truncated)| Candidate {
@@ -218,6 +220,16 @@ impl RangeFetcher {
         )?;
         self.chain_ends = chain_ends;
         Some(segment)
+    }
+
+    /// A thief can continue a broadcast that a crash cut short, so the signatures alone cannot tell a
+    /// saved fragment from a prefix. Within a range, and with no sign of a thief, the likelier cause
+    /// is a publisher that has yet to upload the rest.
+    fn is_saved_fragment(&self, segment: &FetchedSegment) -> bool {
+        let may_have_thief =
+            self.control.is_revoked(segment.id.serial) || self.control.proof().is_some();
+        (may_have_thief || self.cursor == self.last_sequence)
+            && self.search.confirms_saved(segment.id)
     }
 
     /// In a fork, the successor that suggests truncation may continue a further, lost branch.

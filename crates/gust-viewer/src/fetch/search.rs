@@ -191,17 +191,8 @@ impl Search {
 
     /// Returns how many homes have answered, and how many have not.
     pub fn count_homes(&self) -> (usize, usize) {
-        let has_answered = |home: &&Advertisement| {
-            self.holders.iter().any(|holder| {
-                holder
-                    .relay
-                    .as_ref()
-                    .is_some_and(|relay| relay.id() == home.id())
-                    && holder.is_synchronized
-            })
-        };
         let homes = &self.order[..self.order.len().min(HOME_COUNT)];
-        let answered_count = homes.iter().filter(has_answered).count();
+        let answered_count = homes.iter().filter(|home| self.has_answered(home)).count();
         (answered_count, homes.len() - answered_count)
     }
 
@@ -236,6 +227,20 @@ impl Search {
         }
     }
 
+    /// Returns whether relays in enough domains hold segment `id` for it to be saved, while too few
+    /// have failed to conceal another saved segment.
+    pub fn confirms_saved(&self, id: SegmentId) -> bool {
+        let holders = self
+            .holders
+            .iter()
+            .filter(|holder| holder.get_claims(id.sequence).any(|claim| claim == id));
+        let holders = holders.flat_map(|holder| &holder.relay);
+        let searched = self.order.iter().take(WIDE_SEARCH_DEPTH);
+        let failed = searched.filter(|relay| !self.has_answered(relay));
+        count_domains(holders.map(|relay| relay.domain())) >= SAVED_DOMAIN_COUNT
+            && count_domains(failed.map(|relay| relay.domain())) < SAVED_DOMAIN_COUNT
+    }
+
     /// Returns the lowest claimed sequence from `sequence` on.
     pub fn find_next_claimed(&self, sequence: u64) -> Option<u64> {
         self.holders
@@ -244,6 +249,13 @@ impl Search {
             .filter_map(|holder| holder.get_claims_from(sequence).next())
             .map(|id| id.sequence)
             .min()
+    }
+
+    fn has_answered(&self, relay: &Advertisement) -> bool {
+        let synchronized = self.holders.iter().filter(|holder| holder.is_synchronized);
+        synchronized
+            .flat_map(|holder| &holder.relay)
+            .any(|answered| answered.id() == relay.id())
     }
 
     fn update_width(&mut self, now: Instant, outbox: &mut Outbox, sequence: u64) {
@@ -326,7 +338,8 @@ impl Search {
         }
         holder.invalidate_listing();
         holder.send_message(outbox, ControlMessage::GetChannel(channel));
-        if holder.origin == Origin::Bootstrap {
+        // A holder outside the known order suggests that the bootstrap relays concealed entries.
+        if holder.origin != Origin::StorageOrder && holder.proxy.is_none() {
             holder.request_order(now, outbox, channel, WIDE_SEARCH_DEPTH.max(self.width));
         }
         holder.request_listing(now, outbox, channel, sequences);

@@ -157,3 +157,42 @@ fn conflict_in_an_unfinished_download_is_proven_and_reported() {
         [ControlRecord::Conflict(_), ..]
     ));
 }
+
+#[test]
+fn saved_fragment_is_fetched_although_a_thief_continued_its_broadcast() {
+    let (mut relays, parts) = (create_relays(), sign_branch(&[], 1, 10, b"a"));
+    for relay in &mut relays[..5] {
+        relay.store_parts(&[&parts[..2], &parts[5..]].concat());
+    }
+    assert_eq!(
+        collect_parts(&fetch_items(&relays, FIRST, false)),
+        parts[..2]
+    );
+    assert!(matches!(
+        fetch_items(&relays, FIRST + 1, false)[0],
+        FetchItem::Missing(_)
+    ));
+    add_record(&mut relays, &sign_revocation(2));
+    assert_branches(&fetch_items(&relays, FIRST + 1, false)[0], &[&parts[..2]]);
+
+    // These three could have saved the complete segment.
+    relays[5..8]
+        .iter_mut()
+        .for_each(|relay| relay.behaviour = Behaviour::Silent);
+    assert!(matches!(
+        fetch_items(&relays, FIRST, false)[0],
+        FetchItem::Missing(_)
+    ));
+}
+
+#[test]
+fn holder_behind_a_pointer_reveals_the_homes_that_bootstrap_relays_conceal() {
+    let (mut relays, parts) = (create_relays(), sign_branch(&[], 1, 5, b"a"));
+    relays[0].store_parts(&parts);
+    relays[9].store_parts(&parts[..1]);
+    let pointers = vec![relays[9].advertisement.clone()];
+    for relay in &mut relays[20..] {
+        (relay.behaviour, relay.pointers) = (Behaviour::ConcealOrder, pointers.clone());
+    }
+    assert_eq!(collect_parts(&fetch_items(&relays, FIRST, false)), parts);
+}

@@ -76,6 +76,7 @@ pub fn create_relays() -> Vec<ModelRelay> {
         advertisement,
         segments: BTreeMap::new(),
         records: Vec::new(),
+        pointers: Vec::new(),
         behaviour: Behaviour::Honest,
         round_trip_ms: ROUND_TRIP_MS,
         downtime_ms: 0..0,

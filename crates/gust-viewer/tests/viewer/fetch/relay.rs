@@ -24,6 +24,8 @@ pub enum Behaviour {
     Delay {
         delay_ms: u64,
     },
+    /// Reports an empty storage order.
+    ConcealOrder,
     /// Replaces payloads.
     Alter,
 }
@@ -34,6 +36,7 @@ pub struct ModelRelay {
     /// The parts that the relay sends for each claim.
     pub segments: BTreeMap<SegmentId, Vec<Part>>,
     pub records: Vec<ControlRecord>,
+    pub pointers: Vec<Advertisement>,
     pub behaviour: Behaviour,
     pub round_trip_ms: u64,
     /// During this interval the relay has no connections and refuses new ones.
@@ -81,6 +84,11 @@ impl ModelRelay {
         let is_synchronized = true;
         match message {
             Message::Session(SessionMessage::GetRelays { query, count }) => {
+                let count = if self.behaviour == Behaviour::ConcealOrder {
+                    0
+                } else {
+                    count
+                };
                 let relays = order.iter().take(count.into()).cloned().collect();
                 vec![
                     SessionMessage::Relays {
@@ -115,7 +123,7 @@ impl ModelRelay {
                     segments: ids.filter(|id| sequences.contains(&id.sequence)).collect(),
                     repaired_indices: Vec::new(),
                     is_truncated: false,
-                    pointers: Vec::new(),
+                    pointers: self.pointers.clone(),
                     retained_from_sequence: 0,
                     is_synchronized,
                 };

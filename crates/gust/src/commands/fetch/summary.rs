@@ -1,5 +1,6 @@
 //! The progress of a fetch, and what it reports at its end.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::path::Path;
 
@@ -20,6 +21,7 @@ pub struct Summary {
     broken_sequence: Option<u64>,
     forked_sequences: Option<RangeInclusive<u64>>,
     unsupplied_sequence: Option<u64>,
+    shortened_sequences: BTreeSet<u64>,
     unpublished: Vec<MissingRange>,
     unavailable: Vec<MissingRange>,
 }
@@ -41,6 +43,7 @@ impl Summary {
             broken_sequence: None,
             forked_sequences: None,
             unsupplied_sequence: None,
+            shortened_sequences: BTreeSet::new(),
             unpublished: Vec::new(),
             unavailable: Vec::new(),
         })
@@ -54,6 +57,9 @@ impl Summary {
     ) {
         for branch in saved {
             self.segment_count += 1;
+            if !branch.id.is_complete {
+                self.shortened_sequences.insert(branch.id.sequence);
+            }
             self.payload_bytes += branch
                 .parts
                 .iter()
@@ -134,6 +140,9 @@ impl Summary {
         );
         for range in &self.unpublished {
             eprintln!("note: {range}");
+        }
+        for sequence in &self.shortened_sequences {
+            eprintln!("note: a segment of sequence {sequence} is cut short");
         }
         if control.is_revoked(self.lowest_serial) {
             eprintln!(
