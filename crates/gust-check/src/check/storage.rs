@@ -146,13 +146,23 @@ fn check_fetch(context: &Context, end_time: Time, fetch: &Fetch, summary: &mut S
     // A segment that a crash cut short may come back with further parts of the same chain.
     let is_saved = |sign: &Sign| saved_header.is_none_or(|header| sign.part.header == header);
     let payloads = fetch.result.as_ref().ok();
+    // By P1, a revoked key's segment does not dispute an unrevoked key's.
+    let is_revoked = |sign: &Sign| {
+        let mut revocations = context.channel.revocations.iter();
+        revocations
+            .any(|revocation| revocation.time <= end_time && sign.part.key < revocation.floor)
+    };
+    let may_be_rival = |sign: &Sign| {
+        is_saved(sign)
+            && (fetch.is_disputed || is_revoked(sign) && !contains_sign(payloads, &is_revoked))
+    };
     // A cold client cannot always tell which of two signed branches was saved.
     let is_ambiguous = !contains_sign(payloads, &is_saved)
         && contains_sign(payloads, &|sign| sign.author != Author::Streamer)
         && fetch
             .rival_results
             .iter()
-            .any(|rival| contains_sign(Some(rival), &is_saved));
+            .any(|rival| contains_sign(Some(rival), &may_be_rival));
     let are_rivals_signed = fetch
         .rival_results
         .iter()

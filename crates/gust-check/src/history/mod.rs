@@ -146,8 +146,10 @@ pub struct Fetch {
     pub bootstrap_relays: Vec<RelayIndex>,
     /// The payload digest of every part in order (also if its key is revoked), or the error.
     pub result: Result<Vec<Digest>, String>,
-    /// The other branches that the same fetch returned, if it reported `result` as disputed.
+    /// The other branches that the same fetch returned.
     pub rival_results: Vec<Vec<Digest>>,
+    /// The fetch reported that `result` may be a thief's.
+    pub is_disputed: bool,
 }
 
 /// Everything that is recorded outside viewer sessions.

@@ -23,6 +23,7 @@ fn build_fetch(end_s: Time, result: Result<Vec<Digest>, String>) -> Run {
         site: 0,
         bootstrap_relays: vec![4],
         rival_results: Vec::new(),
+        is_disputed: false,
         result,
     };
     run.add_record(end_s * SECOND, Record::Fetch(Box::new(fetch)));
@@ -160,6 +161,7 @@ fn second_fetch_counts_only_after_a_signed_rival_branch() {
         let mut run = build_fetch(56, result);
         if let Some((_, Record::Fetch(fetch))) = run.records.last_mut() {
             fetch.rival_results = vec![list_payloads()];
+            fetch.is_disputed = true;
         }
         run.add_record(3 * SECOND, Record::Sign(build_rival(14)));
         run
@@ -184,4 +186,27 @@ fn unsigned_rival_branch_is_a_violation() {
         fetch.rival_results = vec![vec![build_rival(14).part.payload]];
     }
     run.assert_violates(P4, "returned other bytes");
+}
+
+#[test]
+fn rival_may_be_undisputed_only_if_the_saved_key_alone_is_revoked() {
+    let mut rival = build_rival(14);
+    let saved_key = rival.part.key;
+    rival.part.key += 1;
+    let payloads = [&list_payloads()[..4], &[rival.part.payload]].concat();
+    for floor in [saved_key, saved_key + 2] {
+        let mut run = build_fetch(56, Ok(payloads.clone()));
+        if let Some((_, Record::Fetch(fetch))) = run.records.last_mut() {
+            fetch.rival_results = vec![list_payloads()];
+        }
+        run.add_record(3 * SECOND, Record::Sign(rival));
+        let revocation = Record::Revoke {
+            channel: CHANNEL,
+            floor,
+            site: 0,
+            bootstrap_relays: vec![0],
+        };
+        run.add_record(54 * SECOND, revocation);
+        run.assert_violates(P4, "returned other bytes");
+    }
 }

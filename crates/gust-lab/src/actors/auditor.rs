@@ -47,9 +47,8 @@ impl Role for Auditor {
         match self.fetcher.poll_item(now)? {
             FetchItem::Segment(segment) => {
                 fetch.result = Ok(digest_payloads(&segment));
-                if segment.is_disputed {
-                    fetch.rival_results = segment.rivals.iter().map(digest_payloads).collect();
-                }
+                fetch.rival_results = segment.rivals.iter().map(digest_payloads).collect();
+                fetch.is_disputed = segment.is_disputed;
             }
             FetchItem::Missing(range) => fetch.result = Err(range.to_string()),
         }

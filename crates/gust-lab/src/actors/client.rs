@@ -95,6 +95,7 @@ impl ClientActor {
                     bootstrap_relays,
                     result: Ok(Vec::new()),
                     rival_results: Vec::new(),
+                    is_disputed: false,
                 };
                 Box::new(Auditor::new(&environment, party, fetch, now))
             }
