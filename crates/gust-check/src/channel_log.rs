@@ -68,6 +68,17 @@ pub struct SegmentLog {
 }
 
 impl ChannelLog {
+    /// Returns the capture time of the part at `index` of the signing log. A rival's media has no
+    /// offer that dates it, so its signed capture time counts, read on the streamer's clock.
+    pub fn get_media_time(&self, index: usize) -> Time {
+        let (_, sign) = &self.signs[index];
+        let mut earlier_signs = self.signs[..=index].iter().map(|(_, sign)| sign);
+        let reference = earlier_signs
+            .rfind(|sign| sign.author == Author::Streamer)
+            .unwrap_or(sign);
+        reference.capture_time + sign.signed_capture_time - reference.signed_capture_time
+    }
+
     /// Sorts the records and builds the indices.
     pub fn build_indices(&mut self) {
         self.offers.sort_unstable();

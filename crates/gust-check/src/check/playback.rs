@@ -114,9 +114,8 @@ impl<'a> Replay<'a> {
         for (index, time) in indices.into_iter().zip(run.iter_times(first_time)) {
             let (sign_time, sign) = &self.context.channel.signs[index];
             self.check_authenticity(time, *sign_time, sign);
-            self.rebase_display(sign);
             self.check_order(time, sign);
-            self.display_part(time, sign);
+            self.display_part(time, index);
             self.playback.plays.push((index, time));
             self.summary.get_bucket(time).played_bytes += u64::from(sign.length);
         }
@@ -210,19 +209,9 @@ impl<'a> Replay<'a> {
             .filter(|&expected| expected != position && !is_successor)
     }
 
-    /// A player paces parts by their signed times. Where another signer continues the chain, the
-    /// offset between the two signers' clocks therefore changes the display delay.
-    fn rebase_display(&mut self, sign: &Sign) {
-        let get_offset = |sign: &Sign| sign.signed_capture_time - sign.capture_time;
-        if let Some(delay) = &mut self.display_delay
-            && let Some(last) = self.last_played.filter(|last| last.author != sign.author)
-        {
-            *delay += get_offset(sign) - get_offset(last);
-        }
-    }
-
-    fn display_part(&mut self, release_time: Time, sign: &Sign) {
-        let capture_time = sign.capture_time;
+    fn display_part(&mut self, release_time: Time, index: usize) {
+        let (_, sign) = &self.context.channel.signs[index];
+        let capture_time = self.context.channel.get_media_time(index);
         let delay = self
             .display_delay
             .filter(|_| !self.session.info.is_lossless)
@@ -237,7 +226,10 @@ impl<'a> Replay<'a> {
         let display_time = previous_time.max(capture_time + delay);
         self.playback.displayed.push(DisplayedPart {
             display_time,
-            capture_time,
+            capture_time: match sign.author {
+                Author::Streamer => capture_time,
+                _ => capture_time.min(release_time - self.context.setup.offer_duration),
+            },
             release_time,
             key: sign.part.key,
         });

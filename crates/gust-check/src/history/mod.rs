@@ -119,7 +119,7 @@ pub struct Sign {
     /// The `capture_time` of the offer that holds the part's first byte. For a part with no
     /// offer (an empty part, a rival) it is the time of signing.
     pub capture_time: Time,
-    /// The capture time in the header, on the signer's clock. Lag is never judged by it.
+    /// The capture time in the header, on the signer's clock. Only a rival's parts are dated by it.
     pub signed_capture_time: Time,
     /// Payload length in bytes.
     pub length: u32,

@@ -55,7 +55,7 @@ fn lag_is_measured_behind_the_players_buffer() {
 }
 
 #[test]
-fn thiefs_continuation_is_paced_by_its_signed_time_and_judged_by_true_time() {
+fn thiefs_part_is_no_newer_than_its_signed_time_or_its_release() {
     let build_run = |clock_offset: Time| {
         let mut run = Run::new();
         for (_, record) in &mut run.records {
@@ -68,7 +68,8 @@ fn thiefs_continuation_is_paced_by_its_signed_time_and_judged_by_true_time() {
         }
         run
     };
-    build_run(-6 * SECOND).assert_holds(P5a);
+    build_run(-2 * SECOND).assert_holds(P5a);
+    build_run(-6 * SECOND).assert_violates(P5a, "reported `live`");
     build_run(6 * SECOND).assert_violates(P5a, "reported `live`");
 }
 
