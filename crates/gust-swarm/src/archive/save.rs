@@ -19,8 +19,10 @@ const MAX_QUEUED_BYTES: u64 = 256 * MIB;
 const MAX_UPLOAD_BYTES: u64 = 128 * MIB;
 /// An upload with no new part for this long is discarded.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(15);
-/// How long the archive refuses segments after a failed write.
+/// How long the archive refuses repair after a failed write.
 const WRITE_FAILURE_BACKOFF: Duration = Duration::from_secs(15);
+/// How long a full disk refuses a publisher's segments, which may need this relay's domain to be saved.
+const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// Inventories omit a segment for this long, while the other homes receive it from the publisher.
 const OFFER_DELAY: Duration = Duration::from_secs(2);
 
@@ -35,6 +37,7 @@ pub(super) struct Saves {
     queued_bytes: u64,
     next_token: u64,
     refuse_until: Instant,
+    retry_at: Instant,
 }
 
 /// The segment that a connection is sending by `Store`.
@@ -292,7 +295,14 @@ impl Archive {
         let list_variants = || self.list_variants(channel, id.sequence);
         let has_capacity = list_variants().any(|held| held == id)
             || has_variant_capacity(id, origin, list_variants());
-        if !has_capacity || !self.is_accepting(context.now) {
+        let is_accepting = match origin {
+            Origin::Repair => self.is_accepting(context.now),
+            Origin::Live | Origin::Upload(_) => {
+                context.now.instant >= self.saves.retry_at
+                    && self.saves.queued_bytes < MAX_QUEUED_BYTES
+            }
+        };
+        if !has_capacity || !is_accepting {
             return self.send_refusal(context, channel, id.sequence, &[origin]);
         }
         let token = self.saves.next_token;
@@ -342,6 +352,11 @@ impl Archive {
         self.saves.queued_bytes -= byte_count;
         let Ok(location) = result else {
             self.saves.refuse_until = now.instant + WRITE_FAILURE_BACKOFF;
+            // Each write to a failing disk abandons a file, so only a full disk is retried early.
+            self.saves.retry_at = match result {
+                Err(DiskError::Full) => now.instant + WRITE_RETRY_INTERVAL,
+                _ => self.saves.refuse_until,
+            };
             return self.send_refusal(context, channel, id.sequence, &origins);
         };
         let (provenance, offer_until) = if origins == [Origin::Repair] {

@@ -145,6 +145,19 @@ fn full_or_failing_disk_refuses_and_evicts_nothing() {
 }
 
 #[test]
+fn upload_is_saved_a_second_after_the_disk_has_room_again() {
+    let (mut network, parts) = (VirtualNetwork::start(1), sign_stream(1, START..=START, 0));
+    network.hosts[0].disk.set_quota(0);
+    assert_eq!(network.store_parts(&[0], &parts), [create_refusal(START)]);
+    network.hosts[0].disk.set_quota(u64::MAX);
+    network.run_for_seconds(1);
+    assert_eq!(
+        collect_receipts(&network.store_parts(&[0], &parts)),
+        [parts[4].header.link()]
+    );
+}
+
+#[test]
 fn invalid_uploads_store_nothing() {
     let mut network = VirtualNetwork::start(3);
     network.revoke_keys(2);
