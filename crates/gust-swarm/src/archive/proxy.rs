@@ -25,6 +25,9 @@ const DIAL_RATE: u64 = 256;
 const MAX_UNACKNOWLEDGED_BYTES: u64 = 128 * MIB;
 /// A tunnel whose client sends nothing for this long is closed.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+/// A listing of up to this many segments overtakes media, so that the client's requests reach the
+/// holders while this relay's uplink is still busy.
+const MAX_URGENT_LISTING_LENGTH: usize = 128;
 
 /// The client's connection and the holder.
 type TunnelKey = (ConnectionId, RelayId);
@@ -231,6 +234,14 @@ impl Archive {
                 forwarded_bytes: tunnel.forwarded_bytes,
             });
         }
+        let priority = match &message {
+            FetchMessage::Listing(listing)
+                if listing.segments.len() <= MAX_URGENT_LISTING_LENGTH =>
+            {
+                Priority::Control
+            }
+            _ => Priority::Bulk,
+        };
         let message = ArchiveMessage::Proxied {
             relay,
             message: Box::new(message),
@@ -239,7 +250,7 @@ impl Archive {
         let length = measure_frame(&message) as u64;
         tunnel.forwarded_bytes += length;
         proxy.unacknowledged_bytes += length;
-        context.outbox.send(client, message, Priority::Bulk);
+        context.outbox.send(client, message, priority);
         if proxy.unacknowledged_bytes > MAX_UNACKNOWLEDGED_BYTES
             && let Some((&key, _)) = proxy
                 .tunnels

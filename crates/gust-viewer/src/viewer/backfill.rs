@@ -30,11 +30,14 @@ const UPLOAD_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// Longest interval between searches for the end of a silent broadcast.
 const MAX_TAIL_INTERVAL: Duration = Duration::from_secs(60);
+/// A fetch keeps its connections through a silence of this length, so that they are ready when the
+/// stream resumes. Beyond it the broadcast has probably stopped.
+const MAX_OUTAGE_DURATION: Duration = Duration::from_secs(60);
 /// Time for a head to arrive before a rewind is placed by the wall clock.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(2);
 /// Segments fetched ahead of a player, and of a file or pipe.
 const PLAYER_WINDOW_SEGMENTS: usize = 3;
-const LOSSLESS_WINDOW_SEGMENTS: usize = 16;
+const LOSSLESS_WINDOW_SEGMENTS: usize = 48;
 
 /// A running fetch.
 #[derive(Debug)]
@@ -48,8 +51,13 @@ pub(super) struct Backfill {
     needs_retry: bool,
     /// Some relay answered, so a miss is not the viewer's own outage.
     has_answer: bool,
-    /// The fetch began while no header was arriving.
-    began_in_outage: bool,
+}
+
+/// A time in which no header of a running broadcast arrives.
+#[derive(Debug, Default)]
+pub(super) struct Outage {
+    is_ongoing: bool,
+    ended_at: Instant,
 }
 
 impl Session {
@@ -70,6 +78,8 @@ impl Session {
         }
         // The source has yet to take over, so the connections may be needed for the next segment.
         let is_interrupted = self.timeline.has_backlog(now);
+        let has_resumed = self.detect_resumption(now);
+        let upload_deadline = self.get_upload_deadline(now);
         let Some(backfill) = &mut self.backfill else {
             let is_needed = if is_tail_unknown {
                 now.instant >= self.next_backfill_at
@@ -81,26 +91,21 @@ impl Session {
             }
             return;
         };
-        if backfill.began_in_outage && !is_tail_unknown && self.released_at < backfill.started_at {
-            // Its connections are waiting out timeouts although the network is back.
-            self.stop_backfill(pool);
-            return self.maintain_backfill(now, pool, events);
-        }
-        let is_retry_due =
-            backfill.needs_retry && now.instant - backfill.started_at >= RETRY_INTERVAL;
+        backfill.fetcher.set_upload_deadline(upload_deadline);
+        let silence = (now.instant - self.released_at) * u32::from(is_tail_unknown);
+        let interval = (silence / 8).clamp(RETRY_INTERVAL, MAX_TAIL_INTERVAL);
+        let is_retry_due = backfill.needs_retry && now.instant - backfill.started_at >= interval;
         let is_exhausted =
             backfill.parts.is_empty() && (backfill.needs_retry || backfill.fetcher.is_finished());
         if is_exhausted && self.timeline.has_reached_end() {
             self.timeline.finish_rewind();
             return self.stop_backfill(pool);
         }
-        if is_retry_due && is_tail_unknown {
-            self.next_backfill_at =
-                now.instant + ((now.instant - self.released_at) / 8).min(MAX_TAIL_INTERVAL);
+        if backfill.needs_retry && silence >= MAX_OUTAGE_DURATION {
+            self.next_backfill_at = now.instant + interval;
+            return self.stop_backfill(pool);
         }
-        if is_retry_due
-            || !is_interrupted && missing.sequence > last_sequence.max(backfill.last_sequence)
-        {
+        if !is_interrupted && missing.sequence > last_sequence.max(backfill.last_sequence) {
             return self.stop_backfill(pool);
         }
         if last_sequence > backfill.last_sequence {
@@ -109,7 +114,56 @@ impl Session {
                 .fetcher
                 .extend_to(now, &mut pool.outbox, last_sequence);
         }
-        backfill.fetcher.handle_timeout(now, &mut pool.outbox);
+        let outbox = &mut pool.outbox;
+        if has_resumed && backfill.parts.is_empty() || is_retry_due {
+            (
+                backfill.started_at,
+                backfill.needs_retry,
+                backfill.has_answer,
+            ) = (now.instant, false, false);
+            backfill.fetcher.retry_from(now, outbox, missing.sequence);
+        }
+        backfill.fetcher.skip_to(now, outbox, missing.sequence);
+        backfill.fetcher.handle_timeout(now, outbox);
+    }
+
+    /// Returns when the fetch next needs [`Self::maintain_backfill`].
+    pub fn get_backfill_deadline(&self, now: Instant) -> Option<Instant> {
+        let due_at = self.backfill.as_ref()?.fetcher.poll_timeout()?;
+        Some(due_at.max(now + Duration::from_millis(1)))
+    }
+
+    /// Returns whether headers have just resumed after an outage.
+    fn detect_resumption(&mut self, now: Now) -> bool {
+        let is_silent = !self.timeline.is_rewinding()
+            && self.timeline.find_edge(now.instant).is_some_and(|edge| {
+                !edge.header.flags.is_end && now.instant - edge.seen_at >= HOLE_TIMEOUT
+            });
+        let has_resumed = std::mem::replace(&mut self.outage.is_ongoing, is_silent) && !is_silent;
+        if has_resumed {
+            (self.outage.ended_at, self.archive_miss_count) = (now.instant, 0);
+        }
+        has_resumed
+    }
+
+    /// Returns until when the publisher is expected to upload the next segment.
+    fn get_upload_deadline(&self, now: Now) -> Instant {
+        let awaited = self.timeline.find_awaited(now);
+        match awaited.zip(self.timeline.last_header()) {
+            // A broadcast that continues has completed each earlier segment.
+            Some((awaited, last))
+                if awaited.header.broadcast == last.broadcast
+                    && !self.timeline.is_rewinding()
+                    && !self.outage.is_ongoing =>
+            {
+                awaited
+                    .seen_at
+                    .max(self.released_at)
+                    .max(self.outage.ended_at)
+                    + UPLOAD_TIMEOUT
+            }
+            _ => Instant::default(),
+        }
     }
 
     fn place_rewind(&mut self, now: Now) {
@@ -168,7 +222,9 @@ impl Session {
         } else {
             HOLE_TIMEOUT / 8
         };
-        self.is_far_behind(now) || awaited.is_some_and(|slot| now.instant - slot.seen_at >= timeout)
+        self.is_far_behind(now)
+            || awaited.is_some_and(|slot| now.instant - slot.seen_at >= timeout)
+            || self.timeline.has_backlog(now) && now.instant - self.released_at >= timeout
     }
 
     /// Returns whether the next missing part is too old for a source to supply.
@@ -201,17 +257,7 @@ impl Session {
             Playback::Paced | Playback::Reported => PLAYER_WINDOW_SEGMENTS,
         };
         let mut fetcher = RangeFetcher::new(now, config, pool.rng.u64(..), &mut pool.outbox);
-        // A broadcast that continues has completed each earlier segment.
-        if let Some((awaited, last)) = self
-            .timeline
-            .find_awaited(now)
-            .zip(self.timeline.last_header())
-            && awaited.header.broadcast == last.broadcast
-            && self.archive_miss_count <= 1
-            && !self.timeline.is_rewinding()
-        {
-            fetcher.set_upload_deadline(awaited.seen_at + UPLOAD_TIMEOUT);
-        }
+        fetcher.set_upload_deadline(self.get_upload_deadline(now));
         self.backfill = Some(Box::new(Backfill {
             fetcher,
             started_at: now.instant,
@@ -219,7 +265,6 @@ impl Session {
             parts: VecDeque::new(),
             needs_retry: false,
             has_answer: false,
-            began_in_outage: self.is_tail_unknown(now),
         }));
     }
 
@@ -281,6 +326,9 @@ impl Session {
 
     fn take_saved_part(&mut self, now: Now, pool: &mut Pool) -> Option<(VerifiedPart, RelayId)> {
         let backfill = self.backfill.as_mut()?;
+        // The relays that answer during an outage may be cut off from those that hold the segment.
+        let is_miss_counted =
+            !self.outage.is_ongoing || now.instant - self.released_at >= MAX_OUTAGE_DURATION;
         while backfill.parts.is_empty() && !backfill.needs_retry {
             match backfill.fetcher.poll_item(now, &mut pool.outbox)? {
                 // Homes that were cut off hold a shortened copy of the preceding segment. A new fetch
@@ -289,7 +337,7 @@ impl Session {
                     if self.archive_miss_count < MAX_MISS_COUNT
                         && skips_end_of_segment(&segment.parts, self.timeline.next_position()) =>
                 {
-                    self.archive_miss_count += 1;
+                    self.archive_miss_count += u8::from(is_miss_counted);
                     backfill.needs_retry = true;
                 }
                 FetchItem::Segment(segment) => {
@@ -300,9 +348,9 @@ impl Session {
                 FetchItem::Missing(range) => {
                     let has_successor = range.last_sequence < backfill.last_sequence
                         || self.timeline.find_awaited(now).is_some();
-                    self.archive_miss_count = self
-                        .archive_miss_count
-                        .saturating_add((backfill.has_answer && has_successor).into());
+                    self.archive_miss_count = self.archive_miss_count.saturating_add(
+                        (is_miss_counted && backfill.has_answer && has_successor).into(),
+                    );
                     // Relays stop storing a key's segments when it is revoked.
                     let is_revoked_tail = self.has_revoked_key
                         && self.timeline.last_header().is_none()

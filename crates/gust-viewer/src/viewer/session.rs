@@ -5,7 +5,7 @@ use std::time::Duration;
 use gust_log::{ChannelControl, ChannelId, ChannelVerifier, VerifiedHeader};
 use gust_wire::{Instant, LiveMessage, Now, ReferralReason};
 
-use super::backfill::Backfill;
+use super::backfill::{Backfill, Outage};
 use super::chain_ends::ChainEnds;
 use super::events::EventQueue;
 use super::handover::Handover;
@@ -63,6 +63,7 @@ pub(super) struct Session {
     /// Fetches that found the next segment missing.
     pub archive_miss_count: u8,
     pub next_backfill_at: Instant,
+    pub outage: Outage,
     pub start: StartAt,
     pub state: ViewerState,
     /// When the links are next reviewed.
@@ -105,6 +106,7 @@ impl Session {
             backfill: None,
             archive_miss_count: 0,
             next_backfill_at: now.instant,
+            outage: Outage::default(),
             start,
             state: ViewerState::Starting,
             wake_at: now.instant,
@@ -198,6 +200,7 @@ impl Session {
             self.raid.as_deref().and_then(Raid::report_at),
             self.get_drain_deadline(now.instant, events),
             self.get_repair_deadline(now, pool),
+            self.get_backfill_deadline(now.instant),
         ];
         let deadlines = deadlines
             .into_iter()
