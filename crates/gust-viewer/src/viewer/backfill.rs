@@ -6,6 +6,7 @@ use std::time::Duration;
 use gust_log::{Position, Rejection, RelayId, VerifiedPart};
 use gust_wire::{Input, Instant, Now};
 
+use super::chain_ends::Relevance;
 use super::events::EventQueue;
 use super::pool::Pool;
 use super::session::Session;
@@ -304,7 +305,7 @@ impl Session {
         let mut has_released = false;
         while let Some((part, relay)) = self.take_saved_part(now, pool) {
             let header = part.to_verified_header();
-            self.compare_header(now, &header, pool, events);
+            self.compare_header(now, &header, Relevance::Saved, pool, events);
             if self.control.is_compromised() || self.timeline.next_position().is_none() {
                 self.stop_backfill(pool);
             } else if self.control.is_revoked(header.serial()) {

@@ -3,14 +3,14 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use gust_log::VerifiedHeader;
+use gust_log::{Position, VerifiedHeader};
 use gust_wire::{CHECKPOINT_INTERVAL, Instant, TokenBucket, is_checkpoint};
 
 /// A header that no other has followed for this long ends its chain.
 const SUCCESSOR_TIMEOUT: Duration = Duration::from_secs(3);
 /// A chain that avoids checkpoints is shown after this long.
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(CHECKPOINT_INTERVAL + 1);
-/// Chains that wait to be shown. Beyond it the lowest is dropped.
+/// Chains that wait to be shown. Beyond it the one of lowest priority is dropped.
 const MAX_END_COUNT: usize = 8;
 /// Headers shown a second. Only a relay that replays old headers causes more.
 const SHOW_RATE: u64 = 2;
@@ -26,12 +26,28 @@ pub(super) struct ChainEnds {
     budget: TokenBucket,
 }
 
+/// How likely the viewer is to play a header. Replays must not displace the played chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Relevance {
+    Unplayable,
+    Live,
+    /// It is played from the archive now.
+    Saved,
+}
+
 /// The last header of a run of linked headers, none of which has been shown.
 #[derive(Debug)]
 struct ChainEnd {
     header: VerifiedHeader,
+    relevance: Relevance,
     started_at: Instant,
     due_at: Instant,
+}
+
+impl ChainEnd {
+    fn priority(&self) -> (Relevance, Position) {
+        (self.relevance, self.header.position)
+    }
 }
 
 impl Default for ChainEnds {
@@ -46,12 +62,19 @@ impl Default for ChainEnds {
 
 impl ChainEnds {
     /// Records a header's first copy. `has_successor` says that a recorded header links to it.
-    pub fn insert_header(&mut self, now: Instant, header: &VerifiedHeader, has_successor: bool) {
+    pub fn insert_header(
+        &mut self,
+        now: Instant,
+        header: &VerifiedHeader,
+        mut relevance: Relevance,
+        has_successor: bool,
+    ) {
         let mut started_at = now;
         self.ends.retain(|end| {
             let is_covered = header.previous == Some(end.header.link()) || end.header == *header;
             if is_covered {
                 started_at = started_at.min(end.started_at);
+                relevance = relevance.max(end.relevance);
             }
             !is_covered
         });
@@ -70,15 +93,16 @@ impl ChainEnds {
         self.ends.reserve_exact(1);
         self.ends.push(ChainEnd {
             header: header.clone(),
+            relevance,
             started_at,
             due_at,
         });
     }
 
-    /// Returns the highest header that is due, so that replays cannot delay the played chain.
+    /// Returns the due header of highest priority.
     pub fn poll_due(&mut self, now: Instant) -> Option<VerifiedHeader> {
         let due = (0..self.ends.len()).filter(|&index| self.ends[index].due_at <= now);
-        let index = due.max_by_key(|&index| self.ends[index].header.position)?;
+        let index = due.max_by_key(|&index| self.ends[index].priority())?;
         if !self.budget.try_acquire(now, 1) {
             return None;
         }
@@ -89,13 +113,18 @@ impl ChainEnds {
         self.last_shown().cloned()
     }
 
+    /// Returns the waiting and the recently shown headers. They include some that no window holds.
+    pub fn iter_headers(&self) -> impl Iterator<Item = &VerifiedHeader> {
+        self.ends.iter().map(|end| &end.header).chain(&self.shown)
+    }
+
     pub fn last_shown(&self) -> Option<&VerifiedHeader> {
         self.shown.back()
     }
 
     fn remove_lowest_end(&mut self) {
         let indices = 0..self.ends.len();
-        if let Some(index) = indices.min_by_key(|&index| self.ends[index].header.position) {
+        if let Some(index) = indices.min_by_key(|&index| self.ends[index].priority()) {
             self.ends.remove(index);
         }
     }

@@ -6,6 +6,7 @@ use gust_log::{
 };
 use gust_wire::{ControlMessage, LiveMessage, Now, ReferralReason, SubscriptionMode};
 
+use super::chain_ends::Relevance;
 use super::events::EventQueue;
 use super::pool::Pool;
 use super::search::REJECTION_BACKOFF;
@@ -48,7 +49,7 @@ impl Session {
             }
             LiveMessage::Witness(header) => {
                 let header = self.verifier.verify_header(header)?;
-                self.compare_header(now, &header, pool, events);
+                self.compare_header(now, &header, Relevance::Unplayable, pool, events);
             }
             LiveMessage::Subscribed { mode, head, .. } => {
                 link.handle_subscribed(now.instant, mode, head.is_some());
@@ -145,8 +146,10 @@ impl Session {
         pool: &mut Pool,
         events: &mut EventQueue,
     ) -> Result<(), Rejection> {
-        let part = self.verifier.verify_part(part)?;
-        let header = part.to_verified_header();
+        let header = self.verifier.verify_header(part.header.clone())?;
+        let part = self.verifier.verify_part(part).inspect_err(|_| {
+            self.compare_header(now, &header, Relevance::Unplayable, pool, events)
+        })?;
         let position = header.position;
         let feed = &pool.links[index].feed;
         // An honest relay forwards a part whenever it first receives it, however late, but only once.
@@ -228,7 +231,14 @@ impl Session {
         pool: &mut Pool,
         events: &mut EventQueue,
     ) -> Result<(), Rejection> {
-        self.compare_header(now, header, pool, events);
+        let timeline = &self.timeline;
+        let relevance =
+            if timeline.is_forgotten(header.position) || timeline.clock.is_premature(now, header) {
+                Relevance::Unplayable
+            } else {
+                Relevance::Live
+            };
+        self.compare_header(now, header, relevance, pool, events);
         if self.control.is_revoked(header.serial()) {
             self.has_revoked_key = true;
             let link = &mut pool.links[index];

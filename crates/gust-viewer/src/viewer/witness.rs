@@ -5,6 +5,7 @@ use std::time::Duration;
 use gust_log::{ConflictProof, ControlRecord, VerifiedHeader};
 use gust_wire::{Instant, LiveMessage, Now, is_checkpoint};
 
+use super::chain_ends::Relevance;
 use super::events::EventQueue;
 use super::link::Link;
 use super::pool::Pool;
@@ -20,6 +21,7 @@ impl Session {
         &mut self,
         now: Now,
         header: &VerifiedHeader,
+        relevance: Relevance,
         pool: &mut Pool,
         events: &mut EventQueue,
     ) {
@@ -37,7 +39,9 @@ impl Session {
         let neighbours = self.timeline.window.iter_neighbours(header.position);
         let proof = neighbours
             .chain(&self.premature_header)
-            .find_map(|known| ConflictProof::from_headers(known, header));
+            .chain(self.chain_ends.iter_headers())
+            .filter_map(|known| ConflictProof::from_headers(known, header))
+            .max_by_key(ConflictProof::lower_serial);
         if let Some(proof) = proof {
             self.spread_record(now, ControlRecord::Conflict(proof), pool, events);
         }
@@ -50,7 +54,7 @@ impl Session {
         if next != Some(header) && !self.control.is_revoked(header.serial()) {
             let has_successor = next.is_some_and(|next| next.previous == Some(header.link()));
             self.chain_ends
-                .insert_header(now.instant, header, has_successor);
+                .insert_header(now.instant, header, relevance, has_successor);
             self.show_due_headers(now.instant, pool);
         }
     }

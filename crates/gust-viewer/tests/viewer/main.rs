@@ -12,3 +12,4 @@ mod raid;
 mod recovery;
 mod relay;
 mod starvation;
+mod witness;

@@ -1,0 +1,52 @@
+//! A viewer compares and shows the headers that it does not play.
+
+use gust_log::{Part, Payload};
+use gust_viewer::ViewerState;
+use gust_wire::{LiveMessage, Message, is_checkpoint};
+
+use crate::harness::{BASE, Harness, create_parts};
+
+#[test]
+fn two_old_rivals_yield_a_proof_without_a_relay() {
+    let mut harness = Harness::start_live(|_| {});
+    for variant in [0, 1] {
+        let header = create_parts(1, 3..=3, variant).remove(1).header;
+        harness.send_from(4, LiveMessage::Witness(header));
+    }
+    harness.run_for(100);
+    assert_eq!(harness.viewer.state(), ViewerState::Compromised);
+}
+
+#[test]
+fn rival_with_an_altered_payload_yields_a_proof() {
+    let mut harness = Harness::start_live(|_| {});
+    let position = harness.list_plays().last().unwrap().1.part.header.position;
+    let mut rivals = create_parts(1, 0..=30, 1).into_iter();
+    let part = Part {
+        payload: Payload::new("altered"),
+        ..rivals
+            .find(|part| part.header.position == position)
+            .unwrap()
+    };
+    harness.send_from(4, LiveMessage::Part(part));
+    harness.run_for(100);
+    assert_eq!(harness.viewer.state(), ViewerState::Compromised);
+}
+
+#[test]
+fn flood_of_headers_ahead_of_the_clock_does_not_displace_the_played_chain() {
+    let mut harness = Harness::start_live(|_| {});
+    let mut flood = create_parts(1, 200..=600, 1);
+    flood.retain(|part| is_checkpoint(&part.header));
+    for (index, part) in flood.iter().cycle().take(160).enumerate() {
+        harness.send_from(3, LiveMessage::Witness(part.header.clone()));
+        harness.run_for(50);
+        if index == 30 {
+            harness.sent.clear();
+        }
+    }
+    assert!(harness.sent.iter().any(|sent| {
+        matches!(sent, (4, Message::Live(LiveMessage::Witness(header)))
+            if header.position.sequence < BASE + 200)
+    }));
+}
