@@ -18,6 +18,9 @@ use crate::discovery::select_tls_contacts;
 /// Relays that should hold the record. A malicious relay may acknowledge and drop it; with a fifth
 /// malicious, all eight do so in 0.0003% of submissions.
 const TARGET_RELAY_COUNT: usize = 8;
+/// Bootstrap relays that should hold the record. Colluders name only each other, so these are the
+/// only independent ones.
+const TARGET_BOOTSTRAP_COUNT: usize = 3;
 /// Relays remembered as candidates.
 const MAX_CANDIDATE_COUNT: usize = 256;
 /// After this long without an answer, another relay is tried as well.
@@ -72,13 +75,15 @@ enum Attempt {
     Stored,
 }
 
-/// Submits one record until relays in three certified domains hold it durably. It retries for as
-/// long as it is driven, so the caller chooses the timeout.
+/// Submits one record until relays in three certified domains hold it durably, and three
+/// bootstrap relays do. It retries for as long as it is driven, so the caller chooses the timeout.
 #[derive(Debug)]
 pub struct Submitter {
     record: ControlRecord,
     authorities: Arc<[PublicKey]>,
+    /// The bootstrap relays come first.
     candidates: Vec<Candidate>,
+    bootstrap_count: usize,
     result: Option<Result<SubmitProgress, SubmitError>>,
     started_at: Instant,
     next_tick_at: Instant,
@@ -138,6 +143,7 @@ impl Submitter {
         let mut submitter = Self {
             record,
             authorities: network.authorities.clone(),
+            bootstrap_count: contacts.len(),
             candidates: contacts
                 .into_iter()
                 .map(|contact| Candidate::new(contact, None))
@@ -166,6 +172,21 @@ impl Submitter {
     /// Returns the outcome, once there is one.
     pub fn result(&self) -> Option<Result<SubmitProgress, SubmitError>> {
         self.result
+    }
+
+    /// Returns whether nothing remains to be sent. After a successful [`Self::result`], the record is
+    /// still offered to the missing bootstrap relays.
+    pub fn is_finished(&self) -> bool {
+        self.result
+            .is_some_and(|result| result.is_err() || self.count_missing_bootstrap_relays() == 0)
+    }
+
+    fn count_missing_bootstrap_relays(&self) -> usize {
+        let bootstrap = self.candidates[..self.bootstrap_count].iter();
+        let holders = bootstrap.filter(|candidate| candidate.attempt == Attempt::Stored);
+        TARGET_BOOTSTRAP_COUNT
+            .min(self.bootstrap_count)
+            .saturating_sub(holders.count())
     }
 
     fn handle_message(
@@ -225,14 +246,13 @@ impl Submitter {
     }
 
     fn advance_submission(&mut self, now: Instant) {
-        if self.result.is_some() {
-            return;
+        if !self.is_finished() {
+            while let Some(index) = self.choose_candidate(now) {
+                self.start_attempt(now, index);
+            }
+            self.result = self.result.or_else(|| self.compute_result(now));
         }
-        while let Some(index) = self.choose_candidate(now) {
-            self.start_attempt(now, index);
-        }
-        self.result = self.compute_result(now);
-        if self.result.is_some() {
+        if self.is_finished() {
             self.candidates
                 .iter_mut()
                 .for_each(|candidate| candidate.fail_attempt(now, &mut self.outbox));
@@ -270,9 +290,13 @@ impl Submitter {
                 || needs_domain && adds_domain(candidate)
                 || is_searching && candidate.attempt_count == 0
         };
+        let open = self.candidates.iter().filter_map(Candidate::connection);
+        let needs_bootstrap = is_saved
+            && self.count_missing_bootstrap_relays() > 0
+            && open.count() < TARGET_RELAY_COUNT;
         self.candidates.iter().enumerate()
             .filter(|(_, candidate)| matches!(candidate.attempt, Attempt::Idle { retry_at } if retry_at <= now))
-            .filter(|(_, candidate)| is_needed(candidate))
+            .filter(|&(index, candidate)| is_needed(candidate) || needs_bootstrap && index < self.bootstrap_count)
             .min_by_key(|(_, candidate)| (candidate.attempt_count, !adds_domain(candidate)))
             .map(|(index, _)| index)
     }
@@ -362,7 +386,7 @@ impl Node for Submitter {
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
-        self.result.is_none().then_some(self.next_tick_at)
+        (!self.is_finished()).then_some(self.next_tick_at)
     }
 
     fn poll_command(&mut self) -> Option<Command> {

@@ -48,6 +48,6 @@ impl Role for Revoker {
     }
 
     fn is_finished(&self) -> bool {
-        self.submitter.result().is_some()
+        self.submitter.is_finished()
     }
 }

@@ -30,6 +30,7 @@ pub enum DeliveryError {
 }
 
 /// Submits `record`, and returns once relays in three certified domains hold it durably.
+/// It waits up to 30 s for three bootstrap relays to hold it too.
 /// `on_progress` is called whenever another relay has stored it.
 pub async fn submit_record(
     network: &Network,
@@ -45,10 +46,17 @@ pub async fn submit_record(
     .with_priority();
     let mut progress = SubmitProgress::default();
     loop {
-        if let Some(result) = driver.node().result() {
+        let elapsed = driver.now().instant - start.instant;
+        if let Some(result) = driver.node().result()
+            && (driver.node().is_finished() || elapsed >= SUBMIT_TIMEOUT)
+        {
+            if !driver.node().is_finished() {
+                tracing::warn!(
+                    "too few bootstrap relays answered to rule out collusion; submit the record again when they are reachable"
+                );
+            }
             return Ok(result?);
         }
-        let elapsed = driver.now().instant - start.instant;
         if progress.relay_count == 0 && elapsed >= CONNECT_TIMEOUT {
             return Err(explain_unreachable(&driver));
         }

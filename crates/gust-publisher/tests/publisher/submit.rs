@@ -46,6 +46,19 @@ fn one_reachable_bootstrap_relay_leads_to_three_domains() {
 }
 
 #[test]
+fn bootstrap_relay_that_returns_receives_a_record_that_only_referred_relays_stored() {
+    let mut network = TestNetwork::new(20, 5);
+    network.bootstrap_count = 2;
+    network.set_behaviour([18], Behaviour::Silent);
+    let mut submitter = run_submitter(&mut network, 12);
+    assert!(submitter.result().unwrap().is_ok());
+    assert!(!submitter.is_finished());
+    network.set_behaviour([18], Behaviour::Honest);
+    run_node(&mut network, &mut submitter, 9);
+    assert!(submitter.is_finished());
+}
+
+#[test]
 fn submission_waits_for_the_third_domain() {
     let mut network = TestNetwork::new(30, 3);
     let indices: Vec<_> = (0..30)
