@@ -342,6 +342,9 @@ impl Session {
                     backfill.needs_retry = true;
                 }
                 FetchItem::Segment(segment) => {
+                    if let Some(relay) = backfill.fetcher.find_advertisement(segment.relay) {
+                        pool.add_archive_source(relay);
+                    }
                     backfill
                         .parts
                         .extend(segment.parts.into_iter().map(|part| (part, segment.relay)));

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use gust_log::Advertisement;
 use gust_wire::{
-    CHECKPOINT_INTERVAL, ConnectionId, Instant, Now, RelayQuery, SessionMessage, Transport,
+    CHECKPOINT_INTERVAL, ConnectionId, Contact, Instant, Now, RelayQuery, SessionMessage, Transport,
 };
 
 use super::link::Link;
@@ -59,10 +59,20 @@ impl ControlLinks {
         if link.has_served
             && link.feed.delivered_at.is_some()
             && !link.is_bootstrap
-            && !self.is_past_source(link)
-            && self.past_sources.len() < target + EXTRA_SOURCE_LINK_COUNT
+            && let Some(relay) = &link.advertisement
         {
-            self.past_sources.extend(link.advertisement.clone());
+            self.add_past_source(relay, target);
+        }
+    }
+
+    fn add_past_source(&mut self, relay: &Advertisement, target: usize) {
+        if self.past_sources.len() < target + EXTRA_SOURCE_LINK_COUNT
+            && self
+                .past_sources
+                .iter()
+                .all(|known| known.id() != relay.id())
+        {
+            self.past_sources.push(relay.clone());
         }
     }
 
@@ -104,6 +114,21 @@ impl Pool {
     /// Returns whether a request for more relays is unanswered.
     pub fn is_discovering(&self) -> bool {
         self.control_links.discovery.is_some()
+    }
+
+    /// Records that `relay` supplied a saved segment. The connections of a fetch carry no later records.
+    pub fn add_archive_source(&mut self, relay: &Advertisement) {
+        let contact = Contact::from_advertisement(relay, self.config.transport);
+        let is_bootstrap = |contact: Contact| {
+            self.config
+                .bootstrap
+                .iter()
+                .any(|known| known.address == contact.address)
+        };
+        if !contact.is_none_or(is_bootstrap) {
+            let target = self.control_link_target();
+            self.control_links.add_past_source(relay, target);
+        }
     }
 
     /// Closes unresponsive links, pings idle ones and replaces lost control links.

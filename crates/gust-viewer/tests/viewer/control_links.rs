@@ -1,6 +1,6 @@
 //! A viewer whose relays all withhold records and name only colluders, except one.
 
-use gust_viewer::{ViewerEvent, ViewerState};
+use gust_viewer::{StartAt, ViewerEvent, ViewerState};
 use gust_wire::{LiveMessage, Message, ReferralReason, SessionMessage, SubscriptionMode};
 
 use crate::harness::{Harness, create_revocation};
@@ -84,6 +84,33 @@ fn former_source_is_heard_when_every_bootstrap_relay_colludes() {
     harness.run_for(15_000);
     assert_eq!(harness.viewer.state(), ViewerState::Live);
     assert_informed_by(&mut harness, HONEST_SOURCE);
+}
+
+#[test]
+fn viewer_subscribes_to_the_records_of_a_relay_that_supplied_saved_segments() {
+    let mut harness = create_colluders();
+    for relay in &mut harness.relays {
+        relay.archive = Some(Vec::new());
+    }
+    harness.relays[HONEST_SOURCE].archive = Some(harness.relays[0].parts[..100].to_vec());
+    let channel = crate::harness::get_channel();
+    harness.viewer.watch(
+        harness.now(),
+        channel,
+        StartAt::Sequence(crate::harness::BASE),
+    );
+    harness.run_for(12_000);
+    assert!(!harness.list_plays().is_empty());
+    let modes = [
+        SubscriptionMode::Control,
+        SubscriptionMode::Headers,
+        SubscriptionMode::Push,
+    ];
+    assert!(
+        modes
+            .iter()
+            .any(|&mode| harness.list_subscribed(mode).contains(&HONEST_SOURCE))
+    );
 }
 
 #[test]
