@@ -1,5 +1,6 @@
 //! Ed25519 keys and the identifiers derived from them.
 
+use std::cell::Cell;
 use std::fmt;
 use std::str::FromStr;
 use std::sync::LazyLock;
@@ -18,6 +19,13 @@ const ED25519_MULTICODEC: [u8; 2] = [0xed, 0x01];
 /// The canonical encodings of the points of small order.
 static SMALL_ORDER_POINTS: LazyLock<[[u8; 32]; 8]> =
     LazyLock::new(|| EIGHT_TORSION.map(|point| point.compress().0));
+/// Slots for decompressed keys on each thread, 13 KB. A hit saves a tenth of a signature check.
+const KEY_CACHE_SIZE: usize = 64;
+
+thread_local! {
+    static KEY_CACHE: [Cell<Option<VerifyingKey>>; KEY_CACHE_SIZE] =
+        const { [const { Cell::new(None) }; KEY_CACHE_SIZE] };
+}
 
 /// An Ed25519 private key. It is erased on drop, and serializes as its seed in hexadecimal.
 #[derive(Clone)]
@@ -75,12 +83,23 @@ impl PublicKey {
     /// It equals `verify_strict` without decompressing `R`, whose encoding must be canonical to verify.
     pub(crate) fn verify_hash(&self, hash: &Hash, signature: &[u8; 64]) -> Result<(), Rejection> {
         let signature = Signature::from_bytes(signature);
-        let is_valid = VerifyingKey::from_bytes(&self.0).is_ok_and(|key| {
-            !key.is_weak()
-                && !SMALL_ORDER_POINTS.contains(signature.r_bytes())
+        let is_valid = self.decompress_key().is_some_and(|key| {
+            !SMALL_ORDER_POINTS.contains(signature.r_bytes())
                 && key.verify(&hash.0, &signature).is_ok()
         });
         ensure(is_valid, Rejection::BadSignature)
+    }
+
+    /// Returns `None` if the key is not a curve point or has small order.
+    fn decompress_key(&self) -> Option<VerifyingKey> {
+        KEY_CACHE.with(|cache| {
+            let slot = &cache[usize::from(self.0[0]) % KEY_CACHE_SIZE];
+            if slot.get().is_none_or(|key| *key.as_bytes() != self.0) {
+                let key = VerifyingKey::from_bytes(&self.0).ok();
+                slot.set(key.filter(|key| !key.is_weak()));
+            }
+            slot.get()
+        })
     }
 }
 
@@ -218,6 +237,19 @@ impl_key_conversions!(ChannelId);
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn keys_that_share_a_cache_slot_accept_only_their_own_signatures() {
+        let keys = (0..=255).map(|seed| SecretKey::from_seed([seed; 32]));
+        let mut keys: Vec<_> = keys.collect();
+        keys.sort_by_key(|key| usize::from(key.public_key().0[0]) % KEY_CACHE_SIZE);
+        let hash = Hash([0; 32]);
+        for pair in keys.windows(2) {
+            let signature = pair[0].sign_hash(&hash);
+            assert!(pair[0].public_key().verify_hash(&hash, &signature).is_ok());
+            assert!(pair[1].public_key().verify_hash(&hash, &signature).is_err());
+        }
+    }
 
     #[test]
     fn signature_with_a_small_order_r_is_rejected() {
