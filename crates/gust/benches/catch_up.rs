@@ -14,14 +14,23 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity}
 
 const CHANNEL_COUNT: u64 = 30_000;
 const RELAY_COUNT: usize = 9;
+const FLOOR: u64 = 2;
 
 fn main() -> anyhow::Result<()> {
+    println!("Every proof is cleared by the revocation:");
+    run_case(FLOOR - 1)?;
+    println!("Every channel is compromised:");
+    run_case(FLOOR)
+}
+
+/// The key with `serial` signs the proofs.
+fn run_case(serial: u64) -> anyhow::Result<()> {
     let mut cluster = Cluster::start(RELAY_COUNT, 3);
     let key_file: toml::Table =
         std::fs::read_to_string(cluster.path("cluster-authority.key"))?.parse()?;
     let authority: SecretKey = key_file["secret_key"].clone().try_into()?;
     let records: Vec<ControlRecord> = (0..CHANNEL_COUNT)
-        .flat_map(|index| create_records(&authority, index))
+        .flat_map(|index| create_records(&authority, index, serial))
         .collect();
     (0..RELAY_COUNT).for_each(|index| cluster.kill_relay(index));
     for index in 1..RELAY_COUNT {
@@ -34,10 +43,10 @@ fn main() -> anyhow::Result<()> {
 }
 
 /// Returns the most records that one channel can have: a grant, a revocation and a proof.
-fn create_records(authority: &SecretKey, index: u64) -> [ControlRecord; 3] {
+fn create_records(authority: &SecretKey, index: u64, serial: u64) -> [ControlRecord; 3] {
     let identity = derive_key("identity", index);
     let channel = identity.public_key().into();
-    let session_key = create_session_key(&identity, 1, 1..=1);
+    let session_key = create_session_key(&identity, serial, 1..=1);
     let [first, second] =
         [0, 1].map(|variant| create_stream(&session_key, 1..=1, variant).remove(0).header);
     [
@@ -48,7 +57,13 @@ fn create_records(authority: &SecretKey, index: u64) -> [ControlRecord; 3] {
             },
             authority,
         )),
-        ControlRecord::Revocation(Signed::sign(Revocation { channel, floor: 2 }, &identity)),
+        ControlRecord::Revocation(Signed::sign(
+            Revocation {
+                channel,
+                floor: FLOOR,
+            },
+            &identity,
+        )),
         ControlRecord::Conflict(ConflictProof { first, second }),
     ]
 }
@@ -76,13 +91,22 @@ fn time_catch_up(cluster: &mut Cluster, channel: &str) -> anyhow::Result<()> {
     });
     wait_until("the channel's floor", TIMEOUT, || {
         serde_json::from_slice::<serde_json::Value>(&cluster.run(&arguments).stdout)
-            .is_ok_and(|status| status["revocation_floor"] == 2)
+            .is_ok_and(|status| status["revocation_floor"] == FLOOR)
     });
     let channel_duration = start.elapsed();
     cluster.wait_until_ready(0);
+    let ready_duration = start.elapsed();
+    let expected_line = format!(
+        "control_records {}\n",
+        3 * CHANNEL_COUNT as usize + RELAY_COUNT
+    );
+    wait_until("every record is verified", TIMEOUT, || {
+        let metrics = cluster.request_admin(0, "/metrics");
+        metrics.is_ok_and(|metrics| metrics.contains(&expected_line))
+    });
     let resident_mb = harness::read_memory_kb(cluster.relays[0].pid, "VmRSS") / 1000;
     println!(
-        "requested channel {channel_duration:.2?}, whole set {:.2?}, resident {resident_mb} MB",
+        "requested channel {channel_duration:.2?}, ready {ready_duration:.2?}, every record verified {:.2?}, resident {resident_mb} MB",
         start.elapsed()
     );
     cluster.kill_relay(0);

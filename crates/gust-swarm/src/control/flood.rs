@@ -183,6 +183,12 @@ impl ControlPlane {
         }
         self.check_admission(record)?;
         let is_neighbour = self.is_overlay_connection(connection);
+        if is_neighbour
+            && arrival == Arrival::Reconciled
+            && self.postpone_proof(now.instant, connection, record)
+        {
+            return Ok(true);
+        }
         if !is_neighbour || self.flood.recent.contains_key(&record.key()) {
             self.flood.acquire_verification(now.instant, connection)?;
         }
@@ -223,6 +229,9 @@ impl ControlPlane {
     ) {
         let key = record.key();
         self.records.insert_verified(record.clone());
+        if let Some(postponed) = &mut self.postponed {
+            postponed.tree.insert(record.clone());
+        }
         self.persist.push_record(record.clone());
         self.events
             .push_back(ControlEvent::RecordAccepted(record.clone()));

@@ -8,6 +8,7 @@ mod flood;
 mod neighbour;
 mod overlay;
 mod persist;
+mod postponed;
 mod reconcile;
 mod record_set;
 mod roster;
@@ -33,6 +34,7 @@ use catch_up::CatchUp;
 use flood::{Arrival, FloodState};
 use overlay::Overlay;
 use persist::PersistQueue;
+use postponed::{PostponedProofs, get_pulled_tree};
 pub use record_set::RecordSet;
 pub use roster::Roster;
 
@@ -100,6 +102,7 @@ pub struct ControlPlane {
     persist: PersistQueue,
     /// `None` once synchronized.
     catch_up: Option<CatchUp>,
+    postponed: Option<PostponedProofs>,
     /// The relay lost every neighbour while running. It serves on, and catches up on contact.
     is_isolated: bool,
     /// Keys that TLS authenticated on accepted connections.
@@ -132,6 +135,7 @@ impl ControlPlane {
             flood: FloodState::new(),
             persist: PersistQueue::default(),
             catch_up: Some(CatchUp::new(now.instant, false)),
+            postponed: None,
             is_isolated: false,
             authenticated_peers: FxHashMap::default(),
             shared_answer_budget: TokenBucket::new(SHARED_ANSWER_RATE, SHARED_ANSWER_RATE),
@@ -150,6 +154,11 @@ impl ControlPlane {
     /// Returns the record set.
     pub fn records(&self) -> &RecordSet {
         &self.records
+    }
+
+    /// Returns the floor record and proof of `channel`, as its subscribers receive them.
+    pub fn channel_records(&self, channel: ChannelId) -> Vec<ControlRecord> {
+        self.collect_records(channel, &[RecordKind::Floor, RecordKind::Conflict])
     }
 
     /// Returns this relay's current roster entry.
@@ -242,6 +251,7 @@ impl ControlPlane {
     /// Runs the timers that are due.
     pub fn handle_timeout(&mut self, now: Now, outbox: &mut Outbox) {
         self.detect_pause(now, outbox);
+        self.verify_postponed_proofs(now, outbox);
         if now.instant < self.next_tick_at {
             return;
         }
@@ -274,7 +284,11 @@ impl ControlPlane {
 
     /// Returns when [`Self::handle_timeout`] is next due.
     pub fn poll_timeout(&self) -> Option<Instant> {
-        Some(self.next_tick_at)
+        let batches = self
+            .postponed
+            .iter()
+            .map(|postponed| postponed.next_batch_at);
+        batches.chain([self.next_tick_at]).min()
     }
 
     /// Returns the next event.
@@ -334,7 +348,7 @@ impl ControlPlane {
                     RecordKind::Floor,
                     RecordKind::Conflict,
                 ];
-                let records = self.records.collect_registers(channel, &kinds);
+                let records = self.collect_records(channel, &kinds);
                 let is_synchronized = self.is_channel_synchronized(now, channel);
                 outbox.send_control(
                     connection,
@@ -437,9 +451,10 @@ impl ControlPlane {
         } else {
             self.overlay.responsive_connections().collect()
         };
+        let tree = get_pulled_tree(self.postponed.as_ref(), &self.records);
         outbox.broadcast(
             connections,
-            ControlMessage::Digest(self.records.digest()),
+            ControlMessage::Digest(tree.root_digest()),
             Priority::Control,
         );
     }

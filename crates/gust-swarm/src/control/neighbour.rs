@@ -4,6 +4,7 @@ use gust_log::{Advertisement, ChannelId, ControlRecord, Rejection, RelayId};
 use gust_wire::{ConnectionId, ControlMessage, Digest, Now, Outbox, RecordAnswer, RecordQuery};
 
 use super::flood::Arrival;
+use super::postponed::get_pulled_tree;
 use super::reconcile::{Reconciliation, answer_query};
 use super::{ControlEvent, ControlPlane};
 
@@ -221,7 +222,8 @@ impl ControlPlane {
         let Some(reconciliation) = &mut link.reconciliation else {
             return;
         };
-        while let Some(query) = reconciliation.poll_query(&self.records.tree) {
+        let tree = get_pulled_tree(self.postponed.as_ref(), &self.records);
+        while let Some(query) = reconciliation.poll_query(tree) {
             outbox.send_control(
                 connection,
                 ControlMessage::Query {

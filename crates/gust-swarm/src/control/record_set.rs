@@ -89,11 +89,6 @@ impl RecordSet {
             .is_some_and(|serial| serial >= self.floor(channel))
     }
 
-    /// Returns the floor record and proof of `channel`, as its subscribers receive them.
-    pub fn channel_records(&self, channel: ChannelId) -> Vec<ControlRecord> {
-        self.collect_registers(channel, &[RecordKind::Floor, RecordKind::Conflict])
-    }
-
     /// Returns whether an authority has admitted `channel`.
     pub fn is_granted(&self, channel: ChannelId) -> bool {
         self.get_register(channel, RecordKind::Grant).is_some()

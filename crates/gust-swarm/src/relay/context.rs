@@ -144,7 +144,7 @@ impl Context {
 
     /// Sends the floor and proof of `channel`, if it has any.
     pub fn send_channel_records(&mut self, connection: ConnectionId, channel: ChannelId) {
-        let records = self.control.records().channel_records(channel);
+        let records = self.control.channel_records(channel);
         if !records.is_empty() {
             self.outbox
                 .send_control(connection, ControlMessage::Records(records));

@@ -365,3 +365,48 @@ fn a_closed_network_stores_records_of_granted_channels_only() {
     assert!(plane.submit_record(START, &mut outbox, create_revocation(0, 5)));
     assert!(plane.is_admitted(get_channel(0)));
 }
+
+#[test]
+fn cleared_proofs_do_not_delay_a_catch_up_and_are_sent_only_if_valid() {
+    let mut network = TestNetwork::start(2);
+    let mut proofs: Vec<_> = (0..200)
+        .map(|index| create_proof(index, [4 + index % 2; 2]))
+        .collect();
+    // It is verified last, so its sender stays a neighbour throughout the catch-up.
+    let forged_index = (0..200)
+        .step_by(2)
+        .max_by_key(|&index| get_channel(index))
+        .unwrap();
+    if let ControlRecord::Conflict(proof) = &mut proofs[forged_index as usize] {
+        proof.first.record = Signed::from_parts(proof.first.content().clone(), [7; 64]);
+    }
+    preload_revocations(&mut network, 200);
+    for proof in &proofs {
+        network.relays[0]
+            .plane
+            .records
+            .insert_verified(proof.clone());
+    }
+    network.restart_relay(1, RecordSet::default());
+    let count_proofs = |network: &TestNetwork| {
+        let records = network.relays[1].plane.records();
+        (0..200)
+            .filter_map(|index| records.proof_serial(get_channel(index)))
+            .count()
+    };
+    network.run_until(|network| network.relays[1].plane.is_synchronized(network.now));
+    assert!(count_proofs(&network) < 199);
+    for _ in 0..2 {
+        for (index, proof) in (0..).zip(&proofs) {
+            let (plane, channel) = (&network.relays[1].plane, get_channel(index));
+            assert_eq!(plane.records().is_compromised(channel), index % 2 == 1);
+            assert_eq!(
+                plane.channel_records(channel).contains(proof),
+                index != forged_index
+            );
+        }
+        network.run_for(Duration::from_secs(2));
+    }
+    assert_eq!(count_proofs(&network), 199);
+    assert_eq!(network.relays[1].plane.neighbour_count(), 0);
+}

@@ -209,3 +209,17 @@ fn forged_header_between_a_last_part_and_a_higher_one_hides_nothing() {
     network.run_for(SECOND / 10);
     assert_eq!(network.count_compromised(), 1);
 }
+
+#[test]
+fn rivals_of_two_later_keys_are_compared_with_each_other() {
+    let mut network = TestNetwork::new(12);
+    let mut encoder = network.add_encoder(0..5, 0);
+    network.stream_for(&mut encoder, 1);
+    for serial in [2, 3] {
+        let link = network.add_encoder([0], 1).links[0];
+        network.send_message(link, LiveMessage::Part(sign_part(&network, serial, 1)));
+    }
+    revoke_first_key(&mut network, 0);
+    network.run_for(SECOND);
+    assert_eq!(network.count_compromised(), 12);
+}
