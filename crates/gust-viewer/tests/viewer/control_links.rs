@@ -89,7 +89,9 @@ fn former_source_is_heard_when_every_bootstrap_relay_colludes() {
 #[test]
 fn viewer_subscribes_to_the_records_of_a_relay_that_supplied_saved_segments() {
     let mut harness = create_colluders();
+    let holder = harness.relays[HONEST_SOURCE].advertisement.clone();
     for relay in &mut harness.relays {
+        relay.sample = vec![holder.clone()];
         relay.archive = Some(Vec::new());
     }
     harness.relays[HONEST_SOURCE].archive = Some(harness.relays[0].parts[..100].to_vec());
@@ -100,7 +102,10 @@ fn viewer_subscribes_to_the_records_of_a_relay_that_supplied_saved_segments() {
         StartAt::Sequence(crate::harness::BASE),
     );
     harness.run_for(12_000);
-    assert!(!harness.list_plays().is_empty());
+    assert_eq!(
+        harness.list_plays()[0].1.part.header.position.sequence,
+        crate::harness::BASE
+    );
     let modes = [
         SubscriptionMode::Control,
         SubscriptionMode::Headers,
