@@ -124,9 +124,11 @@ fn find_rival(
             .contains(&candidate.segment.id.last_hash)
     };
     let has_avoided = ranked.iter().any(is_avoided);
-    let is_on_majority = previous
-        .as_ref()
-        .is_some_and(|previous| links_to(&ranked[0].segment, previous));
+    let majority = &ranked[0].segment;
+    let is_on_majority = match previous {
+        Some(previous) => links_to(majority, previous),
+        None => majority.id.sequence < *config.sequences.end(),
+    };
     let is_eligible = |&(index, candidate): &(usize, &Candidate)| {
         if has_avoided {
             return !is_avoided(candidate);

@@ -283,6 +283,22 @@ fn rival_that_was_cut_short_disputes_a_complete_segment_and_is_fetchable() {
 }
 
 #[test]
+fn pinned_fetch_finds_a_rival_after_its_relay_closed_the_idle_connection() {
+    let mut network = VirtualNetwork::start(10);
+    let order = network.get_order();
+    let [parts, rival] = [0, 1].map(|variant| sign_stream(1, SEQUENCES, variant));
+    network.store_parts(&order[..5], &parts);
+    network.store_parts(&order[..3], &rival);
+    network.start_fetch(FetchConfig {
+        is_pinned: true,
+        prefers_rival: true,
+        ..network.configure_fetch(order[9], SEQUENCES)
+    });
+    network.run_for_seconds(100);
+    assert_eq!(collect_parts(&network.finish_fetch()), rival);
+}
+
+#[test]
 fn each_absent_range_gets_its_own_reason() {
     let mut network = VirtualNetwork::start(10);
     let (order, parts) = (network.get_order(), sign_stream(1, SEQUENCES, 0));

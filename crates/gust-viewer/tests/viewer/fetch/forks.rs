@@ -196,3 +196,11 @@ fn holder_behind_a_pointer_reveals_the_homes_that_bootstrap_relays_conceal() {
     }
     assert_eq!(collect_parts(&fetch_items(&relays, FIRST, false)), parts);
 }
+
+#[test]
+fn rival_fetch_starts_with_an_unsaved_fragment_only_if_the_range_ends_there() {
+    let (parts, fragment) = (sign_branch(&[], 1, 10, b"a"), sign_branch(&[], 1, 1, b"b"));
+    let relays = store_chains(&[(&parts, 0..5), (&fragment, 9..10)]);
+    assert_eq!(collect_parts(&fetch_items(&relays, FIRST, true)), fragment);
+    assert_eq!(collect_parts(&fetch_items(&relays, FIRST + 1, true)), parts);
+}
