@@ -319,3 +319,37 @@ fn backlog_that_is_never_uploaded_becomes_a_gap() {
     assert!(!harness.list_gaps().is_empty());
     assert_eq!(harness.viewer.state(), ViewerState::Live);
 }
+
+#[test]
+fn parts_announced_before_a_long_outage_are_not_given_up_during_it() {
+    let mut harness = Harness::new(5, |config| config.playback = Playback::Lossless);
+    let parts = harness.relays[0].parts.clone();
+    // Part 130 crossed the partition, but the three before it did not.
+    harness.set_parts(&[&parts[..127], &parts[130..131], &parts[280..]].concat());
+    for relay in &mut harness.relays {
+        relay.archive = Some(parts[..127].to_vec());
+    }
+    harness.watch_for(36_500);
+    assert_eq!(harness.list_gaps(), []);
+    harness.relays[2].archive = Some(parts[..285].to_vec());
+    harness.run_for(500);
+    assert_eq!(harness.list_gaps(), []);
+    assert_eq!(harness.viewer.state(), ViewerState::Live);
+}
+
+#[test]
+fn fetch_keeps_its_connections_when_the_stream_resumes() {
+    let mut harness = Harness::new(5, |config| config.playback = Playback::Lossless);
+    let parts = harness.relays[0].parts.clone();
+    harness.set_parts(&[&parts[..125], &parts[175..]].concat());
+    for relay in &mut harness.relays {
+        (relay.latency_ms, relay.archive) = (90, Some(parts[..125].to_vec()));
+    }
+    harness.watch_for(12_000);
+    let dial_count = harness.dialled.len();
+    harness.run_for(2800);
+    harness.relays[2].archive = Some(parts[..175].to_vec());
+    harness.run_for(800);
+    assert_eq!(harness.dialled.len(), dial_count);
+    assert_eq!(harness.viewer.state(), ViewerState::Live);
+}
