@@ -63,7 +63,7 @@ pub(super) struct Session {
     /// Fetches that found the next segment missing.
     pub archive_miss_count: u8,
     pub next_backfill_at: Instant,
-    pub outage: Outage,
+    pub outage: Box<Outage>,
     pub start: StartAt,
     pub state: ViewerState,
     /// When the links are next reviewed.
@@ -106,7 +106,7 @@ impl Session {
             backfill: None,
             archive_miss_count: 0,
             next_backfill_at: now.instant,
-            outage: Outage::default(),
+            outage: Box::default(),
             start,
             state: ViewerState::Starting,
             wake_at: now.instant,
@@ -182,7 +182,7 @@ impl Session {
         let is_maintenance_due = urgency == Urgency::Maintain || now.instant >= self.get_timeout();
         self.timeline.clock.observe_time(now);
         self.timer_lag.record_wakeup(now.instant, self.timer_due_at);
-        self.timeline.margin_ms = self.timer_lag.get_margin(now.instant).as_millis() as i64;
+        self.timeline.margin_ms = self.timer_lag.get_margin(now.instant).as_millis() as u16;
         events.now = now.instant;
         if is_maintenance_due {
             pool.maintain_links(now, self.control.is_compromised());

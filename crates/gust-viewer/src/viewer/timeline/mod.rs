@@ -46,7 +46,7 @@ pub(super) struct Timeline {
     pub display: Display,
     pub pace: Pace,
     /// How much earlier than usual `Live` ends, because the viewer's timers have run late.
-    pub margin_ms: i64,
+    pub margin_ms: u16,
     playback: Playback,
     started_at: Instant,
     /// When a part was last released, or late ones were skipped.
@@ -120,7 +120,7 @@ impl Timeline {
             && queueing_ms >= MIN_SKIP_GAIN_MS
             && lag_ms
                 + queueing_ms
-                + self.margin_ms
+                + i64::from(self.margin_ms)
                 + (self.pace.part_ms() - DEFAULT_PART_MS).max(0)
                 >= RESUME_LIVE_LAG_MS;
         if is_buffer_stale || skipped_from.is_some() || header.is_broadcast_start() {
