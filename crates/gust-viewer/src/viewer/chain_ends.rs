@@ -1,6 +1,5 @@
 //! Selects the headers to show to relays, so that the hash chain covers every received one.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use gust_log::{Position, VerifiedHeader};
@@ -22,7 +21,7 @@ const SHOWN_COUNT: usize = 2;
 pub(super) struct ChainEnds {
     ends: Vec<ChainEnd>,
     /// The newest last.
-    shown: VecDeque<VerifiedHeader>,
+    shown: Vec<VerifiedHeader>,
     budget: TokenBucket,
 }
 
@@ -54,7 +53,7 @@ impl Default for ChainEnds {
     fn default() -> Self {
         Self {
             ends: Vec::new(),
-            shown: VecDeque::new(),
+            shown: Vec::new(),
             budget: TokenBucket::new(SHOW_RATE, SHOW_BURST),
         }
     }
@@ -107,9 +106,9 @@ impl ChainEnds {
             return None;
         }
         if self.shown.len() == SHOWN_COUNT {
-            self.shown.pop_front();
+            self.shown.remove(0);
         }
-        self.shown.push_back(self.ends.remove(index).header);
+        self.shown.push(self.ends.remove(index).header);
         self.last_shown().cloned()
     }
 
@@ -119,7 +118,7 @@ impl ChainEnds {
     }
 
     pub fn last_shown(&self) -> Option<&VerifiedHeader> {
-        self.shown.back()
+        self.shown.last()
     }
 
     fn remove_lowest_end(&mut self) {

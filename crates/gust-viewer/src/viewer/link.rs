@@ -6,6 +6,7 @@ use gust_log::{Advertisement, Hash, PartHeader, Position, RelayId};
 use gust_wire::{ConnectionId, Instant, ReferralReason, Start, Subscription, SubscriptionMode};
 
 use super::pushed::PushedParts;
+use super::records::SharedRecords;
 use super::timeline::Missing;
 
 /// A relay can inflate its round trip to earn longer timeouts, so the estimate is capped.
@@ -117,6 +118,7 @@ pub(super) struct Feed {
     pub is_recommended: bool,
     /// The relay has been sent the current revocation state.
     pub is_informed: bool,
+    pub shared_records: SharedRecords,
     /// The relay has been shown a header of this session.
     pub has_witnessed: bool,
     pub next_challenge_at: Instant,

@@ -19,6 +19,7 @@ mod pool;
 mod pushed;
 mod raid;
 mod receive;
+mod records;
 mod repair;
 mod search;
 mod session;
@@ -256,7 +257,9 @@ fn handle_message(
         Message::Live(message) => {
             return session.handle_live_message(now, index, message, pool, events);
         }
-        Message::Control(message) => session.handle_control_message(now, message, pool, events)?,
+        Message::Control(message) => {
+            session.handle_control_message(now, index, message, pool, events)?
+        }
         Message::Session(SessionMessage::Relays { relays, .. }) => {
             let connection = link.connection;
             pool.handle_relays(connection, relays);

@@ -90,6 +90,7 @@ impl Session {
     pub fn handle_control_message(
         &mut self,
         now: Now,
+        index: usize,
         message: ControlMessage,
         pool: &mut Pool,
         events: &mut EventQueue,
@@ -101,7 +102,14 @@ impl Session {
         let mut records = records
             .into_iter()
             .filter(|record| record.channel() == channel);
-        records.try_for_each(|record| self.apply_record(now, record, pool, events).map(drop))
+        records.try_for_each(|record| {
+            self.apply_record(now, record.clone(), pool, events)?;
+            pool.links[index]
+                .feed
+                .shared_records
+                .insert_record(&record, &self.control);
+            Ok(())
+        })
     }
 
     /// Verifies and applies `record`, and returns whether it was new.
@@ -117,6 +125,10 @@ impl Session {
             return Ok(false);
         }
         let is_floor = !matches!(record, ControlRecord::Conflict(_));
+        for link in &mut pool.links {
+            link.feed.shared_records.remove_superseded(&record);
+        }
+        self.record_applied_at = now.instant;
         events.push_record(record);
         if is_floor {
             self.start_handover(now.instant, events);
@@ -279,6 +291,11 @@ impl Session {
         events: &mut EventQueue,
     ) {
         if self.apply_record(now, record.clone(), pool, events) == Ok(true) {
+            for link in pool.links.iter_mut().filter(|link| link.is_connected) {
+                link.feed
+                    .shared_records
+                    .insert_record(&record, &self.control);
+            }
             pool.send_to_all(ControlMessage::Records(vec![record]));
         }
     }

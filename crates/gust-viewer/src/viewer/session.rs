@@ -92,6 +92,8 @@ pub(super) struct Session {
     /// When the newest broadcast last had a tight proof, or needed none.
     proven_at: Instant,
     pub chain_ends: ChainEnds,
+    /// When the floor or the proof last improved.
+    pub record_applied_at: Instant,
 }
 
 impl Session {
@@ -124,6 +126,7 @@ impl Session {
             connected_at: now.instant,
             proven_at: now.instant,
             chain_ends: ChainEnds::default(),
+            record_applied_at: now.instant,
         }
     }
 
@@ -290,6 +293,7 @@ impl Session {
         let (search, round) = self.start_round(now, pool);
         search.maintain_links(health, round);
         self.show_head(now.instant, pool);
+        self.send_missing_records(now.instant, pool);
 
         self.update_warning(now, pool, events);
         let is_settled = health == Health::Healthy

@@ -2,9 +2,9 @@
 
 use gust_log::{Part, Payload};
 use gust_viewer::ViewerState;
-use gust_wire::{LiveMessage, Message, is_checkpoint};
+use gust_wire::{ControlMessage, LiveMessage, Message, is_checkpoint};
 
-use crate::harness::{BASE, Harness, create_parts};
+use crate::harness::{BASE, Harness, create_parts, create_revocation};
 
 #[test]
 fn two_old_rivals_yield_a_proof_without_a_relay() {
@@ -49,4 +49,22 @@ fn flood_of_headers_ahead_of_the_clock_does_not_displace_the_played_chain() {
         matches!(sent, (4, Message::Live(LiveMessage::Witness(header)))
             if header.position.sequence < BASE + 200)
     }));
+}
+
+#[test]
+fn record_is_passed_on_once_to_the_relays_that_lack_it() {
+    let mut harness = Harness::start_live(|_| {});
+    let message = Message::from(ControlMessage::Records(vec![create_revocation(1)]));
+    harness.kill_relay(4);
+    for index in 0..3 {
+        harness.publish_record(index, create_revocation(1));
+    }
+    harness.run_for(1000);
+    harness.relays[4].is_frozen = false;
+    harness.run_for(12_000);
+    let recipients = harness.sent.iter().filter(|(_, sent)| *sent == message);
+    assert_eq!(
+        recipients.map(|(index, _)| *index).collect::<Vec<_>>(),
+        [3, 4]
+    );
 }
