@@ -85,11 +85,12 @@ fn rival_in_a_flood_passes_the_intermediate_relays() {
 #[test]
 fn replays_do_not_keep_a_home_from_reading_its_archive() {
     let mut network = TestNetwork::new(12);
-    let (mut encoder, rival) = start_stream(&mut network, 150);
+    let (mut encoder, _) = start_stream(&mut network, 150);
     network.is_reachable = |from, to| !(1..5).contains(&from) && !(1..5).contains(&to);
     let stored = encoder.parts[25..425].iter();
     let mut flood: Vec<_> = stored.map(|part| part.header.clone()).collect();
-    flood[300] = rival;
+    // Unlike a checkpoint, its true header has left the memory of the home.
+    flood[300] = sign_headers(&network, FIRST_SEQUENCE..FIRST_SEQUENCE + 1).remove(1);
     show_headers(&mut network, 0, &flood, 200);
     network.stream_for(&mut encoder, 2);
     assert_eq!(network.count_compromised(), 8);
