@@ -26,6 +26,9 @@ pub struct ViewerConfig {
     pub control_relay_count: u8,
     /// Emit [`crate::ViewerEvent::Header`] for every validly signed header, for audits.
     pub reports_headers: bool,
+    /// Keep up to 2 MB of received headers, which expose an old fork without a relay's help. Only a
+    /// simulation of channels that never fork should turn it off.
+    pub keeps_headers: bool,
 }
 
 /// How the application consumes parts. It decides where lag is judged, and whether a viewer that
@@ -67,6 +70,7 @@ impl ViewerConfig {
             playback: Playback::default(),
             control_relay_count: DEFAULT_CONTROL_RELAY_COUNT,
             reports_headers: false,
+            keeps_headers: true,
         }
     }
 

@@ -237,6 +237,7 @@ fn create_viewer(environment: &Environment, client: u32, now: Now) -> Viewer {
     let mut sessions = std::iter::successors(Some(get_session(client)), |session| {
         session.next_session.map(get_session)
     });
+    let is_contested = sessions.any(|session| plan.get_channel(session.channel).is_contested);
     let config = ViewerConfig {
         playback: if plan.is_lossless(party) {
             Playback::Lossless
@@ -244,7 +245,8 @@ fn create_viewer(environment: &Environment, client: u32, now: Now) -> Viewer {
             Playback::Paced
         },
         is_pinned: plan.is_pinned(party),
-        reports_headers: sessions.any(|session| plan.get_channel(session.channel).is_contested),
+        reports_headers: is_contested,
+        keeps_headers: is_contested,
         ..ViewerConfig::new(&environment.build_network(party))
     };
     Viewer::new(

@@ -77,11 +77,12 @@ impl ChainEnds {
             }
             !is_covered
         });
-        let is_checkpoint = is_checkpoint(header);
-        if has_successor && !is_checkpoint || self.shown.contains(header) {
+        // A short rival broadcast may overlap the true one only at its start.
+        let is_always_shown = is_checkpoint(header) || header.is_broadcast_start();
+        if has_successor && !is_always_shown || self.shown.contains(header) {
             return;
         }
-        let due_at = if is_checkpoint {
+        let due_at = if is_always_shown {
             now
         } else {
             (now + SUCCESSOR_TIMEOUT).min(started_at + CHECKPOINT_TIMEOUT)
@@ -110,11 +111,6 @@ impl ChainEnds {
         }
         self.shown.push(self.ends.remove(index).header);
         self.last_shown().cloned()
-    }
-
-    /// Returns the waiting and the recently shown headers. They include some that no window holds.
-    pub fn iter_headers(&self) -> impl Iterator<Item = &VerifiedHeader> {
-        self.ends.iter().map(|end| &end.header).chain(&self.shown)
     }
 
     pub fn last_shown(&self) -> Option<&VerifiedHeader> {

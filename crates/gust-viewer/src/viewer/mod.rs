@@ -13,6 +13,7 @@ mod display;
 mod downlink;
 mod events;
 mod handover;
+mod header_history;
 mod link;
 mod pace;
 mod pool;

@@ -131,6 +131,9 @@ impl Session {
         self.record_applied_at = now.instant;
         events.push_record(record);
         if is_floor {
+            if let Some(history) = &mut self.header_history {
+                history.remove_revoked(self.control.floor());
+            }
             self.start_handover(now.instant, events);
             self.has_revoked_key |=
                 self.timeline
@@ -300,20 +303,14 @@ impl Session {
         }
     }
 
-    fn check_time(&mut self, now: Now, header: &VerifiedHeader) -> Result<(), Rejection> {
+    fn check_time(&self, now: Now, header: &VerifiedHeader) -> Result<(), Rejection> {
         if header.delegation.is_expired(now.unix_ms) {
             return Err(Rejection::Expired);
         }
-        if !self.timeline.clock.is_premature(now, header) {
-            return Ok(());
+        if self.timeline.clock.is_premature(now, header) {
+            return Err(Rejection::FutureSequence);
         }
-        let is_replaceable = |kept: &VerifiedHeader| {
-            header.position < kept.position || self.timeline.is_forgotten(kept.position)
-        };
-        if self.premature_header.as_ref().is_none_or(is_replaceable) {
-            self.premature_header = Some(header.clone());
-        }
-        Err(Rejection::FutureSequence)
+        Ok(())
     }
 
     fn handle_referral(

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use gust_log::{ChannelControl, ChannelId, ChannelVerifier, VerifiedHeader};
+use gust_log::{ChannelControl, ChannelId, ChannelVerifier};
 use gust_wire::{Instant, LiveMessage, Now, ReferralReason};
 
 use super::backfill::{Backfill, Outage};
 use super::chain_ends::ChainEnds;
 use super::events::EventQueue;
 use super::handover::Handover;
+use super::header_history::HeaderHistory;
 use super::link::Link;
 use super::pool::Pool;
 use super::raid::Raid;
@@ -79,8 +80,8 @@ pub(super) struct Session {
     pub has_revoked_key: bool,
     /// Set from a revocation until the next broadcast is proven or the state stops being `Live`.
     pub handover: Option<Box<Handover>>,
-    /// The lowest header that was ahead of the clock, kept for comparison.
-    pub premature_header: Option<VerifiedHeader>,
+    /// `None` unless [`crate::ViewerConfig::keeps_headers`].
+    pub header_history: Option<Box<HeaderHistory>>,
     pub raid: Option<Box<Raid>>,
     /// A raid that a later notice replaced, until the viewer has taken its records.
     pub superseded_raid: Option<Box<Raid>>,
@@ -118,7 +119,7 @@ impl Session {
             has_records: false,
             has_revoked_key: false,
             handover: None,
-            premature_header: None,
+            header_history: None,
             raid: None,
             superseded_raid: None,
             warning: None,

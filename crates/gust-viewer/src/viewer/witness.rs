@@ -37,9 +37,9 @@ impl Session {
             );
         }
         let neighbours = self.timeline.window.iter_neighbours(header.position);
+        let history = self.header_history.iter();
         let proof = neighbours
-            .chain(&self.premature_header)
-            .chain(self.chain_ends.iter_headers())
+            .chain(history.flat_map(|history| history.iter_neighbours(header.position)))
             .filter_map(|known| ConflictProof::from_headers(known, header))
             .max_by_key(ConflictProof::lower_serial);
         if let Some(proof) = proof {
@@ -52,6 +52,10 @@ impl Session {
             .next()
             .map(|slot| &slot.header);
         if next != Some(header) && !self.control.is_revoked(header.serial()) {
+            if pool.config.keeps_headers {
+                let history = self.header_history.get_or_insert_default();
+                history.insert_header(now, header);
+            }
             let has_successor = next.is_some_and(|next| next.previous == Some(header.link()));
             self.chain_ends
                 .insert_header(now.instant, header, relevance, has_successor);

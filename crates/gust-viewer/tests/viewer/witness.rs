@@ -68,3 +68,31 @@ fn record_is_passed_on_once_to_the_relays_that_lack_it() {
         [3, 4]
     );
 }
+
+#[test]
+fn rival_of_a_part_played_long_ago_yields_a_proof_without_a_relay() {
+    let mut harness = Harness::start_live(|_| {});
+    harness.run_for(15_000);
+    let header = create_parts(1, 22..=22, 1).remove(1).header;
+    harness.send_from(4, LiveMessage::Header(header));
+    harness.run_for(100);
+    assert_eq!(harness.viewer.state(), ViewerState::Compromised);
+}
+
+#[test]
+fn first_header_of_a_broadcast_is_shown() {
+    let mut harness = Harness::start_live(|_| {});
+    let mut broadcasts = (3..5).map(|second| create_parts(1, second..=second, 1));
+    let parts = broadcasts
+        .find(|parts| !is_checkpoint(&parts[0].header))
+        .unwrap();
+    for part in &parts {
+        harness.send_from(3, LiveMessage::Header(part.header.clone()));
+    }
+    harness.run_for(1000);
+    assert!(
+        harness
+            .sent
+            .contains(&(4, LiveMessage::Witness(parts[0].header.clone()).into()))
+    );
+}
