@@ -25,10 +25,6 @@ pub(super) trait Role: Send {
     fn advance(&mut self, now: Now, recorder: &mut Recorder) -> Option<Time>;
     fn handle_action(&mut self, _now: Now, _action: ClientAction, _recorder: &mut Recorder) {}
     fn observe_command(&mut self, _command: &Command, _recorder: &mut Recorder) {}
-    /// Returns whether `advance` has replaced the state machine since the previous call.
-    fn poll_node_replaced(&mut self) -> bool {
-        false
-    }
     fn is_finished(&self) -> bool;
     /// Records what is still open when the run ends.
     fn finish(&mut self, _now: Now, _recorder: &mut Recorder) {}
@@ -169,9 +165,6 @@ impl ClientActor {
             .role
             .advance(now, &mut self.recorder)
             .map(convert_to_instant);
-        if self.role.poll_node_replaced() {
-            self.connection_offset = self.next_connection;
-        }
         let node_timeout = self.role.get_node().and_then(|node| node.poll_timeout());
         self.timeout = workload_timeout.into_iter().chain(node_timeout).min();
     }

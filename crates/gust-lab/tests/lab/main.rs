@@ -1,7 +1,6 @@
 //! Tests of the lab, with a module per topic.
 
 mod compare;
-mod process;
 mod scenario_file;
 mod simulator;
 mod test_doubles;

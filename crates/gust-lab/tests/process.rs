@@ -1,4 +1,7 @@
 //! The process backend, through the command line.
+//!
+//! These runs are in real time. They have their own test binary because the simulator's tests, with
+//! a thread per scenario, would starve them of CPU on a small machine.
 
 use std::fs;
 use std::io::{BufRead, BufReader};
@@ -62,7 +65,7 @@ fn smoke_scenario_passes_and_exercises_every_property() {
     let directory = tempfile::tempdir().unwrap();
     fs::write(
         directory.path().join("scenario.toml"),
-        include_str!("../../../../scenarios/smoke.toml"),
+        include_str!("../../../scenarios/smoke.toml"),
     )
     .unwrap();
     assert_succeeds(build_command(
