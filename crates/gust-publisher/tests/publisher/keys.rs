@@ -304,3 +304,22 @@ fn a_compromised_channel_is_saved_in_time_and_keeps_its_push_home() {
     }
     assert_eq!(encoder.list_push_homes().len(), 1);
 }
+
+#[test]
+fn a_run_that_stops_at_a_revocation_leaves_exactly_its_unsaved_segments() {
+    let mut encoder = start_with_session_key(0, 100);
+    // Saved segments then lack a fifth receipt, and stay in the spool while the publisher runs.
+    encoder
+        .network
+        .set_behaviour(4..20, Behaviour::OmitReceipts);
+    encoder.stream_for(5);
+    encoder.network.flood_record(create_revocation(6));
+    encoder.stream_for(1);
+    assert_eq!(encoder.get_result(), Some(Err(PublishError::KeyRevoked)));
+    let status = encoder.publisher.status();
+    let segments = encoder.disk.load_state().segments;
+    let spooled = segments
+        .iter()
+        .map(|segment| segment.last.position.sequence);
+    assert!(spooled.eq(status.saved_through.unwrap() + 1..=status.head.unwrap().sequence));
+}

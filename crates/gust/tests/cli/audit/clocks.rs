@@ -86,7 +86,9 @@ fn a_revocation_from_a_wrong_clock_kills_the_live_key_and_no_later_key() {
         assert_success(command.output().unwrap());
         assert_eq!(leaked.process.wait_for_exit(), Some(1));
         delegate_key(&cluster, "new.key");
-        Broadcast::start(&cluster, "restored", "--session-key new.key", 2)
-            .check_saved(&cluster, &cluster.channel);
+        let mut restored = Broadcast::start(&cluster, "restored", "--session-key new.key", 2);
+        restored.spooled_sequences =
+            &leaked.read_sequences("published") - &leaked.read_sequences("saved");
+        restored.check_saved(&cluster, &cluster.channel);
     }
 }
