@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gust_log::{Advertisement, ChannelId, HOME_COUNT, RelayId, SAVED_DOMAIN_COUNT, count_domains};
-use gust_wire::{ConnectionId, Contact, IngestMessage, Instant, Outbox, TokenBucket};
+use gust_wire::{
+    ConnectionId, Contact, IngestMessage, Instant, Outbox, SessionMessage, TokenBucket,
+};
 use smallvec::SmallVec;
 
 use super::push_home::WITHHOLDING_PENALTY;
@@ -62,6 +64,12 @@ pub(super) enum LinkFailure {
     InvalidMessage,
 }
 
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Ping {
+    pub sent_at: Instant,
+    pub answered_at: Option<Instant>,
+}
+
 /// One link to a home or substitute.
 #[derive(Debug)]
 pub(super) struct Home {
@@ -79,7 +87,10 @@ pub(super) struct Home {
     pub awaiting_since: Option<Instant>,
     /// When it last acknowledged, in time, a part that another relay supplied.
     pub supplied_at: Option<Instant>,
+    pub latest_ping: Option<Ping>,
     pub next_offer_at: Instant,
+    /// A segment is being uploaded to it, which closing the link would waste.
+    pub has_offer: bool,
     pub has_sent_receipt: bool,
     pub is_draining: bool,
     needed_at: Instant,
@@ -117,6 +128,28 @@ impl Home {
         self.reputation
             .storage_failed_at
             .is_none_or(|instant| now - instant >= STORAGE_PENALTY)
+    }
+
+    pub fn is_ping_pending(&self) -> bool {
+        self.latest_ping
+            .is_some_and(|ping| ping.answered_at.is_none())
+    }
+
+    /// Sends a `Ping`, unless one is pending.
+    pub fn send_ping(&mut self, now: Instant, outbox: &mut Outbox) {
+        if !self.is_ping_pending() {
+            self.latest_ping = Some(Ping {
+                sent_at: now,
+                answered_at: None,
+            });
+            outbox.send_control(self.connection, SessionMessage::Ping);
+        }
+    }
+
+    pub fn handle_pong(&mut self, now: Instant) {
+        if let Some(ping) = &mut self.latest_ping {
+            ping.answered_at.get_or_insert(now);
+        }
     }
 
     pub fn admit_query(&mut self, now: Instant) -> bool {
@@ -233,6 +266,21 @@ impl Homes {
             .filter(move |home| home.is_responsive(now))
     }
 
+    /// Returns whether most of the five homes are out of reach, as they are in a partition.
+    pub fn is_cut_off(&self, now: Instant) -> bool {
+        self.iter_responsive(now)
+            .filter(|home| !home.is_substitute())
+            .count()
+            <= HOME_COUNT / 2
+    }
+
+    /// Returns whether one of the five homes has completed its handshake and has yet to accept.
+    pub fn has_connecting_home(&self) -> bool {
+        self.links
+            .iter()
+            .any(|home| !home.is_substitute() && home.connected_at.is_some() && !home.is_accepted())
+    }
+
     /// Returns how many relays said that the channel is not admitted.
     pub fn denial_count(&self) -> usize {
         self.backoffs
@@ -326,7 +374,8 @@ impl Homes {
         let mut link_count = 0;
         let is_surplus = |home: &mut Home| {
             link_count += usize::from(home.is_accepted());
-            let may_linger = home.is_accepted() && link_count <= MAX_LINGERING_LINK_COUNT;
+            let may_linger =
+                home.has_offer || home.is_accepted() && link_count <= MAX_LINGERING_LINK_COUNT;
             home.needed_at < now && !may_linger || now - home.needed_at >= SURPLUS_DURATION
         };
         for home in self.links.extract_if(.., is_surplus) {
@@ -422,7 +471,9 @@ impl Homes {
             is_redialled: backoff.failure_count > 0,
             awaiting_since: None,
             supplied_at: None,
+            latest_ping: None,
             next_offer_at: Instant::default(),
+            has_offer: false,
             has_sent_receipt: false,
             is_draining: false,
             needed_at: now,

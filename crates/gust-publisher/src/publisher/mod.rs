@@ -15,7 +15,7 @@ mod startup;
 use std::time::Duration;
 
 use fastrand::Rng;
-use gust_log::{ChannelControl, ChannelId, HOME_COUNT, SessionKey, SignedHeader};
+use gust_log::{ChannelControl, ChannelId, HOME_COUNT, Position, SessionKey, SignedHeader};
 use gust_wire::{Command, IngestMessage, Input, Instant, Node, Now};
 
 use self::broadcast::Broadcast;
@@ -70,6 +70,8 @@ pub struct Publisher {
     state: PublisherState,
     /// The newest header that this publisher signed.
     head: Option<SignedHeader>,
+    /// The newest part that an earlier run left in the spool.
+    recovered_position: Option<Position>,
     segmenter: Segmenter,
     discovery: Discovery,
     homes: Homes,
@@ -119,6 +121,7 @@ impl Publisher {
             ),
             state,
             head: None,
+            recovered_position: segments.iter().map(|segment| segment.last.position).max(),
             segmenter: Segmenter::new(now.instant),
             discovery: Discovery::new(channel, &network, rng.fork()),
             homes: Homes::new(channel),
@@ -243,6 +246,9 @@ impl Publisher {
     fn handle_tick(&mut self, now: Instant) {
         let is_saturated = self.delivery.is_saturated(now);
         self.homes.is_starved = self.delivery.is_starved(now);
+        for home in self.homes.iter_accepted_mut() {
+            home.has_offer = self.spool.has_offer(home.connection);
+        }
         let (channel, outbox) = (self.channel(), &mut self.output.outbox);
         let has_enough_relays =
             self.homes
@@ -336,8 +342,14 @@ impl Publisher {
 
     /// Live delivery has priority over offers, unless the spool is about to block it.
     fn start_offers(&mut self, now: Instant) {
-        if !self.delivery.is_behind() || self.spool.is_full() {
-            self.spool.start_offers(now, &self.homes, &mut self.output);
+        let spare_rate = self.delivery.estimate_spare_rate(now);
+        let spare_stream_count = spare_rate
+            .checked_div(self.delivery.measure_stream_rate(now))
+            .unwrap_or(0) as usize;
+        // A push that is behind although the uplink has room is waiting for its home.
+        if !self.delivery.is_behind() || self.delivery.is_uplink_idle(now) || self.spool.is_full() {
+            self.spool
+                .start_offers(now, spare_stream_count, &self.homes, &mut self.output);
         }
     }
 

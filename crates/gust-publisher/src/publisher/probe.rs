@@ -91,6 +91,10 @@ impl Prober {
         homes: &mut Homes,
         outbox: &mut Outbox,
     ) {
+        // Other relays then need time to find the substitutes, and more of those would not help.
+        if homes.is_cut_off(now) {
+            (self.failed_round_count, self.has_subscription) = (0, false);
+        }
         if now < self.deadline {
             return;
         }

@@ -18,8 +18,12 @@ const MAX_STALL_DOUBLINGS: u32 = 2;
 /// Time after the push home's acknowledgement, beyond the usual time to spread, in which
 /// another home must hold the part.
 const FORWARDING_TIMEOUT: Duration = Duration::from_millis(300);
-/// Time for the other homes to move their subscriptions to a new push home, beyond a handshake.
+/// Time for the other homes to move their subscriptions to a new push home, beyond the round trips:
+/// one for that, and two each for TCP slow start to the push home and from it.
 const HANDOVER_DURATION: Duration = Duration::from_millis(800);
+const HANDOVER_ROUND_TRIP_COUNT: u32 = 5;
+/// Slow start and a lost packet make a distant home request parts for this many round trips.
+const RECOVERY_ROUND_TRIP_COUNT: u32 = 4;
 /// Longest interval within one series of requests for pushed parts. It exceeds the longest part.
 const COMPLAINT_WINDOW: Duration = Duration::from_millis(1500);
 /// A series that no second home confirms replaces the push home after this long. Meanwhile the
@@ -42,9 +46,12 @@ const MAX_EXCESS_DELAY: Duration = Duration::from_millis(100);
 /// It must be late for every part in this time, which a keyframe or a lost packet does not cause.
 const LATENESS_TIMEOUT: Duration = Duration::from_millis(1500);
 
-/// Returns whether `home` has reacted to its recent headers.
+/// Returns whether `home` has answered a recent ping or, without one, reacted to its headers.
 pub(super) fn is_answering(now: Instant, home: &Home) -> bool {
-    home.measure_silence(now) < STALL_TIMEOUT
+    match home.latest_ping {
+        Some(ping) if now - ping.sent_at < ACKNOWLEDGEMENT_TIMEOUT => ping.answered_at.is_some(),
+        _ => home.measure_silence(now) < STALL_TIMEOUT,
+    }
 }
 
 /// Whether a home has passed on the recent parts that the publisher sent it, best first.
@@ -159,6 +166,10 @@ impl PushHome {
     /// Returns whether the previous failover failed too, and this home has yet to pass a part on.
     pub fn is_on_trial(&self, now: Instant) -> bool {
         self.follows_failed_handover && self.forwarded_at.is_none() && !self.is_established(now)
+    }
+
+    pub fn has_forwarded_since(&self, instant: Instant) -> bool {
+        self.forwarded_at >= Some(instant)
     }
 
     pub fn is_late(&self) -> bool {
@@ -285,6 +296,8 @@ impl PushHome {
             .majority_at
             .is_some_and(|instant| now - instant < FORWARDING_TIMEOUT);
         let is_confirmed = !is_supplying
+            && now - complaints.started_at + FORWARDING_TIMEOUT
+                >= RECOVERY_ROUND_TRIP_COUNT * home.estimate_round_trip()
             && holder_count <= HOME_COUNT / 2
             && *complaints.first_requester.get_or_insert(home.connection) != home.connection;
         let is_persistent = now - complaints.started_at >= PERSISTENT_COMPLAINT_DURATION;
@@ -312,6 +325,6 @@ impl PushHome {
     }
 
     pub fn is_established(&self, now: Instant) -> bool {
-        now - self.selected_at >= HANDOVER_DURATION + 3 * self.round_trip
+        now - self.selected_at >= HANDOVER_DURATION + HANDOVER_ROUND_TRIP_COUNT * self.round_trip
     }
 }

@@ -88,6 +88,7 @@ impl Publisher {
                     .clock_check
                     .add_sample(now.instant, home.opened_at, &welcome);
             }
+            Message::Session(SessionMessage::Pong { .. }) => home.handle_pong(now.instant),
             Message::Session(SessionMessage::Draining) => home.is_draining = true,
             Message::Ingest(IngestMessage::Accepted { head, .. }) => {
                 home.accepted_at.get_or_insert(now.instant);
@@ -260,7 +261,10 @@ impl Publisher {
             Phase::Starting(startup) if startup.is_new_head(&header) => {
                 header.verify(channel)?;
                 self.keys.observe_serial(serial);
-                startup.set_head(now.instant, header.clone());
+                let own_position = self.head.as_ref().map(|head| head.position);
+                let is_own = self.state.broadcast == Some(header.broadcast)
+                    && Some(header.position) <= own_position.max(self.recovered_position);
+                startup.set_head(now.instant, header.clone(), is_own);
                 false
             }
             Phase::Live(Broadcast { writer, .. }) => {

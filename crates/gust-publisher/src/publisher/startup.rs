@@ -70,9 +70,13 @@ impl Startup {
             .is_none_or(|head| header.position > head.position)
     }
 
-    /// Records a verified header for which [`Self::is_new_head`] holds.
-    pub fn set_head(&mut self, now: Instant, header: SignedHeader) {
-        self.head_times.get_or_insert((now, now)).1 = now;
+    /// Records a verified header for which [`Self::is_new_head`] holds. `is_own` means that this
+    /// publisher signed it. Uploads from the spool advance the head too, and show no other encoder.
+    pub fn set_head(&mut self, now: Instant, header: SignedHeader, is_own: bool) {
+        let (_, advanced_at) = self.head_times.get_or_insert((now, now));
+        if !is_own {
+            *advanced_at = now;
+        }
         self.head = Some(header);
     }
 

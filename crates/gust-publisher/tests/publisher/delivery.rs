@@ -337,3 +337,16 @@ fn a_32_kbit_stream_on_six_times_its_rate_survives_four_withholding_homes() {
     assert!(!encoder.network.sent_messages.iter().any(is_needless_header));
     encoder.assert_lossless_finish();
 }
+
+#[test]
+fn probes_that_fail_while_most_homes_are_cut_off_add_no_homes() {
+    let mut encoder = start_on_narrow_uplink();
+    encoder.network.set_behaviour(0..4, Behaviour::Silent);
+    encoder
+        .network
+        .set_behaviour(5..20, Behaviour::IgnoreSubscribers);
+    encoder.stream_for(15);
+    encoder.network.set_behaviour(0..20, Behaviour::Honest);
+    encoder.stream_for(15);
+    assert_eq!(encoder.publisher.status().home_count, 5);
+}

@@ -30,6 +30,8 @@ pub enum Behaviour {
     IgnoreSubscribers,
     /// Requests every part from the publisher, repeatedly.
     RequestAll,
+    /// Takes segments only as uploads.
+    IgnoreLiveParts,
     DiskFull,
     OmitReceipts,
     ForgeReceipts,
@@ -90,6 +92,13 @@ impl ScriptedRelay {
 impl TestNetwork {
     pub fn handle_message(&mut self, connection: ConnectionId, message: Message) {
         let Some(index) = self.find_running_relay(connection) else {
+            self.aborted_upload_count += usize::from(
+                !self.connections.contains_key(&connection)
+                    && matches!(
+                        message,
+                        Message::Archive(ArchiveMessage::Store { is_final: true, .. })
+                    ),
+            );
             return;
         };
         let (channel, behaviour) = (self.control.channel(), self.relays[index].behaviour);
@@ -232,7 +241,7 @@ impl TestNetwork {
 
     pub fn receive_live_part(&mut self, index: usize, part: Part, is_swapped: bool) {
         let (behaviour, position) = (self.relays[index].behaviour, part.header.position);
-        if behaviour == Behaviour::Silent
+        if matches!(behaviour, Behaviour::Silent | Behaviour::IgnoreLiveParts)
             || is_swapped && behaviour == Behaviour::RequestAll
             || self.control.is_revoked(part.header.serial())
             || self.control.is_compromised()

@@ -200,3 +200,17 @@ fn a_head_far_in_the_future_is_reported_and_does_not_lock_the_channel() {
         [PublisherWarning::ForeignHeader { serial: 7, .. }]
     ));
 }
+
+#[test]
+fn an_upload_from_the_spool_is_not_taken_for_another_encoder() {
+    let mut encoder = Encoder::start();
+    encoder.stream_for(3);
+    encoder.network.set_behaviour(0..20, Behaviour::Silent);
+    encoder.stream_for(3);
+    // With two relays in reach the start takes 1.5 s, and the upload raises their head meanwhile.
+    encoder.network.set_behaviour(0..2, Behaviour::Honest);
+    encoder.network.uplink_bytes_per_second = 400_000;
+    encoder.restart_publisher();
+    encoder.run_for(Duration::from_secs(4));
+    assert_live(&encoder);
+}

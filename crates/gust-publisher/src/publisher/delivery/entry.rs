@@ -143,6 +143,22 @@ impl Entry {
         self.acknowledged_at = now;
     }
 
+    /// A recipient acknowledges twice if another relay supplied it before the upload arrived. Returns
+    /// the earlier holder that most likely passed the part on.
+    pub fn record_duplicate(&mut self, connection: ConnectionId) -> Option<ConnectionId> {
+        let seen_at = self.find_transfer(connection)?.acknowledged_at?;
+        let earlier = self
+            .holders
+            .iter()
+            .take_while(|&&holder| holder != connection);
+        let forwarder = *earlier.last()?;
+        self.spread = Some(Spread {
+            seen_at,
+            forwarder: Some(forwarder),
+        });
+        Some(forwarder)
+    }
+
     pub fn send_headers(&mut self, now: Instant, homes: &mut Homes, outbox: &mut Outbox) {
         self.is_announced = true;
         for home in homes.iter_accepted_mut() {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gust_wire::{ConnectionId, Instant};
+use gust_wire::{ConnectionId, Instant, Outbox};
 
 use super::entry::judge_forwarding;
 use super::{COPY_INTERVAL, COPY_TIMEOUT, Delivery, iter_pushed};
@@ -13,6 +13,11 @@ use crate::publisher::push_home::{Forwarding, PushHome, is_answering, rank_candi
 const STARVATION_TIMEOUT: Duration = Duration::from_millis(900);
 /// Most that slow forwarding extends the timeouts of a push home.
 const MAX_SPREAD_TIME: Duration = Duration::from_secs(1);
+/// An acknowledgement that is this much later than a round trip suggests a failover.
+const PING_DELAY: Duration = Duration::from_millis(100);
+/// After an outage a substitute may accept first. The swarm looks for the stream at the homes, so
+/// the push waits this long for one that has connected.
+const HOME_ACCEPTANCE_TIMEOUT: Duration = Duration::from_millis(300);
 
 impl Delivery {
     /// Returns how long the newest part took to spread. If all homes are overloaded, the next push
@@ -44,6 +49,36 @@ impl Delivery {
         push_home.is_some_and(|push_home| !push_home.is_established(now))
     }
 
+    /// Pings every home once when the push home falls silent, so that a failover chooses among the
+    /// running ones. Their acknowledgements do not tell: the most distant home's arrive last.
+    pub(super) fn ping_candidates(&self, now: Instant, homes: &mut Homes, outbox: &mut Outbox) {
+        let Some(push_home) = self
+            .push_home
+            .as_ref()
+            .and_then(|push_home| homes.get(push_home.connection))
+        else {
+            return;
+        };
+        let iter_pushes = || iter_pushed(&self.entries, push_home.connection).map(|(_, push)| push);
+        let Some(oldest) = iter_pushes().find(|push| push.acknowledged_at.is_none()) else {
+            return;
+        };
+        let silent_since = iter_pushes()
+            .filter_map(|push| push.acknowledged_at)
+            .fold(oldest.sent_at, Instant::max);
+        if now - silent_since < push_home.estimate_round_trip() + PING_DELAY {
+            return;
+        }
+        for home in homes.iter_accepted_mut() {
+            if home
+                .latest_ping
+                .is_none_or(|ping| ping.sent_at < silent_since)
+            {
+                home.send_ping(now, outbox);
+            }
+        }
+    }
+
     /// Replaces the push home if it is missing, faulty, suspected or slower than another home.
     pub(super) fn update_push_home(&mut self, now: Instant, homes: &mut Homes) {
         let is_working = self.check_push_home(now, homes);
@@ -67,7 +102,12 @@ impl Delivery {
                 rank_candidate(now, home, judge_forwarding(&self.entries, now, home)),
             )
         });
-        if is_working && best.is_none() {
+        let is_new_substitute = |home: &Home| {
+            home.is_substitute() && home.accepted_at > Some(now - HOME_ACCEPTANCE_TIMEOUT)
+        };
+        let is_premature =
+            current.is_none() && best.is_some_and(is_new_substitute) && homes.has_connecting_home();
+        if is_premature || is_working && best.is_none() {
             return;
         }
         self.push_home = best.map(|home| PushHome::new(now, home, current));
@@ -110,6 +150,9 @@ impl Delivery {
         for (entry, push) in iter_pushed(&self.entries, connection) {
             match push.acknowledged_at {
                 None => oldest_sent_at = oldest_sent_at.or(Some(push.sent_at)),
+                // The homes that were sent a copy cannot show that this part spread.
+                Some(instant)
+                    if entry.holders.len() > 1 && push_home.has_forwarded_since(instant) => {}
                 Some(instant) if instant > has_peers_since && entry.spread.is_none() => {
                     let is_overtaken = Some(instant) < overtaken_at;
                     let spread_time = peer_round_trip.max(spread_time * u32::from(!is_overtaken));

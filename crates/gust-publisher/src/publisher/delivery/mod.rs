@@ -2,7 +2,11 @@
 
 mod entry;
 mod failover;
+mod hedging;
 mod requests;
+#[cfg(test)]
+mod tests;
+mod uplink;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -11,8 +15,11 @@ use gust_log::{HOME_COUNT, Link, MAX_PART_LENGTH, Part, Position, RelayId, Signe
 use gust_wire::{ConnectionId, Instant, LiveMessage, Outbox, Priority};
 
 use self::entry::{Entry, Transfer, TransferKind, judge_forwarding};
+use self::hedging::HedgeLimit;
+use self::uplink::UplinkEstimate;
 use super::homes::{ACKNOWLEDGEMENT_TIMEOUT, Home, Homes};
 use super::push_home::{Forwarding, PushHome, rank_candidate};
+use crate::disk::measure_part;
 
 /// Older parts can no longer play live. They reach the relays from the spool instead.
 const PART_LIFETIME: Duration = Duration::from_secs(5);
@@ -29,6 +36,10 @@ const COPY_INTERVAL: Duration = Duration::from_millis(200);
 const COPY_TIMEOUT: Duration = Duration::from_millis(600);
 /// A first acknowledgement later than this exceeds a long round trip with one retransmission.
 const SATURATION_DELAY: Duration = Duration::from_millis(600);
+/// Interval between the pings that precede a push, to measure the uplink.
+const UPLINK_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// Streams for which the uplink must have room first: the push, and the copies that homes request.
+const RESERVED_STREAM_COUNT: u64 = 2;
 
 /// The recent parts, and who holds them.
 #[derive(Debug, Default)]
@@ -38,6 +49,10 @@ pub(super) struct Delivery {
     /// When the window was last found full.
     window_full_at: Option<Instant>,
     is_window_full: bool,
+    hedge_limit: HedgeLimit,
+    uplink: UplinkEstimate,
+    /// The push that directly follows a `Ping`, until it is acknowledged.
+    timed_push: Option<(ConnectionId, Position)>,
 }
 
 impl Delivery {
@@ -56,6 +71,7 @@ impl Delivery {
                 );
             }
         }
+        self.hedge_limit.refill_budget(measure_part(&part));
         self.entries.push_back(Entry::new(now, part));
     }
 
@@ -86,6 +102,33 @@ impl Delivery {
         })
     }
 
+    /// Returns the bytes per second that the uplink carries beyond the needs of live delivery.
+    pub fn estimate_spare_rate(&self, now: Instant) -> u64 {
+        self.uplink
+            .get_rate()
+            .saturating_sub(RESERVED_STREAM_COUNT * self.measure_stream_rate(now))
+    }
+
+    /// Returns whether live delivery used under a third of the uplink in the last second.
+    pub fn is_uplink_idle(&self, now: Instant) -> bool {
+        let measure_uploads = |entry: &Entry| {
+            let is_recent = |transfer: &&Transfer| now - transfer.sent_at < Duration::from_secs(1);
+            entry.transfers.iter().filter(is_recent).count() as u64 * measure_part(&entry.part)
+        };
+        self.entries.iter().map(measure_uploads).sum::<u64>() < self.uplink.get_rate() / 3
+    }
+
+    /// Returns the bytes signed per second.
+    pub fn measure_stream_rate(&self, now: Instant) -> u64 {
+        let byte_count: u64 = self
+            .entries
+            .iter()
+            .map(|entry| measure_part(&entry.part))
+            .sum();
+        let duration = now - self.entries.front().map_or(now, |entry| entry.signed_at);
+        byte_count * 1000 / (duration.as_millis() as u64).max(1000)
+    }
+
     pub fn find_header(&self, position: Position) -> Option<&SignedHeader> {
         self.find_index(position)
             .map(|index| &self.entries[index].part.header)
@@ -114,6 +157,15 @@ impl Delivery {
         };
         let (entry, connection) = (&mut self.entries[index], home.connection);
         if entry.holders.contains(&connection) {
+            if entry.spread.is_none()
+                && let Some(forwarder) = entry.record_duplicate(connection)
+                && let Some(push_home) = self
+                    .push_home
+                    .as_mut()
+                    .filter(|home| home.connection == forwarder)
+            {
+                push_home.record_forwarding(now);
+            }
             return;
         }
         let is_first_spread = entry.spread.is_none();
@@ -124,6 +176,17 @@ impl Delivery {
             if transfer.is_none() {
                 home.supplied_at = Some(now);
             }
+        }
+        if let Some(ping) = home.latest_ping
+            && let Some(answered_at) = ping.answered_at
+            && transfer.is_some_and(|transfer| transfer.sent_at == ping.sent_at)
+            && self
+                .timed_push
+                .take_if(|push| *push == (connection, position))
+                .is_some()
+        {
+            self.uplink
+                .record_upload(now, measure_part(&entry.part), now - answered_at);
         }
         let is_prompt = match transfer {
             Some(transfer) => now - transfer.sent_at < COPY_TIMEOUT,
@@ -175,6 +238,8 @@ impl Delivery {
         } = self.push_home.as_ref()?;
         self.push_payloads(now, homes.get_mut(connection)?, outbox);
         self.announce_headers(now, homes, outbox);
+        self.ping_candidates(now, homes, outbox);
+        self.hedge_late_parts(now, homes, outbox);
         self.serve_requests(now, homes, outbox);
         (Some(relay) != previous_relay).then_some(relay)
     }
@@ -246,6 +311,13 @@ impl Delivery {
                 break;
             }
             available_bytes = available_bytes.saturating_sub(entry.part.payload.len());
+            if home
+                .latest_ping
+                .is_none_or(|ping| now - ping.sent_at >= UPLINK_SAMPLE_INTERVAL)
+            {
+                self.timed_push = Some((connection, entry.part.header.position));
+                home.send_ping(now, outbox);
+            }
             entry.send_payload(now, connection, TransferKind::Push, outbox);
             home.awaiting_since.get_or_insert(now);
         }

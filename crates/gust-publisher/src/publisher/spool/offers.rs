@@ -11,8 +11,12 @@ use crate::publisher::homes::{Home, Homes};
 use crate::publisher::output::Output;
 use crate::{AbandonReason, DiskRequest, DiskResponse};
 
-/// Offers at once. Live delivery then keeps a third of the uplink.
-const MAX_OFFER_COUNT: usize = 2;
+/// Offers at once on any uplink. Live delivery then keeps a third of it.
+const MIN_OFFER_LIMIT: usize = 2;
+/// Offers at once on a wide uplink. On a long path each takes over a second in TCP slow start.
+const MAX_OFFER_LIMIT: usize = HOME_COUNT;
+/// The offers then delay a live part by at most a third of a second in the uplink's queue.
+const SPARE_STREAMS_PER_OFFER: usize = 3;
 /// Further copies of segments that live delivery saved add at most a fifth to the upload, since
 /// they fall due when homes fail under load. The relays repair such segments too.
 const SPARE_OFFER_INTERVAL: Duration = Duration::from_secs(5);
@@ -31,6 +35,8 @@ const TAKEOVER_DEPTH: Duration = Duration::from_secs(2);
 /// that a segment that every relay refuses does not block the others.
 const SEGMENT_RETRY_STEP: Duration = Duration::from_millis(100);
 const MAX_SEGMENT_RETRY_DELAY: Duration = Duration::from_secs(30);
+/// Round-trip times within one step count as equal, and the rank decides.
+const ROUND_TRIP_STEP_MS: u128 = 50;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Offer {
@@ -56,11 +62,20 @@ impl Offer {
 impl Spool {
     /// Starts offers, first those that add a domain to an unsaved segment. Recent segments go
     /// newest first, so that an outage's backlog does not delay those signed after it.
-    pub fn start_offers(&mut self, now: Instant, homes: &Homes, output: &mut Output) {
+    /// `spare_stream_count` is the spare uplink as a multiple of the stream's rate.
+    pub fn start_offers(
+        &mut self,
+        now: Instant,
+        spare_stream_count: usize,
+        homes: &Homes,
+        output: &mut Output,
+    ) {
+        let offer_limit =
+            (spare_stream_count / SPARE_STREAMS_PER_OFFER).clamp(MIN_OFFER_LIMIT, MAX_OFFER_LIMIT);
         // Only a fifth receipt frees space, so a filling spool completes its oldest segments first.
         let has_space = self.byte_count <= self.max_bytes / 2;
         if has_space {
-            self.offer_first_copy(now, homes, output);
+            self.offer_first_copies(now, offer_limit, homes, output);
         }
         let newest_sequence = self
             .segments
@@ -73,7 +88,7 @@ impl Spool {
         for needs_domain in [has_space, !has_space] {
             // Fourth and fifth copies are not urgent.
             let is_spare = has_space && !needs_domain;
-            let max_count = if is_spare { 1 } else { MAX_OFFER_COUNT };
+            let max_count = if is_spare { 1 } else { offer_limit };
             let recent = self.segments.range(recent_sequence..).rev();
             for (&sequence, segment) in recent.chain(self.segments.range(..recent_sequence)) {
                 if !segment.is_overdue || now < segment.retry_at || needs_domain && segment.is_saved
@@ -101,6 +116,12 @@ impl Spool {
                 }
             }
         }
+    }
+
+    pub fn has_offer(&self, connection: ConnectionId) -> bool {
+        self.offers
+            .iter()
+            .any(|offer| offer.connection == connection)
     }
 
     pub fn handle_refusal(&mut self, now: Instant, home: &mut Home, sequence: u64) {
@@ -167,19 +188,37 @@ impl Spool {
         }
     }
 
-    /// Uses one offer for the oldest segment that no relay holds. A lossless viewer plays nothing
-    /// until it has that segment.
-    fn offer_first_copy(&mut self, now: Instant, homes: &Homes, output: &mut Output) {
-        let oldest = self.segments.iter().find(|(_, segment)| {
-            segment.is_overdue && segment.receipts.is_empty() && now >= segment.retry_at
+    /// Uses half of the offers for the oldest segments that lack a first copy, since a lossless viewer
+    /// plays nothing until it has them. A wide uplink sends two, in case one relay withholds them.
+    fn offer_first_copies(
+        &mut self,
+        now: Instant,
+        offer_limit: usize,
+        homes: &Homes,
+        output: &mut Output,
+    ) {
+        let copy_count = if offer_limit > MIN_OFFER_LIMIT { 2 } else { 1 };
+        let overdue = self
+            .segments
+            .iter()
+            .filter(|(_, segment)| segment.is_overdue && now >= segment.retry_at);
+        let copies = overdue.flat_map(|(&sequence, segment)| {
+            (0..usize::saturating_sub(copy_count, segment.receipts.len()))
+                .map(move |index| (sequence, segment, index))
         });
-        if let Some((&sequence, segment)) = oldest
-            && self.offers.len() < MAX_OFFER_COUNT
-            && self.offers.iter().all(|offer| offer.sequence != sequence)
-            && let Some(connection) = self.choose_home(now, segment, homes, true)
-        {
-            self.offers.push(Offer::new(now, segment, connection));
-            output.request_disk(DiskRequest::ReadSegment(sequence));
+        for (sequence, segment, index) in copies.take(offer_limit.div_ceil(2)) {
+            if self.offers.len() < offer_limit
+                && self
+                    .offers
+                    .iter()
+                    .filter(|offer| offer.sequence == sequence)
+                    .count()
+                    <= index
+                && let Some(connection) = self.choose_home(now, segment, homes, true)
+            {
+                self.offers.push(Offer::new(now, segment, connection));
+                output.request_disk(DiskRequest::ReadSegment(sequence));
+            }
         }
     }
 
@@ -220,11 +259,7 @@ impl Spool {
             // A new substitute fetches the recent segments from the swarm, but no older ones.
             .filter(|home| !home.is_joining(now) || segment.is_overdue_by(now, TAKEOVER_DEPTH))
             .filter(|home| now >= home.next_offer_at && !segment.is_held_by(home))
-            .filter(|home| {
-                self.offers
-                    .iter()
-                    .all(|offer| offer.connection != home.connection)
-            })
+            .filter(|home| !self.has_offer(home.connection))
             .filter(|home| {
                 !needs_domain || domains.clone().all(|domain| domain != home.relay.domain())
             })
@@ -235,6 +270,8 @@ impl Spool {
                         .max(segment.due_at),
                     !home.is_storing(now),
                     home.reputation.is_suspected() || home.reputation.is_slow(),
+                    home.is_substitute(),
+                    home.estimate_round_trip().as_millis() / ROUND_TRIP_STEP_MS,
                     home.rank,
                 )
             })

@@ -1,0 +1,261 @@
+//! Decisions that depend on the exact order of acknowledgements and requests.
+
+use std::ops::Range;
+
+use gust_log::fixtures::{create_relay, create_session_key, derive_key};
+use gust_log::{BroadcastId, LogWriter, PartDraft, Payload, SessionKey};
+
+use super::*;
+
+/// Five homes whose every answer the test gives. Homes and parts are named by index.
+struct Fixture {
+    now: Instant,
+    delivery: Delivery,
+    homes: Homes,
+    outbox: Outbox,
+    writer: LogWriter,
+    key: SessionKey,
+}
+
+impl Fixture {
+    fn new(round_trips_ms: [u64; HOME_COUNT]) -> Self {
+        let key = create_session_key(&derive_key("identity", 0), 1, 0..=0);
+        let authority = derive_key("authority", 0);
+        let order: Vec<_> = (0..5)
+            .map(|index| create_relay(&authority, index, &format!("d{index}"), 100).1)
+            .collect();
+        let (mut homes, mut outbox) = (Homes::new(key.delegation.channel), Outbox::default());
+        let opened_at = Instant::from_micros(100_000_000);
+        homes.maintain_links(opened_at, &order, false, &mut outbox);
+        let connections =
+            std::iter::from_fn(|| outbox.poll_command()).filter_map(|command| match command {
+                gust_wire::Command::Connect { connection, .. } => Some(connection),
+                _ => None,
+            });
+        for (connection, round_trip_ms) in connections.zip(round_trips_ms) {
+            homes.get_mut(connection).unwrap().accepted_at =
+                Some(opened_at + Duration::from_millis(3 * round_trip_ms));
+        }
+        Self {
+            now: opened_at + Duration::from_secs(1),
+            delivery: Delivery::default(),
+            homes,
+            outbox,
+            writer: LogWriter::new(
+                BroadcastId {
+                    first_sequence: 0,
+                    nonce: 0,
+                },
+                None,
+            ),
+            key,
+        }
+    }
+
+    fn get_home(&mut self, rank: usize) -> &mut Home {
+        find_home(&mut self.homes, rank)
+    }
+
+    fn get_push_rank(&self) -> usize {
+        let push_home = self.delivery.push_home.as_ref().unwrap();
+        self.homes.get(push_home.connection).unwrap().rank
+    }
+
+    fn list_recipients(&self, part_index: u16) -> Vec<usize> {
+        let index = self
+            .delivery
+            .find_index(Position::new(0, part_index))
+            .unwrap();
+        let transfers = self.delivery.entries[index].transfers.iter();
+        transfers
+            .map(|transfer| self.homes.get(transfer.connection).unwrap().rank)
+            .collect()
+    }
+
+    fn advance_time(&mut self, duration_ms: u64) {
+        for _ in 0..duration_ms {
+            self.now = self.now + Duration::from_millis(1);
+            self.delivery
+                .send_parts(self.now, &mut self.homes, &mut self.outbox);
+        }
+    }
+
+    fn sign_part(&mut self) -> u16 {
+        let draft = PartDraft {
+            payload: Payload::new(vec![0; 50_000]),
+            ..PartDraft::default()
+        };
+        let part = self.writer.append_part(&self.key, draft).unwrap();
+        let part_index = part.header.position.part;
+        self.delivery
+            .add_part(self.now, part, &self.homes, &mut self.outbox);
+        self.delivery
+            .send_parts(self.now, &mut self.homes, &mut self.outbox);
+        part_index
+    }
+
+    /// Signs a part every 200 ms. The homes in `ranks` answer pings and acknowledge at once.
+    fn stream_parts(&mut self, part_count: usize, ranks: Range<usize>) {
+        for _ in 0..part_count {
+            let (part_index, now) = (self.sign_part(), self.now);
+            ranks
+                .clone()
+                .for_each(|rank| self.get_home(rank).handle_pong(now));
+            self.acknowledge_part(part_index, ranks.clone());
+            self.advance_time(200);
+        }
+    }
+
+    fn acknowledge_part(&mut self, part_index: u16, ranks: impl IntoIterator<Item = usize>) {
+        for rank in ranks {
+            let home = find_home(&mut self.homes, rank);
+            self.delivery
+                .handle_acknowledgement(self.now, home, Position::new(0, part_index));
+        }
+    }
+
+    fn request_part(&mut self, part_index: u16, ranks: impl IntoIterator<Item = usize>) {
+        let position = Position::new(0, part_index);
+        for rank in ranks {
+            let home = find_home(&mut self.homes, rank);
+            self.delivery
+                .handle_request(self.now, home, position..=position);
+        }
+        self.advance_time(1);
+    }
+
+    fn remove_push_home(&mut self) {
+        self.get_home(self.get_push_rank()).is_draining = true;
+        self.advance_time(1);
+    }
+}
+
+fn find_home(homes: &mut Homes, rank: usize) -> &mut Home {
+    homes
+        .iter_accepted_mut()
+        .find(|home| home.rank == rank)
+        .unwrap()
+}
+
+#[test]
+fn a_late_acknowledgement_just_after_a_copy_does_not_attract_the_push() {
+    let mut fixture = Fixture::new([20; 5]);
+    fixture.sign_part();
+    fixture.acknowledge_part(0, [0, 2, 3, 4]);
+    fixture.advance_time(1150);
+    fixture.request_part(0, [1]);
+    assert_eq!(fixture.list_recipients(0), [0, 1]);
+    fixture.advance_time(100);
+    fixture.acknowledge_part(0, [1]);
+    fixture.remove_push_home();
+    assert_eq!(fixture.get_push_rank(), 2);
+}
+
+#[test]
+fn a_home_that_leaves_a_copy_unacknowledged_gets_no_further_one() {
+    let mut fixture = Fixture::new([20; 5]);
+    for expected in [&[0, 4][..], &[0]] {
+        let part_index = fixture.sign_part();
+        fixture.acknowledge_part(part_index, 0..4);
+        fixture.advance_time(300);
+        fixture.request_part(part_index, [4]);
+        fixture.advance_time(700);
+        assert_eq!(fixture.list_recipients(part_index), expected);
+    }
+}
+
+#[test]
+fn a_new_push_home_that_passed_its_trial_gets_the_backlog_at_once() {
+    let mut fixture = Fixture::new([20; 5]);
+    fixture.stream_parts(2, 0..1);
+    fixture.request_part(0, [2]);
+    fixture.advance_time(300);
+    fixture.acknowledge_part(0, [2, 3]);
+    fixture.remove_push_home();
+    assert_eq!(fixture.list_recipients(1), [0, 2]);
+}
+
+#[test]
+fn a_partly_supplied_home_gets_a_part_that_only_two_homes_hold() {
+    let mut fixture = Fixture::new([20; 5]);
+    fixture.stream_parts(1, 0..2);
+    fixture.stream_parts(1, 0..5);
+    fixture.request_part(0, [2]);
+    assert_eq!(fixture.list_recipients(0), [0, 2]);
+}
+
+#[test]
+fn a_failover_chooses_the_nearest_running_home() {
+    let mut fixture = Fixture::new([60, 60, 60, 250, 250]);
+    fixture.stream_parts(10, 0..4);
+    fixture.acknowledge_part(8, [4]);
+    fixture.sign_part();
+    fixture.advance_time(220);
+    // Homes 0 and 1 have crashed. Only the most distant home still has a part to acknowledge.
+    let now = fixture.now;
+    fixture.get_home(2).handle_pong(now);
+    fixture.acknowledge_part(9, [4]);
+    fixture.advance_time(140);
+    assert_eq!(fixture.get_push_rank(), 2);
+}
+
+#[test]
+fn a_part_that_an_unproven_push_home_withholds_reaches_every_home_within_1600_ms() {
+    let mut fixture = Fixture::new([250; 5]);
+    fixture.stream_parts(20, 0..5);
+    fixture.remove_push_home();
+    fixture.stream_parts(5, 1..2);
+    fixture.request_part(20, 2..5);
+    fixture.advance_time(1);
+    assert_eq!(fixture.list_recipients(21), [1]);
+    fixture.acknowledge_part(20, [2]);
+    fixture.advance_time(800);
+    assert_eq!(fixture.get_push_rank(), 1);
+    assert_eq!(fixture.list_recipients(21), [1, 2, 3, 4]);
+}
+
+#[test]
+fn the_first_requests_of_two_distant_homes_do_not_move_the_push() {
+    let mut fixture = Fixture::new([60, 60, 250, 250, 250]);
+    fixture.stream_parts(10, 0..5);
+    fixture.stream_parts(4, 0..2);
+    fixture.request_part(10, 2..5);
+    assert_eq!(fixture.get_push_rank(), 0);
+}
+
+#[test]
+fn a_second_acknowledgement_of_a_copy_shows_that_the_push_home_forwards() {
+    let mut fixture = Fixture::new([20; 5]);
+    fixture.stream_parts(1, 0..1);
+    fixture.request_part(0, 1..5);
+    assert_eq!(fixture.list_recipients(0), [0, 1]);
+    fixture.acknowledge_part(0, [1, 1]);
+    fixture.advance_time(900);
+    assert_eq!(fixture.get_push_rank(), 0);
+}
+
+#[test]
+fn a_copied_part_does_not_count_against_a_push_home_that_forwarded_later_ones() {
+    let mut fixture = Fixture::new([20; 5]);
+    fixture.stream_parts(1, 0..1);
+    fixture.request_part(0, [1]);
+    fixture.acknowledge_part(0, [1]);
+    fixture.stream_parts(4, 0..5);
+    fixture.advance_time(300);
+    assert_eq!(fixture.get_push_rank(), 0);
+}
+
+#[test]
+fn the_first_push_waits_for_a_connected_home_instead_of_taking_a_substitute() {
+    let mut fixture = Fixture::new([20; 5]);
+    let (now, connection) = (fixture.now, fixture.get_home(0).connection);
+    fixture.get_home(4).rank = HOME_COUNT;
+    for home in fixture.homes.iter_accepted_mut() {
+        (home.connected_at, home.accepted_at) = (Some(now), home.is_substitute().then_some(now));
+    }
+    fixture.sign_part();
+    fixture.advance_time(200);
+    fixture.homes.get_mut(connection).unwrap().accepted_at = Some(fixture.now);
+    fixture.advance_time(1);
+    assert_eq!(fixture.list_recipients(0), [0]);
+}
