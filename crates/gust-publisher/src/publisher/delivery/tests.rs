@@ -74,7 +74,7 @@ impl Fixture {
 
     fn advance_time(&mut self, duration_ms: u64) {
         for _ in 0..duration_ms {
-            self.now = self.now + Duration::from_millis(1);
+            self.now += Duration::from_millis(1);
             self.delivery
                 .send_parts(self.now, &mut self.homes, &mut self.outbox);
         }
