@@ -331,8 +331,13 @@ impl Repair {
         }
         let deadline = deadline + self.downlink.get_backoff(started_at);
         // A supplier that loses the race for each part is still working through its queue.
+        // Before play begins, the stream's rate is unknown.
+        let is_approaching = !has_skipped
+            && timeline.last_header().is_some()
+            && feed.highest_part_at >= started_at
+            && feed.highest_part.sequence + 1 >= missing.positions.start().sequence;
         let deadline = match self.downlink.get_prompt_time() {
-            Some(prompt_at) if !has_skipped && feed.highest_part_at >= started_at => {
+            Some(prompt_at) if is_approaching => {
                 deadline.max((prompt_at + timeout).min(feed.highest_part_at + timeout * 2))
             }
             _ => deadline,

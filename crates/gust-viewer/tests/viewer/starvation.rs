@@ -1,11 +1,11 @@
 //! A player whose only honest relay is distant, slow to start, or behind a slow link.
 
-use gust_log::Position;
+use gust_log::{LogWriter, PartDraft, PartFlags, Position};
 use gust_viewer::{Playback, ViewerEvent, ViewerState};
 use gust_wire::{LiveMessage, Message, SubscriptionMode};
 
 use crate::delivery::delay_parts;
-use crate::harness::Harness;
+use crate::harness::{BASE, Harness, create_key};
 use crate::relay::PART_MS;
 
 fn start_player() -> Harness {
@@ -154,4 +154,49 @@ fn unrequested_duplicate_does_not_earn_the_push() {
     send_parts(&mut harness, 1, played, 1);
     harness.run_for(200);
     assert_eq!(harness.list_subscribed(SubscriptionMode::Push), [0]);
+}
+
+#[test]
+fn join_leaves_a_source_that_stays_behind_every_entry_point() {
+    let mut harness = Harness::new(5, |config| config.playback = Playback::Paced);
+    harness.relays[0].feed_delay_ms = 3000;
+    for relay in &mut harness.relays[1..] {
+        relay.latency_ms = 20;
+    }
+    // Parts of 100 ms look like a backlog to a viewer that has yet to measure the stream.
+    let mut writer = LogWriter::from_head(&harness.relays[0].parts[49].header);
+    let key = create_key(1);
+    let drafts = (100..300).map(|index| PartDraft {
+        flags: PartFlags {
+            is_keyframe: index % 10 == 0,
+            is_last: index % 10 == 9,
+            ..Default::default()
+        },
+        capture_time_ms: BASE * 1000 + index * 100,
+        ..Default::default()
+    });
+    let parts: Vec<_> = drafts
+        .map(|draft| writer.append_part(&key, draft).unwrap())
+        .collect();
+    harness.set_parts(&parts);
+    harness.relays[0].filter = delay_parts(|_| Some(150));
+    harness.watch_for(2500);
+    assert_eq!(harness.viewer.state(), ViewerState::Live);
+}
+
+#[test]
+fn skip_to_a_stale_head_is_repeated_once_headers_catch_up() {
+    let mut harness = start_player();
+    for relay in &mut harness.relays {
+        (relay.filter, relay.feed_delay_ms) = (delay_parts(|_| None), 2200);
+    }
+    harness.run_for(4300);
+    // The relays have found a new upstream, which lacks the earlier parts.
+    let parts = harness.relays[0].parts[130..].to_vec();
+    harness.set_parts(&parts);
+    for relay in &mut harness.relays {
+        (relay.filter, relay.feed_delay_ms) = (None, 0);
+    }
+    harness.run_for(700);
+    assert!(harness.get_max_latency_ms(700) <= 2000);
 }

@@ -284,12 +284,22 @@ impl Timeline {
             }
             None => self.is_late(now, last),
         };
-        if self.is_lossless() || !is_late {
+        if self.is_lossless() || !(is_late || self.is_stale_target(now.instant, next)) {
             return None;
         }
         let mut slots = self.window.iter_from(next);
         let head = slots.rfind(|slot| self.is_fresh(now, &slot.header))?;
         Some(get_keyframe(&head.header))
+    }
+
+    /// Returns whether a skip chose `target` while headers were held up, and they have since caught up.
+    fn is_stale_target(&self, now: Instant, target: Position) -> bool {
+        self.is_skipping()
+            && self.get_first_missing() == Some(target)
+            && self.find_edge(now).is_some_and(|edge| {
+                let distance = edge.position.sequence.saturating_sub(target.sequence);
+                Duration::from_secs(distance) >= now - self.advanced_at + HOLE_TIMEOUT
+            })
     }
 
     /// Returns whether a player skips the part of `header` instead of waiting for it.
