@@ -20,6 +20,7 @@ const REWIND_INSTRUCTION_TIMEOUT: Time = SECOND;
 const RECENT_HEADER_COUNT: usize = 32;
 
 pub(super) struct ViewingClient {
+    party: Party,
     viewer: Option<Viewer>,
     /// The current session, or `None` after the last.
     session: Option<SessionIndex>,
@@ -40,6 +41,7 @@ pub(super) struct ViewingClient {
 impl ViewingClient {
     pub fn new(client: u32) -> Self {
         Self {
+            party: Party::Viewer(client),
             viewer: None,
             session: Some(client),
             log: None,
@@ -135,7 +137,9 @@ impl ViewingClient {
                             play.part.header.position, play.lag_ms
                         ));
                     }
+                    // A pinned client cannot contact the holders that its relay is a proxy for.
                     if self.source.replace(play.relay) != Some(play.relay)
+                        && !recorder.environment.plan.is_pinned(self.party)
                         && let Some(relay) = recorder.environment.find_relay(play.relay)
                     {
                         log.record(time, ViewerRecord::Source { relay });
