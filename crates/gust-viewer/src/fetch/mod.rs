@@ -63,6 +63,8 @@ pub struct RangeFetcher {
     waiting_since: Instant,
     /// The wait for further branches of the sequence at the cursor has timed out.
     is_rival_wait_over: bool,
+    /// So has the wait for the next stored sequence.
+    is_successor_wait_over: bool,
     /// The cursor when a pinned fetch last lost its relay.
     proxy_loss_sequence: Option<u64>,
     started_at: Now,
@@ -88,6 +90,7 @@ impl RangeFetcher {
             chain_ends: ChainEnds::default(),
             waiting_since: now.instant,
             is_rival_wait_over: false,
+            is_successor_wait_over: false,
             proxy_loss_sequence: None,
             started_at: now,
             upload_deadline: now.instant,

@@ -21,6 +21,9 @@ const RIVAL_TIMEOUT: Duration = Duration::from_secs(7);
 /// Time that a relay gets for a request even beyond [`RIVAL_TIMEOUT`]. The fetch may have asked
 /// only malicious holders of that branch until then.
 const MIN_REQUEST_DURATION: Duration = Duration::from_millis(1500);
+/// How long such a sequence waits for the next stored one. Each malicious relay can claim a
+/// different next sequence, and so gain a further [`MIN_REQUEST_DURATION`].
+const SUCCESSOR_TIMEOUT: Duration = Duration::from_secs(9);
 
 impl RangeFetcher {
     /// Removes the item at the cursor, if it is decided.
@@ -46,7 +49,7 @@ impl RangeFetcher {
 
     pub(super) fn move_cursor(&mut self, now: Instant, sequence: u64) {
         (self.cursor, self.waiting_since) = (sequence, now);
-        self.is_rival_wait_over = false;
+        (self.is_rival_wait_over, self.is_successor_wait_over) = (false, false);
         self.slots
             .extract_if(..sequence, |_, _| true)
             .for_each(drop);
@@ -60,6 +63,8 @@ impl RangeFetcher {
             return;
         }
         self.is_rival_wait_over = !self.get_branches(self.cursor).is_empty();
+        self.is_successor_wait_over =
+            self.is_rival_wait_over && now >= self.waiting_since + SUCCESSOR_TIMEOUT;
         let sequences = [self.cursor]
             .into_iter()
             .chain(self.find_needed_successor());
@@ -179,7 +184,8 @@ impl RangeFetcher {
     /// Returns the next stored sequence, if it must explain a gap or a short segment at the cursor.
     fn find_needed_successor(&self) -> Option<u64> {
         let is_needed = self.get_branches(self.cursor).is_empty() || self.needs_truncation_check();
-        is_needed.then(|| self.find_next_sequence(self.cursor + 1))?
+        (is_needed && !self.is_successor_wait_over)
+            .then(|| self.find_next_sequence(self.cursor + 1))?
     }
 
     fn get_successors(&self) -> &[FetchedSegment] {

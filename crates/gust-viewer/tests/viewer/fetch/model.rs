@@ -17,6 +17,8 @@ use super::relay::{Behaviour, ModelRelay, get_segment_id};
 const SEARCHED_RANK_COUNT: usize = 20;
 const FETCH_DEADLINE_MS: u64 = 10_000;
 const SEQUENCE_COUNT: u64 = 5;
+/// Seeds in which malicious relays drip, or invent, the segments that follow a shortened one.
+const REGRESSION_SEEDS: [u64; 6] = [906, 2136, 15_436, 105_420, 278_107, 391_454];
 
 struct World {
     relays: Vec<ModelRelay>,
@@ -32,6 +34,7 @@ fn list_seeds() -> std::ops::Range<u64> {
 
 fn check_seeds(check_seed: fn(u64)) {
     let failed_seeds: Vec<_> = list_seeds()
+        .chain(REGRESSION_SEEDS)
         .filter(|&seed| std::panic::catch_unwind(|| check_seed(seed)).is_err())
         .collect();
     assert!(
