@@ -226,16 +226,25 @@ impl<'a> Replay<'a> {
         let display_time = previous_time.max(capture_time + delay);
         self.playback.displayed.push(DisplayedPart {
             display_time,
-            capture_time: match sign.author {
-                Author::Streamer => capture_time,
-                _ => capture_time.min(release_time - self.context.setup.offer_duration),
-            },
+            capture_time: capture_time.min(self.get_capture_limit(release_time, sign)),
             release_time,
             key: sign.part.key,
         });
         if sign.author != Author::Streamer {
             self.rival_capture_times.push(capture_time);
         }
+    }
+
+    /// A rival can sign any time, but its part was complete when this viewer first had its header.
+    fn get_capture_limit(&self, release_time: Time, sign: &Sign) -> Time {
+        if sign.author == Author::Streamer {
+            return sign.capture_time;
+        }
+        let arrivals = self.session.received_headers.iter();
+        let arrival_time = arrivals
+            .filter(|&&(_, header)| header == sign.part.header)
+            .fold(release_time, |earliest, &(time, _)| earliest.min(time));
+        arrival_time - self.context.setup.offer_duration
     }
 
     fn handle_record(&mut self, time: Time, record: ViewerRecord) {

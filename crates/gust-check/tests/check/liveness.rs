@@ -55,7 +55,7 @@ fn lag_is_measured_behind_the_players_buffer() {
 }
 
 #[test]
-fn thiefs_part_is_no_newer_than_its_signed_time_or_its_release() {
+fn thiefs_part_is_no_newer_than_its_signed_time_or_its_arrival() {
     let build_run = |clock_offset: Time| {
         let mut run = Run::new();
         for (_, record) in &mut run.records {
@@ -69,6 +69,16 @@ fn thiefs_part_is_no_newer_than_its_signed_time_or_its_release() {
         run
     };
     build_run(-2 * SECOND).assert_holds(P5a);
+    let mut run = build_run(2 * SECOND);
+    run.stop_viewer(40 * SECOND, ViewerState::Live);
+    run.add_viewer_record(
+        44_500 * MILLISECOND,
+        ViewerRecord::State(ViewerState::Stalled),
+    );
+    run.assert_holds(P5a);
+    let header = build_sign(198).part.header;
+    run.add_viewer_record(39 * SECOND, ViewerRecord::Got { header });
+    run.assert_violates(P5a, "reported `live`");
     build_run(-6 * SECOND).assert_violates(P5a, "reported `live`");
     build_run(6 * SECOND).assert_violates(P5a, "reported `live`");
 }

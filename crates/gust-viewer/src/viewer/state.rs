@@ -77,7 +77,7 @@ impl Session {
         }
     }
 
-    /// Media counts as no newer than its key's expiry or the newest release, since a thief who
+    /// Media counts as no newer than its key's expiry or its header's arrival, since a thief who
     /// continues a proven broadcast can sign any capture time.
     fn get_proven_lag_ms(&self, now: Now, events: &EventQueue) -> Option<i64> {
         let last = self.timeline.last_header()?;
@@ -88,7 +88,7 @@ impl Session {
             .clock
             .get_upper_bound_ms(now.instant, broadcast)?;
         let lag_ms = bound_ms - self.get_displayed_ms(now.instant, events)?.min(expiry_ms);
-        Some(lag_ms.max((now.instant - self.released_at).as_millis() as i64))
+        Some(lag_ms.max((now.instant - self.timeline.last_seen_at()).as_millis() as i64))
     }
 
     /// Records the frame on display, before a revocation drops the buffer.
@@ -98,13 +98,14 @@ impl Session {
         if self.state == ViewerState::Live
             && self.timeline.playback() != Playback::Reported
             && let Some(broadcast) = self.timeline.last_header().map(|last| last.broadcast)
-            && let Some(released_ms) = clock.get_upper_bound_ms(self.released_at, broadcast)
+            && let Some(arrival_ms) =
+                clock.get_upper_bound_ms(self.timeline.last_seen_at(), broadcast)
             && let Some(displayed_ms) = self.get_displayed_ms(now, events)
         {
             self.handover = Some(Box::new(Handover {
                 broadcast,
                 // A thief can sign a capture time that is in the future.
-                capture_time_ms: displayed_ms.min(released_ms),
+                capture_time_ms: displayed_ms.min(arrival_ms),
                 started_at: now,
             }));
         }

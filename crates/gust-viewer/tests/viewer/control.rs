@@ -359,11 +359,13 @@ fn postdated_part_does_not_keep_a_frozen_frame_live() {
     let (on_time, postdated) = parts.split_at(23 * 5);
     harness.set_parts(on_time);
     harness.watch_for(3500);
+    harness.send_from(0, LiveMessage::Part(postdated[1].clone()));
+    harness.run_for(1000);
     harness.send_from(0, LiveMessage::Part(postdated[0].clone()));
     harness.run_for(100);
     let (_, last_play) = *harness.list_plays().last().unwrap();
-    assert_eq!(last_play.part.header.position, postdated[0].header.position);
+    assert_eq!(last_play.part.header.position, postdated[1].header.position);
     assert_eq!(harness.viewer.state(), ViewerState::Live);
-    harness.run_for(4900);
+    harness.run_for(3900);
     assert_eq!(harness.viewer.state(), ViewerState::Stalled);
 }

@@ -51,6 +51,8 @@ pub(super) struct Timeline {
     started_at: Instant,
     /// When a part was last released, or late ones were skipped.
     advanced_at: Instant,
+    /// When the header of the newest released part first arrived.
+    last_seen_at: Instant,
     /// The position to release next, or `None` while seeking an entry point at the live edge.
     next: Option<Position>,
     /// The lowest position that no play or gap covers, once the session has a first position.
@@ -77,6 +79,7 @@ impl Timeline {
             playback,
             started_at: now.instant,
             advanced_at: now.instant,
+            last_seen_at: now.instant,
             next: first,
             uncovered: first,
             gap_reason: GapReason::Unavailable,
@@ -140,6 +143,8 @@ impl Timeline {
         }
         self.display.handle_release(now.instant, &header);
         self.advanced_at = now.instant;
+        let slot = self.window.get_slot(header.position);
+        self.last_seen_at = slot.map_or(now.instant, |slot| slot.seen_at);
         self.advance_past(header);
         let lag_ms = lag_ms.max(0) as u64;
         events.push(ViewerEvent::Play(Play {
@@ -431,6 +436,10 @@ impl Timeline {
 
     pub fn last_header(&self) -> Option<&VerifiedHeader> {
         self.last.as_ref()
+    }
+
+    pub fn last_seen_at(&self) -> Instant {
+        self.last_seen_at
     }
 
     pub fn started_at(&self) -> Instant {
