@@ -68,3 +68,69 @@ Bootstrap relays are now always redialled and never give way to a substitute. Th
 A fetch returned the branch that the most domains had received, with a warning. The first fix still accepted a branch that three domains held if its rival had fewer. Random scenario 864 refuted it: a thief who signs three seconds ahead takes every home first, and the streamer's segment was saved on one honest relay and two liars. Holders' votes show nothing.
 
 Only a hash chain from a later key that the proof does not implicate now decides. A link from a new broadcast does not count, because a restarted publisher links to whichever head the relays report. A revocation starts a new broadcast without a link, so a fork that was revoked before the next rotation stays undecided. The fetch then fails, and `--majority` or `--rival` saves either branch as evidence.
+
+## Receiving is holding
+
+In random scenario 2849 a home received a thief's rival of a part that it held, at 16.59 s. The trace shows the thief's `Publish` answered only at 18.49 s, just after the revocation: the home had deferred both messages while it caught up, and then dropped the part as revoked. Each handler compared the headers that it accepted, so every early return lost one. Reading all of them gave this list.
+
+| Receiver | A header arrives in | It was dropped uncompared if |
+|---|---|---|
+| Relay | `Part`, `Header` | The message was deferred and expired, or its connection closed. The key was revoked. The relay had no feed, or its operator excludes the channel. The payload was altered |
+| Relay | `Subscribed` | The same, or the sender was no longer an upstream |
+| Relay | `Witness`, `Show` | It was deferred or rate-limited. At a home, 64 later ones displaced it before its archive read, of which there were two a second |
+| Relay | `Store`, repair `Data` | It was refused, unrequested or unfinished. Whole segments were compared with the archive, never with the window |
+| Relay | `Data` through the proxy, `Accepted` | Always |
+| Relay | Any | It conflicted with the window, so it was not kept for a third branch (probably scenario 16181). A revoked or forged header had replaced or shadowed its rival in the history |
+| Viewer | `Part`, `Header`, `Subscribed`, `Witness`, fetched parts | Its rival was more than seven headers old, or unplayable. The payload was altered |
+| Fetcher | `Data` | The download did not finish |
+| Any | Listings, pointers, inventories, receipts, endorsements, freshness statements | They carry hashes and no header, so they cannot be half of a proof |
+| Any | A conflict proof | Its headers are still not compared with others. The proof marks the channel by itself |
+
+Comparing at the point of deferral would have fixed one cell. The relay now takes the header from every message, runs the handler, and then compares the header unless the window accepted it. The data path pays two reference counts and a look-up. Comparing before the handler would have searched the history for every duplicate.
+
+A viewer now keeps its session's headers. In the lab only viewers of contested channels do, since the others never meet a rival.
+
+## Floods
+
+A relay recorded a header as known before it checked the claim limits, so a refused header was never claimed. 25 connections used up the 50 old headers a second. The same loss existed in three more places, each now tested with a flood of valid headers: the intermediate relay's 64 answers, the home's queue for archive reads, and the history, which evicted the lowest positions while a thief signed high ones.
+
+| Option | Verdict |
+|---|---|
+| A token bucket for each connection | Not built. The total grows with the connections, or each share is too small for a rewinding viewer |
+| Round robin | Not built. 500 backlogged connections delay a rival by 10 s (calculated) |
+| Shortest queue first | Not built. Connections with one header each starve a viewer that has two |
+| **Both, alternating** | A rival shown during a flood of 35,000 headers from 1,000 connections is proven within 1 s (virtual time) |
+
+An attacker who keeps exactly one old header waiting on each of n connections still delays an old rival by n/50 s at that relay (calculated). It must do so at each of the viewer's honest relays, and current headers have forty times the budget. A rival that shares its connection with a sustained flood can still be dropped there, so a viewer shows playable headers before replays.
+
+Simulated, one run each, before and after the relay's changes:
+
+| Scenario | Branches meet | Overhead | Relay CPU-s per GB |
+|---|---|---|---|
+| `split-view` | 4.6 / 4.8 s | 1.159 / 1.156 | 29.3 / 29.4 |
+| `forks` | 487 / 489 ms | 2.361 / 2.355 | 110.6 / 111.8 |
+| `gusthaven-60` | 0 / 0 ms | 1.081 / 1.080 | 2.17 / 2.17 |
+
+## Why claims and reports both stay
+
+| | Claim | Report |
+|---|---|---|
+| Volume at the target scale (calculated) | 160 headers a second for each relay | A few for each broadcast or break |
+| Size and route | 16-byte digest, batched, over two hops | Whole header, at once, dialling the home |
+| Delivery | Unacknowledged. Silence means confirmed or lost | Acknowledged, and retried for two hours |
+
+Reports cannot carry the claims' volume: that was the original problem. Claims cannot replace reports, because the last header of a branch has no successor to cover its loss. Claims are repeated only after a partition that the overlay notices, and not after homes were merely down. An acknowledgement through an untrusted intermediate relay would need a signature from the home for each batch, and a new wire version.
+
+## Scenarios aimed at forks
+
+A second generator, not kept, put one to five crashes, pauses and partitions within 9 s of a fork, often ending just before it. It drew 12 to 108 relays, 1 to 30 viewers, rivals up to 70 s old, and revocations from 0 to 12 s later. These faults come from it and from unseen seeds of `gust-lab explore`. Each has a directed test.
+
+| Found in | Property | Cause | Change |
+|---|---|---|---|
+| Seed 8113; probably 8639, 15276 and 23399, and six of the generator's | P6 | The owner's honest bootstrap relay was paused. The other named only colluders, who spanned three domains, acknowledged the revocation and dropped it | A submission continues until three bootstrap relays hold the record |
+| Seeds 3924, 24350 | P3, P6 | A viewer with only malicious bootstrap relays used an honest holder through its fetch alone | Holders count as past sources |
+| The generator | P3 | After a one-way partition began, only viewers on the cut side had the proof | A viewer passes records on to relays that lack them |
+| The generator, twice | P3 | A viewer received both branches, 6 and 10 s apart, and no home compared them | The viewer's header history |
+| The generator | P3 | A rival broadcast of four parts was shown only by its last header, which had no rival | Viewers show each broadcast's first header |
+
+Two cases remain, and `docs/security.md` states them. In one scenario the channel's honest holders were all paused for 14 s, and two other nodes held one old branch each; they met after 13.2 s. Fixing that needs substitutes for the homes, to which every relay would claim its whole history again. The other is a thief who continues the streamer's broadcast, seen only by viewers, while the streamer stops before the next checkpoint.
