@@ -82,6 +82,14 @@ impl Archive {
             && !self.has_read_header(&compute_digest(header))
     }
 
+    /// Returns the highest stored position below that of `header`, unless its own is stored.
+    pub fn find_preceding_end(&self, header: &SignedHeader) -> Option<Position> {
+        let entries = self
+            .index
+            .get_range(header.channel, 0..=header.position.sequence);
+        Some(entries.last()?.id.link().position).filter(|&end| end < header.position)
+    }
+
     /// Sends each stored header at `position` to `connection` as a `Witness`.
     pub fn request_header(
         &mut self,

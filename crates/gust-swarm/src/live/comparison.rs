@@ -95,6 +95,9 @@ impl Live {
             }
             context.record_header(header)?;
         }
+        if received.purpose != Purpose::Delivery {
+            context.route_chain_end(sender, header)?;
+        }
         let source = Source::Connection(sender);
         context.compare_with_archive(source, header);
         if received.purpose != Purpose::Forwarding && !context.header_history.is_claimed(header) {

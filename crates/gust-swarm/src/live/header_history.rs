@@ -8,7 +8,7 @@ use gust_log::{
     CLOCK_TOLERANCE_SECONDS, ChannelId, Position, Rejection, SessionRecord, SignedHeader,
     VerifiedHeader, is_conflict,
 };
-use gust_wire::{Instant, Now};
+use gust_wire::{ConnectionId, Instant, Now};
 use rustc_hash::FxHashMap;
 
 use crate::relay::Context;
@@ -17,6 +17,8 @@ use crate::relay::Context;
 const MAX_HEADER_COUNT: usize = 32_768;
 /// At the limit, a channel that has added no header for this long loses all of them.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
+/// Connections that are remembered as a channel's newest witnesses.
+const MAX_WITNESS_COUNT: usize = 16;
 
 #[derive(Debug, Default)]
 pub(crate) struct HeaderHistory {
@@ -29,6 +31,8 @@ struct ChannelHistory {
     /// In position order, with at most one per position.
     entries: VecDeque<Entry>,
     updated_at: Instant,
+    /// The connections that showed headers, the newest last.
+    witnesses: Vec<ConnectionId>,
 }
 
 #[derive(Debug)]
@@ -100,6 +104,21 @@ impl HeaderHistory {
         {
             history.entries[index].is_claimed = is_claimed;
         }
+    }
+
+    pub(super) fn add_witness(&mut self, channel: ChannelId, connection: ConnectionId) {
+        if let Some(ChannelHistory { witnesses, .. }) = self.channels.get_mut(&channel) {
+            witnesses.retain(|&known| known != connection);
+            if witnesses.len() == MAX_WITNESS_COUNT {
+                witnesses.remove(0);
+            }
+            witnesses.push(connection);
+        }
+    }
+
+    pub(super) fn take_witnesses(&mut self, channel: ChannelId) -> Vec<ConnectionId> {
+        let history = self.channels.get_mut(&channel);
+        history.map_or_else(Vec::new, |history| std::mem::take(&mut history.witnesses))
     }
 
     fn find_entry(&self, header: &SignedHeader) -> Option<&Entry> {

@@ -3,6 +3,7 @@
 mod admission;
 mod backlog;
 mod balance;
+mod chain_end;
 mod channel;
 mod claim_budget;
 mod claim_routes;

@@ -6,10 +6,11 @@ use gust_log::fixtures::create_stream;
 use gust_log::{Hash, Link, Part, PartHeader, Position, Signed};
 use gust_wire::{
     ArchiveMessage, CheckpointMessage, FetchMessage, IngestMessage, LiveMessage, Message, RelayTag,
-    SessionMessage, SubscriptionMode,
+    SessionMessage, SubscriptionMode, is_checkpoint,
 };
 
 use super::checkpoints::show_header;
+use super::floods::find_rank_outside_home_groups;
 use super::forks::revoke_first_key;
 use super::network::{FIRST_SEQUENCE, TestNetwork};
 
@@ -222,4 +223,28 @@ fn rivals_of_two_later_keys_are_compared_with_each_other() {
     revoke_first_key(&mut network, 0);
     network.run_for(SECOND);
     assert_eq!(network.count_compromised(), 12);
+}
+
+#[test]
+fn viewer_that_shows_a_header_past_the_end_of_the_stored_chain_receives_that_end() {
+    for relay_count in [12, 70] {
+        let mut network = TestNetwork::new(relay_count);
+        let mut encoder = network.add_encoder(0..5, 0);
+        network.stream_for(&mut encoder, 1);
+        network.publish_part(&mut encoder);
+        network.run_for(SECOND * 5);
+        let sequences = FIRST_SEQUENCE + 2..=FIRST_SEQUENCE + 6;
+        let mut rivals = create_stream(&network.create_key(1), sequences, 1).into_iter();
+        let checkpoint = rivals.find(|part| is_checkpoint(&part.header)).unwrap();
+        let viewer = network.connect_client(find_rank_outside_home_groups(&network));
+        network.send_message(viewer, LiveMessage::Witness(checkpoint.header));
+        network.run_for(SECOND * 2);
+        let expected = LiveMessage::Witness(encoder.parts[5].header.clone());
+        let messages = network.get_live_messages(viewer);
+        assert_eq!(
+            messages.collect::<Vec<_>>(),
+            [&expected],
+            "{relay_count} relays"
+        );
+    }
 }

@@ -25,6 +25,15 @@ fn sign_headers(network: &TestNetwork, sequences: Range<u64>) -> Vec<SignedHeade
     parts.into_iter().map(|part| part.header).collect()
 }
 
+/// With 65 to 80 relays, the claims of the returned rank all pass an intermediate relay.
+pub fn find_rank_outside_home_groups(network: &TestNetwork) -> usize {
+    let get_group = |rank: usize| network.relays[rank].advertisement().certificate.rank_salt % 8;
+    let mut ranks = 5..network.relays.len();
+    ranks
+        .find(|&rank| (0..5).all(|home| get_group(home) != get_group(rank)))
+        .unwrap()
+}
+
 /// Shows `headers` to the relay at `rank`, `chunk_length` of them on each connection.
 fn show_headers(
     network: &mut TestNetwork,
@@ -72,12 +81,11 @@ fn rival_behind_a_flood_on_its_own_connection_is_claimed_later() {
 fn rival_in_a_flood_passes_the_intermediate_relays() {
     let mut network = TestNetwork::new(70);
     let (mut encoder, rival) = start_stream(&mut network, 5);
-    let get_group = |rank: usize| network.relays[rank].advertisement().certificate.rank_salt % 8;
-    let rank = (5..70).find(|&rank| (0..5).all(|home| get_group(home) != get_group(rank)));
+    let rank = find_rank_outside_home_groups(&network);
     let mut flood = sign_headers(&network, FIRST_SEQUENCE - 750..FIRST_SEQUENCE);
     flood.retain(|header| is_checkpoint(header));
     flood.push(rival);
-    show_headers(&mut network, rank.unwrap(), &flood, 200);
+    show_headers(&mut network, rank, &flood, 200);
     network.stream_for(&mut encoder, 7);
     assert_eq!(network.count_compromised(), 70);
 }
