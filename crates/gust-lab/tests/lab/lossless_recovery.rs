@@ -1,0 +1,87 @@
+//! Viewers that write to a file are live within 5 s of the end of an outage, and lose no part.
+
+use gust_lab::explore::simulate_scenario;
+use gust_lab::simulator::SimulatorOptions;
+
+const BASE_SCENARIO: &str = r#"
+name = "lossless"
+warmup_s = 6
+drain_s = 4
+relays = [
+  { group = "east-0", domain = "east-0", site = "east", count = 3, mbit_s = 200, disk_mib = 512 },
+  { group = "east-1", domain = "east-1", site = "east", count = 2, mbit_s = 200, disk_mib = 512 },
+  { group = "east-2", domain = "east-2", site = "east", count = 2, mbit_s = 200, disk_mib = 512 },
+  { group = "west-0", domain = "west-0", site = "west", count = 3, mbit_s = 200, disk_mib = 512 },
+  { group = "west-1", domain = "west-1", site = "west", count = 2, mbit_s = 200, disk_mib = 512 },
+  { group = "west-2", domain = "west-2", site = "west", count = 2, mbit_s = 200, disk_mib = 512 },
+  { group = "asia-0", domain = "asia-0", site = "asia", count = 2, mbit_s = 200, disk_mib = 512 },
+  { group = "asia-1", domain = "asia-1", site = "asia", count = 2, mbit_s = 200, disk_mib = 512 },
+  { group = "asia-2", domain = "asia-2", site = "asia", count = 2, mbit_s = 200, disk_mib = 512 },
+]
+
+[network]
+sites = ["east", "west", "asia"]
+rtt_ms = [[4, 70, 180], [70, 4, 120], [180, 120, 4]]
+loss_percent = 0.1
+
+[channels]
+count = 4
+zipf_s = 0
+site_weights = [0.34, 0.33, 0.33]
+size_kb = [250]
+size_weights = [1]
+
+[viewers]
+count = 40
+site_weights = [0.34, 0.33, 0.33]
+stay_median_s = 100000
+bootstrap_relays = 6
+lossless_share = 1
+pinned_share = 0.25
+link_mbit_s = [100]
+link_rtt_ms = [2]
+link_weights = [1]
+
+[[events]]
+at_s = 3
+kind = "malicious"
+target = { count = 2 }
+behaviours = ["withhold", "ack_and_drop", "drop_control", "lure"]
+id = "withholding"
+
+[[events]]
+at_s = 3
+kind = "malicious"
+target = { count = 2 }
+behaviours = ["drip", "ack_and_drop", "drop_control", "lure"]
+id = "dripping"
+"#;
+
+fn assert_recovery(duration_s: u32, events: &str) {
+    for seed in 1..=4 {
+        let text = format!("seed = {seed}\nduration_s = {duration_s}{BASE_SCENARIO}{events}");
+        let report = simulate_scenario(&text, &SimulatorOptions::default()).unwrap();
+        assert!(report.passed, "seed {seed}: {report}");
+        assert_eq!(report.figures.gap_count, 0, "seed {seed}");
+    }
+}
+
+fn describe_crash(target: &str) -> String {
+    format!(
+        "[[events]]\nat_s = 15\nkind = 'crash'\nmode = 'power_loss'\nfor_s = 5\ntarget = {target}\n"
+    )
+}
+
+#[test]
+fn viewers_recover_after_every_relay_loses_power() {
+    let targets = ["{}", "{ of = 'withholding' }", "{ of = 'dripping' }"];
+    assert_recovery(30, &targets.map(describe_crash).concat());
+}
+
+#[test]
+fn viewers_recover_after_a_partition_heals() {
+    assert_recovery(
+        50,
+        "[[events]]\nat_s = 10\nkind = 'partition'\nside = ['asia']\nfor_s = 30",
+    );
+}
