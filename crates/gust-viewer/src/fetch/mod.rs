@@ -136,6 +136,14 @@ impl RangeFetcher {
         self.upload_deadline = deadline;
     }
 
+    /// Stops waiting for the relays that have yet to answer. Listed segments are still retrieved.
+    pub fn settle_search(&mut self) {
+        self.search.first_sequence = self.cursor;
+        for holder in &mut self.search.holders {
+            holder.is_polled = true;
+        }
+    }
+
     /// Names the header that precedes the next sequence. A segment that continues it is released
     /// without waiting for control records, which the caller must receive by other means.
     pub fn set_previous(&mut self, header: SignedHeader) {

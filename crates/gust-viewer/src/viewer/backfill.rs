@@ -27,6 +27,9 @@ const MAX_MISS_COUNT: u8 = 6;
 /// Meanwhile one fetch polls on open connections: a new fetch takes about ten round trips.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// Time without progress after which the rest of a broadcast is given up for a later one. It covers
+/// the upload of a restarted publisher's spool, and leaves time to be live within 5 s.
+const TAIL_TIMEOUT: Duration = Duration::from_millis(3300);
 /// Shortest interval between two fetches of one range.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// Longest interval between searches for the end of a silent broadcast.
@@ -52,6 +55,8 @@ pub(super) struct Backfill {
     needs_retry: bool,
     /// Some relay answered, so a miss is not the viewer's own outage.
     has_answer: bool,
+    /// What no reachable relay holds of the playing broadcast is given up, for a later one is live.
+    is_tail_overdue: bool,
 }
 
 /// A time in which no header of a running broadcast arrives.
@@ -81,6 +86,9 @@ impl Session {
         let is_interrupted = self.timeline.has_backlog(now);
         let has_resumed = self.detect_resumption(now);
         let upload_deadline = self.get_upload_deadline(now);
+        let is_tail_overdue = self
+            .get_tail_deadline(now)
+            .is_some_and(|deadline| now.instant >= deadline);
         let Some(backfill) = &mut self.backfill else {
             let is_needed = if is_tail_unknown {
                 now.instant >= self.next_backfill_at
@@ -95,7 +103,10 @@ impl Session {
         backfill.fetcher.set_upload_deadline(upload_deadline);
         let silence = (now.instant - self.released_at) * u32::from(is_tail_unknown);
         let interval = (silence / 8).clamp(RETRY_INTERVAL, MAX_TAIL_INTERVAL);
-        let is_retry_due = backfill.needs_retry && now.instant - backfill.started_at >= interval;
+        let is_last_attempt =
+            is_tail_overdue && !std::mem::replace(&mut backfill.is_tail_overdue, true);
+        let is_retry_due = backfill.needs_retry
+            && (is_last_attempt || now.instant - backfill.started_at >= interval);
         let is_exhausted =
             backfill.parts.is_empty() && (backfill.needs_retry || backfill.fetcher.is_finished());
         if is_exhausted && self.timeline.has_reached_end() {
@@ -147,8 +158,26 @@ impl Session {
         has_resumed
     }
 
+    /// Returns when the rest of the playing broadcast is given up, if a later one has replaced it.
+    fn get_tail_deadline(&self, now: Now) -> Option<Instant> {
+        let last = self
+            .timeline
+            .last_header()
+            .filter(|_| !self.timeline.is_rewinding())?;
+        let broadcast = self.timeline.find_edge(now.instant)?.header.broadcast;
+        let slots = self.timeline.window.iter_from(last.position);
+        let later =
+            slots.filter(|slot| broadcast != last.broadcast && slot.header.broadcast == broadcast);
+        let seen_at = later.map(|slot| slot.seen_at).min()?;
+        Some(seen_at.max(self.released_at).max(self.outage.ended_at) + TAIL_TIMEOUT)
+            .filter(|_| !self.outage.is_ongoing)
+    }
+
     /// Returns until when the publisher is expected to upload the next segment.
     fn get_upload_deadline(&self, now: Now) -> Instant {
+        if let Some(deadline) = self.get_tail_deadline(now) {
+            return deadline;
+        }
         let awaited = self.timeline.find_awaited(now);
         match awaited.zip(self.timeline.last_header()) {
             // A broadcast that continues has completed each earlier segment.
@@ -266,6 +295,7 @@ impl Session {
             parts: VecDeque::new(),
             needs_retry: false,
             has_answer: false,
+            is_tail_overdue: false,
         }));
     }
 
@@ -326,11 +356,19 @@ impl Session {
     }
 
     fn take_saved_part(&mut self, now: Now, pool: &mut Pool) -> Option<(VerifiedPart, RelayId)> {
+        self.backfill.as_ref()?;
+        let is_replaced = self.get_tail_deadline(now).is_some();
         let backfill = self.backfill.as_mut()?;
+        backfill.is_tail_overdue &= is_replaced;
         // The relays that answer during an outage may be cut off from those that hold the segment.
         let is_miss_counted =
             !self.outage.is_ongoing || now.instant - self.released_at >= MAX_OUTAGE_DURATION;
         while backfill.parts.is_empty() && !backfill.needs_retry {
+            if backfill.is_tail_overdue && backfill.has_answer {
+                self.archive_miss_count = MAX_MISS_COUNT;
+                backfill.fetcher.set_upload_deadline(now.instant);
+                backfill.fetcher.settle_search();
+            }
             match backfill.fetcher.poll_item(now, &mut pool.outbox)? {
                 // Homes that were cut off hold a shortened copy of the preceding segment. A new fetch
                 // finds the complete one.
@@ -361,6 +399,7 @@ impl Session {
                         && has_successor;
                     let is_final = self.timeline.is_rewinding()
                         && (range.reason != MissingReason::Unreachable || is_revoked_tail)
+                        || is_replaced && range.reason == MissingReason::NeverPublished
                         || self.archive_miss_count >= MAX_MISS_COUNT;
                     backfill.needs_retry = !is_final;
                     if let Some(head) = self.timeline.window.head().filter(|_| is_final) {

@@ -1,6 +1,6 @@
 //! Bounds on recovery from malicious relays, holes and a starved process.
 
-use gust_log::{LogWriter, Part, PartDraft, Position, Rejection};
+use gust_log::{BroadcastId, LogWriter, Part, PartDraft, Position, Rejection};
 use gust_viewer::{Playback, ViewerEvent, ViewerState};
 use gust_wire::{LiveMessage, Message, Node, ReferralReason, SubscriptionMode};
 
@@ -352,4 +352,55 @@ fn fetch_keeps_its_connections_when_the_stream_resumes() {
     harness.run_for(800);
     assert_eq!(harness.dialled.len(), dial_count);
     assert_eq!(harness.viewer.state(), ViewerState::Live);
+}
+
+/// Returns a lossless viewer that lacks the parts after 25.1, and the parts of both broadcasts. The
+/// second starts at 35, and links to the part at `linked_index`. Two relays are unreachable.
+fn start_with_replaced_broadcast(linked_index: usize) -> (Harness, Vec<Part>, Vec<Part>) {
+    let mut harness = Harness::start_live(|config| config.playback = Playback::Lossless);
+    let first = harness.relays[0].parts[..=linked_index].to_vec();
+    let broadcast = BroadcastId {
+        first_sequence: BASE + 35,
+        nonce: 1,
+    };
+    let mut writer = LogWriter::new(broadcast, Some(first[linked_index].header.link()));
+    let key = create_key(1);
+    let drafts = harness.relays[0].parts[175..].iter().map(|part| PartDraft {
+        flags: part.header.flags,
+        capture_time_ms: part.header.capture_time_ms,
+        ..Default::default()
+    });
+    let second: Vec<_> = drafts
+        .map(|draft| writer.append_part(&key, draft).unwrap())
+        .collect();
+    let held = [&first[..127], &second].concat();
+    for (index, relay) in harness.relays.iter_mut().enumerate() {
+        (relay.parts, relay.archive, relay.is_frozen) =
+            (held.clone(), Some(held.clone()), index > 2);
+    }
+    (harness, first, second)
+}
+
+#[test]
+fn unreachable_end_of_a_broadcast_does_not_hold_up_the_next_one() {
+    let (mut harness, ..) = start_with_replaced_broadcast(127);
+    harness.run_for(39_500 - harness.elapsed_ms);
+    assert_eq!(harness.viewer.state(), ViewerState::Live);
+    let [gap] = harness.list_gaps()[..] else {
+        panic!("expected one gap")
+    };
+    assert_eq!(
+        (gap.first, gap.last.sequence),
+        (Position::new(BASE + 25, 2), BASE + 34)
+    );
+}
+
+#[test]
+fn end_of_a_broadcast_is_played_if_a_restarted_publisher_uploads_it() {
+    let (mut harness, first, second) = start_with_replaced_broadcast(139);
+    harness.run_for(38_000 - harness.elapsed_ms);
+    harness.relays[1].archive = Some([first, second].concat());
+    harness.run_for(1500);
+    assert_eq!(harness.viewer.state(), ViewerState::Live);
+    assert_eq!(harness.list_gaps()[0].first, Position::new(BASE + 28, 0));
 }
