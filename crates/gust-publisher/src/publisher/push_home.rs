@@ -22,8 +22,8 @@ const FORWARDING_TIMEOUT: Duration = Duration::from_millis(300);
 /// one for that, and two each for TCP slow start to the push home and from it.
 const HANDOVER_DURATION: Duration = Duration::from_millis(800);
 const HANDOVER_ROUND_TRIP_COUNT: u32 = 5;
-/// Slow start and a lost packet make a distant home request parts for this many round trips.
-const RECOVERY_ROUND_TRIP_COUNT: u32 = 4;
+/// Round trips that a first part takes with TCP slow start and one lost packet.
+pub(super) const RECOVERY_ROUND_TRIP_COUNT: u32 = 4;
 /// Longest interval within one series of requests for pushed parts. It exceeds the longest part.
 const COMPLAINT_WINDOW: Duration = Duration::from_millis(1500);
 /// A series that no second home confirms replaces the push home after this long. Meanwhile the
@@ -120,6 +120,8 @@ struct Complaints {
 pub(super) struct PushHome {
     pub relay: RelayId,
     pub connection: ConnectionId,
+    /// The previous push home may have kept older parts from the swarm.
+    pub follows_fault: bool,
     selected_at: Instant,
     is_substitute: bool,
     /// Failovers since a push home last kept up.
@@ -143,6 +145,7 @@ impl PushHome {
         Self {
             relay: home.relay.id(),
             connection: home.connection,
+            follows_fault: previous.is_none_or(Self::is_faulty),
             selected_at: now,
             is_substitute: home.is_substitute(),
             series_index: previous.map_or(0, |previous| previous.series_index + 1),

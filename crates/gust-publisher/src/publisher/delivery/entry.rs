@@ -18,8 +18,6 @@ const SMALL_PART_LENGTH: usize = 2000;
 /// the round trips for the announcement, the request and TCP slow start.
 const TRIAL_TIMEOUT: Duration = Duration::from_millis(150);
 const TRIAL_ROUND_TRIP_COUNT: u32 = 3;
-/// A push home on trial gets the parts up to this age.
-const TRIAL_BACKLOG: Duration = Duration::from_millis(400);
 
 type Connections = SmallVec<[ConnectionId; HOME_COUNT]>;
 
@@ -55,6 +53,8 @@ pub(super) enum TransferKind {
     Push,
     /// The answer to a request.
     Copy,
+    /// An unrequested copy of a late part.
+    Hedge,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -106,13 +106,12 @@ impl Entry {
         self.spread.is_none() || self.holders.len() <= HOME_COUNT / 2
     }
 
-    /// Until a push home is seen to forward, `is_on_trial` limits it to the newest parts, which
-    /// leaves the uplink free to test the other homes. Old parts that have spread are left to the
-    /// homes' requests, since sending them again would delay the new ones.
-    pub fn needs_push(&self, now: Instant, connection: ConnectionId, is_on_trial: bool) -> bool {
+    /// A part that some home holds is sent again only up to `max_age`. Old parts that have spread
+    /// are left to the homes' requests, since sending them again would delay the new ones.
+    pub fn needs_push(&self, now: Instant, connection: ConnectionId, max_age: Duration) -> bool {
         let is_needed = match self.spread {
             _ if self.holders.is_empty() => true,
-            _ if is_on_trial && now - self.signed_at >= TRIAL_BACKLOG => false,
+            _ if now - self.signed_at >= max_age => false,
             None => true,
             Some(_) => self.is_scarce() && self.is_recent(now),
         };
@@ -209,6 +208,8 @@ pub(super) fn judge_forwarding(entries: &VecDeque<Entry>, now: Instant, home: &H
         let spread_at = entry.spread.map_or(now, |spread| spread.seen_at);
         match entry.spread.and_then(|spread| spread.forwarder) {
             Some(forwarder) if forwarder == home.connection => Some((spread_at, Forwarding::Seen)),
+            // The homes that would have shown it were probably sent the part too.
+            _ if transfer.kind == TransferKind::Hedge => None,
             _ if spread_at - held_since >= timeout => Some((held_since, Forwarding::NotSeen)),
             _ => None,
         }

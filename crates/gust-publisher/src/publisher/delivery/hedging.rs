@@ -79,7 +79,7 @@ impl Delivery {
                 ) {
                     return;
                 }
-                entry.send_payload(now, home.connection, TransferKind::Copy, outbox);
+                entry.send_payload(now, home.connection, TransferKind::Hedge, outbox);
             }
         }
     }
@@ -105,7 +105,15 @@ fn choose_recipient<'a>(now: Instant, entry: &Entry, homes: &'a Homes) -> Option
         return None;
     }
     let target_count = 2 + ((age - MIN_HEDGE_AGE).as_millis() / HEDGE_INTERVAL_MS) as usize;
-    let reached = iter_trusted().filter(|home| entry.has_reached(home.connection));
+    // A distant home is silent while its first part is in TCP slow start.
+    let is_receiving = |home: &Home| {
+        let transfer = entry.find_transfer(home.connection);
+        transfer.is_some_and(|transfer| now - transfer.sent_at < MIN_HEDGE_AGE)
+    };
+    let reached = homes.iter_accepted().filter(|home| {
+        !home.reputation.is_suspected()
+            && (entry.holders.contains(&home.connection) || is_receiving(home))
+    });
     if reached.count() >= target_count.min(MAX_RECIPIENT_COUNT) {
         return None;
     }

@@ -18,7 +18,7 @@ use self::entry::{Entry, Transfer, TransferKind, judge_forwarding};
 use self::hedging::HedgeLimit;
 use self::uplink::UplinkEstimate;
 use super::homes::{ACKNOWLEDGEMENT_TIMEOUT, Home, Homes};
-use super::push_home::{Forwarding, PushHome, rank_candidate};
+use super::push_home::{Forwarding, PushHome, RECOVERY_ROUND_TRIP_COUNT, rank_candidate};
 use crate::disk::measure_part;
 
 /// Older parts can no longer play live. They reach the relays from the spool instead.
@@ -36,6 +36,8 @@ const COPY_INTERVAL: Duration = Duration::from_millis(200);
 const COPY_TIMEOUT: Duration = Duration::from_millis(600);
 /// A first acknowledgement later than this exceeds a long round trip with one retransmission.
 const SATURATION_DELAY: Duration = Duration::from_millis(600);
+/// A push home on trial gets the parts up to this age, which leaves the uplink free to test the others.
+const TRIAL_BACKLOG: Duration = Duration::from_millis(400);
 /// Interval between the pings that precede a push, to measure the uplink.
 const UPLINK_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// Streams for which the uplink must have room first: the push, and the copies that homes request.
@@ -281,8 +283,10 @@ impl Delivery {
         let newest_sent_at = self.find_latest_delivery();
         for transfer in self.entries.iter().flat_map(|entry| &entry.transfers) {
             if transfer.acknowledged_at.is_none()
-                && Some(transfer.sent_at + COPY_TIMEOUT) <= newest_sent_at
                 && let Some(home) = homes.get_mut(transfer.connection)
+                && let timeout =
+                    COPY_TIMEOUT.max(RECOVERY_ROUND_TRIP_COUNT * home.estimate_round_trip())
+                && Some(transfer.sent_at + timeout) <= newest_sent_at
             {
                 home.reputation.set_slow(now, true);
             }
@@ -301,11 +305,16 @@ impl Delivery {
         let push_home = self.push_home.as_ref();
         let is_on_trial = push_home.is_some_and(|push_home| push_home.is_on_trial(now))
             && judge_forwarding(&self.entries, now, home) != Forwarding::Seen;
+        let max_age = match push_home {
+            _ if is_on_trial => TRIAL_BACKLOG,
+            Some(push_home) if !push_home.follows_fault => ACKNOWLEDGEMENT_TIMEOUT,
+            _ => PART_LIFETIME,
+        };
         let mut available_bytes = compute_free_window(&self.entries, now, connection);
         for entry in self
             .entries
             .iter_mut()
-            .filter(|entry| entry.needs_push(now, connection, is_on_trial))
+            .filter(|entry| entry.needs_push(now, connection, max_age))
         {
             if available_bytes == 0 {
                 break;

@@ -94,7 +94,7 @@ impl Delivery {
             })
         });
         let is_recent_copy = |transfer: &&Transfer| {
-            transfer.kind == TransferKind::Copy && now - transfer.sent_at < COPY_BUDGET_PERIOD
+            transfer.kind != TransferKind::Push && now - transfer.sent_at < COPY_BUDGET_PERIOD
         };
         let mut spent_bytes: usize = self
             .entries
@@ -134,7 +134,7 @@ impl Delivery {
             .acknowledged_at
             .unwrap_or(latest.sent_at + COPY_INTERVAL);
         // A second trial with the same part would hide which home passed it on.
-        let is_trial = entry.spread.is_none() && latest.kind == TransferKind::Copy;
+        let is_trial = entry.spread.is_none() && latest.kind != TransferKind::Push;
         let interval = if is_trial {
             TRIAL_INTERVAL
         } else {

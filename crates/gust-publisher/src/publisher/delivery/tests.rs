@@ -259,3 +259,13 @@ fn the_first_push_waits_for_a_connected_home_instead_of_taking_a_substitute() {
     fixture.advance_time(1);
     assert_eq!(fixture.list_recipients(0), [0]);
 }
+
+#[test]
+fn a_distant_home_in_slow_start_does_not_count_as_slow() {
+    let mut fixture = Fixture::new([20, 20, 20, 20, 250]);
+    fixture.stream_parts(2, 0..4);
+    fixture.request_part(0, [4]);
+    fixture.stream_parts(4, 0..4);
+    assert_eq!(fixture.list_recipients(0), [0, 4]);
+    assert!(!fixture.get_home(4).reputation.is_slow());
+}

@@ -7,7 +7,7 @@ use gust_wire::{ArchiveMessage, ConnectionId, Instant, Priority};
 
 use super::{Segment, Spool};
 use crate::keys::KeyRing;
-use crate::publisher::homes::{Home, Homes};
+use crate::publisher::homes::{Home, Homes, TAKEOVER_DURATION};
 use crate::publisher::output::Output;
 use crate::{AbandonReason, DiskRequest, DiskResponse};
 
@@ -135,6 +135,7 @@ impl Spool {
                 self.fail_offer(now, home, sequence);
             } else {
                 home.reputation.storage_failed_at = Some(now);
+                home.refused_at = Some(now);
             }
         }
     }
@@ -256,9 +257,17 @@ impl Spool {
             .filter(|home| {
                 !home.reputation.is_slow() || segment.is_overdue_by(now, SLOW_HOME_DELAY)
             })
-            // A new substitute fetches the recent segments from the swarm, but no older ones.
-            .filter(|home| !home.is_joining(now) || segment.is_overdue_by(now, TAKEOVER_DEPTH))
-            .filter(|home| now >= home.next_offer_at && !segment.is_held_by(home))
+            // A relay that has just accepted fetches the recent segments from the swarm, but no older ones.
+            .filter(|home| {
+                let is_fetching = home.accepted_at > Some(now - TAKEOVER_DURATION)
+                    && (home.is_substitute() || !segment.receipts.is_empty());
+                !is_fetching
+                    || segment.opened_at.is_none()
+                    || segment.is_overdue_by(now, TAKEOVER_DEPTH)
+            })
+            .filter(|home| {
+                now >= home.next_offer_at && !home.is_refusing(now) && !segment.is_held_by(home)
+            })
             .filter(|home| !self.has_offer(home.connection))
             .filter(|home| {
                 !needs_domain || domains.clone().all(|domain| domain != home.relay.domain())

@@ -1,21 +1,25 @@
 //! Links to the channel's homes, and the walk along the storage order that replaces failed ones.
 
+mod home;
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use gust_log::{Advertisement, ChannelId, HOME_COUNT, RelayId, SAVED_DOMAIN_COUNT, count_domains};
-use gust_wire::{
-    ConnectionId, Contact, IngestMessage, Instant, Outbox, SessionMessage, TokenBucket,
-};
+use gust_wire::{ConnectionId, Contact, IngestMessage, Instant, Outbox};
 use smallvec::SmallVec;
 
+pub(super) use self::home::Home;
 use super::push_home::WITHHOLDING_PENALTY;
 use super::reputation::Reputation;
-use crate::discovery::REQUEST_TIMEOUT;
 
 /// Most accepted links. Each costs one header per part.
 const MAX_ACCEPTED_COUNT: usize = 2 * HOME_COUNT + EXTRA_HOME_STEP;
+/// Further links for relays of a missing domain, since the others may all be in two domains.
+const DOMAIN_RESERVE_COUNT: usize = 4;
 /// Substitutes that are no longer needed stay only while there are at most this many links.
 const MAX_LINGERING_LINK_COUNT: usize = HOME_COUNT + 2;
 /// A relay that has not accepted after this long gets a substitute.
@@ -26,14 +30,10 @@ const PARTITION_DIAL_FACTOR: usize = 3;
 /// A home that acknowledges nothing for this long gets a substitute. It exceeds a home's failover
 /// timeout plus two round trips.
 pub(super) const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_millis(1200);
-/// Such a link is dialled again after this long, since TCP recovers slowly from an outage.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
 /// Time for a substitute to subscribe to the homes and fetch the recent segments from them.
 pub(super) const TAKEOVER_DURATION: Duration = Duration::from_millis(1500);
 /// A substitute stays this long after it is no longer needed, to deliver its receipts.
 const SURPLUS_DURATION: Duration = Duration::from_secs(5);
-/// A home that failed to store a segment keeps its substitute for this long.
-const STORAGE_PENALTY: Duration = Duration::from_secs(30);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(125);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// While no relay has accepted, the five homes are redialled after this delay, up to this
@@ -50,10 +50,6 @@ const EXTRA_HOME_DURATION: Duration = Duration::from_secs(600);
 const MIN_TRUSTED_COUNT: usize = HOME_COUNT - 1;
 /// Suspicion adds only relays within this depth, where the swarm looks first.
 const MAX_TRUSTED_DEPTH: usize = 2 * HOME_COUNT;
-/// Challenges and header requests answered per second and home: three times what an honest home sends.
-const QUERY_RATE: u64 = 12;
-/// A home's requests replace the push home four times, then once in this many seconds.
-const COMPLAINT_COST: u64 = 60;
 
 /// Why a link is closed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,122 +58,6 @@ pub(super) enum LinkFailure {
     Transient,
     NotAdmitted,
     InvalidMessage,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Ping {
-    pub sent_at: Instant,
-    pub answered_at: Option<Instant>,
-}
-
-/// One link to a home or substitute.
-#[derive(Debug)]
-pub(super) struct Home {
-    pub relay: Advertisement,
-    pub connection: ConnectionId,
-    pub opened_at: Instant,
-    pub connected_at: Option<Instant>,
-    pub accepted_at: Option<Instant>,
-    /// Index in the storage order.
-    pub rank: usize,
-    pub reputation: Reputation,
-    /// The previous link to the relay failed.
-    pub is_redialled: bool,
-    /// When the first part since its last timely acknowledgement was sent or announced.
-    pub awaiting_since: Option<Instant>,
-    /// When it last acknowledged, in time, a part that another relay supplied.
-    pub supplied_at: Option<Instant>,
-    pub latest_ping: Option<Ping>,
-    pub next_offer_at: Instant,
-    /// A segment is being uploaded to it, which closing the link would waste.
-    pub has_offer: bool,
-    pub has_sent_receipt: bool,
-    pub is_draining: bool,
-    needed_at: Instant,
-    query_limit: TokenBucket,
-    complaint_limit: TokenBucket,
-}
-
-impl Home {
-    pub fn is_accepted(&self) -> bool {
-        self.accepted_at.is_some()
-    }
-
-    pub fn is_substitute(&self) -> bool {
-        self.rank >= HOME_COUNT
-    }
-
-    /// Returns whether the relay was still joining the other homes at `instant`.
-    pub fn is_joining(&self, instant: Instant) -> bool {
-        let duration = TAKEOVER_DURATION * u32::from(self.is_substitute());
-        self.accepted_at
-            .is_none_or(|accepted_at| instant < accepted_at + duration)
-    }
-
-    pub fn is_faultless(&self) -> bool {
-        self.reputation.fault_count() == 0 && !self.reputation.is_suspected()
-    }
-
-    pub fn is_responsive(&self, now: Instant) -> bool {
-        self.is_accepted()
-            && !self.is_draining
-            && self.measure_silence(now) < ACKNOWLEDGEMENT_TIMEOUT
-    }
-
-    pub fn is_storing(&self, now: Instant) -> bool {
-        self.reputation
-            .storage_failed_at
-            .is_none_or(|instant| now - instant >= STORAGE_PENALTY)
-    }
-
-    pub fn is_ping_pending(&self) -> bool {
-        self.latest_ping
-            .is_some_and(|ping| ping.answered_at.is_none())
-    }
-
-    /// Sends a `Ping`, unless one is pending.
-    pub fn send_ping(&mut self, now: Instant, outbox: &mut Outbox) {
-        if !self.is_ping_pending() {
-            self.latest_ping = Some(Ping {
-                sent_at: now,
-                answered_at: None,
-            });
-            outbox.send_control(self.connection, SessionMessage::Ping);
-        }
-    }
-
-    pub fn handle_pong(&mut self, now: Instant) {
-        if let Some(ping) = &mut self.latest_ping {
-            ping.answered_at.get_or_insert(now);
-        }
-    }
-
-    pub fn admit_query(&mut self, now: Instant) -> bool {
-        self.query_limit.try_acquire(now, 1)
-    }
-
-    pub fn admit_complaint(&mut self, now: Instant) -> bool {
-        self.complaint_limit.try_acquire(now, COMPLAINT_COST)
-    }
-
-    /// Accepting takes three round trips: TCP, TLS and `Publish`. A relay that has just started
-    /// delays the third until it has caught up.
-    pub fn estimate_round_trip(&self) -> Duration {
-        let round_trip = (self.accepted_at.unwrap_or(self.opened_at) - self.opened_at) / 3;
-        self.connected_at.map_or(round_trip, |connected_at| {
-            round_trip.min((connected_at - self.opened_at) / 2)
-        })
-    }
-
-    pub fn measure_silence(&self, now: Instant) -> Duration {
-        self.awaiting_since
-            .map_or(Duration::ZERO, |instant| now - instant)
-    }
-
-    fn is_expired(&self, now: Instant) -> bool {
-        !self.is_accepted() && now - self.opened_at >= REQUEST_TIMEOUT
-            || self.measure_silence(now) >= SILENCE_TIMEOUT
-    }
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -266,12 +146,15 @@ impl Homes {
             .filter(move |home| home.is_responsive(now))
     }
 
-    /// Returns whether most of the five homes are out of reach, as they are in a partition.
+    /// Returns whether most of the five homes are out of reach, or one of them and every third
+    /// domain, as they are in a partition.
     pub fn is_cut_off(&self, now: Instant) -> bool {
-        self.iter_responsive(now)
+        let home_count = self
+            .iter_responsive(now)
             .filter(|home| !home.is_substitute())
-            .count()
-            <= HOME_COUNT / 2
+            .count();
+        let domain_count = count_domains(self.iter_responsive(now).map(|home| home.relay.domain()));
+        home_count <= HOME_COUNT / 2 || home_count < HOME_COUNT && domain_count < SAVED_DOMAIN_COUNT
     }
 
     /// Returns whether one of the five homes has completed its handshake and has yet to accept.
@@ -369,23 +252,38 @@ impl Homes {
             self.extra_count = 0;
         }
         let is_sufficient = self.walk_order(now, order, is_saturated, outbox);
+        self.close_surplus_links(now, outbox);
+        let is_listed = |id: &RelayId| order.iter().any(|relay| relay.id() == *id);
+        self.backoffs.retain(|id, _| is_listed(id));
+        self.reputations.retain(|id, _| is_listed(id));
+        is_sufficient
+    }
+
+    /// A link that works stays until those that replace it do. So does a recent dial, since a slow
+    /// home alternates between usable and not.
+    fn close_surplus_links(&mut self, now: Instant, outbox: &mut Outbox) {
         self.links
             .sort_by_key(|home| (now - home.needed_at, home.rank));
+        let is_working = |home: &Home| home.has_sent_receipt && home.is_responsive(now);
+        let needed = self.links.iter().filter(|home| home.needed_at == now);
+        let is_replaced = needed.filter(|home| is_working(home)).count() >= SAVED_DOMAIN_COUNT;
         let mut link_count = 0;
         let is_surplus = |home: &mut Home| {
             link_count += usize::from(home.is_accepted());
-            let may_linger =
-                home.has_offer || home.is_accepted() && link_count <= MAX_LINGERING_LINK_COUNT;
+            let may_linger = match home.accepted_at {
+                None => now - home.opened_at < HEDGE_DELAY,
+                Some(_) => {
+                    home.has_offer
+                        || link_count <= MAX_LINGERING_LINK_COUNT
+                        || is_working(home) && !is_replaced
+                }
+            };
             home.needed_at < now && !may_linger || now - home.needed_at >= SURPLUS_DURATION
         };
         for home in self.links.extract_if(.., is_surplus) {
             outbox.close(home.connection);
             self.reputations.insert(home.relay.id(), home.reputation);
         }
-        let is_listed = |id: &RelayId| order.iter().any(|relay| relay.id() == *id);
-        self.backoffs.retain(|id, _| is_listed(id));
-        self.reputations.retain(|id, _| is_listed(id));
-        is_sufficient
     }
 
     /// Relays that failed are retried but not counted, so the stream returns to the top ranks,
@@ -404,10 +302,13 @@ impl Homes {
         let is_cut_off = self.iter_responsive(now).count() < SAVED_DOMAIN_COUNT;
         for (rank, relay) in order.iter().enumerate() {
             let target_count = match rank {
+                _ if accepted_count >= MAX_ACCEPTED_COUNT => 0,
                 ..MAX_TRUSTED_DEPTH => base_count.max(MIN_TRUSTED_COUNT + quorum.suspected_count),
                 _ => base_count,
             };
-            if quorum.is_complete(target_count) || accepted_count == MAX_ACCEPTED_COUNT {
+            if quorum.is_complete(target_count)
+                || accepted_count == MAX_ACCEPTED_COUNT + DOMAIN_RESERVE_COUNT
+            {
                 return true;
             }
             if !quorum.needs_relay(relay, target_count) {
@@ -425,8 +326,9 @@ impl Homes {
             let is_expected =
                 !home.is_accepted() && !home.is_redialled && now - home.opened_at < HEDGE_DELAY;
             // Late receipts say nothing about a home while the uplink is saturated.
-            let is_usable =
-                home.is_responsive(now) && (is_saturated || home.is_storing(now) && !needs_receipt);
+            let is_usable = home.is_responsive(now)
+                && !home.is_refusing(now)
+                && (is_saturated || home.is_storing(now) && !needs_receipt);
             pending_count += usize::from(is_expected);
             let is_counted =
                 !is_cut_off || rank < HOME_COUNT || pending_count % PARTITION_DIAL_FACTOR == 0;
@@ -460,26 +362,10 @@ impl Homes {
         }
         let connection = outbox.connect(Contact::from_relay(relay));
         outbox.send_control(connection, IngestMessage::Publish(self.channel));
-        self.links.push(Home {
-            relay: relay.clone(),
-            connection,
-            opened_at: now,
-            connected_at: None,
-            accepted_at: None,
-            rank: 0,
-            reputation: self.reputations.remove(&relay.id()).unwrap_or_default(),
-            is_redialled: backoff.failure_count > 0,
-            awaiting_since: None,
-            supplied_at: None,
-            latest_ping: None,
-            next_offer_at: Instant::default(),
-            has_offer: false,
-            has_sent_receipt: false,
-            is_draining: false,
-            needed_at: now,
-            query_limit: TokenBucket::new(QUERY_RATE, QUERY_RATE),
-            complaint_limit: TokenBucket::new(1, 4 * COMPLAINT_COST),
-        });
+        let reputation = self.reputations.remove(&relay.id()).unwrap_or_default();
+        let is_redialled = backoff.failure_count > 0;
+        self.links
+            .push(Home::new(now, relay, connection, reputation, is_redialled));
         self.links.last_mut()
     }
 }
