@@ -137,4 +137,6 @@ A second generator, not kept, put one to five crashes, pauses and partitions wit
 The last 1,500 scenarios had one violation. Two kinds remain, and `docs/security.md` states them.
 
 - The channel's honest holders were all paused for 14 s, and two other nodes held one old branch each. They met after 13.2 s. Fixing that needs substitutes for the homes, to which every relay would claim its whole history again.
-- Three of an owner's five bootstrap relays colluded, and the other two were paused. Waiting for all five would cover that, but one dead bootstrap relay would then add 30 s to every `gust key revoke`.
+- Three of an owner's five bootstrap relays colluded, and the other two were paused. Waiting for all five would cover that, but one dead bootstrap relay would then add 25 s to every `gust key revoke`.
+
+The first version of that wait ended after 30 s with a warning and exit code 0, while the lab's owner retried for ever. The rule now lies in the state machine that both use, and the command fails wherever the lab retries.

@@ -21,6 +21,10 @@ const TARGET_RELAY_COUNT: usize = 8;
 /// Bootstrap relays that should hold the record. Colluders name only each other, so these are the
 /// only independent ones.
 const TARGET_BOOTSTRAP_COUNT: usize = 3;
+/// Bootstrap relays that suffice after [`BOOTSTRAP_TIMEOUT`], since an entry may be dead for good.
+const MIN_BOOTSTRAP_COUNT: usize = 2;
+/// Outlasts the restart of a relay, and ends before the 30 s after which `gust` gives up.
+const BOOTSTRAP_TIMEOUT: Duration = Duration::from_secs(25);
 /// Relays remembered as candidates.
 const MAX_CANDIDATE_COUNT: usize = 256;
 /// After this long without an answer, another relay is tried as well.
@@ -84,6 +88,7 @@ pub struct Submitter {
     /// The bootstrap relays come first.
     candidates: Vec<Candidate>,
     bootstrap_count: usize,
+    required_bootstrap_count: usize,
     result: Option<Result<SubmitProgress, SubmitError>>,
     started_at: Instant,
     next_tick_at: Instant,
@@ -144,6 +149,7 @@ impl Submitter {
             record,
             authorities: network.authorities.clone(),
             bootstrap_count: contacts.len(),
+            required_bootstrap_count: TARGET_BOOTSTRAP_COUNT,
             candidates: contacts
                 .into_iter()
                 .map(|contact| Candidate::new(contact, None))
@@ -184,7 +190,7 @@ impl Submitter {
     fn count_missing_bootstrap_relays(&self) -> usize {
         let bootstrap = self.candidates[..self.bootstrap_count].iter();
         let holders = bootstrap.filter(|candidate| candidate.attempt == Attempt::Stored);
-        TARGET_BOOTSTRAP_COUNT
+        self.required_bootstrap_count
             .min(self.bootstrap_count)
             .saturating_sub(holders.count())
     }
@@ -376,6 +382,9 @@ impl Node for Submitter {
 
     fn handle_timeout(&mut self, now: Now) {
         self.next_tick_at = now.instant + TICK_INTERVAL;
+        if now.instant - self.started_at >= BOOTSTRAP_TIMEOUT {
+            self.required_bootstrap_count = MIN_BOOTSTRAP_COUNT;
+        }
         for (index, candidate) in self.candidates.iter_mut().enumerate() {
             let timeout = ATTEMPT_TIMEOUTS[index % ATTEMPT_TIMEOUTS.len()];
             if !candidate.is_pending(now.instant, timeout) {

@@ -25,12 +25,14 @@ pub enum DeliveryError {
     Random(#[from] io::Error),
     #[error("no relay of the network is reachable; the last failure was {0}")]
     Unreachable(String),
+    #[error("{} relays acknowledged the record, but fewer than two bootstrap relays did, so all of them may be colluding; repeat the command, or replace the unreachable entries of `bootstrap` in the network file", .0.relay_count)]
+    Unconfirmed(SubmitProgress),
     #[error(transparent)]
     NotStored(#[from] SubmitError),
 }
 
 /// Submits `record`, and returns once relays in three certified domains hold it durably.
-/// It waits up to 30 s for three bootstrap relays to hold it too.
+/// Three bootstrap relays must hold it too, or two after 25 s, or all if there are fewer.
 /// `on_progress` is called whenever another relay has stored it.
 pub async fn submit_record(
     network: &Network,
@@ -50,12 +52,9 @@ pub async fn submit_record(
         if let Some(result) = driver.node().result()
             && (driver.node().is_finished() || elapsed >= SUBMIT_TIMEOUT)
         {
-            if !driver.node().is_finished() {
-                tracing::warn!(
-                    "too few bootstrap relays answered to rule out collusion; submit the record again when they are reachable"
-                );
-            }
-            return Ok(result?);
+            let progress = result?;
+            return (driver.node().is_finished().then_some(progress))
+                .ok_or(DeliveryError::Unconfirmed(progress));
         }
         if progress.relay_count == 0 && elapsed >= CONNECT_TIMEOUT {
             return Err(explain_unreachable(&driver));

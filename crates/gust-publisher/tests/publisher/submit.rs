@@ -59,6 +59,19 @@ fn bootstrap_relay_that_returns_receives_a_record_that_only_referred_relays_stor
 }
 
 #[test]
+fn two_bootstrap_relays_suffice_after_25_seconds_and_one_of_three_never_does() {
+    for (dead_indices, is_finished) in [(17..18, true), (17..19, false)] {
+        let mut network = TestNetwork::new(20, 5);
+        network.bootstrap_count = 3;
+        network.set_behaviour(dead_indices, Behaviour::Silent);
+        let mut submitter = run_submitter(&mut network, 24);
+        assert!(!submitter.is_finished());
+        run_node(&mut network, &mut submitter, 2);
+        assert_eq!(submitter.is_finished(), is_finished);
+    }
+}
+
+#[test]
 fn submission_waits_for_the_third_domain() {
     let mut network = TestNetwork::new(30, 3);
     let indices: Vec<_> = (0..30)
