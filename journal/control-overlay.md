@@ -93,3 +93,28 @@ load average fell from 59 to 26 meanwhile:
 | The same rule without decompressing `R` | 41 | 11.6, 10.4, 10.8 s |
 | That, with the AVX-512 backend of curve25519-dalek | 27 | 7.6, 7.6, 7.4 s |
 | aws-lc | 32 | Not tried: browsers would run another implementation of the rule |
+
+## A catch-up without AVX-512
+
+A channel has five signatures: one on the grant, one on the revocation and three in the proof. None was checked twice. A profile of the AVX2 build on a busy machine gave 9.1 CPU-seconds: 61% in scalar multiplication, and 15% in the field exponentiations that decompress a key and compress the result. So 150,000 checks cannot take less than about 6 s there.
+
+| Option | Result |
+|---|---|
+| Precomputed tables for the authority key | 39 µs for the multiplications instead of 41. The library's tables are constant-time and not vectorized |
+| Half-width scalars, with each key's multiple by 2^128 cached | 32 µs, plus 17 µs for each key. Most keys sign twice, so only the authority gains. Not worth our own verification equation |
+| **A cache of decompressed keys** | Three of five decompressions: 4% by the profile, and within the noise below |
+| **Cleared proofs verified after the catch-up** | 60,000 checks before the relay is ready, instead of 150,000 |
+
+Skipping cleared proofs outright would leave every bucket's digest different, so all 16 neighbours would send them. They go into a copy of the tree that only reconciliation reads.
+
+Real processes, built with `RUSTFLAGS=" "`, on a shared machine of 32 cores. The variants ran one after another, three or six runs each.
+
+| Build | Load average | Ready, every proof cleared | Ready, every channel compromised |
+|---|---|---|---|
+| Before | about 57 | 10.5, 10.4, 10.1, 9.6, 10.0, 10.2 s | Not run |
+| Both changes | 54 to 32 | 4.7, 5.5, 5.8 s | 9.2, 8.4, 9.2 s |
+| Before | 21 to 25 | 8.0, 9.4, 8.1 s | 8.6, 8.6, 8.4 s |
+| Key cache | 25 to 42 | 8.2, 7.8, 8.1 s | 8.9, 8.3, 8.2 s |
+| Both changes | 42 | 5.5, 6.4, 5.2 s | 8.8, 8.5, 7.8 s |
+
+The total work is the same, and the change has costs: the last cleared proof is verified and stored after 26 to 28 s, and resident memory rises from 83 to 105 MB. If all 30,000 channels are compromised at once, nothing can be postponed, and the margin stays small.

@@ -134,7 +134,7 @@ A second generator, not kept, put one to five crashes, pauses and partitions wit
 | The generator | P3 | A rival broadcast of four parts was shown only by its last header, which had no rival | Viewers show each broadcast's first header |
 | The generator | P3 | A rival continued the streamer's broadcast for viewers only, and the streamer crashed before the next checkpoint. No shown header had a rival | Homes send the end of their chain back along the claim's path |
 
-The last 1,500 scenarios had one violation. Two kinds remain, and `docs/security.md` states them.
+The last 3,000 scenarios had one violation. Two kinds remain, and `docs/security.md` states them.
 
 - The channel's honest holders were all paused for 14 s, and two other nodes held one old branch each. They met after 13.2 s. Fixing that needs substitutes for the homes, to which every relay would claim its whole history again.
 - Three of an owner's five bootstrap relays colluded, and the other two were paused. Waiting for all five would cover that, but one dead bootstrap relay would then add 25 s to every `gust key revoke`.
