@@ -6,6 +6,7 @@ use std::time::Duration;
 use gust_log::SAVED_DOMAIN_COUNT;
 use gust_wire::{Instant, Outbox};
 
+use super::branches::BranchSet;
 use super::choice::{Candidate, breaks_link, choose_branch, is_truncated};
 use super::holder::HolderState;
 use super::missing::Evidence;
@@ -205,7 +206,8 @@ impl RangeFetcher {
         let truncations: Vec<_> = branches
             .iter()
             .map(|branch| {
-                is_truncated(branch, &branches, successors) && !self.is_saved_fragment(branch)
+                is_truncated(branch, &branches, successors)
+                    && !self.is_saved_fragment(branch, &branches)
             })
             .collect();
         let candidates = std::iter::zip(branches.into_vec(), truncations)
@@ -231,11 +233,11 @@ impl RangeFetcher {
     /// A thief can continue a broadcast that a crash cut short, so the signatures alone cannot tell a
     /// saved fragment from a prefix. Within a range, and with no sign of a thief, the likelier cause
     /// is a publisher that has yet to upload the rest.
-    fn is_saved_fragment(&self, segment: &FetchedSegment) -> bool {
+    fn is_saved_fragment(&self, segment: &FetchedSegment, branches: &BranchSet) -> bool {
         let may_have_thief =
             self.control.is_revoked(segment.id.serial) || self.control.proof().is_some();
         (may_have_thief || self.cursor == self.last_sequence)
-            && self.search.confirms_saved(segment.id)
+            && self.search.confirms_saved(segment.id, branches)
     }
 
     /// In a fork, the successor that suggests truncation may continue a further, lost branch.

@@ -10,6 +10,7 @@ use gust_wire::{
 };
 
 use super::FetchConfig;
+use super::branches::BranchSet;
 use super::choice::Votes;
 use super::holder::{Holder, HolderState, Origin};
 
@@ -227,18 +228,30 @@ impl Search {
         }
     }
 
-    /// Returns whether relays in enough domains hold segment `id` for it to be saved, while too few
-    /// have failed to conceal another saved segment.
-    pub fn confirms_saved(&self, id: SegmentId) -> bool {
-        let holders = self
+    /// Returns whether relays in enough domains hold segment `id` for it to be saved, no relay has
+    /// listed a longer one that `branches` lacks, and too few are silent to conceal a saved one.
+    pub fn confirms_saved(&self, id: SegmentId, branches: &BranchSet) -> bool {
+        let holders: Vec<_> = self
             .holders
             .iter()
-            .filter(|holder| holder.get_claims(id.sequence).any(|claim| claim == id));
-        let holders = holders.flat_map(|holder| &holder.relay);
-        let searched = self.order.iter().take(WIDE_SEARCH_DEPTH);
-        let failed = searched.filter(|relay| !self.has_answered(relay));
-        count_domains(holders.map(|relay| relay.domain())) >= SAVED_DOMAIN_COUNT
-            && count_domains(failed.map(|relay| relay.domain())) < SAVED_DOMAIN_COUNT
+            .filter(|holder| holder.get_claims(id.sequence).any(|claim| claim == id))
+            .flat_map(|holder| &holder.relay)
+            .collect();
+        let mut claims = self
+            .holders
+            .iter()
+            .flat_map(|holder| holder.get_claims(id.sequence));
+        let may_extend = |claim: SegmentId| {
+            claim.serial == id.serial
+                && claim.last_part > id.last_part
+                && branches.needs_segment(claim)
+        };
+        let silent = self.order.iter().take(WIDE_SEARCH_DEPTH).filter(|relay| {
+            !self.has_answered(relay) && holders.iter().all(|holder| holder.id() != relay.id())
+        });
+        count_domains(holders.iter().map(|relay| relay.domain())) >= SAVED_DOMAIN_COUNT
+            && !claims.any(may_extend)
+            && count_domains(silent.map(|relay| relay.domain())) < SAVED_DOMAIN_COUNT
     }
 
     /// Returns the lowest claimed sequence from `sequence` on.

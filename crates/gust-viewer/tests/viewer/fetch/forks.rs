@@ -204,3 +204,21 @@ fn rival_fetch_starts_with_an_unsaved_fragment_only_if_the_range_ends_there() {
     assert_eq!(collect_parts(&fetch_items(&relays, FIRST, true)), fragment);
     assert_eq!(collect_parts(&fetch_items(&relays, FIRST + 1, true)), parts);
 }
+
+#[test]
+fn withholding_relays_make_a_fragment_truncated_only_if_they_list_a_longer_segment() {
+    let parts = sign_branch(&[], 1, 10, b"a");
+    for (withholder_count, listed_length) in [(3, 2), (2, 5)] {
+        let mut relays = create_relays();
+        for relay in &mut relays[..6] {
+            relay.store_parts(&[&parts[..2], &parts[5..]].concat());
+        }
+        for relay in &mut relays[..withholder_count] {
+            relay.store_parts(&parts[..listed_length]);
+            relay.add_false_claim(&parts[5..], 0);
+            relay.behaviour = Behaviour::Withhold;
+        }
+        let is_fetched = matches!(fetch_items(&relays, FIRST, false)[0], FetchItem::Segment(_));
+        assert_eq!(is_fetched, listed_length == 2);
+    }
+}
