@@ -35,6 +35,7 @@ over 10 s. With honest relays only, its result depended on round-trip times in 8
 | `explore` seed 12160 | A thief continued the broadcast after a crash, so the saved fragment looked like a prefix | It is returned if three domains hold it and fewer than three are silent |
 | `explore` seed 65891 | That rule returned a prefix although two malicious relays listed the whole segment | Any longer claim makes the fragment truncated |
 | Two of 600 later fork scenarios | That rule counted as silent the relays that had listed the fragment and then misbehaved | Their listings count |
+| On separate machines, a fetch past the end of a crashed broadcast failed whole, 2 s after all relays restarted | A home that was catching up, or was banned, counted as a sign of a partition. The record does not show which | The fetch waits up to 4 s for the first, and ignores the second |
 | `explore` seed 5747 | Malicious bootstrap relays concealed the homes but pointed to an honest holder of a prefix | Such a holder is asked for the storage order |
 
 Seed 2287 had been misread. The returned rival was not revoked: a stolen newer key had backdated over the streamer's

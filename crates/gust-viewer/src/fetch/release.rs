@@ -109,17 +109,22 @@ impl RangeFetcher {
         })
     }
 
-    /// Returns whether the segment at the cursor may be absent only because it is not yet stored.
+    /// Returns whether the segment at the cursor may be absent only because it is not yet stored, or
+    /// because its homes have just started.
     pub(super) fn is_awaiting_publisher(&self, now: Instant) -> bool {
         let age_seconds = (self.started_at.unix_ms / 1000).checked_sub(self.cursor);
         let branches = self.get_branches(self.cursor);
-        let is_at_live_edge = now < self.started_at.instant + LIVE_EDGE_TIMEOUT
-            && age_seconds.is_some_and(|age| age <= LIVE_EDGE_TIMEOUT.as_secs())
-            && branches.is_empty();
+        let is_catching_up = || {
+            self.search.config.mode != FetchMode::Playback && self.search.has_unsynchronized_home()
+        };
+        let is_too_early = now < self.started_at.instant + LIVE_EDGE_TIMEOUT
+            && branches.is_empty()
+            && (age_seconds.is_some_and(|age| age <= LIVE_EDGE_TIMEOUT.as_secs())
+                || is_catching_up());
         let is_upload_expected =
             now < self.upload_deadline && branches.iter().all(|branch| !branch.id.is_complete);
         !self.is_finished()
-            && (is_at_live_edge || is_upload_expected)
+            && (is_too_early || is_upload_expected)
             && !(branches.is_empty() && self.collect_evidence().is_outside_broadcast(self.cursor))
     }
 
@@ -271,7 +276,7 @@ impl RangeFetcher {
             next,
             retained_from_sequence: self.search.estimate_retained_from(),
             has_home_quorum: self.search.has_home_quorum(),
-            has_silent_home: self.search.count_homes().1 > 0,
+            has_silent_home: self.search.has_silent_home(),
             live_from_sequence: (self.started_at.unix_ms / 1000)
                 .saturating_sub(LIVE_EDGE_TIMEOUT.as_secs()),
         }

@@ -190,8 +190,30 @@ impl Search {
         answered_count > 0 && silent_count < SAVED_DOMAIN_COUNT
     }
 
+    /// Returns whether a home is silent, as in a partition. One that sent invalid data is reachable.
+    pub fn has_silent_home(&self) -> bool {
+        let banned = self
+            .iter_homes()
+            .filter(|home| home.state == HolderState::Banned);
+        self.count_homes().1 > banned.count()
+    }
+
+    /// Returns whether a home has answered while it was catching up after a start.
+    pub fn has_unsynchronized_home(&self) -> bool {
+        self.iter_homes()
+            .any(|home| home.retained_from_sequence.is_some() && !home.is_synchronized)
+    }
+
+    fn iter_homes(&self) -> impl Iterator<Item = &Holder> {
+        self.order.iter().take(HOME_COUNT).filter_map(|home| {
+            self.holders
+                .iter()
+                .find(|holder| holder.contact.id == Some(home.id()))
+        })
+    }
+
     /// Returns how many homes have answered, and how many have not.
-    pub fn count_homes(&self) -> (usize, usize) {
+    fn count_homes(&self) -> (usize, usize) {
         let homes = &self.order[..self.order.len().min(HOME_COUNT)];
         let answered_count = homes.iter().filter(|home| self.has_answered(home)).count();
         (answered_count, homes.len() - answered_count)

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gust_viewer::fetch::{FetchConfig, FetchItem, FetchMode};
+use gust_viewer::fetch::{FetchConfig, FetchItem, FetchMode, MissingReason};
 
 use super::network::{
     FIRST, ModelNetwork, ROUND_TRIP_MS, collect_parts, configure_fetch, create_relays, sign_branch,
@@ -73,4 +73,25 @@ fn range_can_be_extended_and_skipped_while_listings_are_pending() {
         .skip_to(network.now(), &mut network.outbox, FIRST + 2);
     assert_eq!(collect_parts(&network.finish_fetch()), parts[10..]);
     assert_eq!(network.time_ms, 8 * ROUND_TRIP_MS);
+}
+
+#[test]
+fn end_of_a_crashed_broadcast_is_not_unreachable_because_homes_lie_or_catch_up() {
+    for behaviour in [Behaviour::Alter, Behaviour::CatchUp] {
+        let (mut relays, parts) = (create_relays(), sign_branch(&[], 1, 100, b"a"));
+        relays[..5]
+            .iter_mut()
+            .for_each(|relay| relay.store_parts(&parts));
+        relays[0].behaviour = behaviour;
+        let mut network = ModelNetwork::new(&relays, configure_fetch(FIRST..=FIRST + 21), 0);
+        let items: Vec<_> = (0..20).flat_map(|_| network.fetch_next()).collect();
+        assert_eq!(collect_parts(&items), parts);
+        network.run_until(2000);
+        network.relays[0].behaviour = Behaviour::Honest;
+        let items = network.finish_fetch();
+        assert!(
+            matches!(items[..], [FetchItem::Missing(range)] if range.reason == MissingReason::BeyondHead),
+            "{behaviour:?}: {items:?}"
+        );
+    }
 }

@@ -8,6 +8,8 @@ use gust_wire::{ArchiveMessage, ControlMessage, Listing, Message, SegmentId, Ses
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Behaviour {
     Honest,
+    /// Flags its answers as unsynchronized.
+    CatchUp,
     /// Never completes a handshake.
     Silent,
     /// Lists its segments and ignores `Get`.
@@ -81,7 +83,7 @@ impl ModelRelay {
     }
 
     fn build_answers(&self, message: Message, order: &[Advertisement]) -> Vec<Message> {
-        let is_synchronized = true;
+        let is_synchronized = self.behaviour != Behaviour::CatchUp;
         match message {
             Message::Session(SessionMessage::GetRelays { query, count }) => {
                 let count = if self.behaviour == Behaviour::ConcealOrder {
