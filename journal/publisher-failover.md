@@ -135,10 +135,67 @@ At 5b397a1, seeds 6 to 13 gave 1.09 to 1.36, and three runs of `smoke.toml` on r
 
 `gust-lab bench` printed a save p99 of 406 ms, against 6 to 20 ms elsewhere. By the second, the p99 was 10 to 59 ms, and 815 ms in the last. The load stopped without ending its streams, so each channel's last segment waited for an idle part to close it. The benchmark now ends them: 412 ms became 28 ms (real processes, 200 viewers, a shared machine).
 
-## Open
+## Long lossy paths: first attempts
 
 On 250 ms paths with 1% loss, a fifth of the relays malicious and the two busiest losing power, 24 of 128 seeds missed the live share of 99.9%. Parts waited up to 2.5 s at the publisher. Two causes were removed: a home seen to forward was still denied the backlog, and a partly supplied home was denied parts that only two homes held. That left 22, which is no measurable gain. Shorter handovers and more trials gave 18 to 22. Dialling two substitutes at every failover gave 13, but a lowest share of 92.8%, and was not kept.
 
-With 20 Mbit/s streams on relays of 200 to 600 Mbit/s, that variant was 94.5% to 99.4% live across these versions, and once collapsed to 22% with about ten homes per channel. Each substitute pulls a full copy of the stream, so replacing homes that are merely overloaded adds load. Closing surplus substitutes at once, together with a relay change that stopped probes from pulling payloads, ended the collapse on that seed. The feedback itself remains, bounded by 12 homes.
+With 20 Mbit/s streams on relays of 200 to 600 Mbit/s, that variant was 94.5% to 99.4% live across these versions, and once collapsed to 22% with about ten homes per channel. Each substitute pulls a full copy of the stream, so replacing homes that are merely overloaded adds load. Closing surplus substitutes at once, together with a relay change that stopped probes from pulling payloads, ended the collapse on that seed. The feedback itself remains, bounded by the limit on links.
 
-After a one-way partition of 7 s on 250 ms paths with 1% loss, the oldest segments were saved in up to 12 s (random seed 5034). Offers wait behind live delivery and its failovers.
+## Long lossy paths: hedged uploads
+
+The scenario is the lossy one of the lab's `viewer_paths` test. A crash is detected in 0.36 s. The first 50 KB part then takes 2.5 round trips in TCP slow start: 0.15 s to a near home and 0.63 s to a distant one. The minimum from signing to an honest relay is therefore 0.5 to 1.0 s. Timelines of each part in the failing seeds showed 2 to 3 s, for three reasons:
+
+- The failover preferred distant homes. A home counted as running if it had just acknowledged something, and the most distant home's acknowledgements arrive last.
+- The search was serial. A withholding home kept the push for 1.5 s, while each other home got one part a second.
+- Honest homes were blamed for slow start and lost packets. In 128 seeds of an intermediate version, 68 honest push homes that never crashed were judged to withhold, against 98 malicious ones.
+
+As a bound, sending every part to every home for 5 s after a failover cut the misses from 44 to 5 of 256 seeds, but raised the uploads from 267 to 501 parts a run.
+
+| Change | Seeds that miss P5b | Uploads a run |
+|---|---|---|
+| None | 44 of 256 | 267 |
+| Ping the homes when the push home falls silent | 34 of 256 | 264 |
+| Pings, and no limits on trials and requested copies (not kept) | 23 of 256 | 266 |
+| Pings and hedging: a late part goes to a second home at 1 s, and another every 0.3 s | 18 of 384 | 275 |
+| A hedge budget of 10 s of the stream instead of 5 s | 12 of 384 | 279 |
+| Fewer false suspicions, with the first storage changes below | 9 of 256 | 277 |
+| A home in slow start counts as reached and not as slow, and a hedge is no evidence against it, with the other storage changes | 4 of 384 | 271 |
+
+Any change reshuffles the seeds, so differences of a few are noise. On seeds 1 to 128, 22 missed before and 1 does now. On seeds 1001 to 1384, which were not used for any decision, 55 missed before and 7 do now; the time not live fell from 0.203% to 0.022%.
+
+Hedges must not fill a narrow uplink, which made the first design unstable. The publisher therefore sends a ping directly before one part a second, and takes the uplink's rate from the time between the two answers. Hedges use only what exceeds two streams.
+
+They cost upload in a raid: on `unequal.toml`, seeds 6 to 15, mean streamer growth rose from 1.16 to 1.21, and the highest from 1.34 to 1.44. `gusthaven-60.toml` did not suffer: its worst cohort's p99 was 799 ms before and 770 ms after, one run each.
+
+With 20 Mbit/s streams (`raid.toml` with 20 channels, 120 viewers on links of 50 and 200 Mbit/s and 80 raiders), 2 of 10 seeds failed before, one of them on P4 alone, and 1 fails now. The lowest live share rose from 98.57% to 99.56%, and the highest growth from 1.25 to 1.46.
+
+Tried and not kept:
+
+- **Dialling a substitute as soon as a ping is overdue.** 14 misses of 512 instead of 16, but one 20 Mbit/s seed fell to 97.6% live with a growth of 1.76.
+- **Timeouts of 2.25 round trips.** 16 of 512 instead of 17.
+- **Sending a home on trial the whole backlog.** It delayed new parts by over 1 s on an uplink of six streams.
+
+## Late saves
+
+In random scenarios, a segment was now and then saved after 10 to 20 s, mostly after a partition. The traces showed these causes:
+
+| Cause | Fix |
+|---|---|
+| Probes failed during the partition, which added up to five homes for 10 minutes | They do not count while the publisher is cut off |
+| No segment was offered while the push was behind, although its home was the bottleneck | Offers run if live delivery uses under a third of the measured uplink, and up to five at once |
+| Twelve links in two domains ended the search for a third | Four further links are reserved for missing domains |
+| Dials, working links and links with an upload in progress were closed as surplus | They stay until their replacements work |
+| Relays with full disks got offers, and counted as usable when the push was late | A refusal excludes them for 1.5 s |
+| After a restart, the upload of the spool advanced the homes' head, which looked like another encoder for 5 s | The publisher recognizes its own headers |
+
+After an outage of all relays, the segments from before it reached an honest relay in a median of 2.1 s, and now do in 1.3 s (20 seeds of four channels).
+
+## Upload after a partition
+
+`gust-lab explore --all-properties`, seeds 0 to 999, broke the growth bound of 1.5 in 20 scenarios before these changes and does in 15. Each has a partition. The two that were traced upload every segment of the partition once for each of two missing domains, which P4 requires.
+
+The raid is not the cause. With its audience set to zero, all 15 still exceed the bound: 1.51 to 2.70, against 1.54 to 2.53 with the raid. The raid adds at most 0.08.
+
+## Open
+
+About 2% of the lossy seeds still miss, the worst with 95.95% live. Most have two or three malicious homes besides the two crashes. There the hedge budget can run out before the push finds an honest relay, and a substitute's handshake ends about 2 s after the crash. In the others, the parts reach an honest relay within 1.5 s and a few viewers skip some.
