@@ -51,6 +51,8 @@ pub struct TestNetwork {
     pub is_refusing: bool,
     /// Every message that the client has sent.
     pub sent_messages: Vec<Message>,
+    /// Segments whose connection the client closed before they arrived.
+    pub aborted_upload_count: usize,
     uplink_free_at: Instant,
     events: BTreeMap<(Instant, u64), Event>,
     event_count: u64,
@@ -88,6 +90,7 @@ impl TestNetwork {
             bootstrap_count: 5,
             is_refusing: false,
             sent_messages: Vec::new(),
+            aborted_upload_count: 0,
             uplink_free_at: Instant::default(),
             events: BTreeMap::new(),
             event_count: 0,

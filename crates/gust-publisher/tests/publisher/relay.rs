@@ -92,6 +92,13 @@ impl ScriptedRelay {
 impl TestNetwork {
     pub fn handle_message(&mut self, connection: ConnectionId, message: Message) {
         let Some(index) = self.find_running_relay(connection) else {
+            self.aborted_upload_count += usize::from(
+                !self.connections.contains_key(&connection)
+                    && matches!(
+                        message,
+                        Message::Archive(ArchiveMessage::Store { is_final: true, .. })
+                    ),
+            );
             return;
         };
         let (channel, behaviour) = (self.control.channel(), self.relays[index].behaviour);

@@ -302,3 +302,21 @@ fn a_backlog_is_saved_on_a_wide_uplink_while_the_push_is_behind() {
     encoder.stream_for(1);
     assert!(encoder.publisher.status().saved_through >= Some(sequence));
 }
+
+#[test]
+fn a_substitute_is_not_closed_during_an_upload_to_it() {
+    let mut encoder = Encoder::start();
+    encoder.network.uplink_bytes_per_second = 750_000;
+    encoder.stream_for(3);
+    encoder.network.set_behaviour(0..20, Behaviour::Silent);
+    encoder.stream_for(30);
+    // Each group that returns makes the previous ones surplus.
+    for first_index in [15, 10, 5, 0] {
+        encoder
+            .network
+            .set_behaviour(first_index..20, Behaviour::Honest);
+        encoder.stream_for(4);
+    }
+    encoder.assert_lossless_finish();
+    assert_eq!(encoder.network.aborted_upload_count, 0);
+}
