@@ -90,7 +90,7 @@ impl FetchedSegment {
         &self.parts[self.parts.len() - 1].header
     }
 
-    fn has_prefix(&self, id: SegmentId) -> bool {
+    pub(super) fn has_prefix(&self, id: SegmentId) -> bool {
         let part = self.parts.get(usize::from(id.last_part));
         part.is_some_and(|part| part.header.hash() == id.last_hash)
     }

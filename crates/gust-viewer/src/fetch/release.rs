@@ -242,7 +242,7 @@ impl RangeFetcher {
         let may_have_thief =
             self.control.is_revoked(segment.id.serial) || self.control.proof().is_some();
         (may_have_thief || self.cursor == self.last_sequence)
-            && self.search.confirms_saved(segment.id, branches)
+            && self.search.confirms_saved(segment, branches)
     }
 
     /// In a fork, the successor that suggests truncation may continue a further, lost branch.

@@ -9,10 +9,10 @@ use gust_wire::{
     Outbox, SegmentId, StorageOrder, compute_search_width,
 };
 
-use super::FetchConfig;
 use super::branches::BranchSet;
 use super::choice::Votes;
 use super::holder::{Holder, HolderState, Origin};
+use super::{FetchConfig, FetchedSegment};
 
 /// Ranks that a wide search asks. They include an old home unless the roster has grown tenfold.
 const WIDE_SEARCH_DEPTH: usize = 20;
@@ -250,13 +250,18 @@ impl Search {
         }
     }
 
-    /// Returns whether relays in enough domains hold segment `id` for it to be saved, no relay has
+    /// Returns whether relays in three domains hold `segment` or a prefix of it, no relay has
     /// listed a longer one that `branches` lacks, and too few are silent to conceal a saved one.
-    pub fn confirms_saved(&self, id: SegmentId, branches: &BranchSet) -> bool {
+    pub fn confirms_saved(&self, segment: &FetchedSegment, branches: &BranchSet) -> bool {
+        let id = segment.id;
         let holders: Vec<_> = self
             .holders
             .iter()
-            .filter(|holder| holder.get_claims(id.sequence).any(|claim| claim == id))
+            .filter(|holder| {
+                holder
+                    .get_claims(id.sequence)
+                    .any(|claim| segment.has_prefix(claim))
+            })
             .flat_map(|holder| &holder.relay)
             .collect();
         let mut claims = self

@@ -222,3 +222,16 @@ fn withholding_relays_make_a_fragment_truncated_only_if_they_list_a_longer_segme
         assert_eq!(is_fetched, listed_length == 2);
     }
 }
+
+#[test]
+fn further_part_on_one_relay_does_not_hide_a_saved_fragment() {
+    let (mut relays, parts) = (create_relays(), sign_branch(&[], 1, 10, b"a"));
+    for relay in &mut relays[..5] {
+        relay.store_parts(&[&parts[..2], &parts[5..]].concat());
+    }
+    relays[0].store_parts(&parts[..3]);
+    assert_eq!(
+        collect_parts(&fetch_items(&relays, FIRST, false)),
+        parts[..3]
+    );
+}
