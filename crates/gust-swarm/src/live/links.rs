@@ -16,6 +16,8 @@ const PING_INTERVAL: Duration = Duration::from_secs(1);
 const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
 /// Two round trips on the longest path. The link stays open, but is not counted on.
 const UNRESPONSIVE_TIMEOUT: Duration = Duration::from_millis(550);
+/// Failover timeouts grow with the round trip, and a relay can inflate its own.
+const MAX_ROUND_TRIP: Duration = Duration::from_millis(450);
 /// An unused link stays open this long, since reusing it saves two round trips.
 const UNUSED_TIMEOUT: Duration = Duration::from_secs(10);
 /// Shortest interval between dials of one relay. It bounds recovery after a partition heals.
@@ -40,6 +42,8 @@ struct Link {
     channels: BTreeSet<ChannelId>,
     /// `None` until the handshake has finished.
     round_trip: Option<Duration>,
+    /// When the first `Ping` was sent, if its `Pong` is to replace a doubtful `round_trip`.
+    timed_ping_at: Option<Instant>,
     heard_at: Instant,
     used_at: Instant,
     /// When the outstanding dial or probe was sent.
@@ -159,6 +163,7 @@ impl Links {
                 domain: relay.domain().clone(),
                 channels: BTreeSet::new(),
                 round_trip: None,
+                timed_ping_at: None,
                 heard_at: now,
                 used_at: now,
                 probed_at: Some(now),
@@ -231,6 +236,7 @@ impl Links {
     pub(super) fn handle_connected(
         &mut self,
         now: Instant,
+        outbox: &mut Outbox,
         connection: ConnectionId,
     ) -> BTreeSet<ChannelId> {
         let Some(link) = self.links.get_mut(&connection) else {
@@ -238,7 +244,7 @@ impl Links {
         };
         let handshake_duration = now - link.heard_at;
         // TCP and TLS take one round trip each. A longer time is queueing or loss, not distance.
-        let round_trip = handshake_duration.min(REPLY_TIMEOUT) / 2;
+        let round_trip = (handshake_duration / 2).min(MAX_ROUND_TRIP);
         link.round_trip = Some(round_trip);
         self.domain_round_trips
             .entry(link.domain.clone())
@@ -250,6 +256,11 @@ impl Links {
             .max(REPLY_TIMEOUT);
         self.dial_budget.record_success(now, link.relay);
         (link.heard_at, link.probed_at) = (now, None);
+        // A dial that spans the end of a partition includes the wait for a repeated SYN.
+        if round_trip == MAX_ROUND_TRIP {
+            link.timed_ping_at = Some(now);
+            link.send_ping(now, outbox, connection);
+        }
         if self
             .suspicions
             .get(&link.relay)
@@ -268,9 +279,12 @@ impl Links {
             .is_some()
     }
 
-    pub fn handle_pong(&mut self, connection: ConnectionId) {
+    pub fn handle_pong(&mut self, now: Instant, connection: ConnectionId) {
         if let Some(link) = self.links.get_mut(&connection) {
             link.pong_count += 1;
+            if let Some(sent_at) = link.timed_ping_at.take() {
+                link.round_trip = Some((now - sent_at).min(MAX_ROUND_TRIP));
+            }
         }
     }
 
@@ -340,5 +354,26 @@ impl Link {
         self.ping_count += 1;
         self.probed_at.get_or_insert(now);
         outbox.send_control(connection, SessionMessage::Ping);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gust_log::fixtures::{create_relay, derive_key};
+
+    use super::*;
+
+    #[test]
+    fn round_trip_after_a_slow_handshake_is_capped_and_then_measured() {
+        let authority = derive_key("authority", 0);
+        let [own, peer] = [0, 1].map(|index| create_relay(&authority, index, "domain", 100).1);
+        let (mut links, mut outbox) = (Links::default(), Outbox::default());
+        let connection = links.open_link(Instant::default(), &mut outbox, &own, &peer);
+        let connected_at = Instant::default() + Duration::from_millis(1800);
+        links.handle_connected(connected_at, &mut outbox, connection);
+        assert_eq!(links.round_trip(connection), Some(MAX_ROUND_TRIP));
+        let round_trip = Duration::from_millis(120);
+        links.handle_pong(connected_at + round_trip, connection);
+        assert_eq!(links.round_trip(connection), Some(round_trip));
     }
 }

@@ -148,9 +148,10 @@ impl Live {
     }
 
     pub fn handle_connected(&mut self, context: &mut Context, connection: ConnectionId) {
-        for id in context
-            .links
-            .handle_connected(context.now.instant, connection)
+        for id in
+            context
+                .links
+                .handle_connected(context.now.instant, &mut context.outbox, connection)
         {
             self.update_carrier(context, id, |carrier| {
                 carrier.subscribe_upstream(connection)

@@ -249,7 +249,7 @@ impl Relay {
                 },
             ),
             SessionMessage::Pong { .. } => {
-                context.links.handle_pong(connection);
+                context.links.handle_pong(context.now.instant, connection);
                 context.queue_probes.remove(&connection);
             }
             SessionMessage::Load { percent } => {
