@@ -200,3 +200,19 @@ fn skip_to_a_stale_head_is_repeated_once_headers_catch_up() {
     harness.run_for(700);
     assert!(harness.get_max_latency_ms(700) <= 2000);
 }
+
+#[test]
+fn player_waits_for_a_part_that_can_still_play_live() {
+    let mut harness = start_player();
+    for relay in &mut harness.relays {
+        relay.feed_delay_ms = 2200;
+        relay.filter = Some(Box::new(|message| {
+            let is_delayed = matches!(&message, Message::Live(LiveMessage::Part(part))
+                if part.header.position == Position::new(BASE + 26, 3));
+            vec![(1400 * u64::from(is_delayed), message)]
+        }));
+    }
+    harness.run_for(9000);
+    assert_eq!(harness.list_gaps(), []);
+    assert!(!harness.has_state(ViewerState::Stalled));
+}

@@ -28,7 +28,7 @@ const SKIP_AGE_MS: i64 = 4400;
 const HOLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The same once it is this far behind, since `SKIP_AGE_MS` would soon cost it all that it holds.
 const URGENT_HOLE_TIMEOUT: Duration = Duration::from_millis(300);
-const URGENT_AGE_MS: i64 = 3700;
+const URGENT_AGE_MS: i64 = 4200;
 /// A skip must gain at least this much to be worth the discontinuity.
 const MIN_SKIP_GAIN_MS: i64 = 800;
 /// Media that a paced player holds during a rewind.
