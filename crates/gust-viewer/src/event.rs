@@ -75,7 +75,7 @@ pub enum GapReason {
     Revoked,
     /// It lies between two broadcasts.
     Restart,
-    /// It does not link to the preceding part.
+    /// It does not link to the preceding part, or was unread when a conflict proof arrived.
     BrokenLink,
 }
 

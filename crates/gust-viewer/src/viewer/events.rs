@@ -63,9 +63,18 @@ impl EventQueue {
 
     /// Replaces each unread part of a key below `floor` by a gap.
     pub fn remove_revoked(&mut self, floor: u64) {
+        self.replace_plays(GapReason::Revoked, |serial| serial < floor);
+    }
+
+    /// Replaces every unread part by a gap, because the channel has forked.
+    pub fn remove_compromised(&mut self) {
+        self.replace_plays(GapReason::BrokenLink, |_| true);
+    }
+
+    fn replace_plays(&mut self, reason: GapReason, matches_serial: impl Fn(u64) -> bool) {
         for (_, event) in &mut self.events {
             if let ViewerEvent::Play(Play { part, .. }) = event
-                && part.header.serial() < floor
+                && matches_serial(part.header.serial())
             {
                 let (first, next) = (part.header.position, part.header.next_position());
                 *event = ViewerEvent::Gap(Gap::from_range(first..next, GapReason::Revoked));

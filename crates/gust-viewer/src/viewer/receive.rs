@@ -146,6 +146,7 @@ impl Session {
             // The frame on display may be a thief's.
             self.handover = None;
             if self.control.is_compromised() && !was_compromised {
+                events.remove_compromised();
                 self.timeline.flush_display(events);
             }
         }

@@ -225,9 +225,10 @@ impl Session {
         if !self.has_records || self.is_query || self.control.is_compromised() {
             return;
         }
+        // A saved part can reveal a fork.
         if events.is_paused
             || self.release_saved_parts(now, pool, events)
-                | self.timeline.release_parts(now, events)
+                | (!self.control.is_compromised() && self.timeline.release_parts(now, events))
         {
             self.released_at = now.instant;
             self.archive_miss_count = 0;

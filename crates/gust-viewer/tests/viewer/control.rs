@@ -6,7 +6,7 @@ use gust_log::{
     Signed,
 };
 use gust_viewer::{Playback, StartAt, ViewerEvent, ViewerState};
-use gust_wire::{ControlMessage, LiveMessage, Message, SubscriptionMode};
+use gust_wire::{ControlMessage, Input, LiveMessage, Message, Node, SubscriptionMode};
 
 use crate::harness::{
     BASE, Harness, create_key, create_parts, create_revocation, get_channel, get_identity,
@@ -368,4 +368,45 @@ fn postdated_part_does_not_keep_a_frozen_frame_live() {
     assert_eq!(harness.viewer.state(), ViewerState::Live);
     harness.run_for(3900);
     assert_eq!(harness.viewer.state(), ViewerState::Stalled);
+}
+
+#[test]
+fn unread_parts_are_dropped_when_a_conflict_proof_arrives() {
+    let mut harness = Harness::start_live(|_| {});
+    let next = harness
+        .list_plays()
+        .last()
+        .unwrap()
+        .1
+        .part
+        .header
+        .next_position();
+    let parts = harness.relays[0].parts.clone().into_iter();
+    let unread = parts.filter(|part| part.header.position >= next).take(3);
+    let [first, second] = [0, 1].map(|variant| create_parts(1, 0..=0, variant)[0].header.clone());
+    let proof = ControlMessage::Records(vec![ControlRecord::Conflict(ConflictProof {
+        first,
+        second,
+    })]);
+    let connection = harness.find_connection(0).unwrap();
+    for message in unread
+        .map(|part| LiveMessage::Part(part).into())
+        .chain([proof.into()])
+    {
+        harness.viewer.handle_input(
+            harness.now(),
+            Input::Message {
+                connection,
+                message,
+            },
+        );
+    }
+    harness.viewer.set_paused(harness.now(), true);
+    harness.run_for(100);
+    assert!(harness.has_state(ViewerState::Compromised));
+    harness.events.clear();
+    harness.viewer.set_paused(harness.now(), false);
+    harness.run_for(100);
+    assert!(harness.list_plays().is_empty());
+    assert_eq!(harness.list_gaps().len(), 3);
 }
