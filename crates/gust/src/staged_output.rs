@@ -53,15 +53,15 @@ impl StagedOutput {
         self.file.as_file()
     }
 
-    /// Moves the data to the destination.
+    /// Moves the data to the destination. A regular file is durable on return.
     pub fn commit(mut self) -> io::Result<()> {
         self.file.rewind()?;
         match self.destination {
-            Destination::File(path) => self
-                .file
-                .persist(path)
-                .map(drop)
-                .map_err(|failure| failure.error),
+            Destination::File(path) => {
+                self.file.as_file().sync_all()?;
+                self.file.persist(&path)?;
+                File::open(path.parent().unwrap_or(&path))?.sync_all()
+            }
             Destination::Device(path) => {
                 io::copy(&mut self.file, &mut File::create(path)?).map(drop)
             }

@@ -170,3 +170,16 @@ fn every_branch_is_saved_as_a_recording_of_its_own() {
         assert!(recordings.iter().any(|parts| parts == expected));
     }
 }
+
+#[test]
+fn existing_output_directory_is_filled_and_not_replaced() {
+    use std::os::unix::fs::MetadataExt;
+
+    let fork = Fork::start(3, 5);
+    let output_directory = fork.cluster.path("recording");
+    fs::create_dir(&output_directory).unwrap();
+    let inode = fs::metadata(&output_directory).unwrap().ino();
+    assert_success(fork.run_fetch(&["--all-branches"]));
+    assert_eq!(fs::metadata(&output_directory).unwrap().ino(), inode);
+    assert_eq!(fs::read_dir(&output_directory).unwrap().count(), 2);
+}

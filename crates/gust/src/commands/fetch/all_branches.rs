@@ -35,11 +35,15 @@ pub async fn save_all_branches(config: FetchConfig, output_directory: &Path) -> 
         )));
     }
     let describe_failure = || format!("cannot write {}", output_directory.display());
-    let destination =
-        fs::canonicalize(output_directory).or_else(|_| std::path::absolute(output_directory))?;
+    // An existing directory may be a mount point, so it is filled from within and never replaced.
+    let absolute_path = std::path::absolute(output_directory)?;
+    let staging_parent = absolute_path
+        .parent()
+        .filter(|_| !is_empty)
+        .unwrap_or(&absolute_path);
     let staging = tempfile::Builder::new()
         .prefix(".gust-")
-        .tempdir_in(destination.parent().unwrap_or(&destination))
+        .tempdir_in(staging_parent)
         .with_context(describe_failure)?;
 
     let mut summary = Summary::new(&config.sequences)?;
@@ -55,12 +59,23 @@ pub async fn save_all_branches(config: FetchConfig, output_directory: &Path) -> 
     }
     let recording_count = writer.await?.with_context(describe_failure)?;
     if recording_count > 0 {
-        fs::rename(staging.path(), &destination).with_context(describe_failure)?;
+        move_recordings(staging.path(), output_directory).with_context(describe_failure)?;
         summary.print_results(output_directory, fetch.control());
         eprintln!("note: the segments form {recording_count} recordings");
     }
     summary.check_reachable(&fetch)?;
     summary.check_not_empty()
+}
+
+fn move_recordings(source: &Path, destination: &Path) -> io::Result<()> {
+    if !destination.exists() {
+        fs::rename(source, destination)?;
+        return File::open(destination.join(".."))?.sync_all();
+    }
+    for entry in fs::read_dir(source)?.collect::<io::Result<Vec<_>>>()? {
+        fs::rename(entry.path(), destination.join(entry.file_name()))?;
+    }
+    File::open(destination)?.sync_all()
 }
 
 /// Stops early if the writer has failed.
@@ -126,7 +141,7 @@ fn create_recording(directory: &Path, first: &FetchedSegment) -> io::Result<Reco
 
 fn finish_recordings(recordings: Vec<Recording>, records: &[ControlRecord]) -> io::Result<()> {
     for recording in recordings {
-        recording.writer.finish(records.to_vec())?;
+        recording.writer.finish(records.to_vec())?.sync_all()?;
     }
     Ok(())
 }

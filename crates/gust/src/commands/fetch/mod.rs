@@ -51,7 +51,7 @@ pub struct FetchArgs {
     /// Like --rival, but take the branch that this earlier recording lacks, however close the votes are
     #[arg(long, value_name = "FILE", conflicts_with_all = ["majority", "rival"])]
     rival_of: Option<PathBuf>,
-    /// Save every stored segment, whoever signed it: one recording per branch, in the new directory --output
+    /// Save every stored segment, whoever signed it: one recording per branch, in the new or empty directory --output, which is kept even if some sequences are unavailable
     #[arg(long, conflicts_with_all = ["majority", "rival", "rival_of"])]
     all_branches: bool,
 }

@@ -156,7 +156,7 @@ impl Summary {
         }
         if let Some(sequence) = self.unsupplied_sequence {
             eprintln!(
-                "warning: a relay listed a further segment at sequence {sequence}, and possibly others, but did not supply it"
+                "warning: a relay listed a further segment at sequence {sequence}, and possibly others, which could not be retrieved"
             );
         }
     }
