@@ -10,8 +10,6 @@ use gust_wire::SegmentId;
 
 use super::FetchedSegment;
 
-/// Most branches of one sequence that are retrieved. A stolen key can sign any number.
-pub(super) const MAX_BRANCH_COUNT: usize = 128;
 /// Headers of one sequence that are kept for comparison: two branches of the greatest length.
 const MAX_HEADER_COUNT: usize = 2 * MAX_PARTS_PER_SEGMENT as usize;
 
@@ -26,7 +24,7 @@ pub(super) struct BranchSet {
 impl BranchSet {
     /// Returns whether segment `id`, if it exists, would add a part to the set.
     pub fn needs_segment(&self, id: SegmentId) -> bool {
-        self.len() < MAX_BRANCH_COUNT && !self.iter().any(|branch| branch.has_prefix(id))
+        !self.iter().any(|branch| branch.has_prefix(id))
     }
 
     /// Returns the strongest proof that `header` conflicts with an earlier one.

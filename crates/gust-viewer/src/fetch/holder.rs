@@ -38,6 +38,10 @@ pub(super) struct Holder {
     /// The pending query only repeats an earlier one, so the search does not wait for it.
     pub is_polled: bool,
     pub is_synchronized: bool,
+    /// It has sent a synchronized listing since it was last dialled anew, even if it then failed.
+    pub has_listed: bool,
+    /// The same for a completed handshake.
+    pub has_connected: bool,
     /// Known once the relay has sent a listing.
     pub retained_from_sequence: Option<u64>,
     pub pointers: Vec<Advertisement>,
@@ -93,6 +97,8 @@ impl Holder {
             is_awaiting_relays: false,
             is_polled: false,
             is_synchronized: false,
+            has_listed: false,
+            has_connected: false,
             retained_from_sequence: None,
             pointers: Vec::new(),
             pipeline: Pipeline::new(),
@@ -156,6 +162,7 @@ impl Holder {
     ) {
         if !self.is_usable() {
             self.claims.clear();
+            (self.has_listed, self.has_connected) = (false, false);
             self.relay.take_if(|_| self.proxy.is_none());
         }
         let (first_sequence, last_sequence) = (*sequences.start(), *sequences.end());
@@ -202,7 +209,7 @@ impl Holder {
 
     pub fn handle_connected(&mut self, now: Instant, peer: Option<RelayId>) {
         self.contact.id = peer.or(self.contact.id);
-        self.connected_at = now;
+        (self.connected_at, self.has_connected) = (now, true);
     }
 
     pub fn handle_listing(&mut self, now: Instant, listing: Listing) {
@@ -228,6 +235,7 @@ impl Holder {
             .round_trip
             .min(now - self.queried_at.max(self.connected_at));
         self.is_synchronized = listing.is_synchronized;
+        self.has_listed = listing.is_synchronized;
         self.retained_from_sequence = Some(listing.retained_from_sequence);
         self.pointers = listing.pointers;
         self.pointers.truncate(MAX_LISTING_POINTERS);

@@ -202,7 +202,7 @@ impl RangeFetcher {
     fn take_segment(&mut self) -> Option<FetchedSegment> {
         let branches = self.slots.remove(&self.cursor)?.branches;
         let has_unsupplied_claim = self.search.holders.iter().any(|holder| {
-            holder.state == HolderState::Failed
+            holder.state != HolderState::Banned
                 && holder
                     .get_claims(self.cursor)
                     .any(|id| branches.needs_segment(id))

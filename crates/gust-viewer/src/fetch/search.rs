@@ -190,12 +190,14 @@ impl Search {
         answered_count > 0 && silent_count < SAVED_DOMAIN_COUNT
     }
 
-    /// Returns whether a home is silent, as in a partition. One that sent invalid data is reachable.
+    /// Returns whether a home is silent, as in a partition. One that completed a handshake and then
+    /// failed is reachable, and proves no more than if it had listed nothing.
     pub fn has_silent_home(&self) -> bool {
-        let banned = self
-            .iter_homes()
-            .filter(|home| home.state == HolderState::Banned);
-        self.count_homes().1 > banned.count()
+        let faulty = self.iter_homes().filter(|home| {
+            home.state == HolderState::Banned
+                || home.state == HolderState::Failed && home.has_connected
+        });
+        self.count_homes().1 > faulty.count()
     }
 
     /// Returns whether a home has answered while it was catching up after a start.
@@ -274,7 +276,10 @@ impl Search {
                 && branches.needs_segment(claim)
         };
         let silent = self.order.iter().take(WIDE_SEARCH_DEPTH).filter(|relay| {
-            !self.has_answered(relay) && holders.iter().all(|holder| holder.id() != relay.id())
+            !self
+                .holders
+                .iter()
+                .any(|holder| holder.has_listed && holder.contact.id == Some(relay.id()))
         });
         count_domains(holders.iter().map(|relay| relay.domain())) >= SAVED_DOMAIN_COUNT
             && !claims.any(may_extend)

@@ -99,7 +99,8 @@ pub struct FetchedSegment {
     pub rivals: Vec<FetchedSegment>,
     /// The channel forked here, so it may be a thief's, however many relays hold it.
     pub is_disputed: bool,
-    /// A relay listed a further segment of the sequence and then failed. The claim may be false.
+    /// A relay listed a further segment of the sequence that was not retrieved, because the relay failed or
+    /// the sequence has too many branches. The claim may be false.
     pub has_unsupplied_claim: bool,
 }
 

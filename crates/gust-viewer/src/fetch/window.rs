@@ -3,12 +3,14 @@
 //! A claim is unsigned, so it never justifies omitting another one. It stays pending until a
 //! verified segment contains it, or until every relay that made it has failed.
 
+use std::cmp::Reverse;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use gust_log::SAVED_DOMAIN_COUNT;
 use gust_wire::{ArchiveMessage, Instant, Outbox, SegmentId};
 
-use super::branches::{BranchSet, MAX_BRANCH_COUNT};
+use super::branches::BranchSet;
 use super::pipeline::Pipeline;
 use super::{FetchMode, FetchedSegment, RangeFetcher};
 
@@ -21,6 +23,9 @@ pub(super) const SEARCH_DELAY: Duration = Duration::from_secs(1);
 const WIDENING_HOME_COUNT: usize = 2;
 /// Parts in the window, which bounds it to 24 MiB, so that it fits in the send queue of a proxy.
 const MAX_WINDOW_PARTS: usize = 384;
+/// Branches of one sequence beyond which only those that three domains received are requested.
+/// A stolen key can sign any number.
+const MAX_BRANCH_COUNT: usize = 128;
 /// Holders whose round trips differ by less than this take turns.
 const ROUND_TRIP_RESOLUTION_MS: u128 = 50;
 
@@ -64,7 +69,7 @@ impl RangeFetcher {
         self.slots.get(&sequence).map_or(&[], |slot| &slot.branches)
     }
 
-    /// Returns the claimed segments of `sequence` that remain to be retrieved, the greatest first.
+    /// Returns the claimed segments of `sequence` that remain to be retrieved.
     pub(super) fn list_pending(&self, sequence: u64) -> Vec<SegmentId> {
         if self.search.config.mode == FetchMode::Playback && self.has_playable_branch(sequence) {
             return Vec::new();
@@ -78,7 +83,14 @@ impl RangeFetcher {
             .collect();
         pending.sort_unstable_by(|left, right| right.cmp(left));
         pending.dedup();
-        pending.truncate(MAX_BRANCH_COUNT);
+        let capacity = MAX_BRANCH_COUNT.saturating_sub(self.get_branches(sequence).len());
+        if pending.len() > capacity {
+            pending.sort_by_cached_key(|&id| Reverse(self.search.count_votes(id)));
+            let saved_count = pending.partition_point(|&id| {
+                self.search.count_votes(id).domain_count >= SAVED_DOMAIN_COUNT
+            });
+            pending.truncate(capacity.max(saved_count));
+        }
         pending
     }
 

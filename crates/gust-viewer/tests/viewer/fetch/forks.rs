@@ -235,3 +235,35 @@ fn further_part_on_one_relay_does_not_hide_a_saved_fragment() {
         parts[..3]
     );
 }
+
+#[test]
+fn flood_of_branches_is_reported_and_does_not_displace_the_saved_one() {
+    let [parts, rival] =
+        [(1, b"a"), (2, b"b")].map(|(serial, payload)| sign_branch(&[], serial, 5, payload));
+    let mut relays = store_chains(&[(&parts, 0..3), (&rival, 4..5)]);
+    relays[..3]
+        .iter_mut()
+        .for_each(|relay| relay.round_trip_ms = 300);
+    for index in 0..200_usize {
+        relays[5 + index % 5].store_parts(&sign_branch(&[], 2, 5, &index.to_le_bytes()));
+    }
+    relays[9].round_trip_ms = 250;
+    let items = fetch_items(&relays, FIRST, false);
+    assert_eq!(collect_parts(&items), parts);
+    assert!(expect_segment(&items[0]).has_unsupplied_claim);
+}
+
+#[test]
+fn relays_that_fail_after_their_listing_do_not_make_a_fragment_truncated() {
+    let (mut relays, parts) = (create_relays(), sign_branch(&[], 1, 10, b"a"));
+    for relay in &mut relays[..5] {
+        relay.store_parts(&[&parts[..2], &parts[5..]].concat());
+    }
+    for relay in &mut relays[5..8] {
+        relay.add_false_claim(&parts[5..], 0);
+    }
+    assert_eq!(
+        collect_parts(&fetch_items(&relays, FIRST, false)),
+        parts[..2]
+    );
+}

@@ -77,7 +77,11 @@ fn range_can_be_extended_and_skipped_while_listings_are_pending() {
 
 #[test]
 fn end_of_a_crashed_broadcast_is_not_unreachable_because_homes_lie_or_catch_up() {
-    for behaviour in [Behaviour::Alter, Behaviour::CatchUp] {
+    for behaviour in [
+        Behaviour::Alter,
+        Behaviour::CatchUp,
+        Behaviour::Delay { delay_ms: 6000 },
+    ] {
         let (mut relays, parts) = (create_relays(), sign_branch(&[], 1, 100, b"a"));
         relays[..5]
             .iter_mut()
