@@ -77,7 +77,7 @@ impl EventQueue {
                 && matches_serial(part.header.serial())
             {
                 let (first, next) = (part.header.position, part.header.next_position());
-                *event = ViewerEvent::Gap(Gap::from_range(first..next, GapReason::Revoked));
+                *event = ViewerEvent::Gap(Gap::from_range(first..next, reason));
             }
         }
     }

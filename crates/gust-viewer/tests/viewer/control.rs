@@ -5,7 +5,7 @@ use gust_log::{
     ConflictProof, ControlRecord, LogWriter, Part, PartDraft, Rejection, Revocation, SessionKey,
     Signed,
 };
-use gust_viewer::{Playback, StartAt, ViewerEvent, ViewerState};
+use gust_viewer::{GapReason, Playback, StartAt, ViewerEvent, ViewerState};
 use gust_wire::{ControlMessage, Input, LiveMessage, Message, Node, SubscriptionMode};
 
 use crate::harness::{
@@ -408,5 +408,6 @@ fn unread_parts_are_dropped_when_a_conflict_proof_arrives() {
     harness.viewer.set_paused(harness.now(), false);
     harness.run_for(100);
     assert!(harness.list_plays().is_empty());
-    assert_eq!(harness.list_gaps().len(), 3);
+    let reasons: Vec<_> = harness.list_gaps().iter().map(|gap| gap.reason).collect();
+    assert_eq!(reasons, [GapReason::BrokenLink; 3]);
 }
