@@ -54,6 +54,12 @@ The unrevoked segment still ranks first, the saved one is now returned beside it
 
 `GUST_TEST_SEEDS=600000..1100000 cargo test --release -p gust-viewer fetch::model::every` repeats the last row.
 
+## Open
+
+A plain fetch calls a saved fragment unreachable if a thief continued its broadcast and a malicious relay lists a longer
+segment that it withholds. A lost complete segment looks the same (seed 65891), so the fetch fails instead of guessing.
+`--all-branches` saves the fragment, and exits 1. The last sweep of 2,000 unseen fork scenarios had one such case.
+
 ## Results
 
 Simulated: random 18-relay scenarios with one to four thieves or equivocations on one channel, revocations, crashes,
@@ -65,9 +71,11 @@ partitions and four malicious relays, each followed by cold fetches of up to 45 
 | New | The same 400 | 0 | 8 |
 | New | 2,000 others | 0 | 45 |
 
+Later sweeps of 4,000 more had five failures, all of them saved fragments called unreachable; two are fixed.
 Each version was judged by its own checker. The last column remains: once the saved branch is lost, a fetch returns
 what is left.
 
 Real processes, 1 GB unforked, 20 alternating runs each on a shared machine with a load average of about 50:
 0.2.0 took 1.11 to 1.73 s, median 1.34, and the new fetcher 1.17 to 1.85 s, median 1.37. Two earlier comparisons
 had the new one about 7% slower and 3% faster.
+These runs predate the fsync of the output, which adds the time that the disk needs.

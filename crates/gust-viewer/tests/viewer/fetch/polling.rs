@@ -91,7 +91,9 @@ fn end_of_a_crashed_broadcast_is_not_unreachable_because_homes_lie_or_catch_up()
         let items: Vec<_> = (0..20).flat_map(|_| network.fetch_next()).collect();
         assert_eq!(collect_parts(&items), parts);
         network.run_until(2000);
-        network.relays[0].behaviour = Behaviour::Honest;
+        if behaviour == Behaviour::CatchUp {
+            network.relays[0].behaviour = Behaviour::Honest;
+        }
         let items = network.finish_fetch();
         assert!(
             matches!(items[..], [FetchItem::Missing(range)] if range.reason == MissingReason::BeyondHead),
