@@ -297,12 +297,86 @@ These were read, not run, by a model that had not made them.
 | The publisher's scripted relay | Stricter for revoked uploads and compromised channels. Repeated subscription answers, and slow forwarders passing a probe, weaken no assertion |
 | The operator test binds `127.0.41.1` | As strict: no assertion changes. A wildcard listener could still take the port, but other loopback listeners cannot |
 
+### Repeats after 0.2.0
+
+The timeline and machine sizes are those of run 4. Runs 7 and 8 were made during development; runs 9
+and 10 by a model that wrote no product code. Run 10 used a fault seed that no run had used. The
+busiest relay machines of runs 9 and 10 were at 68% and 65% CPU when sampled. **Both fail P3.**
+
+| Promise | Run 9, `506e7a7`, seed 1 | Run 10, `10f8ac7`, seed 11482 |
+|---|---|---|
+| P1, P2: wrong, revoked or reordered bytes, or silent gaps, in 4.6 GB played | 0 | 0 |
+| P3: parts written after the viewer had the proof (36) | **8**, in two sessions | **9**, in one |
+| P3: fork to the last viewer's mark, and the last relay's | 1.8 s, 2.0 s | 1.8 s, 2.5 s |
+| P3, P6: false marks, and records forgotten after a restart | 0 | 0 |
+| P4: saved segments fetched intact, counting repeats | 9,682 | 9,683 |
+| P4: of those, the thief's and the duplicated encoder's by `--all-branches` | 312, 132 | 312, 129 |
+| P4: saved segments lost | 0 | 0 |
+| P4: fetches that missed reachable saved segments (37) | **1** | 0 |
+| P4: slowest fetch of six segments, and slowest save | 3.6 s, 5.3 s | 3.1 s, 5.5 s |
+| P5a: highest lag while `live` | 4.7 s | 4.7 s |
+| P5b: stalls or lost parts with an honest path | 0 | 0 |
+| P6: revocation to the last viewer, and the last relay | 1.9 s, 3.3 s | 1.8 s, 3.9 s |
+| P7: growth of the streamer's traffic | 1.05 | 1.05 |
+| P8: unanswered `status` requests, of over 8,500 | 0 | 0 |
+
+The limit on each of these margins is 5 s, plus 0.1 s of clock uncertainty.
+
+| Slowest return to `live` after | Run 7, `daad282` | Run 8, `1994b28` | Run 9 | Run 10 |
+|---|---|---|---|---|
+| Every relay lost power | 5.1 s | 3.7 s | 4.7 s | 4.5 s |
+| The partition healed | 3.5 s | 4.3 s | 3.6 s | 3.1 s |
+| A pinned viewer's relay returned | 3.3 s | 2.5 s | 1.4 s | 3.1 s |
+| A publisher started | 1.0 s | **19.7 s** (38) | 3.7 s | 3.6 s |
+| Joining | 2.6 s | 2.3 s | 3.1 s | 3.7 s |
+| The one-way cut (highest lag; no stall) | 3.3 s | 2.2 s | 2.4 s | 4.0 s |
+
+| Finding | State |
+|---|---|
+| 21 | An honest relay was blamed for a replay twice in run 9, and for a broken link once in run 9 and twice in run 10 |
+| 28 | No violation in runs 7 to 10, with little margin |
+| 32 | No violation. The output still pauses for up to 0.8 s, but the viewer can now prove that its lag is under 5 s, and stays `live`. If no broadcast follows, it stays `live` for up to 4.8 s on a frame of the revoked key |
+| 34, 35 | Not seen in runs 7 to 10 |
+| 36 | A viewer that is draining a backlog writes its queued parts after it reports `compromised`. The queue was purged only for a revocation. Changed in `c5c9d8a`, **after run 10** |
+| 37 | Two seconds after all relays restarted, a fetch past the end of a crashed broadcast failed whole as "unreachable", with four saved segments in its range. Runs 8 and 9. Fixed by `2b1cc19`: the corresponding fetch succeeded in run 10 |
+| 38 | Three viewers in the partition waited up to 20 s for the unreachable end of one broadcast while the next was live. Run 8. Changed in `506e7a7`, and not seen since |
+
+In run 10, one publisher was cut off from all five of its homes and saved on other relays. During the
+partition, four fetches on the homes' side reported its segments as "not found", not "unreachable".
+That is as documented: nothing on that side shows that the segments exist.
+
+#### Third revision of the checker
+
+Run 7 reported three P1 and three P4 violations for `gust fetch --rival`. They were the checker's error.
+The part was the 73 bytes that `gust-lab equivocate` had validly signed, and `--majority` returned the saved
+segment. The checker knew only the publishers as signers.
+
+It now regenerates that part's header and payload from the publisher's header, at the position that the
+harness recorded. It accepts the part only in a fetch that asks for a branch, and in place of a saved
+segment only if the other of `--majority` and `--rival` returned that segment whole.
+**This replacement has had no second reader.**
+
+| Added check | Promise |
+|---|---|
+| Each site fetches five channels with `--all-branches`, after the other fetches | Every signer's saved segments, each once, in unbroken chains |
+| The exit code of `gust verify` on every recording | 3 exactly if a link is broken, or a key is revoked or has equivocated |
+| A recording's positions ascend, and no viewer reports `ended` early | P2 |
+| A rewind starts at the requested sequence within 10 s | P4 |
+| No log holds a panic | |
+
+The timeline, seed and limits are unchanged. The records of runs 2, 5 and 6 yield the same violations as
+before. The checker catches 28 kinds of doctored record: 24 apply to run 7, and 23 to run 9.
+
+These runs still do not cover two-hour retention, a second loss after repair, a full disk, wrong clocks,
+key expiry, raid notices, floods of headers, paced players, RTMP, HLS or the browser player.
+
 ### Upgrades
 
 A one-machine check writes data with one build and opens it with another: relay configurations,
 certificates, segments and control records after SIGTERM and SIGKILL, every kind of key, a spool with
 unsaved segments, recordings, a proof, a grant file and a share link. Its 18 checks pass with `777813a`
 on both sides, and it fails if stored data is deleted in between. They also pass with data written by
-`777813a` and opened by `ca32a58` or `1a52ad1`.
+`777813a` and opened by `ca32a58` or `1a52ad1`, and with data written by 0.1.0 or 0.2.0 and opened by
+`506e7a7` or `10f8ac7`.
 
 The replacement of the check behind finding 33 had a second reader. It exempts only positions that the played, closed segment does not have, and is as strict otherwise.

@@ -1,6 +1,6 @@
 # Changes to existing tests since the first release
 
-A failing fault test must be answered by fixing the system. So every change since `777813a` to an existing test, scenario, harness or simulator model was read against the promises in [docs/security.md](../docs/security.md), by a model that had not made it. New tests are not listed. The checker, `gust-check`, is unchanged.
+A failing fault test must be answered by fixing the system. So every change since `777813a` to an existing test, scenario, harness or simulator model was read against the promises in [docs/security.md](../docs/security.md), by a model that had not made it. New tests are not listed. The checker, `gust-check`, was unchanged until 0.2.0; [later changes](#since-020) are at the end.
 
 ## Assertions
 
@@ -50,3 +50,44 @@ Two tests that are newer than the release also changed with the design. `a_stand
 | `gust-lab bench` ends its streams | The save p99 no longer includes the wait for an idle part. That corrects the measure, and is no gain |
 | The saturated cases of `gust-lab compare` stream at a hundredth of the rate until every subscriber has joined | The measured window is the same. A saturated relay now refuses newcomers |
 | Its subscribers ask again 50 ms after a `Full` referral, which used to end the run | Looser, for a reason: a relay now refuses when joins saturate its CPU. Only completed joins count, and the refusals' CPU time is charged to them |
+
+## Since 0.2.0
+
+Every change from `7a74f4c` through `822e4b9` was read in the same way.
+
+### The checker
+
+| Change | Verdict | Was the old check wrong? |
+|---|---|---|
+| A viewer's uncleared mark counts for a second fork (`e33dcd2`) | As strict. Any other state in between cancels it, and the second proof is still due in 10 s | Yes. A viewer that stays `compromised` has no change of state to record |
+| Delegations are looked up by serial and session key (`a43e19c`) | Stricter | Yes. Of two keys with one serial, the later replaced the earlier |
+| A rival's parts are paced by their signed times (`a43e19c`) | As strict. Seed 6537 passes with this alone | Yes. A player has no other times to pace by |
+| A rival's parts are dated by their signed times, and no newer than their release (`09384c7`) | **Looser, and rejected.** In seed 13132 a part from a clock 801 ms ahead arrived at 29.02 s and was released at 29.64 s. The viewer stayed `live` for 5.2 s after it held that part | Not on that seed: a correct viewer could pass |
+| The same, but no newer than their header's arrival (`db1e928`), with that fix in the viewer | Accepted. Stricter if the rival's clock is behind. Looser only if it is ahead and the part is delayed before it reaches the viewer | In that case, yes: no viewer can detect it |
+| A lossless viewer's part is displayed at its release (`04d71e2`) | As strict: no earlier scenario has such viewers. It models a file, not a player behind a pipe | It did not apply |
+| P4 accepts the saved segment as any branch of one fetch (`2406da2`) | Looser with three or more branches. Stricter in that every branch must be signed | Yes. A cold client cannot tell which of three was saved, and had two guesses |
+| Such a fetch must report a dispute, unless only the saved key is revoked (`ae33579`) | Looser than 0.2.0 in that case, and accepted. A plain fetch then exits 0 with the thief's segment; docs/security.md now says so | Yes. The case cannot be told from a thief with the older key, where P3 forbids tainting the new one |
+
+### The lab
+
+| Change | Verdict |
+|---|---|
+| A viewer that is resumed over 20 ms late voids the run (`e33dcd2`) | Stricter. A void run does not pass and still lists its violations, and the 20 ms is unchanged. The old harness blamed the product for its own delay |
+| The process tests have their own binary (`e997d3f`) | As strict: the same scenarios, seeds and assertions. They lose the incidental CPU load of the simulator's tests, which was no part of their workload |
+| The revoker retries after a successful result (`8859763`) | **Looser, and rejected:** `gust key revoke` exited 0 after 30 s, while the lab's owner retried without limit. Accepted with `0c7faf0`, where the command fails in that case |
+| Viewers of uncontested channels keep no header history (`e012b66`) | As strict for the properties. The lab's memory and CPU figures omit that history, up to 2 MB a viewer |
+| A proxied holder is no honest path for a pinned viewer (`1994b28`) | As strict. The old record was wrong: that viewer cannot contact the holder |
+| Seven regression seeds in the lab, and six in the fetch model | Stricter |
+
+### Tests
+
+| Test | Change | Verdict |
+|---|---|---|
+| Swarm: `replays_do_not_keep_a_home_from_reading_its_archive` (`42b3b97`) | The rival is no checkpoint | Stricter: it needs the archive. The earlier form also passes at `e997d3f`, so no failure was hidden |
+| Swarm: `replayed_old_headers_cause_a_bounded_number_of_claims` | Exactly 200 claims, now 200 plus at most 50 a second | Looser, for a reason. That is the documented budget; the old figure held only because the excess was lost |
+| Audit: `a_revocation_from_a_wrong_clock_…` (`cfaf2d8`) | The next run must also save the revoked run's spool | Stricter. The old equality contradicted the documentation |
+| Publisher: `a_substitute_is_not_closed_during_an_upload_to_it` | Deleted by `c4a9a79` | **Rejected,** although it still passed. Restored by `2befb59` |
+| Viewer: `postdated_part_does_not_keep_a_frozen_frame_live` | The stall is timed from the arrival | Stricter |
+| Fetch: `end_of_a_crashed_broadcast_…` | A mute home is added, and the lying one no longer recovers | Stricter |
+| The scripted relays, the forked-fetch uploader and the checker's fixtures | New behaviours and fields that earlier tests do not use | As strict |
+| The catch-up benchmark | It times readiness and full verification apart, and adds uncleared proofs | The earlier "whole set" compares with "every record verified", not with "ready" |
