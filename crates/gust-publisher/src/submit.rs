@@ -1,5 +1,6 @@
 //! Submission of a control record to relays in several failure domains.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -170,7 +171,7 @@ impl Submitter {
             .iter()
             .filter(|candidate| candidate.attempt == Attempt::Stored);
         SubmitProgress {
-            relay_count: holders.clone().count(),
+            relay_count: count_relays(holders.clone()),
             domain_count: count_domains(holders.filter_map(|candidate| candidate.domain.as_ref())),
         }
     }
@@ -189,10 +190,12 @@ impl Submitter {
 
     fn count_missing_bootstrap_relays(&self) -> usize {
         let bootstrap = self.candidates[..self.bootstrap_count].iter();
-        let holders = bootstrap.filter(|candidate| candidate.attempt == Attempt::Stored);
+        let holders = bootstrap
+            .clone()
+            .filter(|candidate| candidate.attempt == Attempt::Stored);
         self.required_bootstrap_count
-            .min(self.bootstrap_count)
-            .saturating_sub(holders.count())
+            .min(count_relays(bootstrap))
+            .saturating_sub(count_relays(holders))
     }
 
     fn handle_message(
@@ -352,6 +355,14 @@ impl Submitter {
         let refusal = refusals.nth(TARGET_RELAY_COUNT.min(self.candidates.len()) - 1)?;
         (progress.relay_count == 0).then_some(Err(SubmitError::Refused(refusal)))
     }
+}
+
+/// Counts a relay once, although it may have answered at several addresses.
+fn count_relays<'a>(candidates: impl Iterator<Item = &'a Candidate>) -> usize {
+    let mut peers = BTreeSet::new();
+    candidates
+        .filter(|candidate| candidate.peer.is_none_or(|peer| peers.insert(peer)))
+        .count()
 }
 
 impl Node for Submitter {

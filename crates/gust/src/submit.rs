@@ -13,6 +13,11 @@ pub async fn submit_with_progress(network: &Network, record: ControlRecord) -> a
         if (reported_count + 1..=SAVED_DOMAIN_COUNT).contains(&domain_count) {
             reported_count = domain_count;
             eprintln!("Stored in {domain_count} of {SAVED_DOMAIN_COUNT} failure domains");
+            if domain_count == SAVED_DOMAIN_COUNT {
+                eprintln!(
+                    "Confirming with the bootstrap relays; this takes up to 25 s if one is down"
+                );
+            }
         }
     };
     let SubmitProgress {

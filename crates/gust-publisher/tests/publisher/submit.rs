@@ -164,3 +164,18 @@ fn the_clock_is_checked_against_the_last_three_of_thirty_relays() {
         assert_eq!(query.find_unix_ms(network.now), Some(network.now.unix_ms));
     }
 }
+
+#[test]
+fn bootstrap_relay_that_is_listed_twice_counts_once() {
+    for (behaviour, is_finished) in [(Behaviour::Honest, true), (Behaviour::Silent, false)] {
+        let mut network = TestNetwork::new(20, 5);
+        network.set_behaviour([18], behaviour);
+        let mut description = network.to_description();
+        description.bootstrap = [0, 0, 1]
+            .map(|index| description.bootstrap[index].clone())
+            .into();
+        let mut submitter = Submitter::new(network.now, &description, create_revocation(5), 1);
+        run_node(&mut network, &mut submitter, 28);
+        assert_eq!(submitter.is_finished(), is_finished);
+    }
+}

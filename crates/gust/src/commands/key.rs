@@ -1,6 +1,7 @@
 //! `gust key`: creates, delegates and revokes a channel's keys.
 
 use std::path::PathBuf;
+use std::pin::pin;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::ensure;
@@ -133,11 +134,13 @@ async fn run_revoke(args: RevokeArgs) -> anyhow::Result<()> {
     // The status shows afterwards whether the floor was high enough.
     let floor = compute_next_serial(channel, unix_ms);
     record_serial(channel, floor);
-    let (result, status) = tokio::join!(
-        submit_revocation(&identity, &network, floor),
-        query_status(ViewerConfig::new(&network), channel)
-    );
-    result?;
+    let mut submission = pin!(submit_revocation(&identity, &network, floor));
+    let mut query = pin!(query_status(ViewerConfig::new(&network), channel));
+    // A higher floor must not wait for the first submission, or depend on its success.
+    let (result, status) = tokio::select! {
+        result = &mut submission => (Some(result), query.await),
+        status = &mut query => (None, status),
+    };
     let status = status.inspect_err(|error| {
         tracing::warn!("cannot check for keys that are newer than this machine's clock: {error}")
     });
@@ -145,7 +148,10 @@ async fn run_revoke(args: RevokeArgs) -> anyhow::Result<()> {
         .ok()
         .and_then(|status| find_higher_floor(&status, floor))
     else {
-        return Ok(());
+        return match result {
+            Some(result) => result,
+            None => submission.await,
+        };
     };
     eprintln!("The channel has a key that is newer than this machine's clock; revoking it too");
     record_serial(channel, floor);

@@ -92,3 +92,27 @@ fn a_revocation_from_a_wrong_clock_kills_the_live_key_and_no_later_key() {
         restored.check_saved(&cluster, &cluster.channel);
     }
 }
+
+#[test]
+#[ignore = "needs libfaketime"]
+fn a_key_from_a_fast_clock_is_revoked_although_most_bootstrap_relays_are_down() {
+    let cluster = Cluster::start(9, 3);
+    let line = format!("key delegate {IDENTITY} --valid-for 1h --output leaked.key");
+    assert_success(create_skewed_command(&cluster, &line, 50).output().unwrap());
+    let mut leaked = Broadcast::start(&cluster, "leaked", "--session-key leaked.key", 20);
+    leaked.process.wait_for_events("saved", 1);
+
+    let network = std::fs::read_to_string(cluster.path("network.toml")).unwrap();
+    let is_retained = |line: &&str| {
+        let mut omitted_relays = cluster.relays[3..].iter();
+        !omitted_relays.any(|relay| line.contains(&format!("@{}\"", relay.address)))
+    };
+    let lines: Vec<_> = network.lines().filter(is_retained).collect();
+    std::fs::write(cluster.path("short.toml"), lines.join("\n")).unwrap();
+    (0..2).for_each(|index| cluster.signal_relay(index, Signal::STOP));
+    let line = format!("key revoke {IDENTITY} --network short.toml");
+    let mut command = create_skewed_command(&cluster, &line, 0);
+    command.env("XDG_STATE_HOME", cluster.path("revoker-state"));
+    assert_failure(command.output().unwrap(), 1, "revoking it too");
+    assert_eq!(leaked.process.wait_for_exit(), Some(1));
+}
