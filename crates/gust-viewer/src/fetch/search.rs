@@ -252,7 +252,7 @@ impl Search {
         }
     }
 
-    /// Returns whether relays in three domains hold `segment` or a prefix of it, no relay has
+    /// Returns whether relays in three domains may hold `segment` or a prefix of it, no relay has
     /// listed a longer one that `branches` lacks, and too few are silent to conceal a saved one.
     pub fn confirms_saved(&self, segment: &FetchedSegment, branches: &BranchSet) -> bool {
         let id = segment.id;
@@ -281,7 +281,8 @@ impl Search {
                 .iter()
                 .any(|holder| holder.has_listed && holder.contact.id == Some(relay.id()))
         });
-        count_domains(holders.iter().map(|relay| relay.domain())) >= SAVED_DOMAIN_COUNT
+        let possible_ackers = holders.into_iter().chain(silent.clone());
+        count_domains(possible_ackers.map(|relay| relay.domain())) >= SAVED_DOMAIN_COUNT
             && !claims.any(may_extend)
             && count_domains(silent.map(|relay| relay.domain())) < SAVED_DOMAIN_COUNT
     }

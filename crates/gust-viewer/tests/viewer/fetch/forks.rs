@@ -267,3 +267,18 @@ fn relays_that_fail_after_their_listing_do_not_make_a_fragment_truncated() {
         parts[..2]
     );
 }
+
+#[test]
+fn saved_fragment_is_fetched_after_two_of_its_three_ackers_crash() {
+    let (mut relays, parts) = (create_relays(), sign_branch(&[], 1, 10, b"a"));
+    for relay in &mut relays[..3] {
+        relay.store_parts(&[&parts[..2], &parts[5..]].concat());
+    }
+    for relay in &mut relays[..2] {
+        relay.behaviour = Behaviour::Silent;
+    }
+    assert_eq!(
+        collect_parts(&fetch_items(&relays, FIRST, false)),
+        parts[..2]
+    );
+}
