@@ -58,7 +58,7 @@ The unrevoked segment still ranks first, the saved one is now returned beside it
 
 A plain fetch calls a saved fragment unreachable if a thief continued its broadcast and a malicious relay lists a longer
 segment that it withholds. A lost complete segment looks the same (seed 65891), so the fetch fails instead of guessing.
-`--all-branches` saves the fragment, and exits 1. The last sweep of 2,000 unseen fork scenarios had one such case.
+`--all-branches` saves the fragment, and exits 1. Two of 4,000 fork scenarios had this case.
 
 ## Results
 
@@ -71,7 +71,8 @@ partitions and four malicious relays, each followed by cold fetches of up to 45 
 | New | The same 400 | 0 | 8 |
 | New | 2,000 others | 0 | 45 |
 
-Later sweeps of 4,000 more had five failures, all of them saved fragments called unreachable; two are fixed.
+Later sweeps of 4,000 more had five failures, all of them saved fragments called unreachable; three are fixed.
+The final code had none in 1,000 others.
 Each version was judged by its own checker. The last column remains: once the saved branch is lost, a fetch returns
 what is left.
 

@@ -61,7 +61,7 @@ pub async fn save_all_branches(config: FetchConfig, output_directory: &Path) -> 
     if recording_count > 0 {
         move_recordings(staging.path(), output_directory).with_context(describe_failure)?;
         summary.print_results(output_directory, fetch.control());
-        eprintln!("note: the segments form {recording_count} recordings");
+        eprintln!("note: recordings written: {recording_count}");
     }
     summary.check_reachable(&fetch)?;
     summary.check_not_empty()
