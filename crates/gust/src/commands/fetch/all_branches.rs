@@ -69,6 +69,7 @@ pub async fn save_all_branches(config: FetchConfig, output_directory: &Path) -> 
 
 fn move_recordings(source: &Path, destination: &Path) -> io::Result<()> {
     if !destination.exists() {
+        File::open(source)?.sync_all()?;
         fs::rename(source, destination)?;
         return File::open(destination.join(".."))?.sync_all();
     }
