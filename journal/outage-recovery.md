@@ -91,3 +91,13 @@ probe for each failed relay of any range (8 to 11), and a send queue of 4 s inst
 
 The slow-link scenario failed 5 of 200 seeds before these changes, and 2 of 400 after. In the two lossy seeds that
 remain, the missing part arrives just after a skip, which cannot be undone.
+
+**Open.** P5b still fails in some generated scenarios (`gust-lab explore --all-properties`).
+
+| Seeds | Commit | Failures | Circumstances |
+|---|---|---|---|
+| 0 to 999, used for the fixes | `bc1dbf9` | 4 | 64: an eclipse with a 680 ms round trip. 158, 390: the only honest relay is capped. 566: after a long outage, undiagnosed |
+| 1000 to 1999 | `1994b28` | 3 | 1209: the publisher could not restart in a one-way partition. 1271: every reachable relay was full. 1749: a capped relay |
+| 5000 to 5999, unseen | `bc1dbf9` | 7 | 5265, 5550, 5592, 5705: eclipses. 5532, 5882: degraded links. 5179: a partition, undiagnosed |
+
+The last seven outages took 5.3 to 7.7 s. The old code was not run on those seeds, so they show no gain.
