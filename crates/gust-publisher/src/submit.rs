@@ -345,7 +345,8 @@ impl Submitter {
         if progress.domain_count >= SAVED_DOMAIN_COUNT {
             return (!is_waiting(HEDGE_DELAY)).then_some(Ok(progress));
         }
-        if progress.relay_count == self.candidates.len() {
+        let is_stored = |candidate: &Candidate| candidate.attempt == Attempt::Stored;
+        if self.candidates.iter().all(is_stored) {
             return Some(Err(SubmitError::TooFewDomains(progress)));
         }
         let mut refusals = self

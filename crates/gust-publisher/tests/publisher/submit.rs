@@ -179,3 +179,20 @@ fn bootstrap_relay_that_is_listed_twice_counts_once() {
         assert_eq!(submitter.is_finished(), is_finished);
     }
 }
+
+#[test]
+fn too_few_domains_are_reported_at_once_although_a_relay_is_listed_twice() {
+    let mut network = TestNetwork::new(4, 2);
+    let mut description = network.to_description();
+    description.bootstrap = [0, 0, 1]
+        .map(|index| description.bootstrap[index].clone())
+        .into();
+    let mut submitter = Submitter::new(network.now, &description, create_revocation(5), 1);
+    run_node(&mut network, &mut submitter, 3);
+    let progress = SubmitProgress {
+        relay_count: 4,
+        domain_count: 2,
+    };
+    let expected = Err(SubmitError::TooFewDomains(progress));
+    assert_eq!(submitter.result(), Some(expected));
+}
