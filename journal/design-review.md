@@ -50,3 +50,36 @@ without the `fixtures` features and contains none of their symbols.
 
 `gust-net` has its own TLS record layer and WebSocket framing, although libraries for both exist. They
 are on the relay's hot path. This review did not measure whether the gain justifies them.
+
+## The changes after 0.2.0
+
+The product changes were read as a diff, and the fetcher in full. The lab, the checker and the tests
+were not read. No Rust dependency was added, and the clone detector found no repeated product logic.
+
+`cargo install --locked --git` and the unpacked Debian package both ran the demo outside the checkout.
+Six relays of three operators then ran on loopback (real processes, a shared machine), three times in
+each combination below. Each run published 4 MB, revoked the key halfway, and had a viewer and a
+fetcher of each version.
+
+| Relays | Publisher | New viewer at the revocation | 0.2.0 viewer |
+|---|---|---|---|
+| New | New | Stayed `live` | Briefly `revoked` |
+| Mixed | New | Stayed `live` | Briefly `revoked` |
+| 0.2.0 | New | Stayed `live` | Briefly `revoked` |
+| Mixed | 0.2.0 | Briefly `revoked` | Briefly `revoked` |
+
+The watched bytes equalled the input in 11 runs. In the other, both viewers lacked 40 KB at the
+revocation and declared a gap, as [expected](revocation-handover.md#limits) of a part in flight; all
+4 MB were saved. Each version verified the other's recording of the second half, which equalled the input.
+
+| Finding | Change |
+|---|---|
+| `gust key revoke` sent its second, higher floor only after the first had succeeded. One dead bootstrap relay of three delayed that by 25 s, and two prevented it | It is sent as soon as the status arrives |
+| A submission counted addresses: six relays were reported as seven, and one relay with two addresses met the bootstrap quorum | It counts relay IDs |
+| With that count, a network of two domains was reported only at the timeout | Reported at once |
+| With one of three bootstrap relays down, a revocation was silent for 25 s | It says what it waits for, and `docs/networks.md` advises five entries |
+| Beyond 128 branches a fetch silently omitted the rest, in an order that a thief controls | Branches that three domains received are always retrieved, and an omission has a warning |
+| `gust fetch --all-branches --output .` replaced the working directory, so the shell showed no files | An existing directory is filled in place |
+
+One finding remains. With `--all-branches`, each recording contains the control records known when its
+chain ended, so it can lack a proof that the fetch found later. `gust verify --network` is unaffected.

@@ -37,3 +37,15 @@ rank order of `docs/log-vectors.json`. It needed one guess: whether the "SplitMi
 includes the increment. A comparison with the code then showed that the page omitted three field
 limits, the rounding of scores and the construction of the nonce tree, and that no vector tested
 the strict signature rule. All were added.
+
+## The changes after 0.2.0
+
+These were checked by reading.
+
+| Assumption | Checked against | Result |
+|---|---|---|
+| Cached public keys keep the strict Ed25519 rule | `verifying.rs` of ed25519-dalek 3.0.0 | Holds. `as_bytes` returns the encoding that was supplied, a hit compares all 32 bytes, and a key of small order is never cached |
+| The identity key's delegation to itself, with serial `2^64 - 2`, changes no floor or later serial | The handlers of freshness statements | Holds. Its floor is 0, a statement's serial is only compared with the floor, and serials are learned only from headers. 0.2.0 relays and viewers accepted it in real runs |
+| An unverified proof cannot displace a valid one | The catch-up and the record set | Holds. It is verified before it is stored or sent, and only proofs below the floor are postponed. A forged one can delay the pull of another cleared proof until the postponed ones are verified |
+| A renamed recording is saved | fsync(2) | Failed: neither files nor directories were synced, so power loss could empty a recording that had replaced another. Fixed |
+| An empty output directory can be replaced | rename(2) | Failed for a mount point, after the whole download. Fixed |
