@@ -246,9 +246,10 @@ impl RangeFetcher {
     }
 
     /// In a fork, the successor that suggests truncation may continue a further, lost branch.
+    /// A lone fragment beside a listed segment that nobody supplies is more likely a prefix of it.
     fn keeps_truncated(&self, segment: &FetchedSegment) -> bool {
         self.search.config.mode != FetchMode::Recording
-            || segment.is_disputed
+            || segment.is_disputed && !segment.has_unsupplied_claim
             || !segment.rivals.is_empty()
     }
 

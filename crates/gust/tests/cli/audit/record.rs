@@ -234,7 +234,7 @@ impl ViewerRecord {
     /// P5a: while the state is `live`, the newest output was signed at most 5 s ago.
     fn check_lag(&self, parts: &BTreeMap<Position, PublishedPart>) {
         let (name, mut state, mut published_ms) = (&self.name, "", 0);
-        for event in &self.events {
+        for (index, event) in self.events.iter().enumerate() {
             let time_ms = get_number(event, "time_ms");
             let previous_state = state;
             state = event["state"].as_str().unwrap_or(state);
@@ -242,7 +242,10 @@ impl ViewerRecord {
                 let lag_ms = time_ms.saturating_sub(published_ms);
                 assert!(
                     lag_ms <= MAX_LIVE_LAG_MS,
-                    "P5a: {name} is live at a lag of {lag_ms} ms: {event}"
+                    "P5a: {name} is live at a lag of {lag_ms} ms: {}",
+                    Value::from(
+                        &self.events[index.saturating_sub(4)..self.events.len().min(index + 5)]
+                    )
                 );
             }
             if event["event"] == "play" {
