@@ -332,7 +332,7 @@ impl Session {
         pool: &mut Pool,
         events: &mut EventQueue,
     ) -> bool {
-        let mut has_released = false;
+        let mut has_released = self.release_held_parts(now, events);
         while let Some((part, relay)) = self.take_saved_part(now, pool) {
             let header = part.to_verified_header();
             self.compare_header(now, &header, Relevance::Saved, pool, events);
@@ -351,8 +351,16 @@ impl Session {
                 self.timeline.release_part(now, part, relay, events);
                 has_released = true;
             }
+            has_released |= self.release_held_parts(now, events);
         }
         has_released
+    }
+
+    /// The fetch omits the parts that the window holds, so those must precede the next saved one.
+    fn release_held_parts(&mut self, now: Now, events: &mut EventQueue) -> bool {
+        self.backfill.is_some()
+            && self.timeline.get_first_missing() > self.timeline.next_position()
+            && self.timeline.release_parts(now, events)
     }
 
     fn take_saved_part(&mut self, now: Now, pool: &mut Pool) -> Option<(VerifiedPart, RelayId)> {
