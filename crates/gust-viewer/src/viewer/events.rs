@@ -61,6 +61,13 @@ impl EventQueue {
         })
     }
 
+    /// Returns whether an unread gap precedes the oldest unread part.
+    pub fn has_gap_before_play(&self) -> bool {
+        let mut events = self.events.iter().map(|(_, event)| event);
+        let first = events.find(|event| is_media_event(event));
+        matches!(first, Some(ViewerEvent::Gap(_)))
+    }
+
     /// Replaces each unread part of a key below `floor` by a gap.
     pub fn remove_revoked(&mut self, floor: u64) {
         self.replace_plays(GapReason::Revoked, |serial| serial < floor);

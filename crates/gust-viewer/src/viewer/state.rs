@@ -126,6 +126,10 @@ impl Session {
     fn get_displayed_ms(&self, now: Instant, events: &EventQueue) -> Option<i64> {
         let displayed_ms = self.timeline.display.get_capture_time_ms(now)?;
         let unread = self.find_unread_play(events);
+        // The unread part does not date the output before the gap, and `Live` would overtake both.
+        if unread.is_some() && self.state != ViewerState::Live && events.has_gap_before_play() {
+            return None;
+        }
         Some(unread.map_or(displayed_ms, |play| {
             displayed_ms.min(play.part.header.capture_time_ms as i64)
         }))

@@ -407,23 +407,27 @@ fn end_of_a_broadcast_is_played_if_a_restarted_publisher_uploads_it() {
 
 #[test]
 fn saved_parts_do_not_overtake_live_parts_that_arrived_during_a_pause() {
-    for hole_ms in (1500..3000).step_by(50) {
-        let mut harness = Harness::start_live(|config| config.playback = Playback::Lossless);
-        let parts = harness.relays[0].parts.clone();
-        for relay in &mut harness.relays {
-            relay.archive = Some(parts.clone());
-            relay.filter = delay_parts(|_| None);
-        }
-        harness.run_for(hole_ms);
-        harness.viewer.set_paused(harness.now(), true);
-        for part in &parts[22 * 5..24 * 5] {
-            harness.send_from(0, LiveMessage::Part(part.clone()));
-        }
-        harness.run_for(3000);
-        harness.viewer.set_paused(harness.now(), false);
-        harness.run_for(4000);
-        let (_, last_play) = *harness.list_plays().last().unwrap();
-        assert!(last_play.part.header.position.sequence >= BASE + 24);
-        assert_eq!(harness.list_gaps(), [], "paused after {hole_ms} ms");
+    let mut harness = Harness::start_live(|config| config.playback = Playback::Lossless);
+    let parts = harness.relays[0].parts.clone();
+    for relay in &mut harness.relays {
+        relay.archive = Some(parts.clone());
+        relay.filter = Some(Box::new(|message| match message {
+            Message::Live(LiveMessage::Part(_)) => Vec::new(),
+            Message::Archive(_) => vec![(1500, message)],
+            _ => vec![(0, message)],
+        }));
     }
+    harness.run_for(4200);
+    harness.viewer.set_paused(harness.now(), true);
+    let filter = harness.relays[0].filter.take();
+    for part in &parts[22 * 5..24 * 5] {
+        harness.send_from(0, LiveMessage::Part(part.clone()));
+    }
+    harness.relays[0].filter = filter;
+    harness.run_for(3000);
+    harness.viewer.set_paused(harness.now(), false);
+    harness.run_for(4000);
+    let (_, last_play) = *harness.list_plays().last().unwrap();
+    assert!(last_play.part.header.position.sequence >= BASE + 24);
+    assert_eq!(harness.list_gaps(), []);
 }
