@@ -420,7 +420,7 @@ fn saved_parts_do_not_overtake_live_parts_that_arrived_during_a_pause() {
     harness.run_for(4200);
     harness.viewer.set_paused(harness.now(), true);
     let filter = harness.relays[0].filter.take();
-    for part in &parts[22 * 5..24 * 5] {
+    for part in &parts[22 * 5..25 * 5] {
         harness.send_from(0, LiveMessage::Part(part.clone()));
     }
     harness.relays[0].filter = filter;
@@ -428,6 +428,6 @@ fn saved_parts_do_not_overtake_live_parts_that_arrived_during_a_pause() {
     harness.viewer.set_paused(harness.now(), false);
     harness.run_for(4000);
     let (_, last_play) = *harness.list_plays().last().unwrap();
-    assert!(last_play.part.header.position.sequence >= BASE + 24);
+    assert!(last_play.part.header.position.sequence >= BASE + 25);
     assert_eq!(harness.list_gaps(), []);
 }
