@@ -413,18 +413,18 @@ fn saved_parts_do_not_overtake_live_parts_that_arrived_during_a_pause() {
         relay.archive = Some(parts.clone());
         relay.filter = Some(Box::new(|message| match message {
             Message::Live(LiveMessage::Part(_)) => Vec::new(),
-            Message::Archive(_) => vec![(1500, message)],
+            Message::Archive(_) => vec![(600, message)],
             _ => vec![(0, message)],
         }));
     }
-    harness.run_for(4200);
+    harness.run_for(3000);
     harness.viewer.set_paused(harness.now(), true);
     let filter = harness.relays[0].filter.take();
     for part in &parts[22 * 5..25 * 5] {
         harness.send_from(0, LiveMessage::Part(part.clone()));
     }
     harness.relays[0].filter = filter;
-    harness.run_for(3000);
+    harness.run_for(6000);
     harness.viewer.set_paused(harness.now(), false);
     harness.run_for(4000);
     let (_, last_play) = *harness.list_plays().last().unwrap();
