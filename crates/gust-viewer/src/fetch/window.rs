@@ -105,14 +105,14 @@ impl RangeFetcher {
             .min()
     }
 
-    /// Returns whether the publisher is expected to store a segment that the window lacks.
+    /// Returns whether the publisher is expected to store a segment that the window lacks. A
+    /// download does not end the polling, since the first relay to list a segment may send it slowly.
     pub(super) fn needs_polling(&self, now: Instant) -> bool {
         let is_absent = |sequence| {
             !self
                 .get_branches(sequence)
                 .iter()
                 .any(|branch| branch.id.is_complete)
-                && !self.is_downloading_playable(sequence)
         };
         self.search.is_wide
             && (self.is_awaiting_publisher(now) || now < self.upload_deadline)
@@ -193,8 +193,13 @@ impl RangeFetcher {
             requested_at: now,
             ..Slot::default()
         });
-        let is_overdue =
-            is_urgent && now >= slot.requested_at.max(self.waiting_since) + HEDGE_DELAY;
+        // A viewer that is catching up cannot wait that long again for each segment of a slow relay.
+        let waiting_since = if now < self.upload_deadline {
+            slot.requested_at
+        } else {
+            slot.requested_at.max(self.waiting_since)
+        };
+        let is_overdue = is_urgent && now >= waiting_since + HEDGE_DELAY;
         let mut part_count = slot.branches.iter().map(|branch| branch.parts.len()).sum();
         // A shortened claim is usually a prefix of a complete one, whose download then resolves it.
         let may_defer = slot.branches.is_empty() && !is_overdue;

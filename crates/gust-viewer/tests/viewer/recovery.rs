@@ -431,3 +431,24 @@ fn saved_parts_do_not_overtake_live_parts_that_arrived_during_a_pause() {
     assert!(last_play.part.header.position.sequence >= BASE + 25);
     assert_eq!(harness.list_gaps(), []);
 }
+
+#[test]
+fn dripping_relay_that_lists_a_backlog_first_does_not_delay_it() {
+    let (mut harness, parts) = start_with_hole();
+    let mut data_count = 0;
+    harness.relays[1].filter = Some(Box::new(move |message| {
+        let is_data = matches!(
+            message,
+            Message::Archive(gust_wire::ArchiveMessage::Data { .. })
+        );
+        data_count += u64::from(is_data);
+        vec![(if is_data { 150 * data_count } else { 0 }, message)]
+    }));
+    harness.relays[1].archive = Some(parts.clone());
+    harness.run_for(500);
+    assert_eq!(harness.viewer.state(), ViewerState::Stalled);
+    harness.relays[2].archive = Some(parts);
+    harness.run_for(1500);
+    assert_eq!(harness.viewer.state(), ViewerState::Live);
+    assert_eq!(harness.list_gaps(), []);
+}
