@@ -35,4 +35,5 @@ Real processes, 5ba6dc9 alternating with the baseline on an otherwise idle 32-vC
 | Save p99, ms | 406, 408, 406 | 11.5, 10.3, 11.1 |
 
 The median CPU cost is 10% higher. That lies inside the baseline's range, but 0.1.0 was below it, so it
-is probably a regression. It was not profiled. The save time fell only because the benchmark now ends its streams.
+is probably a regression. A later profile, on a busy machine, showed no new hot function, but 27% more
+write calls and 10% more voluntary context switches. Their number matches the checkpoints that viewers show. The save time fell only because the benchmark now ends its streams.

@@ -11,7 +11,7 @@
 | Commit 4cd793d | 2 of 1,000 |
 | 20c0242, seeds 0 to 1,999 | 1 of 2,000 |
 | 81ee1aa, seeds 0 to 999 | 0 of 1,000 |
-| 81ee1aa, unseen seeds 2,000 to 2,999 | 3 of 1,000: 2287 (P4), 2849 and 2988 (P3). See the last section |
+| 81ee1aa, unseen seeds 2,000 to 2,999 | 3 of 1,000: 2287 (P4), 2849 and 2988 (P3) |
 | 1a52ad1, seeds 0 to 999 | None |
 
 In seed 921 the publisher dropped a segment that was still unsaved when its key was revoked. Accepting every revoked upload would let a thief fill disks, and signing the media again would make revoked positions playable. An unrevoked key now endorses the segment's hash. In seed 150 the default fetch exposed lying holders, which changed the vote, while the rival fetch did not, so both returned the thief's branch. With the rival fetch requesting every branch, only seed 921 failed.
@@ -54,8 +54,36 @@ P5b and P8 assume enough capacity, which random faults do not leave. Judging onl
 
 `--all-properties` judges those limits and P7. At 5b397a1, of seeds 0 to 999, 7 missed P5b, by at most 1.6 s and each during an eclipse or a capped link. None missed P8. 19 missed P7, each with a partition near the raid. In the two such cases that were traced, the partition's uploads and substitutes caused the growth.
 
-## Open: three unseen seeds
+## Unseen seeds
 
-- **2849, P3, a fault in the product.** A home in a partition received a rival of a part that it held, and made no proof. It had stopped acknowledging the streamer's parts too, so it was probably deferring the channel's messages until it had caught up. The revocation arrived first, and revoked headers are dropped uncompared. A deferred message that expires is not compared either. Not tried: comparing each header when it is deferred.
-- **2988, P3, probably a fault in the checker.** The viewer was `compromised` from 8.8 to 40.3 s and held the second proof from 20.9 s. The checker demands a new mark after a revocation, but the floor and the new proof came in one message, so the state never changed.
-- **2287, P4.** A fetch returns a revoked rival branch and never requests the streamer's saved one.
+Seeds 0 to 999 had guided the fixes, so passing them showed little. Each sweep below used new seeds.
+
+| Build | Seeds | With a violation |
+|---|---|---|
+| 0.2.0 | 3,000 to 6,999 | 11 of 4,000 |
+| e997d3f | 60,000 to 65,999 | 3 of 6,000 |
+| db1e928 | 70,000 to 78,999 | 1 of 9,000: 77388 |
+| 3e25efc | 80,000 to 82,999 | 1 of 3,000: 80869 |
+
+Three further sweeps were stopped early for a newer build, and found the other seeds below.
+
+| Seeds | Property | Cause | Fix |
+|---|---|---|---|
+| 3346, 6430 | P1 | A thief continued a crashed broadcast with an expired key and current capture times, and the streamer's freshness proof covered it | Media is no newer than its key's expiry |
+| 7507, 8412, 9546, 13132 | P5a | A rival's clock was ahead, so its last frame seemed to age late | Media is no newer than its header's arrival. The first fix used the release, which a hole delays |
+| 3717 | P2 | After a revocation, a second key's old sequences made the viewer go back | It goes back only from a position ahead of the clock |
+| 2849, 3924, 8113 | P3, P6 | | [fork-detection.md](fork-detection.md) |
+| 2287, 5852 | P4 | | [forked-fetch.md](forked-fetch.md) |
+| 742 | P4 | Only liars still held a segment, and the fetch returned its prefix as a disputed branch | It is reported as unreachable |
+| 4299, 15917, 22879, 50045 | P4 | Late saves | [publisher-failover.md](publisher-failover.md) |
+
+Four were the checker's errors, whose corrections are reviewed in [test-changes.md](test-changes.md). It demanded a second mark of a viewer that had stayed `compromised` (2988), confused two keys with one serial (4246), and paced a thief's parts by a time that no player knows (6113, 6537).
+
+The simulator's viewers never pause for a write, so it missed a loss of parts that real processes showed in 3% of the runs of one partition test. The fetch skipped the parts that the window held, and its next segment was then released before them. After the fix, 120 of 120 runs passed.
+
+## Open
+
+- **80869, P4.** A publisher that restarted in a partition, after two homes were destroyed, saved a segment after 10.9 s. Its input waited about 5 s for the start, and 5 s for a third domain.
+- **77388 and 20904, P4.** With only malicious bootstrap relays, or no honest acker left, a fetch returns the rival branch that remains. The checker reports any such answer.
+- **53725, P4.** A rewind into lost segments plays nothing for over 10 s.
+- **P5b** fails in about 0.5% of seeds; see [outage-recovery.md](outage-recovery.md).

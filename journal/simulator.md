@@ -94,4 +94,6 @@ A scratch build of 6ac7e67 disabled one check at a time. The fsync row ran `stor
 | fsync | The real segment store's writer answers without calling `sync` | `storage-loss` (P4: 272) |
 | Freshness proof | `live` is judged by the wall clock | `eclipse` (P5a: 31) |
 
+Repeated on 0abec75, each change still fails a scenario: `forks` (P1: 13), `leak-partition` (P1: 13), all of three (P2: 52 to 316), `storage-loss` (P4: 276) and `eclipse` (P5a: 1).
+
 An earlier version of the fsync row changed only the simulator's in-memory store (P4: 269), which tested the scenario and the checker but none of the real store's code.
