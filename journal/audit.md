@@ -90,7 +90,8 @@ first proof. P5a is still judged on the true clock.
 
 One machine has no wide-area delay and cannot lose power, so the check was repeated at `777813a` with
 new workloads and a new checker. The scripts are tied to the test machines and are not in the
-repository. All figures are from real processes in release builds.
+repository. All figures are from real processes in release builds. Each repeat gives the state of the
+findings at its commit; [the last](#repeats-for-030) gives the present state.
 
 ### Method
 
@@ -153,11 +154,11 @@ and the browser player were not tested here.
 
 | | Observation | Seen | State |
 |---|---|---|---|
-| 26 | During a partition, `gust fetch` says that segments "were never published" although three domains on the publisher's side have saved them | Every run | Open |
-| 27 | With three malicious homes, a fetch whose range passes the signed end fails whole as "unreachable" | Every run | Open |
-| 28 | Some viewers are live only 5 to 8 s after all relays return, and up to 6 s after a partition heals. They play the backlog first. With one core it took up to 13.5 s | Every run | Open |
-| 29 | During the one-way cut, a relay that reached both sites gave its pinned viewers almost nothing for 15 s | Run 1, perhaps overload. One stall of 0.5 s in run 2 | Open |
-| 30 | After all relays restart, a pinned viewer receives 4 s batches, and alternates between `live` and `stalled` for 12 to 19 s | 12 of 12 viewers in runs 2 and 3 | Open |
+| 26 | During a partition, `gust fetch` says that segments "were never published" although three domains on the publisher's side have saved them | Every run | Fixed by `ca32a58` |
+| 27 | With three malicious homes, a fetch whose range passes the signed end fails whole as "unreachable" | Every run | Fixed by `ca32a58` |
+| 28 | Some viewers are live only 5 to 8 s after all relays return, and up to 6 s after a partition heals. They play the backlog first. With one core it took up to 13.5 s | Every run | Reduced; see [the latest runs](#repeats-for-030) |
+| 29 | During the one-way cut, a relay that reached both sites gave its pinned viewers almost nothing for 15 s | Run 1, perhaps overload. One stall of 0.5 s in run 2 | Not seen since; one core was not repeated |
+| 30 | After all relays restart, a pinned viewer receives 4 s batches, and alternates between `live` and `stalled` for 12 to 19 s | 12 of 12 viewers in runs 2 and 3 | Fixed by `ca32a58` |
 | 31 | After a home was killed, a publisher on a forked channel moved its push seven times in 11 s, and left two segments unsaved for over 10 s | Run 2 | The publisher no longer judges homes on a forked channel. This workload was not repeated |
 
 Finding 21 is common on these links: 412 to 1,236 `rejected` events a run blamed an honest relay for a
@@ -282,8 +283,8 @@ applies to a marked channel, and this one had no fork.
 Finding 33 was the checker's error. The output bytes were all four parts of the thief's closed segment, so
 the played branch had no fifth part. The check now exempts only a rival's parts beyond the end of the closed
 segment that was played. It still catches five doctored forms of that session: the last part omitted, four
-of the streamer's five parts played, and the gap omitted, started late or ended early. This replacement
-has had no second reader.
+of the streamer's five parts played, and the gap omitted, started late or ended early. A second reader
+found that it exempts only positions that the played, closed segment does not have, and is as strict otherwise.
 
 #### Review of other changes
 
@@ -354,7 +355,11 @@ segment. The checker knew only the publishers as signers.
 It now regenerates that part's header and payload from the publisher's header, at the position that the
 harness recorded. It accepts the part only in a fetch that asks for a branch, and in place of a saved
 segment only if the other of `--majority` and `--rival` returned that segment whole.
-**This replacement has had no second reader.**
+
+A second reader found the replacement as strict for the promises. The publishers' parts pass the same test as
+before, the one further part is compared field by field, and each site must still hold every saved part. Seven
+further doctored forms of run 7 were all caught: the rival's signature corrupted, either payload under the other
+header, the rival duplicated or omitted, both parts in one recording, and the saved part missing from `--majority`.
 
 | Added check | Promise |
 |---|---|
@@ -378,5 +383,3 @@ unsaved segments, recordings, a proof, a grant file and a share link. Its 18 che
 on both sides, and it fails if stored data is deleted in between. They also pass with data written by
 `777813a` and opened by `ca32a58` or `1a52ad1`, and with data written by 0.1.0 or 0.2.0 and opened by
 `506e7a7` or `10f8ac7`.
-
-The replacement of the check behind finding 33 had a second reader. It exempts only positions that the played, closed segment does not have, and is as strict otherwise.
