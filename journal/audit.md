@@ -338,7 +338,7 @@ The limit on each of these margins is 5 s, plus 0.1 s of clock uncertainty.
 | 28 | No violation in runs 7 to 10, with little margin |
 | 32 | No violation. The output still pauses for up to 0.8 s, but the viewer can now prove that its lag is under 5 s, and stays `live`. If no broadcast follows, it stays `live` for up to 4.8 s on a frame of the revoked key |
 | 34, 35 | Not seen in runs 7 to 10 |
-| 36 | A viewer that is draining a backlog writes its queued parts after it reports `compromised`. The queue was purged only for a revocation. Changed in `c5c9d8a`, **after run 10** |
+| 36 | A viewer that is draining a backlog writes its queued parts after it reports `compromised`. The queue was purged only for a revocation. Fixed by `c5c9d8a`, after run 10 |
 | 37 | Two seconds after all relays restarted, a fetch past the end of a crashed broadcast failed whole as "unreachable", with four saved segments in its range. Runs 8 and 9. Fixed by `2b1cc19`: the corresponding fetch succeeded in run 10 |
 | 38 | Three viewers in the partition waited up to 20 s for the unreachable end of one broadcast while the next was live. Run 8. Changed in `506e7a7`, and not seen since |
 
@@ -375,6 +375,63 @@ before. The checker catches 28 kinds of doctored record: 24 apply to run 7, and 
 These runs still do not cover two-hour retention, a second loss after repair, a full disk, wrong clocks,
 key expiry, raid notices, floods of headers, paced players, RTMP, HLS or the browser player.
 
+### Repeats for 0.3.0
+
+Three runs with the timeline and machine sizes of run 4, by a model that wrote no product code. `47c5ec7`
+adds the fix for finding 39, and run 13 used a fault seed that no run had used. The busiest relay machines
+were at 73%, 61% and 71% CPU when sampled. **Run 12 passes. Runs 11 and 13 fail P5b.**
+
+| Promise | Run 11, `0abec75`, seed 1 | Run 12, `47c5ec7`, seed 1 | Run 13, `47c5ec7`, seed 49845 |
+|---|---|---|---|
+| P1, P2: wrong, revoked or reordered bytes, or silent gaps, in 4.6 GB played | 0 | 0 | 0 |
+| P3: parts written after the viewer had the proof | 0 | 0 | 0 |
+| P3: fork to the last viewer's mark, and the last relay's | 4.1 s, 4.8 s | 1.9 s, 2.1 s | 1.9 s, 2.1 s |
+| P3, P6: false marks, and records forgotten after a restart | 0 | 0 | 0 |
+| P4: saved segments fetched intact, counting repeats | 9,751 | 9,695 | 9,687 |
+| P4: saved segments lost, or missed while reachable | 0 | 0 | 0 |
+| P4: slowest fetch of six segments, and slowest save | 3.1 s, 4.1 s | 4.0 s, 5.0 s | 4.0 s, 3.4 s |
+| P5a: highest lag while `live` | 4.7 s | 4.8 s | 4.8 s |
+| P5b: sessions not live with an honest path, of 528 | **1** (39) | 0 | **2** (40, 41) |
+| P5b: parts lost with an honest path | 0 | 0 | 0 |
+| P6: revocation to the last viewer, and the last relay | 1.6 s, 3.6 s | 2.0 s, 3.7 s | 1.9 s, 3.7 s |
+| P7: growth of the streamer's traffic | 1.02 | 1.02 | 1.11 |
+| P8: unanswered `status` requests, of over 8,300 | 0 | 0 | 0 |
+
+| Slowest return to `live` after | Run 11 | Run 12 | Run 13 |
+|---|---|---|---|
+| Every relay lost power | **5.4 s** | 4.5 s | **5.6 s** |
+| The partition healed | 3.9 s | 3.6 s | 4.5 s |
+| A pinned viewer's relay returned | 3.4 s | 1.1 s | 3.4 s |
+| A publisher started | 3.5 s | 1.6 s | 2.5 s |
+| Joining, from exact times | 3.4 s | 3.3 s | **5.2 s** |
+| The one-way cut (highest lag; no stall) | 2.3 s | 2.6 s | 2.0 s |
+
+| Finding | State |
+|---|---|
+| 21 | No honest relay was blamed for a replay. One to three a run were blamed for a broken link, and one in run 11 for an expired key |
+| 26, 27, 30, 32, 36, 37 | Fixed |
+| 29, 31, 34, 35, 38 | Not seen in runs 9 to 13 |
+| 28 | Reduced to 39 and 40 |
+| 39 | After the power loss, a pinned viewer waited 2.8 s for one saved segment of its backlog. A dripping relay was among its holders. A download stopped the polling for other holders, and the hedge timer restarted for each segment. Fixed by `47c5ec7`, with a test that fails without it. The record does not show which relay was asked, so that cause is inferred |
+| 40 | **Open.** The same symptom after that fix, on the channel with three malicious homes. A pinned viewer was live 2.2 s after the relays returned, then waited 2.1 s for a segment and stalled for 0.3 s. Two of that segment's three receipts came from malicious relays, one of them dripping. An unpinned viewer on the same machine had it 1.8 s earlier. Not diagnosed |
+| 41 | **Open.** An unpinned viewer that joined that channel 8 s after the relays returned was first live after 5.16 s. It rejected a malicious home's part after 0.6 s, and then played nothing although the publisher saved each second. Not diagnosed |
+
+The checker passed 41 as 5.0 s: it samples every 0.1 s and starts a path just after the join, which understates
+a wait by up to 0.2 s. A check of each join from exact times was added after run 13, and no check was removed.
+It finds no violation in runs 7 to 12. The other margins are still sampled.
+
+#### Promises that these runs do not check
+
+| Promise | What is missing |
+|---|---|
+| P1 | Key expiry while a thief signs, and wrong clocks |
+| P3 | Floods of headers, and a fork with no `status` polling, which may help branches to meet |
+| P4 | Two-hour retention, a second loss after repair, and a full disk. The two destroyed homes are lost 36 s after the last save, not at once. 15 to 17 failed fetches a run are not judged, because they met an outage or an unsaved segment |
+| P5 | Paced players, capped links, eclipses, RTMP, HLS and the browser player. Every viewer writes to a pipe |
+| P6 | Colluding bootstrap relays: one of the six is malicious |
+| P7 | Raid notices, and a crowd of more than 90 viewers |
+| Scale | Any network above 20 relays, so no routing that starts above 64 |
+
 ### Upgrades
 
 A one-machine check writes data with one build and opens it with another: relay configurations,
@@ -382,4 +439,4 @@ certificates, segments and control records after SIGTERM and SIGKILL, every kind
 unsaved segments, recordings, a proof, a grant file and a share link. Its 18 checks pass with `777813a`
 on both sides, and it fails if stored data is deleted in between. They also pass with data written by
 `777813a` and opened by `ca32a58` or `1a52ad1`, and with data written by 0.1.0 or 0.2.0 and opened by
-`506e7a7` or `10f8ac7`.
+`506e7a7`, `10f8ac7`, `0abec75` or `47c5ec7`.

@@ -92,7 +92,7 @@ Every change from `7a74f4c` through `822e4b9` was read in the same way.
 | The scripted relays, the forked-fetch uploader and the checker's fixtures | New behaviours and fields that earlier tests do not use | As strict |
 | The catch-up benchmark | It times readiness and full verification apart, and adds uncleared proofs | The earlier "whole set" compares with "every record verified", not with "ready" |
 
-### From `822e4b9` to the release
+### From `822e4b9` to `47c5ec7`
 
 Another model read these. The checker, the lab and the scenarios did not change.
 
@@ -101,3 +101,5 @@ Another model read these. The checker, the lab and the scenarios did not change.
 | Lab: `random_fault_scenarios_have_no_violation` (`7aaf5ae`) | Regression seed 742 added | Stricter |
 | Audit: the P5a check in `record.rs` (`7aaf5ae`) | A failure prints the adjacent events | As strict. The condition is the same |
 | Viewer: `saved_parts_do_not_overtake_live_parts_…`, new in `3e25efc` | Its timing and delays changed in `9c90cfc`, `e2a05d7` and `0abec75` | Stricter. All four forms pass at `0abec75`, so no failure was hidden. With the fix reverted, only the last form fails |
+
+The fix in `9c90cfc`, which reports `live` only after an unread gap, has no test in the viewer's suite: all 132 pass with it reverted.
