@@ -22,8 +22,8 @@ const HEDGE_INTERVAL_MS: u128 = 300;
 const MAX_HEDGE_AGE: Duration = Duration::from_millis(3500);
 /// With a fifth of the relays malicious, four homes include an honest one 99.8% of the time.
 const MAX_RECIPIENT_COUNT: usize = HOME_COUNT - 1;
-/// Seconds of the stream in the budget: three further copies during two failed handovers.
-const BUDGET_SECONDS: u64 = 10;
+/// Seconds of the stream in the budget. With 10, a failover during a raid exceeded the bound of P7.
+const BUDGET_SECONDS: u64 = 2;
 /// The budget gains one byte for this many signed, so that lasting overload cannot multiply the upload.
 const REFILL_DIVISOR: u64 = 8;
 /// Uplink time that may be used at once, since the timer has this resolution.
