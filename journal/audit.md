@@ -440,3 +440,8 @@ unsaved segments, recordings, a proof, a grant file and a share link. Its 18 che
 on both sides, and it fails if stored data is deleted in between. They also pass with data written by
 `777813a` and opened by `ca32a58` or `1a52ad1`, and with data written by 0.1.0 or 0.2.0 and opened by
 `506e7a7`, `10f8ac7`, `0abec75` or `47c5ec7`.
+
+### Repeat at `4b53e15`
+
+One run with seed 1 **fails**, undiagnosed. P4: a fetch during the partition exited 0 with a segment "cut short" whose
+complete form was saved. P5b: a pinned viewer of the channel with three malicious homes stalled for 16.5 s after the power loss.

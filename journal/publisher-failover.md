@@ -199,3 +199,10 @@ The raid is not the cause. With its audience set to zero, all 15 still exceed th
 ## Open
 
 About 2% of the lossy seeds still miss, the worst with 95.95% live. Most have two or three malicious homes besides the two crashes. There the hedge budget can run out before the push finds an honest relay, and a substitute's handshake ends about 2 s after the crash. In the others, the parts reach an honest relay within 1.5 s and a few viewers skip some.
+
+## Two regressions that only real processes showed
+
+| Change | Result | Action |
+|---|---|---|
+| A hedging budget of 10 s | `smoke` broke P7 in 2 of 16 runs (1.61, 1.65); 0.2.0 in none | 2 s: at most 1.44 in 28 runs, 16 of them void on a busy machine. Lossy seeds that miss rose from 1 to 5 of 128 |
+| Offers while the push is behind, if the uplink seems idle | `leak-partition` failed 2 of 2 runs, with stalls of up to 17 s and unsaved segments. The uplink is probably overestimated | Limiting it to 1.5 s failed 4 of 4. Reverted, with its test: 2 of 2 pass. That removal has had no second reader, and the audit was not repeated |

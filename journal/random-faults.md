@@ -87,3 +87,4 @@ The simulator's viewers never pause for a write, so it missed a loss of parts th
 - **77388 and 20904, P4.** With only malicious bootstrap relays, or no honest acker left, a fetch returns the rival branch that remains. The checker reports any such answer.
 - **53725, P4.** A rewind into lost segments plays nothing for over 10 s.
 - **P5b** fails in about 0.5% of seeds; see [outage-recovery.md](outage-recovery.md).
+- **P5a**, in one scenario aimed at forks: `live` lasted 0.2 s too long on a rival's frame after a revocation. Probably the newest part's arrival is used, not the displayed one's.

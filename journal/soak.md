@@ -23,7 +23,7 @@ confirm that.
 ## 2 h 31 min, on 0.1.0
 
 The same workload at 777813a in the release profile, on a busy machine, with the losses after 3 and 8
-minutes. Version 0.2.0 has not been soaked.
+minutes.
 
 | Check | Result |
 |---|---|
@@ -34,3 +34,8 @@ minutes. Version 0.2.0 has not been soaked.
 | Resident memory of the two substitutes | Rose by 3.8 KB a second for each channel, then stayed at 40 to 43 MB |
 
 The rise looked like a leak. It is the header history of a relay that is not a home, which stops at its limit of 25 MB.
+
+## 2 h 29 min, on 0.2.0
+
+The same workload. At 2 h 2 min the steady viewers had no gap, and fetches from 7,200 s back had the published byte counts. Disk use
+levelled off. Relays held 34 to 47 MB; three were still growing by up to 4 KB a second. Version 0.3.0 has not been soaked.

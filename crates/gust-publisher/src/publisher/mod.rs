@@ -346,8 +346,7 @@ impl Publisher {
         let spare_stream_count = spare_rate
             .checked_div(self.delivery.measure_stream_rate(now))
             .unwrap_or(0) as usize;
-        // A push that is behind although the uplink has room is waiting for its home.
-        if !self.delivery.is_behind() || self.delivery.is_uplink_idle(now) || self.spool.is_full() {
+        if !self.delivery.is_behind() || self.spool.is_full() {
             self.spool
                 .start_offers(now, spare_stream_count, &self.homes, &mut self.output);
         }

@@ -111,15 +111,6 @@ impl Delivery {
             .saturating_sub(RESERVED_STREAM_COUNT * self.measure_stream_rate(now))
     }
 
-    /// Returns whether live delivery used under a third of the uplink in the last second.
-    pub fn is_uplink_idle(&self, now: Instant) -> bool {
-        let measure_uploads = |entry: &Entry| {
-            let is_recent = |transfer: &&Transfer| now - transfer.sent_at < Duration::from_secs(1);
-            entry.transfers.iter().filter(is_recent).count() as u64 * measure_part(&entry.part)
-        };
-        self.entries.iter().map(measure_uploads).sum::<u64>() < self.uplink.get_rate() / 3
-    }
-
     /// Returns the bytes signed per second.
     pub fn measure_stream_rate(&self, now: Instant) -> u64 {
         let byte_count: u64 = self
