@@ -245,11 +245,20 @@ impl RangeFetcher {
             && self.search.confirms_saved(segment, branches)
     }
 
+    /// Returns whether three domains received an unrevoked successor, as they do from the streamer.
+    fn has_saved_successor(&self) -> bool {
+        self.get_successors().iter().any(|next| {
+            !self.control.is_revoked(next.id.serial)
+                && !next.first_header().is_broadcast_start()
+                && self.search.count_votes(next.id).domain_count >= SAVED_DOMAIN_COUNT
+        })
+    }
+
     /// In a fork, the successor that suggests truncation may continue a further, lost branch.
     /// A lone fragment beside a listed segment that nobody supplies is more likely a prefix of it.
     fn keeps_truncated(&self, segment: &FetchedSegment) -> bool {
         self.search.config.mode != FetchMode::Recording
-            || segment.is_disputed && !segment.has_unsupplied_claim
+            || segment.is_disputed && !segment.has_unsupplied_claim && !self.has_saved_successor()
             || !segment.rivals.is_empty()
     }
 
