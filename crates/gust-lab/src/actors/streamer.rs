@@ -328,7 +328,7 @@ impl Role for Streamer {
 
 fn build_chunk(environment: &Environment, offer: &Offer) -> Chunk {
     Chunk {
-        is_keyframe: offer.is_first,
+        is_keyframe: offer.is_keyframe,
         segment_hint: if offer.is_last {
             SegmentHint::Ends
         } else {

@@ -117,6 +117,8 @@ pub struct Channels {
     pub segment_ms: u32,
     #[serde(default = "get_default::<200, _>")]
     pub part_ms: u32,
+    #[serde(default)]
+    pub byte_stream: bool,
     pub size_kb: Vec<f64>,
     pub size_weights: Vec<f64>,
     #[serde(default)]

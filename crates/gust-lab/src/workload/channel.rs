@@ -45,8 +45,8 @@ pub struct Offer {
     pub due_time: Time,
     /// Its size in bytes.
     pub length: u32,
-    /// It is the first slice of its segment, and so starts with a keyframe.
-    pub is_first: bool,
+    /// It is the first slice of its segment, or any slice of a byte stream.
+    pub is_keyframe: bool,
     /// It is the last slice of its segment.
     pub is_last: bool,
     /// The seed of its payload.
@@ -79,7 +79,7 @@ impl Plan {
             capture_time: get_slice_time(slice),
             due_time,
             length: (self.draw_segment_size(rank, segment) / slice_count).max(MIN_OFFER_LENGTH),
-            is_first: slice == 0,
+            is_keyframe: slice == 0 || settings.byte_stream,
             is_last: slice + 1 == slice_count,
             payload_seed: derive_rng(
                 self.scenario.seed,
