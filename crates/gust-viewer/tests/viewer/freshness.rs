@@ -4,7 +4,7 @@ use gust_log::{LogWriter, PartDraft, PartFlags, Rejection};
 use gust_viewer::{Playback, ViewerEvent, ViewerState, ViewerWarning};
 use gust_wire::{LiveMessage, Message};
 
-use crate::harness::{BASE, Harness, JOIN_MS, create_key};
+use crate::harness::{BASE, Harness, JOIN_MS, create_key, create_parts};
 
 /// The viewer's clock error at the join, and its step in mid-session.
 const CLOCK_CASES: [(i64, i64); 8] = [
@@ -201,4 +201,25 @@ fn clock_beyond_the_tolerance_is_reported() {
         });
         assert_eq!(warnings.count(), 1);
     }
+}
+
+#[test]
+fn live_does_not_overtake_an_unread_gap() {
+    let mut harness = Harness::new(5, |_| {});
+    harness.set_parts(&[create_parts(1, 0..=22, 0), create_parts(2, 30..=60, 0)].concat());
+    harness.watch_for(9000);
+    assert_eq!(harness.viewer.state(), ViewerState::Stalled);
+    // The output ends 7 s before the next broadcast, whose gap and first parts stay unread.
+    harness.viewer.set_paused(harness.now(), true);
+    harness.run_for(1500);
+    harness.viewer.set_paused(harness.now(), false);
+    harness.viewer.set_paused(harness.now(), true);
+    harness.run_for(1000);
+    assert_eq!(harness.list_gaps(), []);
+    assert_eq!(harness.viewer.state(), ViewerState::Stalled);
+
+    harness.viewer.set_paused(harness.now(), false);
+    harness.run_for(100);
+    assert_eq!(harness.list_gaps().len(), 1);
+    assert_eq!(harness.viewer.state(), ViewerState::Live);
 }
