@@ -85,3 +85,43 @@ fn viewers_recover_after_a_partition_heals() {
         "[[events]]\nat_s = 10\nkind = 'partition'\nside = ['asia']\nfor_s = 30",
     );
 }
+
+#[test]
+fn viewers_join_a_byte_stream_with_three_malicious_homes() {
+    let (network, _) = BASE_SCENARIO.split_once("[[events]]").unwrap();
+    let network = network
+        .replace("count = 4\n", "count = 1\nbyte_stream = true\n")
+        .replace("stay_median_s = 100000", "stay_median_s = 7")
+        .replace("pinned_share = 0.25", "stay_sigma = 0.1");
+    let attacks = [
+        (
+            "holders",
+            "['delay', 'stale_head', 'drop_control', 'lie_domain']\ndelay_s = 6",
+        ),
+        (
+            "holders",
+            "['replay', 'cross_stream', 'reorder', 'ack_and_drop']",
+        ),
+        (
+            "holders",
+            "['drip', 'ack_and_drop', 'lure', 'drop_control']",
+        ),
+        (
+            "random",
+            "['withhold', 'ack_and_drop', 'drop_control', 'lure']",
+        ),
+    ];
+    let events = attacks.map(|(pick, behaviours)| {
+        format!(
+            "[[events]]\nat_s = 4\nkind = 'malicious'\nbehaviours = {behaviours}\n\
+             target = {{ pick = '{pick}', channel = 1, count = 1 }}\n"
+        )
+    });
+    for seed in 5..=10 {
+        let text = format!("seed = {seed}\nduration_s = 25{network}{}", events.concat());
+        let report = simulate_scenario(&text, &SimulatorOptions::default()).unwrap();
+        assert!(report.passed, "seed {seed}: {report}");
+        let slowest = &report.worst_joins[0];
+        assert!(slowest.duration_s < 4.0, "seed {seed}: {slowest:?}");
+    }
+}

@@ -62,6 +62,10 @@ struct PartRequest {
     positions: RangeInclusive<Position>,
     part_count: u32,
     sent_at: Instant,
+    /// `positions` starts at an entry point.
+    is_entry: bool,
+    /// Some part of `positions` has arrived from this relay.
+    is_answered: bool,
 }
 
 impl Repair {
@@ -122,6 +126,10 @@ impl Repair {
             .next();
         if let Some(sent_at) = sent_at {
             link.record_response_time(now - sent_at);
+        }
+        for request in &mut self.requests {
+            request.is_answered |= request.connection == link.connection
+                && request.positions.contains(&header.position);
         }
         let is_in_order = link.record_part(header.position);
         let age_ms = timeline.find_edge(now).map_or(0, |edge| {
@@ -408,6 +416,8 @@ impl Repair {
                 positions: missing.positions.clone(),
                 part_count: missing.estimate_part_count(),
                 sent_at: now,
+                is_entry: missing.is_entry,
+                is_answered: false,
             });
         }
     }
@@ -448,7 +458,10 @@ impl Repair {
 }
 
 impl PartRequest {
+    /// A request outlives the move of the entry point to a newer keyframe. Otherwise a relay that
+    /// withholds would never time out if keyframes are more frequent than its timeout.
     fn covers(&self, missing: &Missing) -> bool {
         self.positions.contains(missing.positions.start())
+            || missing.is_entry && self.is_entry && !self.is_answered
     }
 }

@@ -8,6 +8,7 @@ mod freshness;
 mod handover;
 mod harness;
 mod integrity;
+mod join;
 mod raid;
 mod recovery;
 mod relay;

@@ -26,6 +26,8 @@ pub(in crate::viewer) struct Missing {
     pub seen_at: Instant,
     /// The length of the part, or of the next known one.
     pub part_length: u32,
+    /// Play has not begun, and this is the newest entry point. An earlier one would do as well.
+    pub is_entry: bool,
 }
 
 impl Missing {
@@ -57,6 +59,7 @@ impl Timeline {
                     positions,
                     seen_at: self.get_announcement_time(now.instant, slot.position),
                     part_length: slot.header.length,
+                    is_entry: self.next.is_none() && ranges.is_empty(),
                 });
             }
             preceding = preceding.filter(|_| slot.delivery.is_none());
