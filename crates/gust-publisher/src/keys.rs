@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use gust_log::{
-    Delegated, Delegation, Link, SecretKey, SessionKey, Signed, StorageEndorsement, delegate_key,
+    Delegated, Delegation, SecretKey, SessionKey, Signed, StorageEndorsement, delegate_key,
 };
 
+use crate::SpooledSegment;
 use crate::{Credentials, MAX_KEY_LIFETIME, PublishError};
 
 /// The highest valid serial. Only the floor that retires the channel revokes it.
@@ -81,14 +82,20 @@ impl KeyRing {
         }
     }
 
-    /// Endorses the segment that ends at `last` with a key that `floor` does not revoke.
-    pub fn endorse_segment(&self, last: Link, floor: u64) -> Delegated<StorageEndorsement> {
+    /// Endorses `segment` with a key that `floor` does not revoke and, where the identity key can
+    /// issue one, that is as new as the segment's.
+    pub fn endorse_segment(
+        &self,
+        segment: &SpooledSegment,
+        floor: u64,
+    ) -> Delegated<StorageEndorsement> {
+        let (last, serial) = (segment.last, segment.key_serial.max(floor));
         match &self.credentials {
             Credentials::Session(key) => key.endorse_segment(last),
             // A finished broadcast has no current key. This one covers no playable sequence.
             Credentials::Identity(identity) => {
                 let seed = blake3::derive_key("gust publisher endorser", &self.ratchet.to_seed());
-                delegate_key(identity, SecretKey::from_seed(seed), 0..=0, floor, floor)
+                delegate_key(identity, SecretKey::from_seed(seed), 0..=0, serial, floor)
                     .endorse_segment(last)
             }
         }

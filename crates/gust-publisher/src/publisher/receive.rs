@@ -121,6 +121,7 @@ impl Publisher {
                     home,
                     receipt,
                     copy_count,
+                    &self.keys,
                     &mut self.output,
                 )?;
                 self.homes.clear_backoff(relay);

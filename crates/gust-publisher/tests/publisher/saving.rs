@@ -173,6 +173,28 @@ fn receipts_for_another_chain_do_not_save_a_segment_that_a_crash_cut_short() {
 }
 
 #[test]
+fn each_acker_of_a_fragment_receives_an_endorsement_as_new_as_its_key() {
+    let mut encoder = Encoder::start();
+    encoder.stream_for(3);
+    encoder.run_for(Duration::from_millis(400));
+    let head = encoder.parts.last().unwrap().header.clone();
+    assert!(!head.flags.is_last);
+    encoder.restart_publisher();
+    encoder.stream_for(8);
+    let mut endorsement_count = 0;
+    for message in &encoder.network.sent_messages {
+        if let Message::Archive(ArchiveMessage::Endorse(endorsement)) = message {
+            assert_eq!(
+                (endorsement.last, endorsement.serial()),
+                (head.link(), head.serial())
+            );
+            endorsement_count += 1;
+        }
+    }
+    assert_eq!(endorsement_count, 5);
+}
+
+#[test]
 fn a_lost_spool_file_is_reported_and_fails_the_run() {
     let mut encoder = Encoder::start();
     encoder.stream_for(4);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use gust_log::{ChannelId, Hash, SignedHeader};
+use gust_log::{ChannelId, Delegated, Hash, SignedHeader, StorageEndorsement};
 use gust_wire::{Instant, SegmentId};
 
 use super::Location;
@@ -51,6 +51,8 @@ struct ChannelIndex {
     entries: Vec<Entry>,
     /// The headers that are the newest for some revocation floor. Usually there is one.
     heads: Vec<SignedHeader>,
+    /// At most one for each incomplete entry.
+    endorsements: BTreeMap<SegmentId, Delegated<StorageEndorsement>>,
 }
 
 impl Index {
@@ -112,6 +114,7 @@ impl Index {
             .entries
             .extract_if(.., |entry| is_removed(entry.location))
         {
+            index.endorsements.remove(&entry.id);
             self.segment_count -= 1;
             self.stored_bytes -= u64::from(entry.location.length);
         }
@@ -119,6 +122,31 @@ impl Index {
             self.channels.remove(&channel);
         }
         self.segment_count < previous_count
+    }
+
+    /// Keeps a verified `endorsement` of a stored fragment, unless a newer key has endorsed it.
+    pub fn insert_endorsement(&mut self, endorsement: &Delegated<StorageEndorsement>) {
+        let (channel, last) = (endorsement.channel, endorsement.last);
+        if let Some(Entry { id, .. }) = self.find_entry(channel, last.position.sequence, last.hash)
+            && !id.is_complete
+            && id.link() == last
+            && let Some(index) = self.channels.get_mut(&channel)
+            && index
+                .endorsements
+                .get(&id)
+                .is_none_or(|held| held.serial() < endorsement.serial())
+        {
+            index.endorsements.insert(id, endorsement.clone());
+        }
+    }
+
+    /// Returns the endorsements of `channel`, in ascending order of sequence.
+    pub fn iter_endorsements(
+        &self,
+        channel: ChannelId,
+    ) -> impl DoubleEndedIterator<Item = &Delegated<StorageEndorsement>> {
+        let index = self.channels.get(&channel).into_iter();
+        index.flat_map(|index| index.endorsements.values())
     }
 
     pub fn list_channels(&self) -> Vec<ChannelId> {

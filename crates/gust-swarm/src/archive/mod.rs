@@ -5,6 +5,7 @@
 
 mod assembly;
 mod disk;
+mod endorsement;
 mod index;
 mod inventory;
 #[cfg(any(test, feature = "fixtures"))]
@@ -266,7 +267,7 @@ impl Archive {
     ) -> Result<(), Rejection> {
         match message {
             message if self.proxy.is_dialled(connection) => {
-                self.forward_reply(context, connection, message)
+                self.forward_reply(context, connection, message)?
             }
             ArchiveMessage::Proxied { relay, message } => {
                 self.forward_request(context, connection, relay, (*message).into())

@@ -7,10 +7,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use gust_log::RelayId;
+use gust_log::{Rejection, RelayId};
 use gust_wire::{
-    ArchiveMessage, ConnectionId, Contact, FetchMessage, Instant, MAX_PENDING_GETS, Outbox,
-    Priority, TokenBucket, measure_frame,
+    ArchiveMessage, ConnectionId, Contact, FetchMessage, Instant, MAX_LISTING_ENDORSEMENTS,
+    MAX_PENDING_GETS, Outbox, Priority, TokenBucket, measure_frame,
 };
 
 use super::{Archive, ArchiveContext, ArchiveEvent, MIB};
@@ -45,6 +45,8 @@ struct Tunnel {
     upstream: ConnectionId,
     closes_at: Instant,
     pending_request_count: usize,
+    /// Endorsements forwarded since the last listing.
+    endorsement_count: usize,
     forwarded_bytes: u64,
     acknowledged_bytes: u64,
     checkpoints: VecDeque<Checkpoint>,
@@ -121,6 +123,7 @@ impl Proxy {
                     upstream,
                     closes_at,
                     pending_request_count: 0,
+                    endorsement_count: 0,
                     forwarded_bytes: 0,
                     acknowledged_bytes: 0,
                     checkpoints: VecDeque::new(),
@@ -166,6 +169,36 @@ impl Proxy {
 }
 
 impl Tunnel {
+    /// Accounts for an answer of the holder `relay`, and returns it as the client receives it.
+    fn convert_reply(
+        &mut self,
+        relay: RelayId,
+        mut message: FetchMessage,
+        rng: &mut fastrand::Rng,
+    ) -> (ArchiveMessage, Priority) {
+        self.pending_request_count -= usize::from(!matches!(message, FetchMessage::Data { .. }));
+        let mut priority = Priority::Bulk;
+        match &mut message {
+            FetchMessage::Sent { token } => {
+                let upstream_token = std::mem::replace(token, rng.u64(..));
+                self.checkpoints.push_back(Checkpoint {
+                    token: *token,
+                    upstream_token,
+                    forwarded_bytes: self.forwarded_bytes,
+                });
+            }
+            FetchMessage::Listing(listing) => {
+                self.endorsement_count = 0;
+                if listing.segments.len() <= MAX_URGENT_LISTING_LENGTH {
+                    priority = Priority::Control;
+                }
+            }
+            _ => {}
+        }
+        let message = Box::new(message);
+        (ArchiveMessage::Proxied { relay, message }, priority)
+    }
+
     fn is_idle(&self) -> bool {
         self.pending_request_count == 0 && self.checkpoints.is_empty()
     }
@@ -211,42 +244,31 @@ impl Archive {
         context: &mut ArchiveContext,
         upstream: ConnectionId,
         message: ArchiveMessage,
-    ) {
+    ) -> Result<(), Rejection> {
         let proxy = &mut self.proxy;
-        let (Some(&key @ (client, relay)), Ok(mut message)) =
-            (proxy.keys.get(&upstream), FetchMessage::try_from(message))
-        else {
-            return;
+        let Some(&key @ (client, relay)) = proxy.keys.get(&upstream) else {
+            return Ok(());
         };
         let Some(tunnel) = proxy
             .tunnels
             .get_mut(&key)
             .filter(|tunnel| tunnel.pending_request_count > 0)
         else {
-            return;
+            return Ok(());
         };
-        tunnel.pending_request_count -= usize::from(!matches!(message, FetchMessage::Data { .. }));
-        if let FetchMessage::Sent { token } = &mut message {
-            let upstream_token = std::mem::replace(token, self.rng.u64(..));
-            tunnel.checkpoints.push_back(Checkpoint {
-                token: *token,
-                upstream_token,
-                forwarded_bytes: tunnel.forwarded_bytes,
-            });
-        }
-        let priority = match &message {
-            FetchMessage::Listing(listing)
-                if listing.segments.len() <= MAX_URGENT_LISTING_LENGTH =>
+        let (message, priority) = match FetchMessage::try_from(message) {
+            Ok(message) => tunnel.convert_reply(relay, message, &mut self.rng),
+            // The client receives it as this relay's own, and would blame it for a forged one.
+            Err(ArchiveMessage::Endorse(endorsement))
+                if tunnel.endorsement_count < MAX_LISTING_ENDORSEMENTS =>
             {
-                Priority::Control
+                tunnel.endorsement_count += 1;
+                endorsement.verify(endorsement.channel)?;
+                (ArchiveMessage::Endorse(endorsement), Priority::Control)
             }
-            _ => Priority::Bulk,
+            Err(_) => return Ok(()),
         };
-        let message = ArchiveMessage::Proxied {
-            relay,
-            message: Box::new(message),
-        }
-        .into();
+        let message = message.into();
         let length = measure_frame(&message) as u64;
         tunnel.forwarded_bytes += length;
         proxy.unacknowledged_bytes += length;
@@ -260,6 +282,7 @@ impl Archive {
             proxy.close_tunnel(context.outbox, key);
             self.events.push_back(ArchiveEvent::Unresponsive(key.0));
         }
+        Ok(())
     }
 }
 

@@ -14,6 +14,7 @@ use gust_wire::{
 };
 use rustc_hash::FxHashMap;
 
+use super::endorsement::send_endorsements;
 use super::inventory::{select_offered, summarize_entries};
 use super::placement::{MAX_ORDER_LENGTH, SHORT_ORDER_LENGTH};
 use super::read::ReadPurpose;
@@ -302,6 +303,13 @@ impl Archive {
             if round.get_outcome(relay.id()).is_none() {
                 let connection = self.replication.links.get_or_dial(context, &relay);
                 if let Some(connection) = connection {
+                    send_endorsements(
+                        &self.index,
+                        context.outbox,
+                        connection,
+                        channel,
+                        0..=u64::MAX,
+                    );
                     context.outbox.send_control(
                         connection,
                         ArchiveMessage::Offer(Box::new(round.offer.clone())),

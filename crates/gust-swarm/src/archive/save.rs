@@ -168,6 +168,7 @@ impl Archive {
         }
         let mut upload = Upload::new(context.now.instant, endorsement.channel);
         endorsement.verify(endorsement.channel)?;
+        self.index.insert_endorsement(&endorsement);
         upload.endorsement = Some(endorsement);
         self.saves.take_upload(connection);
         self.saves.uploads.insert(connection, upload);

@@ -9,6 +9,7 @@ use gust_wire::{
     ArchiveMessage, ConnectionId, Instant, Listing, MAX_LISTING_LENGTH, MAX_PENDING_GETS, Priority,
 };
 
+use super::endorsement::send_endorsements;
 use super::index::Provenance;
 use super::read::ReadPurpose;
 use super::{Archive, ArchiveContext, ArchiveEvent, MIB};
@@ -138,6 +139,10 @@ impl Archive {
             if variants[0].id.sequence > *sequences.end() {
                 break;
             }
+        }
+        if let Some(last) = listing.segments.last() {
+            let listed = *sequences.start()..=last.sequence;
+            send_endorsements(&self.index, context.outbox, connection, channel, listed);
         }
         context
             .outbox

@@ -59,26 +59,6 @@ pub(super) fn choose_branch(
     Some((segment, ChainEnds { released, majority }))
 }
 
-/// Returns whether `successors`, the branches of the next stored sequence, show that `segment` is
-/// only a prefix: its broadcast continued, from a segment that is not among `branches`.
-pub(super) fn is_truncated(
-    segment: &FetchedSegment,
-    branches: &[FetchedSegment],
-    successors: &[FetchedSegment],
-) -> bool {
-    let has_missing_predecessor = |next: &FetchedSegment| {
-        next.first_header().broadcast == segment.first_header().broadcast
-            && !branches
-                .iter()
-                .any(|branch| links_to(next, branch.last_header()))
-    };
-    !segment.id.is_complete
-        && successors.iter().any(has_missing_predecessor)
-        && !successors
-            .iter()
-            .any(|next| links_to(next, segment.last_header()))
-}
-
 pub(super) fn breaks_link(previous: &Option<SignedHeader>, segment: &FetchedSegment) -> bool {
     previous
         .as_ref()
@@ -160,6 +140,6 @@ fn is_disputed(segment: &FetchedSegment, control: &ChannelControl) -> bool {
         .any(|serial| !control.is_revoked(serial) || control.is_revoked(segment.id.serial))
 }
 
-fn links_to(segment: &FetchedSegment, previous: &SignedHeader) -> bool {
+pub(super) fn links_to(segment: &FetchedSegment, previous: &SignedHeader) -> bool {
     segment.first_header().previous == Some(previous.link())
 }

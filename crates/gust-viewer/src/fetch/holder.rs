@@ -1,10 +1,12 @@
 //! One relay that a fetch asks, and the segments that it claims to hold.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use gust_log::{Advertisement, ChannelId, RelayId};
+use gust_log::{
+    Advertisement, ChannelId, Delegated, Hash, Link, Rejection, RelayId, StorageEndorsement,
+};
 use gust_wire::{
     ArchiveMessage, ConnectionId, Contact, Instant, Listing, MAX_LISTING_LENGTH,
     MAX_LISTING_POINTERS, Message, Outbox, RelayQuery, SEARCH_STEP_DURATION, SegmentId,
@@ -39,7 +41,7 @@ pub(super) struct Holder {
     pub is_polled: bool,
     pub is_synchronized: bool,
     /// It has sent a synchronized listing since it was last dialled anew, even if it then failed.
-    pub has_listed: bool,
+    has_listed: bool,
     /// The same for a completed handshake.
     pub has_connected: bool,
     /// Known once the relay has sent a listing.
@@ -54,6 +56,8 @@ pub(super) struct Holder {
     connected_at: Instant,
     /// Sorted. They remain after a failure, as votes.
     claims: VecDeque<Claim>,
+    /// The serial of the endorsing key, by the sequence and last hash of the endorsed segment.
+    endorsements: BTreeMap<(u64, Hash), u64>,
     /// The lowest needed sequence that no listing has covered.
     first_unlisted_sequence: u64,
 }
@@ -107,6 +111,7 @@ impl Holder {
             queried_at: Instant::default(),
             connected_at: Instant::default(),
             claims: VecDeque::new(),
+            endorsements: BTreeMap::new(),
             first_unlisted_sequence: 0,
         }
     }
@@ -241,6 +246,20 @@ impl Holder {
         self.pointers.truncate(MAX_LISTING_POINTERS);
     }
 
+    pub fn handle_endorsement(
+        &mut self,
+        endorsement: &Delegated<StorageEndorsement>,
+    ) -> Result<(), Rejection> {
+        let key = (endorsement.last.position.sequence, endorsement.last.hash);
+        if self.endorsements.len() < MAX_CLAIM_COUNT
+            && self.endorsements.get(&key) < Some(&endorsement.serial())
+        {
+            endorsement.verify(endorsement.channel)?;
+            self.endorsements.insert(key, endorsement.serial());
+        }
+        Ok(())
+    }
+
     pub fn handle_not_held(&mut self, request: u32) {
         if let Some(id) = self.pipeline.handle_not_held(request) {
             self.claims.retain(|claim| claim.id != id);
@@ -294,6 +313,24 @@ impl Holder {
     pub fn is_silent(&self, now: Instant) -> bool {
         let is_late = self.relay.is_none() && now - self.queried_at >= SEARCH_STEP_DURATION;
         self.proxy.is_none() && (is_late || !self.is_usable())
+    }
+
+    /// Returns whether nothing has arrived from the relay since it was last dialled anew.
+    pub fn is_unreachable(&self) -> bool {
+        let has_answered = self.has_listed || self.retained_from_sequence.is_some();
+        !self.has_connected && !has_answered && self.state != HolderState::Banned
+    }
+
+    /// Returns whether no synchronized listing has covered `sequence`. That of a banned relay would mean nothing.
+    pub fn owes_listing(&self, sequence: u64) -> bool {
+        let is_listed = self.has_listed && sequence < self.first_unlisted_sequence;
+        !is_listed && self.state != HolderState::Banned
+    }
+
+    pub fn find_endorser_serial(&self, last: Link) -> Option<u64> {
+        self.endorsements
+            .get(&(last.position.sequence, last.hash))
+            .copied()
     }
 
     pub fn is_searching(&self) -> bool {

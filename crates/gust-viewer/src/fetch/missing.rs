@@ -13,6 +13,10 @@ pub(super) struct Evidence<'a> {
     pub retained_from_sequence: u64,
     pub has_home_quorum: bool,
     pub has_silent_home: bool,
+    /// The unreachable relays could have saved a segment without the others.
+    pub may_be_partitioned: bool,
+    /// The lowest sequence that cannot have been saved when the fetch started.
+    pub start_sequence: u64,
     /// The lowest sequence that may be too new to be stored.
     pub live_from_sequence: u64,
 }
@@ -51,10 +55,11 @@ impl Evidence<'_> {
     }
 
     /// A broadcast without an end marker may have gone on beyond a partition, which a silent home
-    /// indicates.
+    /// indicates. So do unreachable substitutes, on which a publisher saves if it loses every home.
     fn explain_tail(&self, sequence: u64) -> MissingReason {
-        let has_answers =
-            self.has_home_quorum && (!self.has_silent_home || sequence >= self.live_from_sequence);
+        let has_answers = self.has_home_quorum
+            && (!self.has_silent_home || sequence >= self.live_from_sequence)
+            && (!self.may_be_partitioned || sequence >= self.start_sequence);
         if has_answers || self.is_outside_broadcast(sequence) {
             MissingReason::BeyondHead
         } else {

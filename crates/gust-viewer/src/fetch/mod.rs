@@ -4,11 +4,12 @@
 //!
 //! 1. `search` collects the relays' claims of what they hold.
 //! 2. `window` retrieves and verifies every claimed segment, into one set of `branches` per sequence.
-//! 3. `release` decides when that set is final.
+//! 3. `release` decides when that set is final, and `fragment` whether a branch is only a prefix.
 //! 4. `choice` ranks the set, as a pure function.
 
 mod branches;
 mod choice;
+mod fragment;
 mod holder;
 mod missing;
 mod pipeline;
@@ -317,6 +318,11 @@ impl RangeFetcher {
             }
             Message::Archive(ArchiveMessage::Listing(listing)) if holder.relay.is_some() => {
                 holder.handle_listing(now, *listing)
+            }
+            Message::Archive(ArchiveMessage::Endorse(endorsement))
+                if endorsement.channel == self.control.channel() =>
+            {
+                holder.handle_endorsement(&endorsement)?
             }
             Message::Archive(ArchiveMessage::NotHeld { request }) => {
                 holder.handle_not_held(request)

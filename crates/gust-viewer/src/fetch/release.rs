@@ -3,13 +3,13 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use gust_log::SAVED_DOMAIN_COUNT;
+use gust_log::{HOME_COUNT, SAVED_DOMAIN_COUNT};
 use gust_wire::{Instant, Outbox};
 
-use super::branches::BranchSet;
-use super::choice::{Candidate, breaks_link, choose_branch, is_truncated};
-use super::holder::HolderState;
+use super::choice::{Candidate, breaks_link, choose_branch};
+use super::holder::{Holder, HolderState};
 use super::missing::Evidence;
+use super::search::WIDE_SEARCH_DEPTH;
 use super::window::SEARCH_DELAY;
 use super::{FetchItem, FetchMode, FetchedSegment, MissingRange, MissingReason, RangeFetcher};
 
@@ -32,8 +32,11 @@ impl RangeFetcher {
         if self.is_finished() || !self.is_decided(now) {
             return None;
         }
+        let keeps_truncated = self.search.config.mode != FetchMode::Recording;
         let range = match self.take_segment() {
-            Some(segment) if !segment.is_truncated || self.keeps_truncated(&segment) => {
+            Some(segment)
+                if !segment.is_truncated || keeps_truncated || !segment.rivals.is_empty() =>
+            {
                 self.move_cursor(now, self.cursor + 1);
                 return Some(FetchItem::Segment(segment));
             }
@@ -114,11 +117,19 @@ impl RangeFetcher {
     pub(super) fn is_awaiting_publisher(&self, now: Instant) -> bool {
         let age_seconds = (self.started_at.unix_ms / 1000).checked_sub(self.cursor);
         let branches = self.get_branches(self.cursor);
+        let depth = if branches.is_empty() {
+            HOME_COUNT
+        } else {
+            WIDE_SEARCH_DEPTH
+        };
         let is_catching_up = || {
-            self.search.config.mode != FetchMode::Playback && self.search.has_unsynchronized_home()
+            self.search.config.mode != FetchMode::Playback
+                && self.search.has_unsynchronized_relay(depth)
         };
         let is_too_early = now < self.started_at.instant + LIVE_EDGE_TIMEOUT
-            && branches.is_empty()
+            && branches
+                .iter()
+                .all(|branch| self.needs_truncation_check() && self.is_truncated(branch))
             && (age_seconds.is_some_and(|age| age <= LIVE_EDGE_TIMEOUT.as_secs())
                 || is_catching_up());
         let is_upload_expected =
@@ -144,12 +155,9 @@ impl RangeFetcher {
         if self.search.first_sequence == self.cursor || self.has_playable_branch(self.cursor) {
             return false;
         }
-        let (branches, successors) = (self.get_branches(self.cursor), self.get_successors());
-        let is_incomplete = match branches {
+        let is_incomplete = match self.get_branches(self.cursor) {
             [] => !self.collect_evidence().is_outside_broadcast(self.cursor),
-            _ => branches
-                .iter()
-                .any(|branch| is_truncated(branch, branches, successors)),
+            branches => branches.iter().any(|branch| self.is_truncated(branch)),
         };
         is_incomplete && self.search.is_settled(self.cursor) && !self.has_pending_claims()
     }
@@ -194,12 +202,14 @@ impl RangeFetcher {
             .then(|| self.find_next_sequence(self.cursor + 1))?
     }
 
-    fn get_successors(&self) -> &[FetchedSegment] {
+    pub(super) fn get_successors(&self) -> &[FetchedSegment] {
         let sequence = self.find_next_sequence(self.cursor + 1);
         sequence.map_or(&[], |sequence| self.get_branches(sequence))
     }
 
     fn take_segment(&mut self) -> Option<FetchedSegment> {
+        let branches = self.get_branches(self.cursor).iter();
+        let truncations: Vec<_> = branches.map(|branch| self.is_truncated(branch)).collect();
         let branches = self.slots.remove(&self.cursor)?.branches;
         let has_unsupplied_claim = self.search.holders.iter().any(|holder| {
             holder.state != HolderState::Banned
@@ -207,14 +217,6 @@ impl RangeFetcher {
                     .get_claims(self.cursor)
                     .any(|id| branches.needs_segment(id))
         });
-        let successors = self.get_successors();
-        let truncations: Vec<_> = branches
-            .iter()
-            .map(|branch| {
-                is_truncated(branch, &branches, successors)
-                    && !self.is_saved_fragment(branch, &branches)
-            })
-            .collect();
         let candidates = std::iter::zip(branches.into_vec(), truncations)
             .map(|(segment, is_truncated)| Candidate {
                 votes: self.search.count_votes(segment.id),
@@ -233,33 +235,6 @@ impl RangeFetcher {
         )?;
         self.chain_ends = chain_ends;
         Some(segment)
-    }
-
-    /// A thief can continue a broadcast that a crash cut short, so the signatures alone cannot tell a
-    /// saved fragment from a prefix. Within a range, and with no sign of a thief, the likelier cause
-    /// is a publisher that has yet to upload the rest.
-    fn is_saved_fragment(&self, segment: &FetchedSegment, branches: &BranchSet) -> bool {
-        let may_have_thief =
-            self.control.is_revoked(segment.id.serial) || self.control.proof().is_some();
-        (may_have_thief || self.cursor == self.last_sequence)
-            && self.search.confirms_saved(segment, branches)
-    }
-
-    /// Returns whether three domains received an unrevoked successor, as they do from the streamer.
-    fn has_saved_successor(&self) -> bool {
-        self.get_successors().iter().any(|next| {
-            !self.control.is_revoked(next.id.serial)
-                && !next.first_header().is_broadcast_start()
-                && self.search.count_votes(next.id).domain_count >= SAVED_DOMAIN_COUNT
-        })
-    }
-
-    /// In a fork, the successor that suggests truncation may continue a further, lost branch.
-    /// A lone fragment beside a listed segment that nobody supplies is more likely a prefix of it.
-    fn keeps_truncated(&self, segment: &FetchedSegment) -> bool {
-        self.search.config.mode != FetchMode::Recording
-            || segment.is_disputed && !segment.has_unsupplied_claim && !self.has_saved_successor()
-            || !segment.rivals.is_empty()
     }
 
     fn explain_gap(&self) -> MissingRange {
@@ -287,6 +262,8 @@ impl RangeFetcher {
             retained_from_sequence: self.search.estimate_retained_from(),
             has_home_quorum: self.search.has_home_quorum(),
             has_silent_home: self.search.has_silent_home(),
+            may_be_partitioned: self.search.may_conceal_save(Holder::is_unreachable),
+            start_sequence: self.started_at.unix_ms / 1000,
             live_from_sequence: (self.started_at.unix_ms / 1000)
                 .saturating_sub(LIVE_EDGE_TIMEOUT.as_secs()),
         }

@@ -9,13 +9,12 @@ use gust_wire::{
     Outbox, SegmentId, StorageOrder, compute_search_width,
 };
 
-use super::branches::BranchSet;
+use super::FetchConfig;
 use super::choice::Votes;
 use super::holder::{Holder, HolderState, Origin};
-use super::{FetchConfig, FetchedSegment};
 
 /// Ranks that a wide search asks. They include an old home unless the roster has grown tenfold.
-const WIDE_SEARCH_DEPTH: usize = 20;
+pub(super) const WIDE_SEARCH_DEPTH: usize = 20;
 /// Shortest interval between listings from one relay while an upload is awaited.
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Shortest interval between dials of one failed relay while an upload is awaited.
@@ -193,24 +192,24 @@ impl Search {
     /// Returns whether a home is silent, as in a partition. One that completed a handshake and then
     /// failed is reachable, and proves no more than if it had listed nothing.
     pub fn has_silent_home(&self) -> bool {
-        let faulty = self.iter_homes().filter(|home| {
+        let faulty = self.iter_ranked(HOME_COUNT).filter(|home| {
             home.state == HolderState::Banned
                 || home.state == HolderState::Failed && home.has_connected
         });
         self.count_homes().1 > faulty.count()
     }
 
-    /// Returns whether a home has answered while it was catching up after a start.
-    pub fn has_unsynchronized_home(&self) -> bool {
-        self.iter_homes()
-            .any(|home| home.retained_from_sequence.is_some() && !home.is_synchronized)
+    /// Returns whether one of the first `depth` ranks has answered while it was catching up after a start.
+    pub fn has_unsynchronized_relay(&self, depth: usize) -> bool {
+        self.iter_ranked(depth)
+            .any(|holder| holder.retained_from_sequence.is_some() && !holder.is_synchronized)
     }
 
-    fn iter_homes(&self) -> impl Iterator<Item = &Holder> {
-        self.order.iter().take(HOME_COUNT).filter_map(|home| {
+    fn iter_ranked(&self, depth: usize) -> impl Iterator<Item = &Holder> {
+        self.order.iter().take(depth).filter_map(|relay| {
             self.holders
                 .iter()
-                .find(|holder| holder.contact.id == Some(home.id()))
+                .find(|holder| holder.contact.id == Some(relay.id()))
         })
     }
 
@@ -252,39 +251,23 @@ impl Search {
         }
     }
 
-    /// Returns whether relays in three domains may hold `segment` or a prefix of it, no relay has
-    /// listed a longer one that `branches` lacks, and too few are silent to conceal a saved one.
-    pub fn confirms_saved(&self, segment: &FetchedSegment, branches: &BranchSet) -> bool {
-        let id = segment.id;
-        let holders: Vec<_> = self
-            .holders
-            .iter()
-            .filter(|holder| {
-                holder
-                    .get_claims(id.sequence)
-                    .any(|claim| segment.has_prefix(claim))
-            })
-            .flat_map(|holder| &holder.relay)
-            .collect();
-        let mut claims = self
-            .holders
-            .iter()
-            .flat_map(|holder| holder.get_claims(id.sequence));
-        let may_extend = |claim: SegmentId| {
-            claim.serial == id.serial
-                && claim.last_part > id.last_part
-                && branches.needs_segment(claim)
-        };
-        let silent = self.order.iter().take(WIDE_SEARCH_DEPTH).filter(|relay| {
-            !self
-                .holders
-                .iter()
-                .any(|holder| holder.has_listed && holder.contact.id == Some(relay.id()))
+    /// Returns whether the relays that match `is_unknown` could together have saved a segment.
+    /// Of the first [`WIDE_SEARCH_DEPTH`] ranks, those that were not asked match too. Further
+    /// relays count only if they have listed a segment.
+    pub fn may_conceal_save(&self, is_unknown: impl Fn(&Holder) -> bool) -> bool {
+        let ranked = self.order.iter().take(WIDE_SEARCH_DEPTH).filter(|relay| {
+            let holders = self.holders.iter();
+            holders
+                .filter(|holder| holder.contact.id == Some(relay.id()))
+                .all(&is_unknown)
         });
-        let possible_ackers = holders.into_iter().chain(silent.clone());
-        count_domains(possible_ackers.map(|relay| relay.domain())) >= SAVED_DOMAIN_COUNT
-            && !claims.any(may_extend)
-            && count_domains(silent.map(|relay| relay.domain())) < SAVED_DOMAIN_COUNT
+        let others = self
+            .holders
+            .iter()
+            .filter(|holder| holder.get_claims_from(0).next().is_some() && is_unknown(holder))
+            .flat_map(|holder| &holder.relay);
+        let domains = ranked.chain(others).map(|relay| relay.domain());
+        self.order.is_empty() || count_domains(domains) >= SAVED_DOMAIN_COUNT
     }
 
     /// Returns the lowest claimed sequence from `sequence` on.

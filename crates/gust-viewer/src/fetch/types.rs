@@ -93,7 +93,7 @@ pub struct FetchedSegment {
     pub relay: RelayId,
     /// It follows the preceding segment within one broadcast, but does not link to it.
     pub is_link_broken: bool,
-    /// It is cut short although its broadcast continued, so its other parts are unreachable.
+    /// It lacks its last part, and may be a prefix of a saved segment that is unreachable.
     pub is_truncated: bool,
     /// Every other branch of the sequence, of revoked keys too, in descending order of rank.
     pub rivals: Vec<FetchedSegment>,

@@ -12,6 +12,8 @@ use crate::SegmentId;
 pub const MAX_LISTING_LENGTH: usize = 1024;
 /// Most pointers in one [`Listing`].
 pub const MAX_LISTING_POINTERS: usize = 16;
+/// Most `Endorse` messages that precede one [`Listing`] or [`Offer`].
+pub const MAX_LISTING_ENDORSEMENTS: usize = 64;
 /// Most unanswered `Get` requests on one connection.
 pub const MAX_PENDING_GETS: usize = 128;
 /// Sequences covered by one [`InventoryBlock`].
@@ -66,6 +68,8 @@ pub enum ArchiveMessage {
     /// The pending requests for `relay` will not be answered.
     ProxyFailed { relay: RelayId },
     /// Precedes the first `Store` of a segment whose key is revoked, which is otherwise refused.
+    /// For a segment without a last part, it also answers each `Receipt`, and holders repeat it
+    /// before a `Listing` or an `Offer`.
     Endorse(Delegated<StorageEndorsement>),
 }
 

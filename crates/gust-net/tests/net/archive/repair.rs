@@ -341,3 +341,28 @@ fn repair_keeps_to_its_rate_limit() {
         "100 MB at 12.5 MB/s took {repair_seconds} s"
     );
 }
+
+#[test]
+fn endorsement_outlasts_its_first_holder_and_passes_a_proxy() {
+    let mut network = VirtualNetwork::start(12);
+    let (order, sequences) = (network.get_order(), START - 9..=START - 9);
+    let parts = sign_stream(1, START - 9..=START - 8, 0);
+    network.store_parts(&order[..1], &parts[..3]);
+    network.store_parts(&order[..1], &parts[5..]);
+    assert!(matches!(
+        network.fetch_range(sequences.clone())[..],
+        [FetchItem::Missing(_)]
+    ));
+
+    let key = create_session_key(&derive_key("channel", 0), 1, 0..=0);
+    let endorsement = key.endorse_segment(parts[2].header.link());
+    network.send_messages(order[0], [ArchiveMessage::Endorse(endorsement)]);
+    network.run_for_seconds(30);
+    network.cut_power(order[0]);
+    for is_pinned in [false, true] {
+        let mut config = network.configure_fetch(order[11], sequences.clone());
+        config.is_pinned = is_pinned;
+        network.start_fetch(config);
+        assert_eq!(collect_parts(&network.finish_fetch()), parts[..3]);
+    }
+}

@@ -8,11 +8,12 @@ use std::time::Duration;
 use gust_log::{
     ChannelId, Link, Part, Rejection, SAVED_DOMAIN_COUNT, Signed, StorageReceipt, count_domains,
 };
-use gust_wire::Instant;
+use gust_wire::{ArchiveMessage, Instant, Priority};
 
 use self::offers::Offer;
 use super::homes::{Home, Homes};
 use super::output::Output;
+use crate::keys::KeyRing;
 use crate::{
     AbandonReason, DiskRequest, PublisherEvent, PublisherWarning, Receipt, SpooledSegment,
 };
@@ -215,6 +216,7 @@ impl Spool {
         home: &Home,
         record: Signed<StorageReceipt>,
         copy_count: usize,
+        keys: &KeyRing,
         output: &mut Output,
     ) -> Result<(), Rejection> {
         let sequence = record.last.position.sequence;
@@ -231,6 +233,13 @@ impl Spool {
         self.last_receipt_at = now;
         self.offers
             .retain(|offer| (offer.sequence, offer.connection) != (sequence, home.connection));
+        if !segment.content.has_last_part {
+            // Only this tells a fetch that the fragment is no prefix of a longer segment. It has the
+            // priority of uploads, since it would abort one that it interrupted.
+            let message =
+                ArchiveMessage::Endorse(keys.endorse_segment(&segment.content, self.floor));
+            output.outbox.send(home.connection, message, Priority::Bulk);
+        }
         let receipt = Receipt {
             record,
             domain: home.relay.domain().clone(),

@@ -162,7 +162,8 @@ impl Spool {
         {
             offer.is_sent = true;
             if segment.is_revoked(self.floor) {
-                let message = ArchiveMessage::Endorse(keys.endorse_segment(last, self.floor));
+                let message =
+                    ArchiveMessage::Endorse(keys.endorse_segment(&segment.content, self.floor));
                 output
                     .outbox
                     .send(offer.connection, message, Priority::Bulk);

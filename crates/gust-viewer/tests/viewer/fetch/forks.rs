@@ -4,8 +4,8 @@ use gust_log::{ConflictProof, ControlRecord, Part};
 use gust_viewer::fetch::{FetchConfig, FetchItem, MissingReason};
 
 use super::network::{
-    FIRST, ModelNetwork, collect_parts, configure_fetch, create_relays, expect_segment,
-    sign_branch, sign_parts, sign_revocation, start_broadcast,
+    FIRST, ModelNetwork, collect_parts, configure_fetch, create_relays, endorse_segment,
+    expect_segment, sign_branch, sign_parts, sign_revocation, start_broadcast,
 };
 use super::relay::{Behaviour, ModelRelay, get_segment_id};
 
@@ -163,24 +163,32 @@ fn saved_fragment_is_fetched_although_a_thief_continued_its_broadcast() {
     let (mut relays, parts) = (create_relays(), sign_branch(&[], 1, 10, b"a"));
     for relay in &mut relays[..5] {
         relay.store_parts(&[&parts[..2], &parts[5..]].concat());
+        relay.endorsements.push(endorse_segment(&parts[..2], 1));
     }
     assert_eq!(
         collect_parts(&fetch_items(&relays, FIRST, false)),
         parts[..2]
     );
-    assert!(matches!(
-        fetch_items(&relays, FIRST + 1, false)[0],
-        FetchItem::Missing(_)
-    ));
+    let mut unendorsed = relays.clone();
+    unendorsed
+        .iter_mut()
+        .for_each(|relay| relay.endorsements.clear());
+    for last_sequence in [FIRST, FIRST + 1] {
+        assert!(matches!(
+            fetch_items(&unendorsed, last_sequence, false)[0],
+            FetchItem::Missing(_)
+        ));
+    }
     add_record(&mut relays, &sign_revocation(2));
     assert_branches(&fetch_items(&relays, FIRST + 1, false)[0], &[&parts[..2]]);
 
     // These three could have saved the complete segment.
-    relays[5..8]
+    add_record(&mut unendorsed, &sign_revocation(2));
+    unendorsed[5..8]
         .iter_mut()
         .for_each(|relay| relay.behaviour = Behaviour::Silent);
     assert!(matches!(
-        fetch_items(&relays, FIRST, false)[0],
+        fetch_items(&unendorsed, FIRST, false)[0],
         FetchItem::Missing(_)
     ));
 }
@@ -212,6 +220,9 @@ fn withholding_relays_make_a_fragment_truncated_only_if_they_list_a_longer_segme
         let mut relays = create_relays();
         for relay in &mut relays[..6] {
             relay.store_parts(&[&parts[..2], &parts[5..]].concat());
+            relay
+                .endorsements
+                .push(endorse_segment(&parts[..listed_length], 1));
         }
         for relay in &mut relays[..withholder_count] {
             relay.store_parts(&parts[..listed_length]);
@@ -228,6 +239,7 @@ fn further_part_on_one_relay_does_not_hide_a_saved_fragment() {
     let (mut relays, parts) = (create_relays(), sign_branch(&[], 1, 10, b"a"));
     for relay in &mut relays[..5] {
         relay.store_parts(&[&parts[..2], &parts[5..]].concat());
+        relay.endorsements.push(endorse_segment(&parts[..2], 1));
     }
     relays[0].store_parts(&parts[..3]);
     assert_eq!(
@@ -258,6 +270,7 @@ fn relays_that_fail_after_their_listing_do_not_make_a_fragment_truncated() {
     let (mut relays, parts) = (create_relays(), sign_branch(&[], 1, 10, b"a"));
     for relay in &mut relays[..5] {
         relay.store_parts(&[&parts[..2], &parts[5..]].concat());
+        relay.endorsements.push(endorse_segment(&parts[..2], 1));
     }
     for relay in &mut relays[5..8] {
         relay.add_false_claim(&parts[5..], 0);
@@ -273,6 +286,7 @@ fn saved_fragment_is_fetched_after_two_of_its_three_ackers_crash() {
     let (mut relays, parts) = (create_relays(), sign_branch(&[], 1, 10, b"a"));
     for relay in &mut relays[..3] {
         relay.store_parts(&[&parts[..2], &parts[5..]].concat());
+        relay.endorsements.push(endorse_segment(&parts[..2], 1));
     }
     for relay in &mut relays[..2] {
         relay.behaviour = Behaviour::Silent;

@@ -1,6 +1,7 @@
 //! The range fetcher against modelled relays, in virtual time.
 
 mod forks;
+mod fragments;
 mod latency;
 mod model;
 mod network;

@@ -8,8 +8,8 @@ use gust_viewer::fetch::{FetchConfig, FetchItem, FetchMode, FetchedSegment, Miss
 use gust_wire::SegmentId;
 
 use super::network::{
-    FIRST, ModelNetwork, RELAY_COUNT, configure_fetch, create_relays, get_channel, sign_branch,
-    sign_parts, sign_revocation, start_broadcast,
+    FIRST, ModelNetwork, RELAY_COUNT, configure_fetch, create_relays, endorse_segment, get_channel,
+    sign_branch, sign_parts, sign_revocation, start_broadcast,
 };
 use super::relay::{Behaviour, ModelRelay, get_segment_id};
 
@@ -120,7 +120,11 @@ impl World {
                     } else {
                         parts.len()
                     };
-                    relays[rng.usize(..rank_count)].store_parts(&parts[..length]);
+                    let (relay, id) = (&mut relays[rng.usize(..rank_count)], get_segment_id(parts));
+                    relay.store_parts(&parts[..length]);
+                    if length == parts.len() && !id.is_complete {
+                        relay.endorsements.push(endorse_segment(parts, id.serial));
+                    }
                 }
             }
         }
@@ -171,6 +175,7 @@ impl World {
             }
             if relay.behaviour != Behaviour::Honest {
                 relay.records.clear();
+                relay.endorsements.clear();
                 relay.segments.retain(|_, _| rng.bool());
                 let claim_count = rng.usize(..8);
                 for parts in rng.choose_multiple(&segments, claim_count) {
@@ -187,9 +192,7 @@ impl World {
 
     /// Returns the segments of `sequence` that an honest, running relay holds.
     fn list_available(&self, sequence: u64) -> impl Iterator<Item = SegmentId> {
-        let relays = self.relays.iter();
-        relays
-            .filter(|relay| relay.behaviour == Behaviour::Honest && relay.downtime_ms.is_empty())
+        self.list_healthy()
             .flat_map(|relay| relay.segments.keys().copied())
             .filter(move |id| id.sequence == sequence)
     }
@@ -208,7 +211,7 @@ impl World {
             (sequence..=range.last_sequence).flat_map(|sequence| self.list_available(sequence))
         {
             let may_be_omitted =
-                mode == FetchMode::Recording && !id.is_complete && self.has_continued(id);
+                mode == FetchMode::Recording && !id.is_complete && !self.is_endorsed(id);
             assert!(may_be_omitted, "{range}, but {id:?} is available");
             assert_eq!(range.reason, MissingReason::Unreachable);
         }
@@ -253,18 +256,16 @@ impl World {
         );
     }
 
-    /// Returns whether a later segment of the broadcast of segment `id` is stored.
-    fn has_continued(&self, id: SegmentId) -> bool {
-        let parts = self
-            .list_stored()
-            .find(|parts| get_segment_id(parts) == id)
-            .unwrap();
-        self.list_stored()
-            .map(|later| &later[0].header)
-            .any(|header| {
-                header.broadcast == parts[0].header.broadcast
-                    && header.position.sequence > id.sequence
-            })
+    /// Returns whether an honest, running relay holds the endorsement of segment `id`.
+    fn is_endorsed(&self, id: SegmentId) -> bool {
+        self.list_healthy()
+            .flat_map(|relay| &relay.endorsements)
+            .any(|endorsement| endorsement.last == id.link())
+    }
+
+    fn list_healthy(&self) -> impl Iterator<Item = &ModelRelay> {
+        let relays = self.relays.iter();
+        relays.filter(|relay| relay.behaviour == Behaviour::Honest && relay.downtime_ms.is_empty())
     }
 
     fn list_stored(&self) -> impl Iterator<Item = &Vec<Part>> {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use gust_log::{Advertisement, ControlRecord, Hash, Part, Payload};
+use gust_log::{Advertisement, ControlRecord, Delegated, Hash, Part, Payload, StorageEndorsement};
 use gust_wire::{ArchiveMessage, ControlMessage, Listing, Message, SegmentId, SessionMessage};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,6 +37,7 @@ pub struct ModelRelay {
     pub advertisement: Advertisement,
     /// The parts that the relay sends for each claim.
     pub segments: BTreeMap<SegmentId, Vec<Part>>,
+    pub endorsements: Vec<Delegated<StorageEndorsement>>,
     pub records: Vec<ControlRecord>,
     pub pointers: Vec<Advertisement>,
     pub behaviour: Behaviour,
@@ -129,7 +130,12 @@ impl ModelRelay {
                     retained_from_sequence: 0,
                     is_synchronized,
                 };
-                vec![ArchiveMessage::Listing(Box::new(listing)).into()]
+                let endorsements = self.endorsements.iter().cloned();
+                endorsements
+                    .map(ArchiveMessage::Endorse)
+                    .chain([ArchiveMessage::Listing(Box::new(listing))])
+                    .map(Message::from)
+                    .collect()
             }
             Message::Archive(ArchiveMessage::Get {
                 request, last_hash, ..

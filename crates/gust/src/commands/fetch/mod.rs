@@ -124,8 +124,8 @@ async fn download_segments(
             FetchItem::Segment(mut segment) => {
                 if let Some(selector) = &mut selector {
                     segment = selector.select_branch(segment).await?;
-                    summary.add_truncation(&segment);
                 }
+                summary.add_truncation(&segment);
                 summary.add_sequence(&segment, [&segment]);
                 if writer.send(segment.parts).await.is_err() {
                     break;
