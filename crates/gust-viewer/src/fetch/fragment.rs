@@ -4,9 +4,9 @@
 //! while other relays save the whole. A fragment is therefore truncated unless evidence shows otherwise.
 
 use gust_log::SAVED_DOMAIN_COUNT;
+use gust_wire::SegmentId;
 
 use super::choice::links_to;
-use super::holder::Holder;
 use super::{FetchMode, FetchedSegment, RangeFetcher};
 
 impl RangeFetcher {
@@ -19,7 +19,9 @@ impl RangeFetcher {
         if self.search.config.mode == FetchMode::Playback {
             return self.has_published_extension(branch);
         }
-        self.has_published_extension(branch) || self.may_have_saved_extension(branch)
+        self.has_published_extension(branch)
+            || self.may_have_saved_extension(branch)
+            || !self.may_have_receipts(branch)
     }
 
     /// Returns whether the publisher has signed that its segment ends within `fragment`. The
@@ -58,27 +60,37 @@ impl RangeFetcher {
 
     /// Returns whether the relays' answers leave room for a longer segment with three receipts.
     ///
-    /// A broadcast that links to `fragment` proves nothing alone, since an encoder that starts in a
-    /// partition links to the head that it finds there. It does outweigh a relay that is reachable
-    /// and withholds its listing, or a lone claim of a longer segment.
+    /// A broadcast that links to `fragment` does not rule that out, since an encoder links to the
+    /// head that it finds. It only excuses the relays that are reachable and send no listing.
     fn may_have_saved_extension(&self, fragment: &FetchedSegment) -> bool {
         let (id, branches) = (fragment.id, self.get_branches(self.cursor));
-        let lists_extension = |holder: &Holder| {
-            holder.get_claims(id.sequence).any(|claim| {
-                claim.serial == id.serial
-                    && claim.last_part > id.last_part
-                    && !branches.iter().any(|branch| branch.has_prefix(claim))
-            })
+        let holders = self.search.holders.iter();
+        let mut claims = holders.flat_map(|holder| holder.get_claims(id.sequence));
+        let may_extend = |claim: SegmentId| {
+            claim.serial == id.serial
+                && claim.last_part > id.last_part
+                && !branches.iter().any(|branch| branch.has_prefix(claim))
         };
-        if self.has_linked_successor(fragment) {
-            return self
-                .search
-                .may_conceal_save(|holder| holder.is_unreachable() || lists_extension(holder));
-        }
-        self.search.holders.iter().any(lists_extension)
-            || self
-                .search
-                .may_conceal_save(|holder| holder.owes_listing(id.sequence))
+        let is_linked = self.has_linked_successor(fragment);
+        claims.any(may_extend)
+            || self.search.may_conceal_save(|holder| {
+                holder.is_unreachable() || !is_linked && holder.owes_listing(id.sequence)
+            })
+    }
+
+    /// Returns whether three domains may have received `fragment`, or a prefix, from a publisher.
+    /// Repair also spreads the prefix that one home kept of a segment whose ackers lost their disks.
+    /// A branch of a fork is evidence even if it has no receipts.
+    fn may_have_receipts(&self, fragment: &FetchedSegment) -> bool {
+        let sequence = fragment.id.sequence;
+        let domain_count = self.search.count_domains_where(|holder| {
+            holder.owes_listing(sequence)
+                || holder
+                    .get_claims(sequence)
+                    .any(|claim| fragment.has_prefix(claim) && holder.has_vote(claim))
+        });
+        let known_count = self.search.count_domains_where(|_| true);
+        domain_count >= SAVED_DOMAIN_COUNT.min(known_count) || self.get_branches(sequence).len() > 1
     }
 
     fn has_linked_successor(&self, fragment: &FetchedSegment) -> bool {

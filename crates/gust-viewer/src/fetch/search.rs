@@ -252,22 +252,25 @@ impl Search {
     }
 
     /// Returns whether the relays that match `is_unknown` could together have saved a segment.
-    /// Of the first [`WIDE_SEARCH_DEPTH`] ranks, those that were not asked match too. Further
-    /// relays count only if they have listed a segment.
     pub fn may_conceal_save(&self, is_unknown: impl Fn(&Holder) -> bool) -> bool {
+        self.order.is_empty() || self.count_domains_where(is_unknown) >= SAVED_DOMAIN_COUNT
+    }
+
+    /// Counts the domains of the relays that match `predicate`. Of the first [`WIDE_SEARCH_DEPTH`]
+    /// ranks, those that were not asked match too. Further relays count only if they list a segment.
+    pub fn count_domains_where(&self, predicate: impl Fn(&Holder) -> bool) -> usize {
         let ranked = self.order.iter().take(WIDE_SEARCH_DEPTH).filter(|relay| {
             let holders = self.holders.iter();
             holders
                 .filter(|holder| holder.contact.id == Some(relay.id()))
-                .all(&is_unknown)
+                .all(&predicate)
         });
         let others = self
             .holders
             .iter()
-            .filter(|holder| holder.get_claims_from(0).next().is_some() && is_unknown(holder))
+            .filter(|holder| holder.get_claims_from(0).next().is_some() && predicate(holder))
             .flat_map(|holder| &holder.relay);
-        let domains = ranked.chain(others).map(|relay| relay.domain());
-        self.order.is_empty() || count_domains(domains) >= SAVED_DOMAIN_COUNT
+        count_domains(ranked.chain(others).map(|relay| relay.domain()))
     }
 
     /// Returns the lowest claimed sequence from `sequence` on.

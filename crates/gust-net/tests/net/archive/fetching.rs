@@ -202,6 +202,13 @@ fn segment_is_returned_short_only_if_its_broadcast_stopped_there() {
     let parts = sign_stream(1, START - 9..=START - 8, 0);
     network.store_parts(&[0], &parts[..3]);
     let sequences = START - 9..=START - 9;
+    // Copies that repair makes do not show that a publisher sent the fragment to three domains.
+    network.run_for_seconds(30);
+    assert_eq!(
+        network.fetch_range(sequences.clone()),
+        [create_missing(sequences.clone(), Unreachable)]
+    );
+    network.store_parts(&[1, 2], &parts[..3]);
     assert_eq!(
         collect_parts(&network.fetch_range(sequences.clone())),
         parts[..3]

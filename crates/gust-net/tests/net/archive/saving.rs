@@ -84,6 +84,7 @@ fn segment_cut_short_is_saved_and_later_completed() {
     let mut network = VirtualNetwork::start(5);
     let sequences = START + 3..=START + 3;
     let parts = sign_stream(1, sequences.clone(), 0);
+    network.store_parts(&[1, 2], &parts[..3]);
     publish_parts(&mut network, 0, &parts[..3]);
     network.run_for_seconds(20);
     assert_eq!(collect_receipts(&network.replies), [parts[2].header.link()]);
@@ -108,7 +109,9 @@ fn fetch_waits_for_the_segment_that_a_revocation_cuts_short() {
     let mut network = VirtualNetwork::start(3);
     let sequences = START + 4..=START + 4;
     let parts = sign_stream(1, sequences.clone(), 0);
-    publish_parts(&mut network, 0, &parts[..3]);
+    for index in 0..3 {
+        publish_parts(&mut network, index, &parts[..3]);
+    }
     network.revoke_keys(2);
     assert!(network.find_holders(sequences.clone()).is_empty());
     assert_eq!(collect_parts(&network.fetch_range(sequences)), parts[..3]);

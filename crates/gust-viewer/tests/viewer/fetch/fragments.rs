@@ -133,6 +133,19 @@ fn prefix_of_a_saved_segment_is_never_returned() {
 }
 
 #[test]
+fn prefix_is_not_returned_after_two_ackers_return_with_empty_disks() {
+    let parts = sign_branch(&[], 1, 10, b"a");
+    let ackers = [Behaviour::Honest, Behaviour::Honest, Behaviour::Withhold].map(Acker::Running);
+    for case in list_cases().iter().filter(|case| case.ackers == ackers) {
+        let mut relays = case.create_relays(&parts, 5);
+        for relay in &mut relays[ACKER_RANKS][..2] {
+            relay.segments.clear();
+        }
+        assert_eq!(case.fetch_length(&relays), None, "{case:?}");
+    }
+}
+
+#[test]
 fn one_honest_acker_supplies_a_saved_fragment_despite_a_thief_a_liar_and_a_partition() {
     let parts = sign_branch(&[], 1, 10, b"a");
     let endorsement = endorse_segment(&parts[..FRAGMENT_LENGTH], 1);
