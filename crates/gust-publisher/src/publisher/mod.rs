@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use gust_log::{ChannelControl, ChannelId, HOME_COUNT, Position, SessionKey, SignedHeader};
-use gust_wire::{Command, IngestMessage, Input, Instant, Node, Now};
+use gust_wire::{Command, IngestMessage, Input, Instant, Node, Now, measure_frame};
 
 use self::broadcast::Broadcast;
 use self::delivery::Delivery;
@@ -346,7 +346,9 @@ impl Publisher {
         let spare_stream_count = spare_rate
             .checked_div(self.delivery.measure_stream_rate(now))
             .unwrap_or(0) as usize;
-        if !self.delivery.is_behind() || self.spool.is_full() {
+        // A push that is behind although the uplink has room is waiting for its home.
+        if !self.delivery.is_behind() || self.delivery.uplink.has_room(now) || self.spool.is_full()
+        {
             self.spool
                 .start_offers(now, spare_stream_count, &self.homes, &mut self.output);
         }
@@ -404,6 +406,13 @@ impl Node for Publisher {
     }
 
     fn poll_command(&mut self) -> Option<Command> {
-        self.output.outbox.poll_command()
+        let command = self.output.outbox.poll_command()?;
+        if let Command::Send { message, .. } = &command {
+            let byte_count = measure_frame(message) as u64;
+            self.delivery
+                .uplink
+                .record_sent_bytes(self.last_call.instant, byte_count);
+        }
+        Some(command)
     }
 }

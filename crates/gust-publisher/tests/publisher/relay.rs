@@ -30,6 +30,8 @@ pub enum Behaviour {
     IgnoreSubscribers,
     /// Requests every part from the publisher, repeatedly.
     RequestAll,
+    /// Takes segments only as uploads.
+    IgnoreLiveParts,
     DiskFull,
     OmitReceipts,
     ForgeReceipts,
@@ -239,7 +241,7 @@ impl TestNetwork {
 
     pub fn receive_live_part(&mut self, index: usize, part: Part, is_swapped: bool) {
         let (behaviour, position) = (self.relays[index].behaviour, part.header.position);
-        if behaviour == Behaviour::Silent
+        if matches!(behaviour, Behaviour::Silent | Behaviour::IgnoreLiveParts)
             || is_swapped && behaviour == Behaviour::RequestAll
             || self.control.is_revoked(part.header.serial())
             || self.control.is_compromised()

@@ -308,6 +308,24 @@ fn a_new_substitute_is_offered_an_old_backlog_at_once() {
 }
 
 #[test]
+fn a_backlog_is_saved_on_a_wide_uplink_while_the_push_is_behind() {
+    let mut encoder = Encoder::start();
+    encoder.stream_for(6);
+    encoder.network.set_behaviour(0..20, Behaviour::Silent);
+    encoder.stream_for(4);
+    let sequence = encoder.publisher.status().head.unwrap().sequence;
+    encoder.stream_for(6);
+    encoder
+        .network
+        .set_behaviour(0..20, Behaviour::IgnoreLiveParts);
+    while encoder.publisher.status().home_count == 0 {
+        encoder.run_for(Duration::from_millis(10));
+    }
+    encoder.stream_for(1);
+    assert!(encoder.publisher.status().saved_through >= Some(sequence));
+}
+
+#[test]
 fn a_substitute_is_not_closed_during_an_upload_to_it() {
     let mut encoder = Encoder::start();
     encoder.network.uplink_bytes_per_second = 750_000;

@@ -16,7 +16,7 @@ use gust_wire::{ConnectionId, Instant, LiveMessage, Outbox, Priority};
 
 use self::entry::{Entry, Transfer, TransferKind, judge_forwarding};
 use self::hedging::HedgeLimit;
-use self::uplink::UplinkEstimate;
+use self::uplink::{UplinkEstimate, compute_rate};
 use super::homes::{ACKNOWLEDGEMENT_TIMEOUT, Home, Homes};
 use super::push_home::{Forwarding, PushHome, RECOVERY_ROUND_TRIP_COUNT, rank_candidate};
 use crate::disk::measure_part;
@@ -38,8 +38,9 @@ const COPY_TIMEOUT: Duration = Duration::from_millis(600);
 const SATURATION_DELAY: Duration = Duration::from_millis(600);
 /// A push home on trial gets the parts up to this age, which leaves the uplink free to test the others.
 const TRIAL_BACKLOG: Duration = Duration::from_millis(400);
-/// Interval between the pings that precede a push, to measure the uplink.
-const UPLINK_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// Interval between the pings that measure the push home's round trip. It is no multiple of a usual
+/// part duration, so that some pings find the uplink empty.
+const PING_INTERVAL: Duration = Duration::from_millis(730);
 /// Streams for which the uplink must have room first: the push, and the copies that homes request.
 const RESERVED_STREAM_COUNT: u64 = 2;
 
@@ -52,9 +53,7 @@ pub(super) struct Delivery {
     window_full_at: Option<Instant>,
     is_window_full: bool,
     hedge_limit: HedgeLimit,
-    uplink: UplinkEstimate,
-    /// The push that directly follows a `Ping`, until it is acknowledged.
-    timed_push: Option<(ConnectionId, Position)>,
+    pub uplink: UplinkEstimate,
 }
 
 impl Delivery {
@@ -148,6 +147,7 @@ impl Delivery {
         let Some(index) = self.find_index(position) else {
             return;
         };
+        self.sample_uplink(now, home, index);
         let (entry, connection) = (&mut self.entries[index], home.connection);
         if entry.holders.contains(&connection) {
             if entry.spread.is_none()
@@ -169,17 +169,6 @@ impl Delivery {
             if transfer.is_none() {
                 home.supplied_at = Some(now);
             }
-        }
-        if let Some(ping) = home.latest_ping
-            && let Some(answered_at) = ping.answered_at
-            && transfer.is_some_and(|transfer| transfer.sent_at == ping.sent_at)
-            && self
-                .timed_push
-                .take_if(|push| *push == (connection, position))
-                .is_some()
-        {
-            self.uplink
-                .record_upload(now, measure_part(&entry.part), now - answered_at);
         }
         let is_prompt = match transfer {
             Some(transfer) => now - transfer.sent_at < COPY_TIMEOUT,
@@ -262,6 +251,30 @@ impl Delivery {
             .for_each(|home| home.awaiting_since = None);
     }
 
+    /// Takes a sample if `home` is the first to acknowledge the entry at `index`, and can have had it
+    /// only from the push. A part that queued behind earlier ones is measured together with them.
+    fn sample_uplink(&mut self, now: Instant, home: &Home, index: usize) {
+        if !self.entries[index].holders.is_empty() {
+            return;
+        }
+        let (mut byte_count, mut sent_at) = (0, now);
+        let rates = self.entries.range(..=index).rev().map_while(|entry| {
+            let push = entry
+                .find_transfer(home.connection)
+                .filter(|_| entry.transfers.len() == 1)?;
+            byte_count += measure_part(&entry.part);
+            sent_at = sent_at.min(push.sent_at);
+            Some(compute_rate(
+                byte_count,
+                now - sent_at,
+                home.get_min_round_trip(),
+            ))
+        });
+        if let Some(rate) = rates.max() {
+            self.uplink.record_sample(now, rate);
+        }
+    }
+
     fn expire_entries(&mut self, now: Instant) {
         let expired_count = self
             .entries
@@ -301,6 +314,12 @@ impl Delivery {
             Some(push_home) if !push_home.follows_fault => ACKNOWLEDGEMENT_TIMEOUT,
             _ => PART_LIFETIME,
         };
+        if home
+            .latest_ping
+            .is_none_or(|ping| now - ping.sent_at >= PING_INTERVAL)
+        {
+            home.send_ping(now, outbox);
+        }
         let mut available_bytes = compute_free_window(&self.entries, now, connection);
         for entry in self
             .entries
@@ -311,13 +330,6 @@ impl Delivery {
                 break;
             }
             available_bytes = available_bytes.saturating_sub(entry.part.payload.len());
-            if home
-                .latest_ping
-                .is_none_or(|ping| now - ping.sent_at >= UPLINK_SAMPLE_INTERVAL)
-            {
-                self.timed_push = Some((connection, entry.part.header.position));
-                home.send_ping(now, outbox);
-            }
             entry.send_payload(now, connection, TransferKind::Push, outbox);
             home.awaiting_since.get_or_insert(now);
         }

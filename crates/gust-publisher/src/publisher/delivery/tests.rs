@@ -269,3 +269,28 @@ fn a_distant_home_in_slow_start_does_not_count_as_slow() {
     assert_eq!(fixture.list_recipients(0), [0, 4]);
     assert!(!fixture.get_home(4).reputation.is_slow());
 }
+
+/// A relay reads a `Ping` only when the whole TLS record has arrived, with the part that follows it.
+#[test]
+fn a_pong_that_arrives_with_the_acknowledgement_does_not_inflate_the_uplink_estimate() {
+    let (round_trip_ms, transfer_ms) = (20, 50);
+    let mut fixture = Fixture::new([round_trip_ms; 5]);
+    for _ in 0..50 {
+        let (part_index, signed_at) = (fixture.sign_part(), fixture.now);
+        for elapsed_ms in 1..=200 {
+            fixture.advance_time(1);
+            let (now, home) = (fixture.now, fixture.get_home(0));
+            let sent_at = home.latest_ping.unwrap().sent_at;
+            let is_queued = sent_at >= signed_at && elapsed_ms < round_trip_ms + transfer_ms;
+            if !is_queued && now - sent_at >= Duration::from_millis(round_trip_ms) {
+                home.handle_pong(now);
+            }
+            if elapsed_ms == round_trip_ms + transfer_ms {
+                fixture.acknowledge_part(part_index, 0..5);
+            }
+        }
+        let rate = fixture.delivery.uplink.get_rate();
+        assert!(part_index < 20 || rate > 900_000, "rate is {rate}");
+        assert!(rate < 1_050_000, "rate is {rate}");
+    }
+}

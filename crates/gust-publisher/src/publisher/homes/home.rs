@@ -17,6 +17,8 @@ const STORAGE_PENALTY: Duration = Duration::from_secs(30);
 const REFUSAL_LIFETIME: Duration = Duration::from_millis(1500);
 /// Challenges and header requests answered per second and home: three times what an honest home sends.
 const QUERY_RATE: u64 = 12;
+/// With fewer answered pings, each may have queued behind a payload or shared its TLS record.
+const MIN_PONG_COUNT: u32 = 4;
 /// A home's requests replace the push home four times, then once in this many seconds.
 const COMPLAINT_COST: u64 = 60;
 
@@ -52,6 +54,9 @@ pub(in crate::publisher) struct Home {
     pub has_sent_receipt: bool,
     pub is_draining: bool,
     pub(super) needed_at: Instant,
+    /// The shortest time to a `Pong`, and how many have arrived.
+    min_ping_time: Duration,
+    pong_count: u32,
     query_limit: TokenBucket,
     complaint_limit: TokenBucket,
 }
@@ -82,6 +87,8 @@ impl Home {
             has_sent_receipt: false,
             is_draining: false,
             needed_at: now,
+            min_ping_time: Duration::MAX,
+            pong_count: 0,
             query_limit: TokenBucket::new(QUERY_RATE, QUERY_RATE),
             complaint_limit: TokenBucket::new(1, 4 * COMPLAINT_COST),
         }
@@ -140,8 +147,12 @@ impl Home {
     }
 
     pub fn handle_pong(&mut self, now: Instant) {
-        if let Some(ping) = &mut self.latest_ping {
-            ping.answered_at.get_or_insert(now);
+        if let Some(ping) = &mut self.latest_ping
+            && ping.answered_at.is_none()
+        {
+            ping.answered_at = Some(now);
+            self.min_ping_time = self.min_ping_time.min(now - ping.sent_at);
+            self.pong_count += 1;
         }
     }
 
@@ -160,6 +171,14 @@ impl Home {
         self.connected_at.map_or(round_trip, |connected_at| {
             round_trip.min((connected_at - self.opened_at) / 2)
         })
+    }
+
+    /// Returns the round trip without queueing.
+    pub fn get_min_round_trip(&self) -> Duration {
+        match self.pong_count {
+            ..MIN_PONG_COUNT => self.min_ping_time.min(self.estimate_round_trip()),
+            _ => self.min_ping_time,
+        }
     }
 
     pub fn measure_silence(&self, now: Instant) -> Duration {
