@@ -2,10 +2,12 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::time::Duration;
 
 use gust_log::PartHeader;
 use gust_wire::Instant;
 
+use super::arrivals::{Arrival, Arrivals};
 use super::clock::to_millis;
 use super::pace::MAX_PART_MS;
 use crate::Playback;
@@ -19,6 +21,7 @@ const MAX_STEP_COUNT: usize = 16;
 /// The capture time of the displayed frame, as each kind of [`Playback`] defines it.
 #[derive(Debug)]
 pub(super) struct Display {
+    pub arrivals: Arrivals,
     playback: Playback,
     /// Capture time of the newest released part, unless it was flushed.
     released_ms: Option<i64>,
@@ -33,6 +36,7 @@ pub(super) struct Display {
 impl Display {
     pub fn new(playback: Playback) -> Self {
         Self {
+            arrivals: Arrivals::default(),
             playback,
             released_ms: None,
             delay_ms: 0,
@@ -41,9 +45,16 @@ impl Display {
         }
     }
 
-    pub fn handle_release(&mut self, now: Instant, header: &PartHeader) {
+    /// Records the release of a part whose `header` first arrived at `seen_at`.
+    pub fn handle_release(&mut self, now: Instant, header: &PartHeader, seen_at: Instant) {
         let capture_ms = header.capture_time_ms as i64;
-        self.delay_ms = to_millis(now) - capture_ms + self.get_queueing_ms(now, header);
+        let queueing_ms = self.get_queueing_ms(now, header);
+        self.arrivals.push_part(Arrival {
+            capture_ms,
+            seen_at,
+            due_at: now + Duration::from_millis(queueing_ms as u64),
+        });
+        self.delay_ms = to_millis(now) - capture_ms + queueing_ms;
         let previous_ms = self.released_ms.replace(capture_ms).unwrap_or(capture_ms);
         let displayed_ms = to_millis(now) - self.delay_ms;
         self.long_steps.retain(|step| step.end > displayed_ms);
@@ -68,6 +79,7 @@ impl Display {
     pub fn clear_buffer(&mut self) {
         self.released_ms = None;
         self.long_steps.clear();
+        self.arrivals = Arrivals::default();
     }
 
     /// Returns how long `header` would wait in a paced player's buffer if it were released now.

@@ -19,6 +19,8 @@ const FIRST_HEADER_TIMEOUT: Duration = Duration::from_millis(1500);
 pub(super) struct Handover {
     pub broadcast: BroadcastId,
     pub capture_time_ms: i64,
+    /// The latest possible capture, since a thief can sign a `capture_time_ms` in the future.
+    pub captured_at: Instant,
     pub started_at: Instant,
 }
 
@@ -32,7 +34,8 @@ impl Handover {
         displayed_ms: Option<i64>,
     ) -> Option<i64> {
         let capture_time_ms = self.capture_time_ms.min(displayed_ms.unwrap_or(i64::MAX));
-        Some(clock.get_upper_bound_ms(now, self.broadcast)? - capture_time_ms)
+        let lag_ms = clock.get_upper_bound_ms(now, self.broadcast)? - capture_time_ms;
+        Some(lag_ms.max((now - self.captured_at).as_millis() as i64))
     }
 
     /// Returns whether honest relays may still have no header to send.

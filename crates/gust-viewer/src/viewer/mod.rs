@@ -4,6 +4,7 @@
 //! state. A [`session`] owns the rest. It verifies messages in [`receive`], orders parts in the
 //! [`timeline`], picks relays in [`search`] and [`supply`], and judges liveness in [`state`].
 
+mod arrivals;
 mod backfill;
 mod chain_ends;
 mod clock;

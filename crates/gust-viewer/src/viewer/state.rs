@@ -22,6 +22,12 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_millis(4700);
 impl Session {
     /// Emits the state if it changed. While it is `Live`, returns the earliest time that can end.
     pub fn update_state(&mut self, now: Now, events: &mut EventQueue) -> Option<Instant> {
+        if let Some(displayed_ms) = self.get_displayed_ms(now.instant, events) {
+            self.timeline
+                .display
+                .arrivals
+                .remove_displayed(displayed_ms);
+        }
         let margin_ms = self.timer_lag.get_margin(now.instant).as_millis() as i64;
         let limit_ms = match self.state {
             ViewerState::Live => MAX_LIVE_LAG_MS,
@@ -87,25 +93,30 @@ impl Session {
             .timeline
             .clock
             .get_upper_bound_ms(now.instant, broadcast)?;
-        let lag_ms = bound_ms - self.get_displayed_ms(now.instant, events)?.min(expiry_ms);
-        Some(lag_ms.max((now.instant - self.timeline.last_seen_at()).as_millis() as i64))
+        let displayed_ms = self.get_displayed_ms(now.instant, events)?;
+        let captured_at = self.timeline.get_capture_bound(now.instant, displayed_ms)?;
+        let lag_ms = bound_ms - displayed_ms.min(expiry_ms);
+        Some(lag_ms.max((now.instant - captured_at).as_millis() as i64))
     }
 
     /// Records the frame on display, before a revocation drops the buffer.
     pub fn start_handover(&mut self, now: Instant, events: &EventQueue) {
-        let clock = &self.timeline.clock;
         // A player that reports its frames blanks the picture at a flush.
         if self.state == ViewerState::Live
             && self.timeline.playback() != Playback::Reported
             && let Some(broadcast) = self.timeline.last_header().map(|last| last.broadcast)
-            && let Some(arrival_ms) =
-                clock.get_upper_bound_ms(self.timeline.last_seen_at(), broadcast)
             && let Some(displayed_ms) = self.get_displayed_ms(now, events)
+            && let Some(captured_at) = self.timeline.get_capture_bound(now, displayed_ms)
+            && self
+                .timeline
+                .clock
+                .get_upper_bound_ms(now, broadcast)
+                .is_some()
         {
             self.handover = Some(Box::new(Handover {
                 broadcast,
-                // A thief can sign a capture time that is in the future.
-                capture_time_ms: displayed_ms.min(arrival_ms),
+                capture_time_ms: displayed_ms,
+                captured_at,
                 started_at: now,
             }));
         }

@@ -370,6 +370,64 @@ fn postdated_part_does_not_keep_a_frozen_frame_live() {
     assert_eq!(harness.viewer.state(), ViewerState::Stalled);
 }
 
+/// Returns a paced viewer with postdated parts in its buffer. The headers of seconds 23 to 29
+/// arrived 4 s ago, and a later one just now.
+fn buffer_postdated_parts() -> Harness {
+    let mut harness = Harness::new(5, |config| config.playback = Playback::Paced);
+    let (key, identity) = (create_key(1), get_identity());
+    let parts = create_stream(&key, BASE..=BASE + 25, 0);
+    let mut writer = LogWriter::new(parts[0].header.broadcast, None);
+    // From second 23 on, each 200 ms of sequence has 600 ms of capture time.
+    let sign_part = |Part { header, .. }: Part| {
+        let delay_ms = header.capture_time_ms.saturating_sub((BASE + 23) * 1000) * 2;
+        let draft = PartDraft {
+            flags: header.flags,
+            capture_time_ms: header.capture_time_ms + delay_ms,
+            ..Default::default()
+        };
+        writer.append_part(&key, draft).unwrap()
+    };
+    let parts: Vec<_> = parts.into_iter().map(sign_part).collect();
+    let (on_time, postdated) = parts.split_at(23 * 5);
+    harness.set_parts(on_time);
+    let freshness_key = gust_log::delegate_key(
+        &identity,
+        identity.clone(),
+        BASE..=BASE + 600,
+        u64::MAX - 1,
+        0,
+    );
+    for relay in &mut harness.relays {
+        relay.freshness_key = Some(freshness_key.clone());
+    }
+    harness.watch_for(2700);
+    for part in &postdated[..12] {
+        harness.send_from(0, LiveMessage::Part(part.clone()));
+    }
+    harness.run_for(4000);
+    harness.send_from(0, LiveMessage::Part(postdated[12].clone()));
+    harness.run_for(100);
+    assert_eq!(harness.viewer.state(), ViewerState::Live);
+    harness
+}
+
+#[test]
+fn buffered_postdated_part_is_dated_by_its_own_arrival() {
+    let mut harness = buffer_postdated_parts();
+    harness.run_for(900);
+    assert_eq!(harness.viewer.state(), ViewerState::Stalled);
+}
+
+#[test]
+fn postdated_frame_is_dated_by_its_own_arrival_in_a_handover() {
+    let mut harness = buffer_postdated_parts();
+    harness.publish_record(0, create_revocation(2));
+    harness.run_for(100);
+    assert_eq!(harness.viewer.state(), ViewerState::Live);
+    harness.run_for(800);
+    assert_eq!(harness.viewer.state(), ViewerState::Revoked);
+}
+
 #[test]
 fn unread_parts_are_dropped_when_a_conflict_proof_arrives() {
     let mut harness = Harness::start_live(|_| {});

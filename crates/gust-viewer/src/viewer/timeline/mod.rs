@@ -43,7 +43,7 @@ const BROKEN_LINK_TIMEOUT: Duration = Duration::from_secs(2);
 pub(super) struct Timeline {
     pub window: Window,
     pub clock: PublisherClock,
-    pub display: Display,
+    pub display: Box<Display>,
     pub pace: Pace,
     /// How much earlier than usual `Live` ends, because the viewer's timers have run late.
     pub margin_ms: u16,
@@ -51,8 +51,6 @@ pub(super) struct Timeline {
     started_at: Instant,
     /// When a part was last released, or late ones were skipped.
     advanced_at: Instant,
-    /// When the header of the newest released part first arrived.
-    last_seen_at: Instant,
     /// The position to release next, or `None` while seeking an entry point at the live edge.
     next: Option<Position>,
     /// The lowest position that no play or gap covers, once the session has a first position.
@@ -75,11 +73,10 @@ impl Timeline {
         Self {
             window: Window::default(),
             clock,
-            display: Display::new(playback),
+            display: Box::new(Display::new(playback)),
             playback,
             started_at: now.instant,
             advanced_at: now.instant,
-            last_seen_at: now.instant,
             next: first,
             uncovered: first,
             gap_reason: GapReason::Unavailable,
@@ -141,10 +138,10 @@ impl Timeline {
             let gap = Gap::from_range(first..header.position, reason);
             events.push(ViewerEvent::Gap(gap));
         }
-        self.display.handle_release(now.instant, &header);
         self.advanced_at = now.instant;
         let slot = self.window.get_slot(header.position);
-        self.last_seen_at = slot.map_or(now.instant, |slot| slot.seen_at);
+        let seen_at = slot.map_or(now.instant, |slot| slot.seen_at);
+        self.display.handle_release(now.instant, &header, seen_at);
         self.advance_past(header);
         let lag_ms = lag_ms.max(0) as u64;
         events.push(ViewerEvent::Play(Play {
@@ -335,7 +332,7 @@ impl Timeline {
 
     pub fn flush_display(&mut self, events: &mut EventQueue) {
         events.push(ViewerEvent::Flush);
-        self.display = Display::new(self.playback);
+        *self.display = Display::new(self.playback);
     }
 
     /// Returns whether `position` was passed so long ago that its header is no longer held.
@@ -438,8 +435,10 @@ impl Timeline {
         self.last.as_ref()
     }
 
-    pub fn last_seen_at(&self) -> Instant {
-        self.last_seen_at
+    /// Returns the latest time at which the frame at `displayed_ms` can have been captured.
+    pub fn get_capture_bound(&self, now: Instant, displayed_ms: i64) -> Option<Instant> {
+        let arrivals = &self.display.arrivals;
+        arrivals.get_capture_bound(now, displayed_ms, self.pace.part_ms())
     }
 
     pub fn started_at(&self) -> Instant {
