@@ -176,6 +176,13 @@ impl ControlPlane {
         self.overlay.count_silent_neighbours()
     }
 
+    /// Returns whether `domain` is that of this relay or of a responsive neighbour.
+    pub fn is_domain_reached(&self, domain: &str) -> bool {
+        let mut links = self.overlay.links.values();
+        **self.advertisement.domain() == *domain
+            || links.any(|link| link.is_responsive() && link.domain.as_deref() == Some(domain))
+    }
+
     /// Returns whether `connection` belongs to the overlay, which applies its own timeouts.
     pub fn is_overlay_connection(&self, connection: ConnectionId) -> bool {
         self.overlay.links.contains_key(&connection)

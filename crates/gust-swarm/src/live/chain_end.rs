@@ -1,28 +1,112 @@
 //! Sends the last header of a stored chain back to the viewers that show later ones. If the
 //! streamer stopped just after a fork, no shown header has a rival, but that one does.
 
-use gust_log::{Rejection, SignedHeader};
-use gust_wire::{ConnectionId, LiveMessage, Priority};
+use std::time::Duration;
 
+use gust_log::{Position, Rejection, SignedHeader};
+use gust_wire::{
+    CheckpointMessage, Claim, ConnectionId, Digest, Instant, LiveMessage, Priority, compute_digest,
+};
+use rustc_hash::FxHashMap;
+
+use super::Live;
 use crate::relay::Context;
 
 /// A stored chain has ended if its last sequence is this old. A running one trails by two.
 const MIN_ENDED_AGE: u64 = 4;
+/// A header waits this long for the chain before it to end or to reach it.
+const REQUEST_LIFETIME: Duration = Duration::from_secs(10);
+/// Such headers, and the messages that each one answers later.
+const MAX_REQUEST_COUNT: usize = 1024;
+const MAX_REQUESTER_COUNT: usize = 64;
+
+/// The shown headers that follow the end of a stored chain.
+#[derive(Debug, Default)]
+pub(crate) struct ChainEndRequests(FxHashMap<Digest, Request>);
+
+#[derive(Debug)]
+struct Request {
+    header: SignedHeader,
+    expires_at: Instant,
+    /// The connections that showed the header, or that sent a claim of it.
+    requesters: Vec<(ConnectionId, Option<Claim>)>,
+}
+
+impl ChainEndRequests {
+    /// Remembers a requester, if the header with `digest` follows the end of a stored chain.
+    pub(super) fn add_requester(
+        &mut self,
+        digest: &Digest,
+        sender: ConnectionId,
+        claim: Option<Claim>,
+    ) {
+        if let Some(Request { requesters, .. }) = self.0.get_mut(digest)
+            && requesters.len() < MAX_REQUESTER_COUNT
+            && !requesters.contains(&(sender, claim))
+        {
+            requesters.push((sender, claim));
+        }
+    }
+}
+
+impl Live {
+    /// Answers the requests whose chain has ended. A claimant must first show the header, which
+    /// sets up the route back.
+    pub(super) fn serve_chain_end_requests(&self, context: &mut Context) {
+        let mut requests = std::mem::take(&mut context.chain_end_requests.0);
+        requests.retain(|_, request| {
+            let end = context.archive.find_preceding_end(&request.header);
+            let Some(end) = end.filter(|_| !self.is_in_window(&request.header)) else {
+                return false;
+            };
+            if context.has_chain_ended(end) {
+                for (sender, claim) in request.requesters.drain(..) {
+                    match claim {
+                        Some(claim) => context
+                            .outbox
+                            .send_control(sender, CheckpointMessage::Unconfirmed(vec![claim])),
+                        None => context
+                            .archive
+                            .request_header(sender, request.header.channel, end),
+                    }
+                }
+            }
+            context.now.instant < request.expires_at
+        });
+        context.chain_end_requests.0 = requests;
+    }
+}
 
 impl Context {
-    /// Answers a shown `header` that follows the end of a stored chain with that end.
+    /// Answers a shown `header` that follows the end of a stored chain with that end: now, or
+    /// once the chain has ended.
     pub(super) fn send_chain_end(&mut self, sender: ConnectionId, header: &SignedHeader) {
         if let Some(end) = self.archive.find_preceding_end(header)
-            && end.sequence + MIN_ENDED_AGE <= self.now.unix_ms / 1000
             && !self.links.contains(sender)
             && self.can_improve_proof(header)
         {
-            self.archive.request_header(sender, header.channel, end);
+            let (digest, requests) = (compute_digest(header), &mut self.chain_end_requests.0);
+            if requests.len() < MAX_REQUEST_COUNT {
+                requests.entry(digest).or_insert_with(|| Request {
+                    header: header.clone(),
+                    expires_at: self.now.instant + REQUEST_LIFETIME,
+                    requesters: Vec::new(),
+                });
+            }
+            if self.has_chain_ended(end) {
+                self.archive.request_header(sender, header.channel, end);
+            } else {
+                self.chain_end_requests.add_requester(&digest, sender, None);
+            }
         }
     }
 
+    fn has_chain_ended(&self, end: Position) -> bool {
+        end.sequence + MIN_ENDED_AGE <= self.now.unix_ms / 1000
+    }
+
     /// Remembers a `sender` that dialled this relay and shows `header`. A header from a relay that
-    /// this one dialled is an answer, and goes once to each remembered sender.
+    /// this one dialled is an answer, and goes once to each remembered sender and to viewers.
     pub(super) fn route_chain_end(
         &mut self,
         sender: ConnectionId,
@@ -30,6 +114,7 @@ impl Context {
     ) -> Result<(), Rejection> {
         if self.links.contains(sender) {
             header.verify(header.channel)?;
+            self.list_header(header);
             let witnesses = self.header_history.take_witnesses(header.channel);
             let message = LiveMessage::Witness(header.clone());
             self.outbox

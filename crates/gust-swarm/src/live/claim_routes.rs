@@ -3,11 +3,14 @@
 //! The low bits of their tags divide the relays into groups. A relay sends directly to its own
 //! group, and to one or two contacts in each other group, which pass the claims on.
 
+use std::time::Duration;
+
 use gust_log::{Advertisement, RelayId};
 use gust_wire::{
-    CheckpointMessage, Claim, ConnectionId, MAX_CLAIMS_PER_MESSAGE, Priority, RelayTag,
+    CheckpointMessage, Claim, ConnectionId, Instant, MAX_CLAIMS_PER_MESSAGE, Priority, RelayTag,
 };
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use crate::relay::Context;
 
@@ -17,6 +20,12 @@ pub(super) const MAX_FULLY_LINKED_ROSTER_SIZE: usize = 64;
 const MAX_DUPLICATED_GROUP_COUNT: u32 = 32;
 /// A contact is chosen again after this many batches on average, since it may drop claims.
 const MEAN_BATCHES_PER_CONTACT: u32 = 128;
+/// A link is probed for this long after a batch, which covers the answers and the shown headers.
+/// Nothing else reveals a paused home, since one that confirms a claim is silent too.
+const PROBE_DURATION: Duration = Duration::from_secs(3);
+/// A batch has failed if a dial or probe of its link is unanswered for this long: three round trips
+/// on a long path. A false failure only adds claims.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
 pub(crate) struct ClaimRoutes {
@@ -30,6 +39,7 @@ pub(crate) struct ClaimRoutes {
     contacts: FxHashMap<(u32, bool), Advertisement>,
     /// By next hop.
     batches: FxHashMap<Hop, Batch>,
+    sent_batches: Vec<SentBatch>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -43,6 +53,16 @@ struct Batch {
     /// The home of the first claim.
     home: Advertisement,
     claims: Vec<Claim>,
+}
+
+/// A batch that may still fail.
+#[derive(Debug)]
+struct SentBatch {
+    hop: Hop,
+    batch: Batch,
+    /// The links that carried it and have not failed.
+    connections: SmallVec<[ConnectionId; 2]>,
+    sent_at: Instant,
 }
 
 impl Context {
@@ -79,13 +99,56 @@ impl Context {
         self.open_route(&member)
     }
 
+    /// Returns the relays of this relay's group.
+    pub(super) fn list_group_members(&mut self) -> Vec<Advertisement> {
+        self.update_groups();
+        let mut members: Vec<_> = self.claim_routes.members.values().cloned().collect();
+        members.retain(|member| self.is_direct(RelayTag::from_relay(member)));
+        members
+    }
+
+    /// Probes the links of recent batches, and handles the failed ones. Returns whether one failed.
+    pub(super) fn check_sent_batches(&mut self) -> bool {
+        let now = self.now.instant;
+        let mut has_failures = false;
+        for mut sent in std::mem::take(&mut self.claim_routes.sent_batches) {
+            let mut is_unanswered = false;
+            sent.connections.retain(|&mut connection| {
+                let wait = self.links.probe_link(now, &mut self.outbox, connection);
+                is_unanswered |= wait > Some(Duration::ZERO);
+                wait.is_some_and(|wait| wait < ANSWER_TIMEOUT)
+            });
+            if sent.connections.is_empty() {
+                has_failures = true;
+                self.handle_failed_batch(sent.hop, sent.batch);
+            } else if is_unanswered || now - sent.sent_at < PROBE_DURATION {
+                self.claim_routes.sent_batches.push(sent);
+            }
+        }
+        has_failures
+    }
+
     pub(super) fn flush_claims(&mut self) {
         for (hop, batch) in std::mem::take(&mut self.claim_routes.batches) {
             self.send_batch(hop, batch);
         }
     }
 
+    /// Queues the claims again: for another contact, or for the substitutes of their home.
+    fn handle_failed_batch(&mut self, hop: Hop, Batch { home, mut claims }: Batch) {
+        match hop {
+            Hop::Home(tag) => self.substitutes.record_outage(self.now.instant, tag),
+            Hop::Group(_) => claims.retain(|claim| self.claims.is_pending(&claim.digest)),
+        }
+        for claim in claims {
+            self.queue_claim(hop, &home, claim);
+        }
+    }
+
     fn queue_claim(&mut self, hop: Hop, home: &Advertisement, claim: Claim) {
+        if matches!(hop, Hop::Home(tag) if self.substitutes.is_unreachable(tag)) {
+            return self.handle_undelivered_claim(claim);
+        }
         let batches = &mut self.claim_routes.batches;
         let batch = batches.entry(hop).or_insert_with(|| Batch {
             home: home.clone(),
@@ -99,8 +162,8 @@ impl Context {
         }
     }
 
-    /// A batch that finds no link is dropped: each header also travels to four other homes.
-    fn send_batch(&mut self, hop: Hop, Batch { home, claims }: Batch) {
+    fn send_batch(&mut self, hop: Hop, mut batch: Batch) {
+        let home = batch.home.clone();
         let relays = match hop {
             Hop::Home(_) => [Some(home), None],
             Hop::Group(group) => [
@@ -108,16 +171,23 @@ impl Context {
                 self.find_contact(group, true),
             ],
         };
-        let connections = relays
+        let connections: SmallVec<_> = relays
             .iter()
             .flatten()
             .filter_map(|relay| self.open_route(relay))
             .collect();
         self.outbox.broadcast(
-            connections,
-            CheckpointMessage::Claims(claims),
+            connections.as_slice().into(),
+            CheckpointMessage::Claims(batch.claims.clone()),
             Priority::Control,
         );
+        batch.claims.shrink_to_fit();
+        self.claim_routes.sent_batches.push(SentBatch {
+            hop,
+            batch,
+            connections,
+            sent_at: self.now.instant,
+        });
     }
 
     fn open_route(&mut self, relay: &Advertisement) -> Option<ConnectionId> {
@@ -126,7 +196,7 @@ impl Context {
             .links
             .can_dial(now, relay.id())
             .then(|| self.open_link(relay))?;
-        self.links.keep_open(now, &mut self.outbox, connection);
+        self.links.keep_open(now, connection);
         Some(connection)
     }
 
@@ -140,7 +210,7 @@ impl Context {
             return None;
         }
         if let Some(contact) = self.claim_routes.contacts.get(&(group, is_second))
-            && !self.links.is_suspected(contact.id())
+            && self.is_usable_contact(contact.id())
             && self.rng.u32(..MEAN_BATCHES_PER_CONTACT) != 0
         {
             return Some(contact.clone());
@@ -153,15 +223,24 @@ impl Context {
         Some(contact)
     }
 
-    /// Prefers a relay that this one has already dialled. An adversary chooses who dials in.
+    fn is_usable_contact(&self, relay: RelayId) -> bool {
+        !self.links.is_suspected(relay)
+            && self.links.get_answer_wait(self.now.instant, relay) < ANSWER_TIMEOUT
+    }
+
+    /// Prefers a relay that this one has dialled and just heard from. An adversary chooses who dials
+    /// in. In a partition it next prefers the domains that the overlay still reaches.
     fn choose_contact(&mut self, group: u32, excluded: Option<RelayId>) -> Option<Advertisement> {
-        let roster = self.control.records().roster();
+        let (roster, mut rng) = (self.control.records().roster(), self.rng.fork());
+        let heard_from = self.now.instant - ANSWER_TIMEOUT;
         roster
             .iter_group(self.claim_routes.group_mask, group)
-            .filter(|relay| Some(relay.id()) != excluded && !self.links.is_suspected(relay.id()))
+            .filter(|relay| Some(relay.id()) != excluded && self.is_usable_contact(relay.id()))
             .max_by_key(|relay| {
-                let is_linked = self.links.round_trip_to(relay.id()).is_some();
-                (is_linked, self.rng.u32(..))
+                let is_linked = self.links.has_answered_since(relay.id(), heard_from);
+                let is_domain_reached =
+                    self.claims.is_partitioned() && self.control.is_domain_reached(relay.domain());
+                (is_linked, is_domain_reached, rng.u32(..))
             })
             .cloned()
     }

@@ -13,6 +13,7 @@ use super::Live;
 use super::comparison::{Purpose, ReceivedHeader};
 use super::fair_queue::Source;
 use super::subscribers::Peer;
+use super::substitutes::UndeliveredHeader;
 use crate::recent_set::RecentSet;
 use crate::relay::Context;
 
@@ -21,6 +22,8 @@ const FLUSH_INTERVAL: Duration = Duration::from_millis(750);
 /// A claimed header is kept this long for a home's answer. It exceeds the time in which the overlay
 /// notices a partition.
 const CLAIM_LIFETIME: Duration = Duration::from_secs(8);
+/// With this many pending headers, about 25 MB, one that is only passed on is not kept.
+const MAX_PENDING_COUNT: usize = 32_768;
 /// Answers passed from one connection to another between two flushes. They are sent ahead of media,
 /// on links that carry it.
 pub(super) const MAX_FORWARDED_ANSWER_COUNT: usize = 64;
@@ -47,7 +50,7 @@ pub(crate) struct Claims {
     answer_counts: FxHashMap<(ConnectionId, ConnectionId), usize>,
     /// The headers passed on since the last flush. A home that lags is shown each by every relay.
     forwarded: FxHashSet<(RelayTag, Digest)>,
-    /// This relay's own claims. Their headers may be unverified.
+    /// This relay's own claims, whose headers may be unverified, and the headers that it passed on.
     pending: FxHashMap<Digest, PendingClaim>,
     /// The headers of each channel whose claims expired during a partition.
     unsettled: FxHashMap<ChannelId, Vec<SignedHeader>>,
@@ -81,6 +84,23 @@ impl Claims {
         self.compared.insert(compute_digest(header));
     }
 
+    pub(super) fn is_partitioned(&self) -> bool {
+        self.silent_neighbour_count >= PARTITION_NEIGHBOUR_COUNT
+    }
+
+    pub(super) fn is_pending(&self, digest: &Digest) -> bool {
+        self.pending.contains_key(digest)
+    }
+
+    fn hold_header(&mut self, now: Instant, header: &SignedHeader) {
+        let pending = PendingClaim {
+            header: header.clone(),
+            expires_at: now + CLAIM_LIFETIME,
+            shown: Vec::new(),
+        };
+        self.pending.insert(compute_digest(header), pending);
+    }
+
     fn admit_answer(&mut self, sender: ConnectionId, recipient: ConnectionId) -> bool {
         let count = self.answer_counts.entry((sender, recipient)).or_default();
         *count += 1;
@@ -90,8 +110,7 @@ impl Claims {
     fn expire_entries(&mut self, now: Instant) {
         self.forwarded.clear();
         self.answer_counts.clear();
-        let is_unsettled = self.silent_neighbour_count >= PARTITION_NEIGHBOUR_COUNT
-            || self.remaining_repeat_count > 0;
+        let is_unsettled = self.is_partitioned() || self.remaining_repeat_count > 0;
         if !is_unsettled {
             self.unsettled = FxHashMap::default();
         }
@@ -140,12 +159,7 @@ impl Context {
         if self.claims.pending.contains_key(&digest) && header.verify(header.channel).is_err() {
             return;
         }
-        let pending = PendingClaim {
-            header: header.clone(),
-            expires_at: self.now.instant + CLAIM_LIFETIME,
-            shown: Vec::new(),
-        };
-        self.claims.pending.insert(digest, pending);
+        self.claims.hold_header(self.now.instant, header);
         for home in homes {
             let claim = Claim {
                 home: RelayTag::from_relay(home),
@@ -155,6 +169,23 @@ impl Context {
             if claim.home != self.get_own_tag() {
                 self.route_claim(home, claim);
             }
+        }
+    }
+
+    /// Shares the header of a `claim` that did not reach its home, or first asks its claimant for it.
+    pub(super) fn handle_undelivered_claim(&mut self, mut claim: Claim) {
+        let claimant = claim.return_path.take().map(ConnectionId);
+        if let Some(PendingClaim { header, .. }) = self.claims.pending.get(&claim.digest)
+            && header.verify(header.channel).is_ok()
+        {
+            self.substitutes.queue_header(UndeliveredHeader {
+                header: header.clone(),
+                recipient: claim.home,
+                claimant,
+            });
+        } else if let Some(claimant) = claimant {
+            self.outbox
+                .send_control(claimant, CheckpointMessage::Unconfirmed(vec![claim]));
         }
     }
 
@@ -169,9 +200,16 @@ impl Context {
                     ..*claim
                 });
             }
-            claim.home == own_tag
-                && !self.claims.compared.contains(&claim.digest)
-                && !self.archive.has_read_header(&claim.digest)
+            if claim.home != own_tag {
+                return false;
+            }
+            let is_confirmed = self.claims.compared.contains(&claim.digest)
+                || self.archive.has_read_header(&claim.digest);
+            if is_confirmed {
+                self.chain_end_requests
+                    .add_requester(&claim.digest, sender, Some(*claim));
+            }
+            !is_confirmed
         });
         if !claims.is_empty() {
             self.outbox
@@ -217,7 +255,16 @@ impl Context {
             return Ok(());
         }
         header.verify(header.channel)?;
-        if let Some(connection) = self.open_member_link(home)
+        if self.claims.pending.len() < MAX_PENDING_COUNT {
+            self.claims.hold_header(self.now.instant, &header);
+        }
+        if self.substitutes.is_unreachable(home) {
+            self.substitutes.queue_header(UndeliveredHeader {
+                header,
+                recipient: home,
+                claimant: Some(sender),
+            });
+        } else if let Some(connection) = self.open_member_link(home)
             && self.claims.admit_answer(sender, connection)
         {
             self.claims.forwarded.insert(key);
@@ -248,7 +295,12 @@ impl Live {
             _ if peer.relay.is_none() => {}
             CheckpointMessage::Claims(claims) => context.handle_claims(sender, claims),
             CheckpointMessage::Show { home, header } if home == context.get_own_tag() => {
-                self.handle_message(context, peer, LiveMessage::Witness(header).into());
+                if self.is_home(context, header.channel, home) {
+                    self.handle_message(context, peer, LiveMessage::Witness(header).into());
+                } else {
+                    let result = self.handle_shared_header(context, sender, header);
+                    context.record_result(sender, result);
+                }
             }
             CheckpointMessage::Show { home, header } => {
                 let result = context.forward_header(sender, home, header);
@@ -259,7 +311,14 @@ impl Live {
 
     pub(super) fn maintain_claims(&mut self, context: &mut Context) {
         let now = context.now.instant;
+        let has_failures = context.check_sent_batches();
+        self.share_waiting_headers(context);
+        context.probe_outages();
         if now < context.claims.next_flush_at {
+            // The claims of a failed batch have already waited for a flush and a timeout.
+            if has_failures {
+                context.flush_claims();
+            }
             return;
         }
         context.claims.next_flush_at = (context.claims.next_flush_at + FLUSH_INTERVAL).max(now);
@@ -272,6 +331,8 @@ impl Live {
         }
         context.claims.expire_entries(now);
         self.serve_waiting_claims(context);
+        self.share_waiting_headers(context);
+        context.serve_backlogs();
         context.flush_claims();
     }
 }

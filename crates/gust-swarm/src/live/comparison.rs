@@ -123,6 +123,12 @@ impl Context {
             && (control.is_admitted(id) || !control.is_channel_synchronized(self.now, id))
     }
 
+    /// Returns whether such a proof would also mark the channel as compromised.
+    pub(super) fn can_mark_channel(&self, header: &SignedHeader) -> bool {
+        self.can_improve_proof(header)
+            && header.serial() >= self.control.records().floor(header.channel)
+    }
+
     /// Compares `header` with the stored segments of its sequence, now or in the turn of `source`.
     pub(super) fn compare_with_archive(&mut self, source: Source, header: &SignedHeader) {
         if self.archive.needs_comparison(header)

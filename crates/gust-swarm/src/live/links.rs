@@ -196,19 +196,42 @@ impl Links {
         }
     }
 
-    /// Records that a link without channels is in use, and probes it now and then.
-    pub(super) fn keep_open(
+    /// Records that a link without channels is in use.
+    pub(super) fn keep_open(&mut self, now: Instant, connection: ConnectionId) {
+        if let Some(link) = self.links.get_mut(&connection) {
+            link.used_at = now;
+        }
+    }
+
+    /// Probes a silent link as if it carried channels. Returns how long its dial or probe has gone
+    /// unanswered, or `None` if the link has ended.
+    pub(super) fn probe_link(
         &mut self,
         now: Instant,
         outbox: &mut Outbox,
         connection: ConnectionId,
-    ) {
-        if let Some(link) = self.links.get_mut(&connection) {
-            link.used_at = now;
-            if link.probed_at.is_none() && now - link.heard_at >= UNUSED_TIMEOUT {
-                link.send_ping(now, outbox, connection);
-            }
+    ) -> Option<Duration> {
+        let link = self.links.get_mut(&connection)?;
+        if link.probed_at.is_none() && now - link.heard_at >= PING_INTERVAL {
+            link.send_ping(now, outbox, connection);
         }
+        Some(now - link.probed_at.unwrap_or(now))
+    }
+
+    /// Returns how long a dial or probe of `relay` has gone unanswered.
+    pub(super) fn get_answer_wait(&self, now: Instant, relay: RelayId) -> Duration {
+        let probed_at = self.find_link(relay).and_then(|link| link.probed_at);
+        now - probed_at.unwrap_or(now)
+    }
+
+    /// Returns whether the link to `relay` has received anything after `instant`.
+    pub(super) fn has_answered_since(&self, relay: RelayId, instant: Instant) -> bool {
+        self.find_link(relay)
+            .is_some_and(|link| link.round_trip.is_some() && link.heard_at > instant)
+    }
+
+    fn find_link(&self, relay: RelayId) -> Option<&Link> {
+        self.links.get(self.connections.get(&relay)?)
     }
 
     /// Sends a `Ping`, whose `Pong` acknowledges every earlier control message.

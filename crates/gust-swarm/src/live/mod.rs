@@ -31,7 +31,9 @@ mod reports;
 mod shown_headers;
 mod source;
 mod subscribers;
+mod substitutes;
 mod topology;
+mod unconfirmed_headers;
 mod upstream;
 mod window;
 mod witness;
@@ -49,6 +51,7 @@ use smallvec::SmallVec;
 
 use crate::ChannelStats;
 use crate::relay::Context;
+pub(crate) use chain_end::ChainEndRequests;
 use channel::Channel;
 pub(crate) use claim_budget::ClaimBudget;
 pub(crate) use claim_routes::ClaimRoutes;
@@ -63,6 +66,8 @@ pub(crate) use load::Load;
 pub(crate) use peer_loads::PeerLoads;
 pub(crate) use reports::Reports;
 pub(crate) use subscribers::Peer;
+pub(crate) use substitutes::Substitutes;
+pub(crate) use unconfirmed_headers::UnconfirmedHeaders;
 
 /// Timers of one channel run at most this often.
 const TIMER_GRANULARITY: Duration = Duration::from_millis(1);
@@ -144,6 +149,8 @@ impl Live {
         context.retry_reports();
         context.serve_archive_comparisons();
         self.maintain_claims(context);
+        self.serve_chain_end_requests(context);
+        self.send_unconfirmed_headers(context);
         self.expire_deferred(context);
     }
 

@@ -15,7 +15,7 @@ const MAX_REPORT_COUNT: usize = 4096;
 const MAX_REPORTS_PER_DESTINATION: usize = 8;
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// The default retention. After it no home holds a rival.
-const REPORT_LIFETIME: Duration = Duration::from_secs(7200);
+pub(super) const REPORT_LIFETIME: Duration = Duration::from_secs(7200);
 
 #[derive(Debug, Default)]
 pub(crate) struct Reports(VecDeque<Report>);

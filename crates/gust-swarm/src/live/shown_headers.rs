@@ -1,7 +1,7 @@
 //! Decides which shown headers are reported whole, whether or not the relay carries their channel.
 
 use gust_log::{ChannelId, HOME_COUNT, SignedHeader};
-use gust_wire::{TokenBucket, is_checkpoint};
+use gust_wire::{RelayTag, TokenBucket, is_checkpoint};
 
 use super::Live;
 use super::claim_routes::MAX_FULLY_LINKED_ROSTER_SIZE;
@@ -48,11 +48,17 @@ impl Live {
         {
             return false;
         }
-        let is_home = self.update_channel(context, id, |channel, context| {
+        self.is_home(context, id, context.get_own_tag()) || self.admit_report(context, header)
+    }
+
+    /// Returns whether the relay with `tag` is a home of channel `id`.
+    pub(super) fn is_home(&mut self, context: &mut Context, id: ChannelId, tag: RelayTag) -> bool {
+        self.update_channel(context, id, |channel, context| {
             channel.placement.update(&context.control, id, HOME_COUNT);
-            channel.placement.is_home()
-        });
-        is_home || self.admit_report(context, header)
+            let roster = context.control.records().roster();
+            let mut homes = channel.placement.get_relays(roster, 0..HOME_COUNT);
+            homes.any(|home| RelayTag::from_relay(home) == tag)
+        })
     }
 
     fn is_carrying(&self, id: ChannelId) -> bool {

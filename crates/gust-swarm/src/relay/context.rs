@@ -8,8 +8,8 @@ use super::{ChannelPolicy, RelaySettings, RelayStats};
 use crate::archive::{Archive, ArchiveContext, ArchiveSettings, Recovered};
 use crate::control::{ControlConfig, ControlPlane, RecordSet};
 use crate::live::{
-    ArchiveComparisons, ClaimBudget, ClaimRoutes, Claims, HeaderHistory, Links, Load, PeerLoads,
-    RepairBudget, Reports,
+    ArchiveComparisons, ChainEndRequests, ClaimBudget, ClaimRoutes, Claims, HeaderHistory, Links,
+    Load, PeerLoads, RepairBudget, Reports, Substitutes, UnconfirmedHeaders,
 };
 
 #[derive(Debug)]
@@ -23,9 +23,12 @@ pub(crate) struct Context {
     pub header_history: HeaderHistory,
     pub reports: Reports,
     pub archive_comparisons: ArchiveComparisons,
+    pub chain_end_requests: ChainEndRequests,
     pub claims: Claims,
     pub claim_budget: ClaimBudget,
     pub claim_routes: ClaimRoutes,
+    pub substitutes: Substitutes,
+    pub unconfirmed_headers: UnconfirmedHeaders,
     pub repair_budget: RepairBudget,
     pub load: Load,
     /// When the unanswered `Ping` behind the backlog on each relay's connection was queued.
@@ -84,9 +87,12 @@ impl Context {
             header_history: HeaderHistory::default(),
             reports: Reports::default(),
             archive_comparisons: ArchiveComparisons::default(),
+            chain_end_requests: ChainEndRequests::default(),
             claims: Claims::default(),
             claim_budget: ClaimBudget::default(),
             claim_routes: ClaimRoutes::default(),
+            substitutes: Substitutes::default(),
+            unconfirmed_headers: UnconfirmedHeaders::default(),
             repair_budget: RepairBudget::default(),
             load: Load::new(bandwidth_mbit, cache_bytes),
             queue_probes: FxHashMap::default(),

@@ -20,6 +20,11 @@ impl HeaderHistory {
         self.0.range(index.saturating_sub(1)..).take(2)
     }
 
+    pub fn contains(&self, header: &VerifiedHeader) -> bool {
+        self.find_index(header.position)
+            .is_ok_and(|index| self.0[index] == *header)
+    }
+
     /// Of two headers at one position it keeps the higher serial, which is revoked last.
     pub fn insert_header(&mut self, now: Now, header: &VerifiedHeader) {
         match self.find_index(header.position) {

@@ -54,6 +54,10 @@ impl Session {
         if next != Some(header) && !self.control.is_revoked(header.serial()) {
             if pool.config.keeps_headers {
                 let history = self.header_history.get_or_insert_default();
+                // Several relays pass on one unconfirmed header, and its first copy was recorded.
+                if relevance == Relevance::Unplayable && history.contains(header) {
+                    return;
+                }
                 history.insert_header(now, header);
             }
             let has_successor = next.is_some_and(|next| next.previous == Some(header.link()));

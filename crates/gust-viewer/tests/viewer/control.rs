@@ -370,8 +370,7 @@ fn postdated_part_does_not_keep_a_frozen_frame_live() {
     assert_eq!(harness.viewer.state(), ViewerState::Stalled);
 }
 
-/// Returns a paced viewer with postdated parts in its buffer. The headers of seconds 23 to 29
-/// arrived 4 s ago, and a later one just now.
+/// Returns a paced viewer with postdated parts in its buffer. Twelve arrived 4 s ago, and one just now.
 fn buffer_postdated_parts() -> Harness {
     let mut harness = Harness::new(5, |config| config.playback = Playback::Paced);
     let (key, identity) = (create_key(1), get_identity());

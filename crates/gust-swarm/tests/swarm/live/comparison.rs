@@ -248,3 +248,27 @@ fn viewer_that_shows_a_header_past_the_end_of_the_stored_chain_receives_that_end
         );
     }
 }
+
+#[test]
+fn viewers_that_show_a_header_before_the_stored_chain_has_ended_receive_its_end_later() {
+    for relay_count in [12, 70] {
+        let mut network = TestNetwork::new(relay_count as u64);
+        let mut encoder = network.add_encoder(0..5, 0);
+        let sequences = FIRST_SEQUENCE + 2..=FIRST_SEQUENCE + 6;
+        let mut rivals = create_stream(&network.create_key(1), sequences, 1).into_iter();
+        let checkpoint = rivals.find(|part| is_checkpoint(&part.header)).unwrap();
+        network.stream_for(&mut encoder, 1);
+        // The homes have compared the header by the time of the second viewer's claim.
+        let viewers = [1, 2].map(|offset| {
+            let viewer = network.connect_client(relay_count - offset);
+            network.send_message(viewer, LiveMessage::Witness(checkpoint.header.clone()));
+            network.run_for(SECOND * 3);
+            viewer
+        });
+        let expected = LiveMessage::Witness(encoder.parts[4].header.clone());
+        for viewer in viewers {
+            let messages: Vec<_> = network.get_live_messages(viewer).collect();
+            assert_eq!(messages, [&expected], "{relay_count} relays");
+        }
+    }
+}

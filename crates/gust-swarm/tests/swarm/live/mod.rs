@@ -9,3 +9,4 @@ mod floods;
 mod forks;
 mod freshness;
 mod network;
+mod substitutes;

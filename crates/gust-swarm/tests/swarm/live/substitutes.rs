@@ -1,0 +1,214 @@
+//! Forks whose branches reach different relays while homes are unreachable.
+
+use std::time::Duration;
+
+use gust_log::SignedHeader;
+use gust_wire::{LiveMessage, Start, SubscriptionMode, is_checkpoint};
+
+use super::checkpoints::show_header;
+use super::network::TestNetwork;
+
+const MEETING_DEADLINE: Duration = Duration::from_secs(10);
+/// What remains of it after the longest wait for a checkpoint.
+const CHECKPOINT_DEADLINE: Duration = Duration::from_secs(5);
+
+/// Cuts the homes off from the other relays.
+fn isolate_homes(network: &mut TestNetwork) {
+    network.is_reachable = |from, to| (from < 5) == (to < 5);
+}
+
+/// Returns the headers of the first 6 s of branch `variant`.
+fn sign_branch(network: &mut TestNetwork, variant: u8) -> Vec<SignedHeader> {
+    let mut encoder = network.add_encoder([], variant);
+    (0..30)
+        .map(|_| encoder.sign_part(network.now).header)
+        .collect()
+}
+
+/// Returns the first checkpoint of each of two branches.
+fn sign_rivals(network: &mut TestNetwork) -> [SignedHeader; 2] {
+    [0, 1].map(|variant| {
+        sign_branch(network, variant)
+            .into_iter()
+            .find(|header| is_checkpoint(header))
+            .unwrap()
+    })
+}
+
+/// Shows a branch to each of the last two ranks as a partition starts. Returns the number of
+/// relays that have the proof at the deadline.
+fn count_proofs_in_partition(relay_count: usize, is_reachable: fn(usize, usize) -> bool) -> usize {
+    let mut network = TestNetwork::new(relay_count as u64);
+    let rivals = sign_rivals(&mut network);
+    network.is_reachable = is_reachable;
+    show_header(&mut network, relay_count - 1, &rivals[0]);
+    show_header(&mut network, relay_count - 2, &rivals[1]);
+    network.run_for(CHECKPOINT_DEADLINE);
+    network.count_compromised()
+}
+
+#[test]
+fn branches_meet_in_a_partition_without_homes() {
+    assert_eq!(
+        count_proofs_in_partition(12, |from, to| (from < 8) == (to < 8)),
+        4
+    );
+}
+
+#[test]
+fn branches_meet_among_the_last_ranks_of_64_relays() {
+    assert_eq!(
+        count_proofs_in_partition(64, |from, to| (from < 56) == (to < 56)),
+        8
+    );
+}
+
+#[test]
+fn branches_meet_when_only_the_homes_of_300_relays_are_unreachable() {
+    assert_eq!(
+        count_proofs_in_partition(300, |from, to| (from < 5) == (to < 5)),
+        295
+    );
+}
+
+#[test]
+fn branches_meet_in_half_of_200_relays_without_homes() {
+    let is_reachable = |from, to| (from >= 5 && from % 4 >= 2) == (to >= 5 && to % 4 >= 2);
+    assert_eq!(count_proofs_in_partition(200, is_reachable), 98);
+}
+
+#[test]
+fn branches_meet_when_their_relays_reach_disjoint_homes() {
+    // Ranks 0 and 1 each answer one claimant and pass nothing on, as malicious homes would.
+    let is_reachable = |from: usize, to: usize| {
+        matches!((from.min(to), from.max(to)), (5.., _) | (0, 10) | (1, 11))
+    };
+    assert!(count_proofs_in_partition(12, is_reachable) >= 7);
+}
+
+#[test]
+fn substitutes_receive_a_checkpoint_from_before_the_outage() {
+    let mut network = TestNetwork::new(12);
+    let [_, rival] = sign_rivals(&mut network);
+    let mut encoder = network.add_encoder(0..5, 0);
+    for index in 0..4 {
+        network.stream_for(&mut encoder, 5);
+        let mut checkpoints = encoder
+            .parts
+            .iter()
+            .filter(|part| is_checkpoint(&part.header));
+        show_header(&mut network, 11, &checkpoints.nth(index).unwrap().header);
+    }
+    isolate_homes(&mut network);
+    show_header(&mut network, 10, &rival);
+    network.run_for(MEETING_DEADLINE);
+    assert_eq!(network.count_compromised(), 7);
+}
+
+#[test]
+fn claim_is_repeated_after_an_outage_that_the_overlay_does_not_detect() {
+    let mut network = TestNetwork::new(300);
+    let [_, rival] = sign_rivals(&mut network);
+    let mut encoder = network.add_encoder(0..5, 0);
+    network.stream_for(&mut encoder, 6);
+    network.run_for(Duration::from_secs(20));
+    isolate_homes(&mut network);
+    show_header(&mut network, 299, &rival);
+    network.run_for(Duration::from_secs(30));
+    assert_eq!(network.count_compromised(), 0);
+    network.heal_partition();
+    network.run_for(MEETING_DEADLINE);
+    assert_eq!(network.count_compromised(), 300);
+}
+
+#[test]
+fn branches_meet_whenever_the_outage_starts() {
+    for (relay_count, step_ms) in [(12, 10), (100, 250)] {
+        for delay_ms in (0..2000).step_by(step_ms) {
+            let mut network = TestNetwork::new(relay_count as u64);
+            let rivals = sign_rivals(&mut network);
+            show_header(&mut network, relay_count - 1, &rivals[0]);
+            network.run_for(Duration::from_millis(delay_ms));
+            isolate_homes(&mut network);
+            show_header(&mut network, relay_count - 2, &rivals[1]);
+            network.run_for(CHECKPOINT_DEADLINE);
+            assert_eq!(
+                network.count_compromised(),
+                relay_count - 5,
+                "delay {delay_ms} ms"
+            );
+        }
+    }
+}
+
+#[test]
+fn end_of_a_short_branch_reaches_the_viewers_of_another_relay_once() {
+    for relay_count in [12, 100] {
+        let mut network = TestNetwork::new(relay_count as u64);
+        let [checkpoint, _] = sign_rivals(&mut network);
+        let rival = sign_branch(&mut network, 1).remove(2);
+        isolate_homes(&mut network);
+        let viewer = network.subscribe_client(
+            relay_count - 1,
+            SubscriptionMode::Control,
+            Start::Keyframe,
+            false,
+        );
+        show_header(&mut network, relay_count - 1, &checkpoint);
+        show_header(&mut network, relay_count - 2, &rival);
+        let expected = LiveMessage::Witness(rival);
+        for _ in 0..2 {
+            network.run_for(Duration::from_secs(4));
+            let messages = network.get_live_messages(viewer);
+            assert_eq!(
+                messages.filter(|&message| *message == expected).count(),
+                1,
+                "{relay_count} relays"
+            );
+        }
+    }
+}
+
+#[test]
+fn branches_meet_when_a_paused_relay_resumes_before_the_homes() {
+    let mut network = TestNetwork::new(40);
+    let rivals = sign_rivals(&mut network);
+    show_header(&mut network, 39, &rivals[0]);
+    network.run_for(Duration::from_secs(20));
+    network.paused.extend((0..5).chain([39]));
+    show_header(&mut network, 38, &rivals[1]);
+    network.run_for(Duration::from_secs(40));
+    network.paused.remove(&39);
+    network.run_for(MEETING_DEADLINE);
+    assert_eq!(network.count_compromised(), 35);
+}
+
+#[test]
+fn headers_are_not_shared_while_every_home_answers() {
+    let mut network = TestNetwork::new(12);
+    let viewer = network.subscribe_client(11, SubscriptionMode::Control, Start::Keyframe, false);
+    for header in sign_branch(&mut network, 0) {
+        show_header(&mut network, 10, &header);
+    }
+    network.run_for(MEETING_DEADLINE);
+    let mut messages = network.get_live_messages(viewer);
+    assert!(!messages.any(|message| matches!(message, LiveMessage::Witness(_))));
+}
+
+#[test]
+fn flood_during_an_outage_sends_a_viewer_at_most_four_headers_a_second() {
+    let mut network = TestNetwork::new(12);
+    let viewer = network.subscribe_client(11, SubscriptionMode::Control, Start::Keyframe, false);
+    isolate_homes(&mut network);
+    let mut encoder = network.add_encoder([], 0);
+    for _ in 0..1000 {
+        let header = encoder.sign_part(network.now).header;
+        show_header(&mut network, 10, &header);
+        network.run_for(Duration::from_millis(10));
+    }
+    let messages = network.get_live_messages(viewer);
+    let count = messages
+        .filter(|message| matches!(message, LiveMessage::Witness(_)))
+        .count();
+    assert!((1..=40).contains(&count), "{count} headers in 10 s");
+}
