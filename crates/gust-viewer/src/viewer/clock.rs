@@ -41,6 +41,7 @@ pub(super) struct PublisherClock {
 struct Proof {
     broadcast: BroadcastId,
     serial: u64,
+    is_from_identity: bool,
     challenged_at: Instant,
     publisher_time_ms: i64,
     round_trip_ms: i64,
@@ -143,6 +144,12 @@ impl PublisherClock {
             .is_none_or(|proof| now - proof.challenged_at >= RENEWAL_INTERVAL)
     }
 
+    /// Returns whether the identity key has proven that `broadcast` is running.
+    pub fn has_identity_proof(&self, broadcast: BroadcastId) -> bool {
+        self.find_valid_proof(broadcast)
+            .is_some_and(|proof| proof.is_from_identity)
+    }
+
     /// Returns the proven upper bound on the clock of `broadcast`.
     pub fn get_upper_bound_ms(&self, now: Instant, broadcast: BroadcastId) -> Option<i64> {
         Some(self.find_valid_proof(broadcast)?.get_upper_bound_ms(now))
@@ -188,6 +195,7 @@ impl Proof {
         Self {
             broadcast: statement.broadcast,
             serial: statement.serial(),
+            is_from_identity: statement.channel == statement.delegation.session_key.into(),
             challenged_at,
             publisher_time_ms: statement.time_ms.min(1 << 53) as i64,
             round_trip_ms: to_millis(now) - to_millis(challenged_at),

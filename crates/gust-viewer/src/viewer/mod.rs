@@ -100,7 +100,7 @@ impl Viewer {
         let session = self
             .session
             .insert(Session::new(now, control, timeline, start));
-        session.has_records = has_records;
+        (session.has_records, session.may_play) = (has_records, has_records);
         session.subscribe_open_links(now, &mut self.pool, previous_source.filter(|_| is_raid));
         self.advance_session(now, Urgency::Maintain);
     }

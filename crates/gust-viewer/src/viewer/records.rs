@@ -6,11 +6,15 @@ use std::time::Duration;
 use gust_log::{ChannelControl, ConflictProof, ControlRecord};
 use gust_wire::{ControlMessage, Instant};
 
+use super::link::Link;
 use super::pool::Pool;
 use super::session::Session;
 
 /// A relay that holds a record sends it within this time of the subscription, or of another relay.
 const RECORD_TIMEOUT: Duration = Duration::from_secs(2);
+/// Longest wait for the last control link. It covers a lost packet on a long path, and leaves time
+/// to become `Live` within 5 s.
+const SLOW_LINK_TIMEOUT: Duration = Duration::from_millis(2500);
 
 /// Which of the session's current records a relay has sent or been sent.
 #[derive(Clone, Copy, Debug, Default)]
@@ -43,6 +47,33 @@ impl SharedRecords {
 }
 
 impl Session {
+    /// Delays the first part while a control link that has not answered may be the only one to know
+    /// of a revocation, and keeps its dial open. A publisher with the identity key ends its broadcast
+    /// at a revocation, so that key's freshness proof ends the wait.
+    pub fn await_slow_links(&mut self, now: Instant, pool: &mut Pool) {
+        let answered = pool.filter_links(|link| link.feed.has_answered);
+        let requested_at = answered.map(|(_, link)| link.feed.first_request_at).min();
+        let deadline = requested_at.unwrap_or(self.timeline.started_at()) + SLOW_LINK_TIMEOUT;
+        let edge = self.timeline.find_edge(now);
+        let clock = &self.timeline.clock;
+        let is_proven = edge.is_some_and(|edge| clock.has_identity_proof(edge.header.broadcast));
+        self.may_play = self.has_records;
+        if is_proven || now >= deadline {
+            return;
+        }
+        let is_awaited = |link: &&mut Link| {
+            link.is_control()
+                && !link.feed.has_answered
+                && (link.is_connected || !link.has_switched)
+        };
+        for link in pool.links.iter_mut().filter(is_awaited) {
+            self.may_play = false;
+            if edge.is_some() && link.is_bootstrap && !link.is_connected {
+                link.deadline = link.deadline.max(Some(deadline));
+            }
+        }
+    }
+
     pub fn send_missing_records(&self, now: Instant, pool: &mut Pool) {
         for record in self.control.to_records() {
             for link in &mut pool.links {

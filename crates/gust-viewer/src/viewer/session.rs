@@ -76,6 +76,8 @@ pub(super) struct Session {
     pub is_query: bool,
     /// The control links have sent the channel's records, or have had time to.
     pub has_records: bool,
+    /// No slower control link is awaited either, so parts may play.
+    pub may_play: bool,
     /// A revoked key was playing or offered, and no other key has played since.
     pub has_revoked_key: bool,
     /// Set from a revocation until the next broadcast is proven or the state stops being `Live`.
@@ -117,6 +119,7 @@ impl Session {
             timer_lag: TimerLag::default(),
             is_query: false,
             has_records: false,
+            may_play: false,
             has_revoked_key: false,
             handover: None,
             header_history: None,
@@ -222,7 +225,10 @@ impl Session {
     }
 
     fn release_parts(&mut self, now: Now, pool: &mut Pool, events: &mut EventQueue) {
-        if !self.has_records || self.is_query || self.control.is_compromised() {
+        if !self.may_play {
+            self.await_slow_links(now.instant, pool);
+        }
+        if !self.may_play || self.is_query || self.control.is_compromised() {
             return;
         }
         // A saved part can reveal a fork.

@@ -101,6 +101,27 @@ fn joiner_plays_nothing_if_only_its_most_distant_relay_reports_the_revocation() 
 }
 
 #[test]
+fn joiner_plays_nothing_if_the_only_report_of_the_revocation_is_2_s_late() {
+    let mut harness = Harness::new(5, |_| {});
+    harness.relays[4].filter = Some(Box::new(|message| match message {
+        gust_wire::Message::Session(_) => vec![(0, message)],
+        _ => vec![(2000, message)],
+    }));
+    harness.publish_record(4, create_revocation(2));
+    harness.watch_for(6000);
+    assert_eq!(harness.list_plays(), []);
+}
+
+#[test]
+fn joiner_plays_nothing_if_the_handshake_with_its_only_honest_relay_is_slow() {
+    let mut harness = Harness::new(5, |_| {});
+    harness.relays[4].latency_ms = 400;
+    harness.publish_record(4, create_revocation(2));
+    harness.watch_for(6000);
+    assert_eq!(harness.list_plays(), []);
+}
+
+#[test]
 fn restored_revocation_applies_to_the_first_session() {
     let mut harness = Harness::new(5, |_| {});
     harness
@@ -373,7 +394,7 @@ fn postdated_part_does_not_keep_a_frozen_frame_live() {
 /// Returns a paced viewer with postdated parts in its buffer. Twelve arrived 4 s ago, and one just now.
 fn buffer_postdated_parts() -> Harness {
     let mut harness = Harness::new(5, |config| config.playback = Playback::Paced);
-    let (key, identity) = (create_key(1), get_identity());
+    let key = create_key(1);
     let parts = create_stream(&key, BASE..=BASE + 25, 0);
     let mut writer = LogWriter::new(parts[0].header.broadcast, None);
     // From second 23 on, each 200 ms of sequence has 600 ms of capture time.
@@ -389,16 +410,7 @@ fn buffer_postdated_parts() -> Harness {
     let parts: Vec<_> = parts.into_iter().map(sign_part).collect();
     let (on_time, postdated) = parts.split_at(23 * 5);
     harness.set_parts(on_time);
-    let freshness_key = gust_log::delegate_key(
-        &identity,
-        identity.clone(),
-        BASE..=BASE + 600,
-        u64::MAX - 1,
-        0,
-    );
-    for relay in &mut harness.relays {
-        relay.freshness_key = Some(freshness_key.clone());
-    }
+    crate::handover::sign_proofs_with_identity(&mut harness);
     harness.watch_for(2700);
     for part in &postdated[..12] {
         harness.send_from(0, LiveMessage::Part(part.clone()));

@@ -4,17 +4,9 @@ use gust_log::{ConflictProof, ControlRecord, delegate_key};
 use gust_viewer::{Playback, ViewerEvent, ViewerState};
 use gust_wire::{LiveMessage, Message};
 
-use crate::harness::{BASE, Harness, create_parts, create_revocation, get_identity};
+use crate::harness::{BASE, Harness, JOIN_MS, create_parts, create_revocation, get_identity};
 
-/// Returns a viewer that is live, by a proof of the identity key, when key 1 is revoked at 23.5 s.
-/// If `has_successor`, key 2 starts a broadcast at 24 s.
-fn revoke_live_key(playback: Playback, has_successor: bool) -> Harness {
-    let mut harness = Harness::new(5, |config| config.playback = playback);
-    let mut parts = create_parts(1, 0..=23, 0);
-    if has_successor {
-        parts.extend(create_parts(2, 24..=40, 0));
-    }
-    harness.set_parts(&parts);
+pub fn sign_proofs_with_identity(harness: &mut Harness) {
     let identity = get_identity();
     let key = delegate_key(
         &identity,
@@ -26,11 +18,38 @@ fn revoke_live_key(playback: Playback, has_successor: bool) -> Harness {
     for relay in &mut harness.relays {
         relay.freshness_key = Some(key.clone());
     }
+}
+
+/// Returns a viewer that is live, by a proof of the identity key, when key 1 is revoked at 23.5 s.
+/// If `has_successor`, key 2 starts a broadcast at 24 s.
+fn revoke_live_key(playback: Playback, has_successor: bool) -> Harness {
+    let mut harness = Harness::new(5, |config| config.playback = playback);
+    let mut parts = create_parts(1, 0..=23, 0);
+    if has_successor {
+        parts.extend(create_parts(2, 24..=40, 0));
+    }
+    harness.set_parts(&parts);
+    sign_proofs_with_identity(&mut harness);
     harness.watch_for(3000);
     assert_eq!(harness.viewer.state(), ViewerState::Live);
     harness.publish_record(0, create_revocation(2));
     harness.events.clear();
     harness
+}
+
+#[test]
+fn only_a_proof_of_the_identity_key_ends_the_wait_for_a_silent_relay() {
+    for (has_identity_key, expected_ms) in [(true, 900..1100), (false, 2500..2800)] {
+        let mut harness = Harness::new(5, |_| {});
+        harness.relays[4].is_frozen = true;
+        if has_identity_key {
+            sign_proofs_with_identity(&mut harness);
+        }
+        harness.watch_for(3000);
+        let wait_ms = harness.list_plays()[0].0 - JOIN_MS;
+        assert!(expected_ms.contains(&wait_ms), "{wait_ms} ms");
+        assert_eq!(harness.viewer.state(), ViewerState::Live);
+    }
 }
 
 #[test]
