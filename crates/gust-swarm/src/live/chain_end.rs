@@ -106,7 +106,7 @@ impl Context {
     }
 
     /// Remembers a `sender` that dialled this relay and shows `header`. A header from a relay that
-    /// this one dialled is an answer, and goes once to each remembered sender and to viewers.
+    /// this one dialled is an answer, and goes once to each remembered sender.
     pub(super) fn route_chain_end(
         &mut self,
         sender: ConnectionId,
@@ -114,7 +114,9 @@ impl Context {
     ) -> Result<(), Rejection> {
         if self.links.contains(sender) {
             header.verify(header.channel)?;
-            self.list_header(header);
+            if let Some(group) = self.find_other_group(sender) {
+                self.list_header(header, Some(group));
+            }
             let witnesses = self.header_history.take_witnesses(header.channel);
             let message = LiveMessage::Witness(header.clone());
             self.outbox

@@ -99,6 +99,13 @@ impl Context {
         self.open_route(&member)
     }
 
+    /// Returns the group of the relay on `link`, unless that is this relay's own.
+    pub(super) fn find_other_group(&mut self, link: ConnectionId) -> Option<u32> {
+        let roster = self.control.records().roster();
+        let tag = RelayTag::from_relay(roster.get(self.links.get_relay(link)?)?);
+        (!self.is_direct(tag)).then_some(tag.0 & self.claim_routes.group_mask)
+    }
+
     /// Returns the relays of this relay's group.
     pub(super) fn list_group_members(&mut self) -> Vec<Advertisement> {
         self.update_groups();
@@ -137,6 +144,8 @@ impl Context {
     /// Queues the claims again: for another contact, or for the substitutes of their home.
     fn handle_failed_batch(&mut self, hop: Hop, Batch { home, mut claims }: Batch) {
         match hop {
+            // It needs substitutes no more than a malicious home that was not detected.
+            Hop::Home(_) if self.links.is_banned(self.now.instant, home.id()) => return,
             Hop::Home(tag) => self.substitutes.record_outage(self.now.instant, tag),
             Hop::Group(_) => claims.retain(|claim| self.claims.is_pending(&claim.digest)),
         }

@@ -131,6 +131,12 @@ impl Links {
         self.suspicions.contains_key(&relay)
     }
 
+    /// Returns whether `relay` may not be dialled because it misbehaved.
+    pub(super) fn is_banned(&self, now: Instant, relay: RelayId) -> bool {
+        let suspicion = self.suspicions.get(&relay);
+        suspicion.is_some_and(|suspicion| suspicion.outlasts_dial && now < suspicion.redial_at)
+    }
+
     /// Records that `relay` left a feed without the parts that other upstreams delivered.
     pub(super) fn suspect_relay(&mut self, now: Instant, relay: RelayId) {
         self.suspicions.entry(relay).or_insert(Suspicion {

@@ -10,13 +10,16 @@ use gust_wire::{ConnectionId, Instant, RelayTag, TokenBucket};
 use rustc_hash::FxHashMap;
 
 use super::Live;
+use super::claim_routes::MAX_FULLY_LINKED_ROSTER_SIZE;
 use super::comparison::{Purpose, ReceivedHeader};
 use super::fair_queue::{FairQueue, Source};
 use crate::relay::Context;
 
-/// Headers shared a second, and the burst. All homes of a group have about 240 checkpoints a
-/// second at the target scale.
-const SHARE_RATE: u64 = 400;
+/// Claims of shared headers a second for each Mbit/s of uplink. If every one is shown, they take
+/// 4% of it. The burst is that of two seconds.
+const CLAIM_RATE_PER_MBIT: u64 = 10;
+/// Even the smallest relay shares eight headers a second with 63 members.
+const MIN_CLAIM_RATE: u64 = 512;
 /// Interval between dials of an unreachable member.
 const REDIAL_INTERVAL: Duration = Duration::from_secs(3);
 /// An outage is forgotten this long after it began, unless a home lacks shared headers.
@@ -50,18 +53,17 @@ pub(super) struct UndeliveredHeader {
     pub claimant: Option<ConnectionId>,
 }
 
-impl Default for Substitutes {
-    fn default() -> Self {
+impl Substitutes {
+    pub fn new(bandwidth_mbit: u32) -> Self {
+        let rate = (u64::from(bandwidth_mbit) * CLAIM_RATE_PER_MBIT).max(MIN_CLAIM_RATE);
         Self {
             outages: FxHashMap::default(),
             backlogs: FxHashMap::default(),
             waiting: FairQueue::default(),
-            budget: TokenBucket::new(SHARE_RATE, SHARE_RATE),
+            budget: TokenBucket::new(rate, rate * 2),
         }
     }
-}
 
-impl Substitutes {
     pub(super) fn is_unreachable(&self, member: RelayTag) -> bool {
         self.outages.contains_key(&member)
     }
@@ -102,7 +104,7 @@ impl Live {
         if !context.archive.needs_comparison(&header) {
             context.claims.record_comparison(&header);
         }
-        context.list_header(&header);
+        context.list_header(&header, None);
         let purpose = Purpose::Comparison;
         self.compare_header(context, sender, ReceivedHeader { header, purpose }, false)
     }
@@ -126,11 +128,12 @@ impl Context {
         let is_needed = !outages.is_empty() && self.unconfirmed_headers.awaits_any_home();
         let now = self.now.instant;
         outages.retain(|&tag, outage| {
-            let member = self.find_member(tag);
-            let has_ended = member.is_none_or(|member| {
-                self.links
-                    .has_answered_since(member.id(), outage.started_at)
-            });
+            let member = self.find_member(tag).map(|member| member.id());
+            let Some(member) = member.filter(|&member| !self.links.is_banned(now, member)) else {
+                self.unconfirmed_headers.handle_recovery(tag);
+                return false;
+            };
+            let has_ended = self.links.has_answered_since(member, outage.started_at);
             if has_ended {
                 let mut backlog = self.unconfirmed_headers.handle_recovery(tag);
                 self.rng.shuffle(&mut backlog);
@@ -149,8 +152,15 @@ impl Context {
             let Some(member) = self.find_member(tag) else {
                 continue;
             };
-            for header in backlog.drain(backlog.len().saturating_sub(MAX_BACKLOG_BATCH_LENGTH)..) {
-                self.send_claims(std::slice::from_ref(&member), &header);
+            let count = backlog.len().min(MAX_BACKLOG_BATCH_LENGTH);
+            if self
+                .substitutes
+                .budget
+                .try_acquire(self.now.instant, count as u64)
+            {
+                for header in backlog.drain(backlog.len() - count..) {
+                    self.send_claims(std::slice::from_ref(&member), &header);
+                }
             }
             if !backlog.is_empty() {
                 self.substitutes.backlogs.insert(tag, backlog);
@@ -161,25 +171,31 @@ impl Context {
     /// Returns false if the header must wait for the budget.
     fn try_share_header(&mut self, undelivered: &UndeliveredHeader) -> bool {
         let (now, header) = (self.now.instant, &undelivered.header);
-        if self.substitutes.budget.available_at(1) > now {
+        if self
+            .substitutes
+            .budget
+            .available_at(MAX_FULLY_LINKED_ROSTER_SIZE as u64)
+            > now
+        {
             return false;
         }
         if !self.can_mark_channel(header) {
             return true;
         }
-        self.list_header(header);
+        self.list_header(header, None);
         let is_awaited = self.substitutes.is_unreachable(undelivered.recipient);
         if self
             .unconfirmed_headers
             .mark_shared(undelivered, is_awaited)
         {
-            self.substitutes.budget.try_acquire(now, 1);
             let mut members = self.list_group_members();
             members.retain(|member| {
                 !self
                     .substitutes
                     .is_unreachable(RelayTag::from_relay(member))
             });
+            let cost = members.len().min(MAX_FULLY_LINKED_ROSTER_SIZE);
+            self.substitutes.budget.try_acquire(now, cost as u64);
             self.send_claims(&members, header);
         }
         true

@@ -24,6 +24,9 @@ const MAX_HEADER_COUNT: usize = 16;
 const HEADER_LIFETIME: Duration = Duration::from_secs(30);
 /// A checkpoint within this many sequences of the clock is being claimed by whoever holds a rival.
 const MAX_CURRENT_CHECKPOINT_AGE: u64 = 4;
+/// Viewers are sent a header once this many of its homes are unreachable. One often is, and every
+/// viewer would verify and show each other viewer's last header before a stall.
+const MIN_OUTAGE_COUNT: usize = 2;
 /// Viewers of one channel that are sent its headers.
 const MAX_VIEWER_COUNT: usize = 32;
 /// Claimants of one channel that are sent its headers: all of a contact's at the target scale.
@@ -47,6 +50,8 @@ struct Entry {
     header: SignedHeader,
     listed_at: Instant,
     is_shared: bool,
+    /// The other groups that have sent the header, each for an unreachable home.
+    groups: SmallVec<[u32; MIN_OUTAGE_COUNT]>,
     /// The current recipients that have been sent the header. `None` for a current checkpoint.
     recipients: Option<Vec<ConnectionId>>,
 }
@@ -75,15 +80,16 @@ impl Live {
 }
 
 impl Context {
-    /// Lists a verified `header` for the recipients of its channel.
-    pub(super) fn list_header(&mut self, header: &SignedHeader) {
+    /// Lists a verified `header` for the recipients of its channel. `group` is its sender's, unless
+    /// that is this relay's own.
+    pub(super) fn list_header(&mut self, header: &SignedHeader, group: Option<u32>) {
         if !self.can_mark_channel(header) {
             return;
         }
         let lists = &mut self.unconfirmed_headers.0;
         if lists.len() < MAX_CHANNEL_COUNT || lists.contains_key(&header.channel) {
             let list = lists.entry(header.channel).or_default();
-            list.insert_header(self.now, header);
+            list.insert_header(self.now, header, group);
         }
     }
 }
@@ -138,8 +144,11 @@ impl UnconfirmedHeaders {
 }
 
 impl HeaderList {
-    fn insert_header(&mut self, now: Now, header: &SignedHeader) {
-        if self.entries.iter().any(|entry| entry.header == *header) {
+    fn insert_header(&mut self, now: Now, header: &SignedHeader, group: Option<u32>) {
+        let mut entries = self.entries.iter_mut();
+        if let Some(Entry { groups, .. }) = entries.find(|entry| entry.header == *header) {
+            let is_new = |group: &u32| groups.len() < MIN_OUTAGE_COUNT && !groups.contains(group);
+            groups.extend(group.filter(is_new));
             return;
         }
         if self.entries.len() == MAX_HEADER_COUNT {
@@ -154,6 +163,7 @@ impl HeaderList {
             header: header.clone(),
             listed_at: now.instant,
             is_shared: false,
+            groups: SmallVec::from_iter(group),
             recipients: (!is_current).then(Vec::new),
         });
     }
@@ -170,20 +180,25 @@ impl HeaderList {
         });
     }
 
-    fn send_next_header(&mut self, context: &mut Context, mut recipients: Vec<ConnectionId>) {
-        recipients.extend(&self.claimants);
-        recipients.sort_unstable();
+    fn send_next_header(&mut self, context: &mut Context, viewers: Vec<ConnectionId>) {
+        let [claimants, everyone] = [Vec::new(), viewers].map(|mut recipients| {
+            recipients.extend(&self.claimants);
+            recipients.sort_unstable();
+            recipients
+        });
         for entry in self.entries.iter_mut().rev() {
-            let Some(sent) = entry
-                .recipients
-                .as_mut()
-                .filter(|sent| **sent != recipients)
-            else {
+            let outage_count = self.unreachable_homes.len() + entry.groups.len();
+            let recipients = if outage_count < MIN_OUTAGE_COUNT {
+                &claimants
+            } else {
+                &everyone
+            };
+            let Some(sent) = entry.recipients.as_mut().filter(|sent| *sent != recipients) else {
                 continue;
             };
             let mut missing = recipients.clone();
             missing.retain(|connection| sent.binary_search(connection).is_err());
-            sent.clone_from(&recipients);
+            sent.clone_from(recipients);
             if !missing.is_empty() && context.can_mark_channel(&entry.header) {
                 let message = LiveMessage::Witness(entry.header.clone());
                 return context

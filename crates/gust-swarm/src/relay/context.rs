@@ -91,7 +91,7 @@ impl Context {
             claims: Claims::default(),
             claim_budget: ClaimBudget::default(),
             claim_routes: ClaimRoutes::default(),
-            substitutes: Substitutes::default(),
+            substitutes: Substitutes::new(bandwidth_mbit),
             unconfirmed_headers: UnconfirmedHeaders::default(),
             repair_budget: RepairBudget::default(),
             load: Load::new(bandwidth_mbit, cache_bytes),
