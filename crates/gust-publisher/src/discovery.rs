@@ -18,7 +18,7 @@ use crate::directory::Directory;
 const MIN_ANSWER_COUNT: usize = 3;
 /// Entries of the storage order that the first of each [`MIN_SEARCH_WIDTH`] lookups requests, so that
 /// substitutes are known before a partition: as deep as relays search for them.
-const LONG_QUERY_LENGTH: usize = 6 * HOME_COUNT;
+pub(crate) const LONG_QUERY_LENGTH: usize = 6 * HOME_COUNT;
 /// Entries that the other lookups request.
 const SHORT_QUERY_LENGTH: usize = 2 * HOME_COUNT;
 /// Random entries taken from one relay, so that no relay dominates the sample.
@@ -46,6 +46,8 @@ pub(crate) struct Discovery {
     pub clock_check: ClockCheck,
     channel: ChannelId,
     bootstrap: Vec<Contact>,
+    /// Tried once every bootstrap relay has been dialled.
+    fallback: Vec<Contact>,
     lookups: Vec<Lookup>,
     lookup_count: usize,
     /// Up to [`MIN_ANSWER_COUNT`] synchronized relays that have answered.
@@ -66,6 +68,7 @@ impl Discovery {
             clock_check: ClockCheck::default(),
             channel,
             bootstrap: select_tls_contacts(network),
+            fallback: Vec::new(),
             lookups: Vec::new(),
             lookup_count: 0,
             answered: Vec::new(),
@@ -84,6 +87,11 @@ impl Discovery {
             initial_search_age: SEARCH_STEP_DURATION,
             ..self
         }
+    }
+
+    /// Adds relays that an earlier run knew. In a partition they may be the only ones in reach.
+    pub fn with_fallback(self, fallback: Vec<Contact>) -> Self {
+        Self { fallback, ..self }
     }
 
     /// Returns whether enough relays have answered to rely on the storage order.
@@ -253,6 +261,7 @@ impl Discovery {
             contacts.extend(
                 sample
                     .map(|relay| Contact::from_relay(relay))
+                    .chain(self.fallback.iter().filter(|_| !is_complete).cloned())
                     .filter(is_unused),
             );
         }

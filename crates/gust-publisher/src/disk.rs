@@ -22,7 +22,8 @@ pub struct PublisherState {
     pub key_serial: u64,
     /// The newest broadcast.
     pub broadcast: Option<BroadcastId>,
-    /// The homes. A restart contacts them too, in case the bootstrap relays have failed.
+    /// The start of the storage order. A restart contacts it too, in case the bootstrap relays are
+    /// out of reach.
     #[serde(default)]
     pub relays: Vec<Contact>,
 }

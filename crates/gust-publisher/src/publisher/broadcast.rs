@@ -1,12 +1,13 @@
 //! The life of a broadcast: its start, the signing of its parts, its interruption and its end.
 
-use gust_log::{BroadcastId, HOME_COUNT, Link, LogWriter, PartDraft};
+use gust_log::{BroadcastId, Link, LogWriter, PartDraft};
 use gust_wire::{Contact, Instant, Now};
 
 use super::segmenter::Step;
 use super::startup::{MAX_PAUSE, StartPlan, Startup};
 use super::{Phase, Publisher};
 use crate::clock::BroadcastClock;
+use crate::discovery::LONG_QUERY_LENGTH;
 use crate::{DiskRequest, PublishError, PublisherEvent, PublisherState, PublisherWarning};
 
 /// A forward jump of the wall clock by this much may be a suspend, which the monotonic clock does
@@ -177,13 +178,18 @@ impl Publisher {
             .append_part(key, draft)
             .expect("the segmenter and the key ring enforce the header's rules");
         let header = &part.header;
-        let homes = self.discovery.directory.order().iter().take(HOME_COUNT);
+        let relays = self
+            .discovery
+            .directory
+            .order()
+            .iter()
+            .take(LONG_QUERY_LENGTH);
         let state = PublisherState {
             // One ahead, so that the mark holds while the next segment's write is in progress.
             high_water_sequence: header.position.sequence + u64::from(!header.flags.is_end),
             key_serial: self.state.key_serial.max(header.serial()),
             broadcast: Some(header.broadcast),
-            relays: homes.map(|relay| Contact::from_relay(relay)).collect(),
+            relays: relays.map(|relay| Contact::from_relay(relay)).collect(),
         };
         if self.state != state {
             self.state = state.clone();

@@ -109,7 +109,12 @@ impl Publisher {
             .map(|segment| segment.last.position.sequence);
         state.high_water_sequence = spooled_sequences.fold(state.high_water_sequence, u64::max);
         let mut network = config.network;
-        network.bootstrap.extend(state.relays.iter().cloned());
+        let mut known_relays = state.relays.iter().cloned();
+        network
+            .bootstrap
+            .extend(known_relays.by_ref().take(HOME_COUNT));
+        let discovery =
+            Discovery::new(channel, &network, rng.fork()).with_fallback(known_relays.collect());
         let mut publisher = Self {
             phase: Phase::Starting(Startup::new(now.instant)),
             control: ChannelControl::new(channel),
@@ -123,7 +128,7 @@ impl Publisher {
             head: None,
             recovered_position: segments.iter().map(|segment| segment.last.position).max(),
             segmenter: Segmenter::new(now.instant),
-            discovery: Discovery::new(channel, &network, rng.fork()),
+            discovery,
             homes: Homes::new(channel),
             delivery: Delivery::default(),
             spool: Spool::new(now.instant, channel, config.max_spool_bytes, &segments),
@@ -245,7 +250,7 @@ impl Publisher {
 
     fn handle_tick(&mut self, now: Instant) {
         let is_saturated = self.delivery.is_saturated(now);
-        self.homes.is_starved = self.delivery.is_starved(now);
+        self.homes.is_starved = self.delivery.is_starved(now, self.homes.is_starved);
         for home in self.homes.iter_accepted_mut() {
             home.has_offer = self.spool.has_offer(home.connection);
         }

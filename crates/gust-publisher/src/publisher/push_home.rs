@@ -22,6 +22,8 @@ const FORWARDING_TIMEOUT: Duration = Duration::from_millis(300);
 /// one for that, and two each for TCP slow start to the push home and from it.
 const HANDOVER_DURATION: Duration = Duration::from_millis(800);
 const HANDOVER_ROUND_TRIP_COUNT: u32 = 5;
+/// Further round trips for a part in TCP slow start, granted to a new push home that answers.
+const SLOW_START_ROUND_TRIP_COUNT: u32 = 2;
 /// Round trips that a first part takes with TCP slow start and one lost packet.
 pub(super) const RECOVERY_ROUND_TRIP_COUNT: u32 = 4;
 /// Longest interval within one series of requests for pushed parts. It exceeds the longest part.
@@ -33,6 +35,8 @@ const PERSISTENT_COMPLAINT_DURATION: Duration = Duration::from_millis(2600);
 /// duration doubles each time that this does not help.
 const BACKLOG_TIMEOUT: Duration = Duration::from_millis(1500);
 const MAX_BACKLOG_DOUBLINGS: u32 = 4;
+/// Period over which the progress through a backlog is measured.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(400);
 /// One-way delays within one step count as equal, and the rank decides.
 const DELAY_STEP_MS: u128 = 15;
 /// Faults after which the next five relays of the storage order are preferred. The swarm does not
@@ -130,6 +134,8 @@ pub(super) struct PushHome {
     follows_failed_handover: bool,
     round_trip: Duration,
     acknowledged_at: Instant,
+    /// A recent acknowledgement's time, and its part's capture time in Unix milliseconds.
+    checkpoint: Option<(Instant, u64)>,
     /// When another home last received a part from it.
     forwarded_at: Option<Instant>,
     /// When a part last reached most homes through it.
@@ -153,6 +159,7 @@ impl PushHome {
                 .is_some_and(|previous| previous.forwarded_at.is_none()),
             round_trip: home.estimate_round_trip(),
             acknowledged_at: now,
+            checkpoint: None,
             forwarded_at: None,
             majority_at: None,
             lateness: None,
@@ -169,6 +176,10 @@ impl PushHome {
     /// Returns whether the previous failover failed too, and this home has yet to pass a part on.
     pub fn is_on_trial(&self, now: Instant) -> bool {
         self.follows_failed_handover && self.forwarded_at.is_none() && !self.is_established(now)
+    }
+
+    pub fn is_proven(&self, now: Instant) -> bool {
+        self.forwarded_at.is_some() && self.is_established(now)
     }
 
     pub fn has_forwarded_since(&self, instant: Instant) -> bool {
@@ -208,8 +219,18 @@ impl PushHome {
         self.series_index = 0;
     }
 
-    pub fn record_acknowledgement(&mut self, now: Instant) {
+    /// Records the acknowledgement of a part captured at `capture_time_ms`. A push home that takes a
+    /// backlog faster than it was captured is no bottleneck, and the next one would begin in slow start.
+    pub fn record_acknowledgement(&mut self, now: Instant, capture_time_ms: u64) {
         self.acknowledged_at = now;
+        let (checked_at, checked_ms) = *self.checkpoint.get_or_insert((now, capture_time_ms));
+        if now - checked_at >= PROGRESS_INTERVAL {
+            let progress = Duration::from_millis(capture_time_ms.saturating_sub(checked_ms));
+            if progress >= (now - checked_at) * 3 / 2 {
+                self.behind_since = self.behind_since.and(Some(now));
+            }
+            self.checkpoint = Some((now, capture_time_ms.max(checked_ms)));
+        }
     }
 
     pub fn record_forwarding(&mut self, now: Instant) {
@@ -241,7 +262,9 @@ impl PushHome {
         oldest_sent_at: Option<Instant>,
         is_window_full: bool,
         has_answering_peer: bool,
+        home: &Home,
     ) {
+        let has_answered = home.last_message_at >= self.selected_at + self.round_trip / 2;
         let sent_at = oldest_sent_at.unwrap_or(now);
         let timeout =
             self.round_trip + STALL_TIMEOUT * (1 << self.series_index.min(MAX_STALL_DOUBLINGS));
@@ -250,7 +273,11 @@ impl PushHome {
             self.series_index = 0;
         }
         self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(now));
-        let is_stalled = has_answering_peer && now - sent_at.max(self.acknowledged_at) >= timeout
+        let slow_start_time = self.round_trip
+            * SLOW_START_ROUND_TRIP_COUNT
+            * u32::from(has_answered && !self.is_established(now));
+        let is_stalled = has_answering_peer
+            && now - sent_at.max(self.acknowledged_at) >= timeout + slow_start_time
             || self.is_backlog_overdue(now);
         self.fault = self.fault.max(is_stalled.then_some(Fault::Stall));
     }

@@ -78,6 +78,7 @@ impl Publisher {
         let Some(home) = self.homes.get_mut(connection) else {
             return Ok(());
         };
+        home.last_message_at = now.instant;
         match message {
             Message::Session(SessionMessage::Welcome(welcome)) if !home.is_accepted() => {
                 welcome.verify(

@@ -214,3 +214,27 @@ fn an_upload_from_the_spool_is_not_taken_for_another_encoder() {
     encoder.run_for(Duration::from_secs(4));
     assert_live(&encoder);
 }
+
+#[test]
+fn a_restart_that_reaches_no_home_and_no_bootstrap_relay_uses_the_stored_substitutes() {
+    let mut encoder = Encoder::start();
+    encoder.stream_for(3);
+    encoder
+        .network
+        .set_behaviour((0..8).chain(11..20), Behaviour::Silent);
+    encoder.restart_publisher();
+    encoder.stream_for(4);
+    assert_live(&encoder);
+}
+
+#[test]
+fn a_push_home_that_catches_up_with_the_input_queue_keeps_the_push() {
+    let mut encoder = Encoder::start();
+    encoder.network.uplink_bytes_per_second = 750_000;
+    encoder.network.set_behaviour(0..20, Behaviour::Silent);
+    encoder.stream_for(6);
+    encoder.network.set_behaviour(0..20, Behaviour::Honest);
+    encoder.stream_for(10);
+    assert_eq!(encoder.list_push_homes().len(), 1);
+    encoder.assert_lossless_finish();
+}

@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use gust_wire::{ConnectionId, Instant, Outbox};
 
-use super::entry::judge_forwarding;
+use super::entry::{TransferKind, judge_forwarding};
 use super::{COPY_INTERVAL, COPY_TIMEOUT, Delivery, iter_pushed};
-use crate::publisher::homes::{Home, Homes};
-use crate::publisher::push_home::{Forwarding, PushHome, is_answering, rank_candidate};
+use crate::publisher::homes::{ACKNOWLEDGEMENT_TIMEOUT, Home, Homes};
+use crate::publisher::push_home::{
+    Forwarding, PushHome, WITHHOLDING_PENALTY, is_answering, rank_candidate,
+};
 
 /// No part has spread for this long only if the first failover has failed too.
 const STARVATION_TIMEOUT: Duration = Duration::from_millis(900);
@@ -18,6 +20,8 @@ const PING_DELAY: Duration = Duration::from_millis(100);
 /// After an outage a substitute may accept first. The swarm looks for the stream at the homes, so
 /// the push waits this long for one that has connected.
 const HOME_ACCEPTANCE_TIMEOUT: Duration = Duration::from_millis(300);
+/// Time for the other homes to accept after the first has returned, so that the best one is chosen.
+const RETURN_DELAY: Duration = Duration::from_millis(300);
 
 impl Delivery {
     /// Returns how long the newest part took to spread. If all homes are overloaded, the next push
@@ -30,8 +34,17 @@ impl Delivery {
         times.next_back().unwrap_or_default().min(MAX_SPREAD_TIME)
     }
 
-    /// Returns whether homes acknowledge the parts but pass none on.
-    pub fn is_starved(&self, now: Instant) -> bool {
+    /// Returns whether homes acknowledge the parts but pass none on. If they did (`was_starved`), that
+    /// lasts until a push home is proven: the parts may spread only through the added substitutes.
+    pub fn is_starved(&self, now: Instant, was_starved: bool) -> bool {
+        if was_starved
+            && self
+                .push_home
+                .as_ref()
+                .is_some_and(|home| !home.is_proven(now))
+        {
+            return true;
+        }
         let spread_times = self.entries.iter().filter_map(|entry| entry.spread);
         let spread_at = spread_times.map(|spread| spread.seen_at).max();
         self.push_home.is_some()
@@ -83,6 +96,13 @@ impl Delivery {
     pub(super) fn update_push_home(&mut self, now: Instant, homes: &mut Homes) {
         let is_working = self.check_push_home(now, homes);
         let current = self.push_home.as_ref();
+        if is_working
+            && let Some(home) = current.and_then(|current| find_returned_home(now, current, homes))
+        {
+            home.awaiting_since = None;
+            self.push_home = Some(PushHome::new(now, home, current));
+            return;
+        }
         let is_suspected = current
             .and_then(|push_home| homes.get(push_home.connection))
             .is_some_and(|home| home.reputation.is_suspected());
@@ -169,7 +189,13 @@ impl Delivery {
         if oldest_sent_at.is_some_and(is_outpaced) {
             push_home.reset_backoff();
         }
-        push_home.check_progress(now, oldest_sent_at, is_window_full, has_answering_peer);
+        push_home.check_progress(
+            now,
+            oldest_sent_at,
+            is_window_full,
+            has_answering_peer,
+            home,
+        );
         let is_working = home.is_responsive(now) && !push_home.is_faulty();
         push_home.update_reputation(now, is_working, &mut home.reputation);
         if !is_working && has_answering_peer && push_home.is_behind() {
@@ -186,8 +212,46 @@ impl Delivery {
                 .spread
                 .filter(|spread| now - spread.seen_at >= COPY_INTERVAL)?;
             let forwarder = spread.forwarder.filter(|&other| other != connection)?;
-            Some(entry.find_transfer(forwarder)?.sent_at)
+            // A hedged part may just as well have spread from the push home, late.
+            let transfer = entry.find_transfer(forwarder)?;
+            (transfer.kind != TransferKind::Hedge).then_some(transfer.sent_at)
         });
         times.max()
     }
+}
+
+/// Returns a home to take the push from a substitute, if most of the homes in reach have returned and
+/// get no parts. After a partition they need seconds to find a substitute deep in the storage order.
+fn find_returned_home<'a>(
+    now: Instant,
+    current: &PushHome,
+    homes: &'a mut Homes,
+) -> Option<&'a mut Home> {
+    homes
+        .get(current.connection)
+        .filter(|home| home.is_substitute())?;
+    let iter_homes = || {
+        let accepted = homes.iter_accepted();
+        accepted.filter(|home| !home.is_substitute() && !home.reputation.is_suspected())
+    };
+    let returned = || {
+        iter_homes().filter(|home| {
+            home.supplied_at.is_none()
+                && !home.was_push_home
+                && home.accepted_at <= Some(now - RETURN_DELAY)
+        })
+    };
+    let supplied =
+        iter_homes().filter(|home| home.supplied_at > Some(now - ACKNOWLEDGEMENT_TIMEOUT));
+    if returned().count() <= supplied.count() {
+        return None;
+    }
+    let best = returned()
+        .filter(|home| {
+            !home.is_draining
+                && !home.reputation.is_slow()
+                && home.reputation.fault_count() < WITHHOLDING_PENALTY
+        })
+        .min_by_key(|home| rank_candidate(now, home, Forwarding::Untested))?;
+    homes.get_mut(best.connection)
 }

@@ -24,6 +24,9 @@ const MAX_HEDGE_AGE: Duration = Duration::from_millis(3500);
 const MAX_RECIPIENT_COUNT: usize = HOME_COUNT - 1;
 /// Seconds of the stream in the budget. With 10, a failover during a raid exceeded the bound of P7.
 const BUDGET_SECONDS: u64 = 2;
+/// Further seconds for the parts that no home has passed on by the next constant's age.
+const RESERVE_SECONDS: u64 = 3;
+const URGENT_AGE: Duration = Duration::from_millis(1500);
 /// The budget gains one byte for this many signed, so that lasting overload cannot multiply the upload.
 const REFILL_DIVISOR: u64 = 8;
 /// Uplink time that may be used at once, since the timer has this resolution.
@@ -43,17 +46,20 @@ impl HedgeLimit {
             .saturating_sub(signed_bytes / REFILL_DIVISOR);
     }
 
-    /// Charges `byte_count` if both limits allow it. The rates are in bytes per second.
+    /// Charges an upload of `entry` if both limits allow it. The rates are in bytes per second.
     fn try_acquire(
         &mut self,
         now: Instant,
-        byte_count: u64,
+        entry: &Entry,
         stream_rate: u64,
         spare_rate: u64,
     ) -> bool {
+        let byte_count = measure_part(&entry.part);
+        let is_urgent = now - entry.signed_at >= URGENT_AGE && entry.spread.is_none();
+        let budget_seconds = BUDGET_SECONDS + RESERVE_SECONDS * u64::from(is_urgent);
         let is_allowed = spare_rate > stream_rate / 2
             && now >= self.next_upload_at
-            && self.spent_bytes < stream_rate * BUDGET_SECONDS;
+            && self.spent_bytes < stream_rate * budget_seconds;
         if is_allowed {
             self.spent_bytes += byte_count;
             self.next_upload_at = self.next_upload_at.max(now - PACING_BURST)
@@ -71,12 +77,10 @@ impl Delivery {
                 let (stream_rate, spare_rate) =
                     (self.measure_stream_rate(now), self.estimate_spare_rate(now));
                 let entry = &mut self.entries[index];
-                if !self.hedge_limit.try_acquire(
-                    now,
-                    measure_part(&entry.part),
-                    stream_rate,
-                    spare_rate,
-                ) {
+                if !self
+                    .hedge_limit
+                    .try_acquire(now, entry, stream_rate, spare_rate)
+                {
                     return;
                 }
                 entry.send_payload(now, home.connection, TransferKind::Hedge, outbox);

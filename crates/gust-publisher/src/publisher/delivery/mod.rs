@@ -187,7 +187,7 @@ impl Delivery {
         };
         let forwarder = entry.spread.and_then(|spread| spread.forwarder);
         if push_home.connection == connection {
-            push_home.record_acknowledgement(now);
+            push_home.record_acknowledgement(now, entry.part.header.capture_time_ms);
         } else if forwarder == Some(push_home.connection) && transfer.is_none() {
             if is_first_spread {
                 push_home.record_forwarding(now);
@@ -305,6 +305,7 @@ impl Delivery {
     }
 
     fn push_payloads(&mut self, now: Instant, home: &mut Home, outbox: &mut Outbox) {
+        home.was_push_home = true;
         let connection = home.connection;
         let push_home = self.push_home.as_ref();
         let is_on_trial = push_home.is_some_and(|push_home| push_home.is_on_trial(now))

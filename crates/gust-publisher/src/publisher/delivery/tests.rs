@@ -294,3 +294,80 @@ fn a_pong_that_arrives_with_the_acknowledgement_does_not_inflate_the_uplink_esti
         assert!(rate < 1_050_000, "rate is {rate}");
     }
 }
+
+#[test]
+fn the_push_returns_from_a_substitute_only_to_homes_that_it_does_not_supply() {
+    for (supplied_ranks, expected_rank) in [(0..0, 0), (0..2, 5)] {
+        let mut fixture = Fixture::new([20; 5]);
+        let connections = [0, 1, 2].map(|rank| fixture.get_home(rank).connection);
+        for home in fixture.homes.iter_accepted_mut() {
+            match home.rank {
+                ..3 => home.accepted_at = None,
+                _ => home.rank += 2,
+            }
+        }
+        fixture.stream_parts(10, 5..7);
+        for connection in connections {
+            let home = fixture.homes.get_mut(connection).unwrap();
+            (home.opened_at, home.accepted_at) = (fixture.now, Some(fixture.now));
+        }
+        fixture.stream_parts(1, 5..7);
+        fixture.acknowledge_part(10, supplied_ranks);
+        fixture.stream_parts(1, 5..7);
+        assert_eq!(fixture.get_push_rank(), expected_rank);
+    }
+}
+
+#[test]
+fn a_new_push_home_gets_time_for_slow_start_only_if_it_answers() {
+    for (is_answering, expected_rank) in [(true, 0), (false, 1)] {
+        let mut fixture = Fixture::new([250; 5]);
+        fixture.sign_part();
+        fixture.advance_time(500);
+        let now = fixture.now;
+        fixture.get_home(1).handle_pong(now);
+        if is_answering {
+            fixture.get_home(0).last_message_at = now;
+        }
+        fixture.advance_time(300);
+        assert_eq!(fixture.get_push_rank(), expected_rank);
+    }
+}
+
+#[test]
+fn a_hedge_recipient_is_not_credited_with_the_push_homes_forwarding() {
+    let mut fixture = Fixture::new([250; 5]);
+    fixture.stream_parts(20, 0..5);
+    fixture.remove_push_home();
+    fixture.stream_parts(5, 1..2);
+    assert_eq!(fixture.list_recipients(20), [1, 2]);
+    fixture.acknowledge_part(20, [2, 3]);
+    fixture.stream_parts(2, 1..2);
+    assert_eq!(fixture.get_push_rank(), 1);
+}
+
+#[test]
+fn withheld_parts_are_still_hedged_after_the_budget_is_spent() {
+    let mut fixture = Fixture::new([400; 5]);
+    fixture.stream_parts(20, 0..5);
+    fixture.remove_push_home();
+    for part_index in 20..33 {
+        fixture.stream_parts(1, 1..2);
+        fixture.request_part(part_index, 2..5);
+        (2..5).for_each(|rank| fixture.get_home(rank).awaiting_since = None);
+    }
+    assert_eq!(fixture.get_push_rank(), 1);
+    assert_eq!(fixture.list_recipients(24).len(), 4);
+}
+
+#[test]
+fn a_part_that_spreads_from_a_copy_does_not_end_a_starvation() {
+    let mut fixture = Fixture::new([250; 5]);
+    fixture.stream_parts(5, 0..1);
+    assert!(fixture.delivery.is_starved(fixture.now, false));
+    fixture.request_part(0, [1]);
+    fixture.acknowledge_part(0, [1, 2]);
+    assert!(fixture.delivery.is_starved(fixture.now, true));
+    fixture.stream_parts(15, 0..5);
+    assert!(!fixture.delivery.is_starved(fixture.now, true));
+}

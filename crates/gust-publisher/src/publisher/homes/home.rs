@@ -36,6 +36,7 @@ pub(in crate::publisher) struct Home {
     pub opened_at: Instant,
     pub connected_at: Option<Instant>,
     pub accepted_at: Option<Instant>,
+    pub last_message_at: Instant,
     /// Index in the storage order.
     pub rank: usize,
     pub reputation: Reputation,
@@ -52,6 +53,7 @@ pub(in crate::publisher) struct Home {
     /// A segment is being uploaded to it, which closing the link would waste.
     pub has_offer: bool,
     pub has_sent_receipt: bool,
+    pub was_push_home: bool,
     pub is_draining: bool,
     pub(super) needed_at: Instant,
     /// The shortest time to a `Pong`, and how many have arrived.
@@ -75,6 +77,7 @@ impl Home {
             opened_at: now,
             connected_at: None,
             accepted_at: None,
+            last_message_at: now,
             rank: 0,
             reputation,
             is_redialled,
@@ -85,6 +88,7 @@ impl Home {
             next_offer_at: Instant::default(),
             has_offer: false,
             has_sent_receipt: false,
+            was_push_home: false,
             is_draining: false,
             needed_at: now,
             min_ping_time: Duration::MAX,

@@ -195,11 +195,15 @@ impl Homes {
         outbox: &mut Outbox,
     ) {
         let is_outage = failure == LinkFailure::Transient && self.iter_accepted().next().is_none();
-        for home in self
+        for mut home in self
             .links
             .extract_if(.., |home| home.connection == connection)
         {
             outbox.close(connection);
+            // An unreachable relay leaves uploads unacknowledged too, but is fast once it is back.
+            if now - home.last_message_at >= ACKNOWLEDGEMENT_TIMEOUT * 2 {
+                home.reputation.set_slow(now, false);
+            }
             self.reputations.insert(home.relay.id(), home.reputation);
             let backoff = self.backoffs.entry(home.relay.id()).or_default();
             backoff.failure_count += 1;
@@ -247,6 +251,9 @@ impl Homes {
         }
         for home in &mut self.links {
             home.reputation.expire_evidence(now);
+            // The first answers to a lookup may have omitted the relays that rank above it.
+            let rank = order.iter().position(|relay| relay.id() == home.relay.id());
+            home.rank = rank.unwrap_or(order.len());
         }
         if now >= self.extra_until {
             self.extra_count = 0;

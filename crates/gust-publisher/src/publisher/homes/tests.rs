@@ -110,3 +110,33 @@ fn one_acknowledgement_of_a_slow_home_does_not_abort_the_dial_of_its_substitute(
     fixture.run_ticks(3, |_, home| home.awaiting_since = None);
     assert!(fixture.has_link(5));
 }
+
+#[test]
+fn a_relay_from_an_incomplete_storage_order_does_not_stay_a_home() {
+    let mut fixture = Fixture::new("abcabca");
+    let order = fixture.order.clone();
+    fixture.order.drain(..6);
+    fixture.run_ticks(1, accept_link);
+    fixture.order = order;
+    fixture.run_ticks(1, accept_link);
+    assert!(fixture.has_link(6));
+}
+
+#[test]
+fn slowness_outlasts_a_link_only_if_the_relay_was_reachable() {
+    for is_reachable in [false, true] {
+        let mut fixture = Fixture::new("a");
+        fixture.run_ticks(41, |now, home| {
+            accept_link(now, home);
+            home.awaiting_since = home.accepted_at;
+            home.reputation.set_slow(now, true);
+            if is_reachable {
+                home.last_message_at = now;
+            }
+        });
+        fixture.run_ticks(5, |_, _| {});
+        let home = &fixture.homes.links[0];
+        assert!(home.is_redialled);
+        assert_eq!(home.reputation.is_slow(), is_reachable);
+    }
+}
