@@ -161,12 +161,19 @@ impl Pool {
 
     pub fn ping_idle_links(&mut self, now: Instant, ping_interval: Duration) {
         for index in 0..self.links.len() {
-            let link = &self.links[index];
-            if link.deadline.is_none() && now - link.active_at >= ping_interval {
-                self.outbox
-                    .send_control(link.connection, SessionMessage::Ping);
-                self.expect_reply(now, index);
+            if now - self.links[index].active_at >= ping_interval {
+                self.ping_link(now, index);
             }
+        }
+    }
+
+    /// Pings the link at `index`, unless it already owes a reply.
+    pub fn ping_link(&mut self, now: Instant, index: usize) {
+        let link = &self.links[index];
+        if link.deadline.is_none() {
+            self.outbox
+                .send_control(link.connection, SessionMessage::Ping);
+            self.expect_reply(now, index);
         }
     }
 
@@ -217,16 +224,17 @@ impl Pool {
         })
     }
 
-    /// Asks the bootstrap relays in turn for a sample, or the other control links if none is
-    /// connected. Returns whether an answer is expected soon.
+    /// Asks the bootstrap relays in turn for a sample, or the other control links if none
+    /// responds. Returns whether an answer is expected soon.
     fn request_relays(&mut self, now: Instant) -> bool {
         if now < self.control_links.next_discovery_at {
             return self.is_discovering();
         }
         self.control_links.discovery = None;
-        let has_bootstrap = self.count_links(|link| link.is_bootstrap && link.is_connected) > 0;
+        let is_responsive = |link: &Link| link.is_connected && !link.is_unresponsive(now);
+        let has_bootstrap = self.count_links(|link| link.is_bootstrap && is_responsive(link)) > 0;
         let is_askable = |link: &Link| {
-            link.is_control() && link.is_connected && link.is_bootstrap == has_bootstrap
+            link.is_control() && is_responsive(link) && link.is_bootstrap == has_bootstrap
         };
         let askable_count = self.count_links(is_askable);
         if self.config.is_pinned || askable_count == 0 {

@@ -17,6 +17,8 @@ use crate::Playback;
 const MAX_CONTINUOUS_STEP_MS: i64 = 300;
 /// Long steps in 5 s of buffer.
 const MAX_STEP_COUNT: usize = 16;
+/// Fewer long steps may be one encoder stall, and an empty part that has yet to be overtaken.
+const MIN_RECURRING_STEP_COUNT: usize = 3;
 
 /// The capture time of the displayed frame, as each kind of [`Playback`] defines it.
 #[derive(Debug)]
@@ -57,6 +59,13 @@ impl Display {
         self.delay_ms = to_millis(now) - capture_ms + queueing_ms;
         let previous_ms = self.released_ms.replace(capture_ms).unwrap_or(capture_ms);
         let displayed_ms = to_millis(now) - self.delay_ms;
+        // An empty part can overtake media that is still being captured, which then ends the step.
+        if let Some(step) = self.long_steps.back_mut()
+            && step.end == previous_ms
+            && step.contains(&capture_ms)
+        {
+            step.end = capture_ms;
+        }
         self.long_steps.retain(|step| step.end > displayed_ms);
         // A player needs a moment to resume after a stall, even if the part is due at once.
         let is_stall = capture_ms - previous_ms > MAX_PART_MS + MAX_CONTINUOUS_STEP_MS;
@@ -80,6 +89,15 @@ impl Display {
         self.released_ms = None;
         self.long_steps.clear();
         self.arrivals = Arrivals::default();
+    }
+
+    /// Returns whether the buffer holds several steps of at least `step_ms` between capture times.
+    pub fn has_recurring_step(&self, step_ms: i64) -> bool {
+        let steps = self.long_steps.iter();
+        steps
+            .filter(|step| step.end - step.start >= step_ms)
+            .count()
+            >= MIN_RECURRING_STEP_COUNT
     }
 
     /// Returns how long `header` would wait in a paced player's buffer if it were released now.

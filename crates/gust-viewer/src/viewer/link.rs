@@ -9,6 +9,12 @@ use super::pushed::PushedParts;
 use super::records::SharedRecords;
 use super::timeline::Missing;
 
+/// Time for any message to arrive after a request, before the link is closed.
+pub(super) const REPLY_TIMEOUT: Duration = Duration::from_secs(4);
+/// A shorter silence of a relay may be one lost packet.
+pub(super) const SILENCE_TIMEOUT: Duration = Duration::from_millis(450);
+/// Time beyond a round trip after which a link that has not replied counts as unresponsive.
+const REPLY_SLACK: Duration = Duration::from_millis(150);
 /// A relay can inflate its round trip to earn longer timeouts, so the estimate is capped.
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(400);
 /// Round trips until a first part arrives: one for the request and two for TCP slow start.
@@ -68,6 +74,8 @@ pub(super) struct Feed {
     pub requested_at: Instant,
     /// The newest subscription insisted.
     pub is_insisting: bool,
+    /// It replaced an unanswered one, whose referral therefore ends nothing.
+    pub has_superseded_request: bool,
     /// Where the relay was asked to start pushing, or the default for its newest keyframe.
     pub push_start: Position,
     /// The relay has sent the channel's control records.
@@ -178,6 +186,7 @@ impl Link {
         let feed = &mut self.feed;
         feed.has_answered = true;
         feed.answered_at = now;
+        feed.has_superseded_request = false;
         feed.is_warm = has_head;
         feed.is_carrier |= mode > SubscriptionMode::Control;
     }
@@ -201,6 +210,16 @@ impl Link {
 
     pub fn round_trip(&self) -> Duration {
         Duration::from_millis(self.round_trip_ms.into())
+    }
+
+    /// Returns when the path counts as cut, unless the relay answers its ping or subscription.
+    pub fn get_unresponsive_time(&self) -> Option<Instant> {
+        let asked_at = self.deadline.filter(|_| self.is_connected)? - REPLY_TIMEOUT;
+        Some(asked_at.max(self.active_at + SILENCE_TIMEOUT) + self.round_trip() + REPLY_SLACK)
+    }
+
+    pub fn is_unresponsive(&self, now: Instant) -> bool {
+        self.get_unresponsive_time().is_some_and(|time| time <= now)
     }
 
     /// Returns whether the relay was chosen independently and is kept for control records.
@@ -266,6 +285,8 @@ impl Link {
     }
 
     pub fn record_subscription(&mut self, now: Instant, subscription: &Subscription) {
+        self.feed.has_superseded_request =
+            self.is_standby() && self.feed.may_be_referred() && subscription.is_insisting;
         let feed = &mut self.feed;
         if feed.mode.replace(subscription.mode).is_none() {
             feed.first_request_at = now;
@@ -313,6 +334,18 @@ impl Link {
 impl Feed {
     pub fn has_head(&self) -> bool {
         self.head != Position::default()
+    }
+
+    /// Returns whether the newest request is unanswered and did not insist.
+    pub fn may_be_referred(&self) -> bool {
+        !self.is_insisting && self.answered_at < self.requested_at
+    }
+
+    /// Returns when the relay last sent a new header or part. A reply to a ping shows neither.
+    pub fn get_progress_time(&self) -> Instant {
+        self.head_at
+            .max(self.highest_part_at)
+            .max(self.delivered_at.unwrap_or_default())
     }
 
     pub fn is_announcing(&self, now: Instant) -> bool {

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use gust_log::PartHeader;
 
-/// The publisher's default, assumed until two parts have been released.
-pub(super) const DEFAULT_PART_MS: i64 = 200;
+/// The publisher's default, assumed until three parts have been released.
+const DEFAULT_PART_MS: i32 = 200;
 /// A segment lasts one second.
 pub(super) const MAX_PART_MS: i64 = 1000;
 /// The mean rate covers between half of this and all of it, which spans a keyframe interval.
@@ -13,7 +13,10 @@ const RATE_SPAN_MS: u32 = 20_000;
 
 #[derive(Debug)]
 pub(super) struct Pace {
-    part_ms: i64,
+    part_ms: i32,
+    /// The latest step between capture times. It is too long if the next one goes back: an empty part
+    /// can overtake media that is still being captured.
+    pending_step_ms: i32,
     span_ms: u32,
     span_bytes: u32,
 }
@@ -22,6 +25,7 @@ impl Default for Pace {
     fn default() -> Self {
         Self {
             part_ms: DEFAULT_PART_MS,
+            pending_step_ms: 0,
             span_ms: 0,
             span_bytes: 0,
         }
@@ -31,11 +35,12 @@ impl Default for Pace {
 impl Pace {
     /// Records two adjacent headers.
     pub fn record_step(&mut self, previous: &PartHeader, header: &PartHeader) {
-        let step_ms =
-            (header.capture_time_ms as i64 - previous.capture_time_ms as i64).clamp(0, MAX_PART_MS);
+        let step_ms = (header.capture_time_ms as i64 - previous.capture_time_ms as i64)
+            .clamp(-MAX_PART_MS, MAX_PART_MS) as i32;
+        let final_step_ms = std::mem::replace(&mut self.pending_step_ms, step_ms) + step_ms.min(0);
         // A decaying maximum, since large parts are split into short ones.
-        self.part_ms = step_ms.max(self.part_ms - self.part_ms / 64);
-        self.span_ms += step_ms as u32;
+        self.part_ms = final_step_ms.max(self.part_ms - self.part_ms / 64);
+        self.span_ms = self.span_ms.saturating_add_signed(step_ms);
         self.span_bytes = self.span_bytes.saturating_add(previous.length);
         if self.span_ms > RATE_SPAN_MS {
             self.span_ms /= 2;
@@ -44,7 +49,7 @@ impl Pace {
     }
 
     pub fn part_ms(&self) -> i64 {
-        self.part_ms
+        self.part_ms.into()
     }
 
     pub fn part_duration(&self) -> Duration {

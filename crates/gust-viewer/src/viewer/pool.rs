@@ -7,7 +7,7 @@ use gust_wire::{ConnectionId, Contact, Instant, Message, Now, Outbox, Welcome};
 
 use super::control_links::ControlLinks;
 use super::dial_budget::DialBudget;
-use super::link::{AddressKey, Link};
+use super::link::{AddressKey, Link, REPLY_TIMEOUT};
 use crate::ViewerConfig;
 
 /// Most connections beyond the control links, reached only while delivery is failing.
@@ -19,8 +19,6 @@ const LONG_CONNECT_TIMEOUT: Duration = Duration::from_secs(6);
 /// Sustained intervals between dials that time out: to known relays, and to all others.
 const KNOWN_DIAL_INTERVAL: Duration = Duration::from_millis(1500);
 const LEARNED_DIAL_INTERVAL: Duration = Duration::from_secs(3);
-/// Time for any message to arrive after a request.
-const REPLY_TIMEOUT: Duration = Duration::from_secs(4);
 /// Delay before a relay whose connection failed is dialled again.
 pub(super) const REDIAL_DELAY: Duration = Duration::from_millis(500);
 /// How long a relay is avoided after it sent an invalid message.

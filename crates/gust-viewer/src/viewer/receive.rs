@@ -327,6 +327,11 @@ impl Session {
             self.search.referrals.insert_relays(link, relays);
         }
         link.feed.has_answered |= reason != ReferralReason::Unsynchronized;
+        if reason == ReferralReason::NotCarried
+            && std::mem::take(&mut link.feed.has_superseded_request)
+        {
+            return;
+        }
         link.feed.mode = Some(SubscriptionMode::Control);
         link.feed.is_carrier = false;
         link.feed.refusal = Some(reason);

@@ -13,7 +13,7 @@ use gust_log::{ChannelId, PartHeader, Position};
 use gust_wire::{ConnectionId, Instant, LiveMessage, Now};
 
 use super::downlink::Downlink;
-use super::link::Link;
+use super::link::{Link, SILENCE_TIMEOUT};
 use super::pool::{Pool, REDIAL_DELAY};
 use super::timeline::{Missing, Timeline};
 
@@ -33,7 +33,6 @@ const MIN_OVERTAKE_GAIN: Duration = Duration::from_millis(350);
 /// The timeout of a supplier that has been silent for `SILENCE_TIMEOUT` beyond a part's duration. Its
 /// upstream may be recovering together with the announcer's.
 const SILENT_SUPPLIER_TIMEOUT: Duration = Duration::from_millis(200);
-const SILENCE_TIMEOUT: Duration = Duration::from_millis(450);
 /// A supplier that keeps delivering in order may be this late. Its uplink is probably at a peak, and
 /// fetching its parts twice would spread that to other relays.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(650);
@@ -223,7 +222,7 @@ impl Repair {
         let sent_count = self.requests.len();
         let overdue_count = self
             .iter_suppliers(pool, first)
-            .filter(|(link, _)| link.feed.is_overdue)
+            .filter(|(link, _)| link.feed.is_overdue && !link.is_unresponsive(now))
             .count();
         let has_proven = pool
             .count_links(|link| link.feed.is_delivering(now) && link.feed.failure_count == 0)
@@ -287,6 +286,10 @@ impl Repair {
                 (!link.has_failed(asked_at, missing)).then_some((missing, asked_at))
             })?;
             let deadline = self.get_deadline(link, asked_at, missing, timeline);
+            let cut_at = link
+                .get_unresponsive_time()
+                .filter(|_| !self.has_request(link) || link.active_at < asked_at);
+            let deadline = cut_at.map_or(deadline, |cut_at| cut_at.min(deadline));
             if deadline <= now {
                 link.feed.record_failure(now);
                 link.feed.failure_edge_distance_ms = timeline
@@ -319,7 +322,8 @@ impl Repair {
         } else {
             answered_at
         };
-        if expected_at - link.active_at >= timeline.pace.part_duration() + SILENCE_TIMEOUT {
+        if expected_at - feed.get_progress_time() >= timeline.pace.part_duration() + SILENCE_TIMEOUT
+        {
             return answered_at + SILENT_SUPPLIER_TIMEOUT;
         }
         let has_skipped = feed.highest_part > *missing.positions.end();

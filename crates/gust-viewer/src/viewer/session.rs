@@ -391,8 +391,11 @@ impl Session {
             now.instant - (edge.seen_at + part_duration),
             // Fresh headers do not end a search: only released parts do, and a trickle does not.
             awaited.map_or(Duration::ZERO, |slot| {
+                let backlog = timeline
+                    .get_edge_distance(now.instant)
+                    .saturating_sub(part_duration);
                 (now.instant - (self.released_at + part_duration))
-                    .max((now.instant - slot.seen_at) / 2)
+                    .max(backlog.max(now.instant - slot.seen_at) / 2)
             }),
             (convert_millis(header_delay_ms) + STARVED_WAIT)
                 .saturating_sub(convert_millis(STARVED_DELAY_MS)),

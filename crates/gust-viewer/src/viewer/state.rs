@@ -13,7 +13,7 @@ use super::session::Session;
 use crate::{Play, Playback, ViewerEvent, ViewerState, ViewerWarning};
 
 /// `Live` ends at this proven lag. The rest of the promised 5 s covers a late timer.
-const MAX_LIVE_LAG_MS: i64 = 4800;
+pub(super) const MAX_LIVE_LAG_MS: i64 = 4800;
 /// `Live` begins only below this lag, so that the state does not alternate with every part.
 pub(super) const RESUME_LIVE_LAG_MS: i64 = 4650;
 /// `Starting` lasts this long, and `Rewind` this long after its last part.

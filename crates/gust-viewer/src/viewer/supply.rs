@@ -36,6 +36,8 @@ const CATCH_UP_ROUND_TRIP_COUNT: u32 = 4;
 const MAX_TRIAL_BACKLOG: Duration = Duration::from_millis(400);
 /// Longest time for which no relay is asked to push while announced parts are missing.
 const MAX_PROBING_DURATION: Duration = Duration::from_millis(1500);
+/// Longest interval between the parts of a queue that shares a slow link with a probe.
+const MAX_QUEUED_PART_INTERVAL: Duration = Duration::from_millis(600);
 /// Headers that a standby must have sent before its lateness counts.
 const MIN_SAMPLE_COUNT: u8 = 3;
 
@@ -215,8 +217,13 @@ impl Supply {
             if index == winner || !link.is_source() {
                 continue;
             }
-            // Its long queue would all arrive twice.
-            if is_succession && link.feed.is_delivering(now.instant) && timeline.has_backlog(now) {
+            // Its long queue would all arrive twice. One that has paused may be waiting for its
+            // upstream, and may be the only honest relay.
+            let is_sending = link
+                .feed
+                .delivered_at
+                .is_some_and(|delivered_at| now.instant - delivered_at < MAX_QUEUED_PART_INTERVAL);
+            if is_succession && is_sending && timeline.has_backlog(now) {
                 pool.close_link(now.instant, index, REDIAL_DELAY);
             } else {
                 self.subscribe_link(now, pool, index, Request::HEADERS, timeline);

@@ -6,7 +6,8 @@ use std::sync::LazyLock;
 
 use gust_log::fixtures::{create_relay, create_session_key, create_stream, derive_key};
 use gust_log::{
-    ChannelId, ControlRecord, Part, Position, Rejection, Revocation, SecretKey, SessionKey, Signed,
+    ChannelId, ControlRecord, LogWriter, Part, PartDraft, Position, Rejection, Revocation,
+    SecretKey, SessionKey, Signed,
 };
 use gust_viewer::{Gap, Play, StartAt, Viewer, ViewerConfig, ViewerEvent, ViewerState};
 use gust_wire::{
@@ -162,6 +163,16 @@ impl Harness {
         for relay in &mut self.relays {
             relay.parts = parts.to_vec();
         }
+    }
+
+    /// Replaces the stream by `drafts`, which start 10 s after `BASE`.
+    pub fn set_drafts(&mut self, drafts: impl Iterator<Item = PartDraft>) {
+        let mut writer = LogWriter::from_head(&self.relays[0].parts[49].header);
+        let key = create_key(1);
+        let parts: Vec<_> = drafts
+            .map(|draft| writer.append_part(&key, draft).unwrap())
+            .collect();
+        self.set_parts(&parts);
     }
 
     pub fn watch_for(&mut self, duration_ms: u64) {

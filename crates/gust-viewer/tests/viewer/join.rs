@@ -1,30 +1,32 @@
-//! Joins to a byte stream, in which every part is a keyframe and so a new entry point.
+//! Joins, during which each new keyframe moves the entry point.
 
-use gust_log::{LogWriter, PartDraft, PartFlags};
+use gust_log::{PartDraft, PartFlags};
 use gust_viewer::ViewerState;
 
 use crate::delivery::delay_parts;
-use crate::harness::{BASE, Harness, create_key};
+use crate::harness::{BASE, Harness};
 use crate::relay::PART_MS;
 
-fn create_byte_stream_harness() -> Harness {
+fn create_harness(part_ms: u64, keyframe_interval_ms: u64) -> Harness {
     let mut harness = Harness::new(5, |_| {});
-    let mut writer = LogWriter::from_head(&harness.relays[0].parts[49].header);
-    let key = create_key(1);
-    let drafts = (50..200).map(|index| PartDraft {
-        flags: PartFlags {
-            is_keyframe: true,
-            is_last: index % 5 == 4,
-            ..Default::default()
-        },
-        capture_time_ms: BASE * 1000 + index * PART_MS,
-        ..Default::default()
-    });
-    let parts: Vec<_> = drafts
-        .map(|draft| writer.append_part(&key, draft).unwrap())
-        .collect();
-    harness.set_parts(&parts);
+    harness.set_drafts(
+        (10_000..40_000)
+            .step_by(part_ms as usize)
+            .map(|time_ms| PartDraft {
+                flags: PartFlags {
+                    is_keyframe: time_ms % keyframe_interval_ms == 0,
+                    is_last: (time_ms + part_ms).is_multiple_of(1000),
+                    ..Default::default()
+                },
+                capture_time_ms: BASE * 1000 + time_ms,
+                ..Default::default()
+            }),
+    );
     harness
+}
+
+fn create_byte_stream_harness() -> Harness {
+    create_harness(PART_MS, PART_MS)
 }
 
 #[test]
@@ -49,4 +51,18 @@ fn relay_whose_first_part_was_too_old_to_enter_at_is_asked_again() {
     harness.relays[1].filter = delay_parts(|index| Some(1200 * u64::from(index == 0)));
     harness.watch_for(2300);
     assert_eq!(harness.viewer.state(), ViewerState::Live);
+}
+
+#[test]
+fn source_that_stays_seconds_behind_times_out_although_its_parts_lengthen_the_timeout() {
+    for feed_delay_ms in (2500..3500).step_by(100) {
+        let mut harness = create_harness(100, 1000);
+        harness.relays[0].feed_delay_ms = feed_delay_ms;
+        harness.watch_for(2000);
+        assert_eq!(
+            harness.viewer.state(),
+            ViewerState::Live,
+            "feed_delay_ms {feed_delay_ms}"
+        );
+    }
 }

@@ -2,6 +2,7 @@
 
 mod control;
 mod control_links;
+mod cut_paths;
 mod delivery;
 mod fetch;
 mod freshness;
@@ -9,6 +10,7 @@ mod handover;
 mod harness;
 mod integrity;
 mod join;
+mod long_parts;
 mod raid;
 mod recovery;
 mod relay;

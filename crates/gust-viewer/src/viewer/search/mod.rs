@@ -109,6 +109,7 @@ impl Search {
         self.starved_period
             .take_if(|(_, latest)| now - *latest > RECOVERY_DURATION);
         if let Health::Starved(wait) = health {
+            round.ping_silent_links();
             let started_at = self.starved_period.map_or(now, |(first, _)| first);
             self.starved_period = Some((started_at, now));
             // A relay that delivers one part and then fails must not restart the stages.
@@ -132,7 +133,11 @@ impl Search {
 
     /// `overtime` is the duration of the search beyond `URGENT_DURATION`.
     fn widen_search(&mut self, wait: Duration, overtime: Duration, round: &mut Round) {
-        let wait = wait.saturating_sub(round.get_grace_period());
+        let wait = if round.is_cut_off() {
+            Duration::MAX
+        } else {
+            wait.saturating_sub(round.get_grace_period())
+        };
         let stage = STAGES
             .iter()
             .rfind(|(start, _)| wait >= *start && overtime.is_zero());

@@ -7,7 +7,7 @@ use gust_log::Advertisement;
 use gust_wire::Now;
 
 use super::{REJECTION_BACKOFF, SAMPLING_DURATION};
-use crate::viewer::link::Link;
+use crate::viewer::link::{Link, SILENCE_TIMEOUT};
 use crate::viewer::pool::Pool;
 use crate::viewer::repair::Repair;
 use crate::viewer::supply::{Request, Supply};
@@ -17,6 +17,8 @@ use crate::viewer::timeline::Timeline;
 const EXTRA_CONTROL_LINK_COUNT: usize = 2;
 /// A standby whose headers are this late cannot replace the source.
 const MAX_STANDBY_LATENESS: Duration = Duration::from_millis(1000);
+/// A supplier is pinged during this much of its silence, which allows two pings.
+const PING_PERIOD: Duration = Duration::from_secs(1);
 /// Time to follow a relay's advice to move. The relay repeats the advice if it still applies.
 const REGROUP_TIMEOUT: Duration = Duration::from_secs(4);
 /// The stages begin this much later while a relay that announced the awaited part is within its time
@@ -83,6 +85,32 @@ impl Round<'_> {
                     && (link.is_source() || self.repair.has_request(link))
             })
         })
+    }
+
+    /// Pings the suppliers that have just fallen silent. A reply tells a silent publisher from a cut path.
+    pub(super) fn ping_silent_links(&mut self) {
+        let now = self.now.instant;
+        for index in 0..self.pool.links.len() {
+            let link = &self.pool.links[index];
+            if (link.is_source() || self.repair.has_request(link))
+                && now - link.feed.head_at < self.timeline.pace.part_duration() + PING_PERIOD
+                && now - link.active_at >= SILENCE_TIMEOUT
+            {
+                self.pool.ping_link(now, index);
+            }
+        }
+    }
+
+    /// Returns whether the source is unreachable and no other relay announces parts. The relays that
+    /// referrals name are then probably unreachable too.
+    pub(super) fn is_cut_off(&self) -> bool {
+        let (now, links) = (self.now.instant, &self.pool.links);
+        let mut announcers = links.iter().filter(|link| link.feed.has_head());
+        links
+            .iter()
+            .any(|link| link.is_source() && link.is_unresponsive(now))
+            && self.timeline.last_header().is_some()
+            && announcers.all(|link| now - link.feed.head_at >= SILENCE_TIMEOUT)
     }
 
     pub(super) fn get_grace_period(&self) -> Duration {
@@ -228,7 +256,10 @@ impl Round<'_> {
         let idle = self.pool.filter_links(|link| {
             let is_due = self.now.instant - link.feed.requested_at >= interval
                 || is_insisting && !link.feed.is_insisting;
-            link.is_control() && link.is_connected && !link.is_media() && is_due && predicate(link)
+            // Waiting for the referral would cost up to a round trip.
+            let is_idle = !link.is_media()
+                || is_insisting && link.is_standby() && link.feed.may_be_referred();
+            link.is_control() && link.is_connected && is_idle && is_due && predicate(link)
         });
         let Some((index, _)) =
             idle.min_by_key(|(_, link)| (!link.is_bootstrap, link.feed.requested_at))

@@ -55,10 +55,7 @@ impl Timeline {
 
     /// Returns the positions at which live play may begin, each with the fresh header that names it.
     pub(super) fn iter_entries(&self, now: Now) -> impl Iterator<Item = (Position, &Slot)> {
-        let slots = self
-            .window
-            .iter_from(self.get_first_eligible(now))
-            .filter(move |slot| !self.is_rewinding && self.is_fresh(now, &slot.header));
+        let slots = self.iter_eligible(now);
         let newest_ms = slots.clone().map(|slot| slot.header.capture_time_ms).max();
         slots
             .filter(move |slot| Some(slot.header.capture_time_ms + MAX_ENTRY_AGE_MS) >= newest_ms)
@@ -68,6 +65,13 @@ impl Timeline {
                     *entry >= uncovered || self.is_far_ahead(now, uncovered, &slot.header)
                 })
             })
+    }
+
+    /// Returns the fresh headers of the broadcasts that live play may enter.
+    pub(super) fn iter_eligible(&self, now: Now) -> impl Iterator<Item = &Slot> + Clone {
+        self.window
+            .iter_from(self.get_first_eligible(now))
+            .filter(move |slot| !self.is_rewinding && self.is_fresh(now, &slot.header))
     }
 
     /// Returns whether `position` is ahead of both `header` and its clock by more than

@@ -67,9 +67,10 @@ impl Timeline {
         }
         // In a join each new keyframe moves the entry point, which must not restart the timeout.
         if self.next.is_none()
-            && let Some((first, awaited)) = ranges.first_mut().zip(self.find_awaited(now))
+            && let Some(first) = ranges.first_mut()
         {
-            first.seen_at = first.seen_at.min(awaited.seen_at);
+            let announced = self.iter_eligible(now).map(|slot| slot.seen_at);
+            first.seen_at = announced.fold(first.seen_at, Instant::min);
         }
         ranges
     }

@@ -14,8 +14,8 @@ pub(super) use self::missing::Missing;
 use super::clock::PublisherClock;
 use super::display::Display;
 use super::events::EventQueue;
-use super::pace::{DEFAULT_PART_MS, Pace};
-use super::state::RESUME_LIVE_LAG_MS;
+use super::pace::Pace;
+use super::state::{MAX_LIVE_LAG_MS, RESUME_LIVE_LAG_MS};
 use super::window::{Slot, Window};
 use crate::{Gap, GapReason, Play, Playback, StartAt, ViewerEvent};
 
@@ -118,11 +118,7 @@ impl Timeline {
         let is_buffer_stale = !self.is_rewinding
             && header.flags.is_keyframe
             && queueing_ms >= MIN_SKIP_GAIN_MS
-            && lag_ms
-                + queueing_ms
-                + i64::from(self.margin_ms)
-                + (self.pace.part_ms() - DEFAULT_PART_MS).max(0)
-                >= RESUME_LIVE_LAG_MS;
+            && !self.can_stay_live(lag_ms + queueing_ms);
         if is_buffer_stale || skipped_from.is_some() || header.is_broadcast_start() {
             self.restart_display(events);
         }
@@ -149,6 +145,13 @@ impl Timeline {
             relay,
             lag_ms,
         }));
+    }
+
+    /// Returns whether a player that starts each part at a lag of `lag_ms` stays live. The whole of a
+    /// long part counts as being as old as its first frame.
+    fn can_stay_live(&self, lag_ms: i64) -> bool {
+        let lag_ms = lag_ms + i64::from(self.margin_ms);
+        lag_ms < RESUME_LIVE_LAG_MS && !self.display.has_recurring_step(MAX_LIVE_LAG_MS - lag_ms)
     }
 
     /// A paced player would otherwise keep its old delay across the discontinuity.

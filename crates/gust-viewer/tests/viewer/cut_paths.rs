@@ -1,0 +1,137 @@
+//! A viewer whose relays become unreachable without closing their connections.
+
+use gust_viewer::{Playback, ViewerState};
+use gust_wire::{LiveMessage, Message, SubscriptionMode};
+
+use crate::delivery::{assert_uninterrupted, delay_parts};
+use crate::harness::Harness;
+
+/// Returns a live player with relays 0 and 1 as source and standby. The others refer to those two.
+fn start_player(relay_count: u64) -> Harness {
+    let mut harness = Harness::new(relay_count, |config| config.playback = Playback::Paced);
+    for relay in &mut harness.relays[2..] {
+        relay.referrals = Some(Vec::new());
+    }
+    harness.watch_for(4000);
+    assert_eq!(harness.list_subscribed(SubscriptionMode::Push), [0]);
+    harness.sent.clear();
+    harness
+}
+
+fn freeze_relays(harness: &mut Harness, count: usize) {
+    for relay in &mut harness.relays[..count] {
+        relay.is_frozen = true;
+    }
+}
+
+fn list_recipients(harness: &Harness, predicate: impl Fn(&Message) -> bool) -> Vec<usize> {
+    let sent = harness.sent.iter();
+    sent.filter_map(|(index, message)| predicate(message).then_some(*index))
+        .collect()
+}
+
+fn is_insisting(message: &Message) -> bool {
+    matches!(message, Message::Live(LiveMessage::Subscribe(subscription)) if subscription.is_insisting)
+}
+
+#[test]
+fn viewer_insists_on_every_relay_once_its_source_misses_a_ping() {
+    let mut harness = start_player(5);
+    freeze_relays(&mut harness, 4);
+    harness.run_for(3000);
+    assert_uninterrupted(&harness);
+    let latency_ms = harness.get_max_latency_ms(3000);
+    assert!(latency_ms <= 1250, "{latency_ms} ms");
+}
+
+#[test]
+fn viewer_does_not_insist_during_a_short_silence_of_the_publisher() {
+    let mut harness = start_player(5);
+    for relay in &mut harness.relays {
+        relay.feed_delay_ms = 750;
+    }
+    harness.run_for(1200);
+    let insisted = list_recipients(&harness, is_insisting);
+    assert!(insisted.iter().all(|&index| index < 2), "{insisted:?}");
+}
+
+#[test]
+fn unreachable_relays_do_not_add_parallel_probes() {
+    let mut harness = start_player(5);
+    freeze_relays(&mut harness, 1);
+    harness.run_for(300);
+    freeze_relays(&mut harness, 2);
+    for relay in &mut harness.relays[2..] {
+        (relay.latency_ms, relay.filter) = (150, delay_parts(|_| Some(300)));
+    }
+    harness.run_for(3000);
+    assert_uninterrupted(&harness);
+    let mut asked = list_recipients(&harness, |message| {
+        matches!(message, Message::Live(LiveMessage::GetParts { .. }))
+    });
+    asked.retain(|&index| index >= 2);
+    asked.dedup();
+    assert_eq!(asked.len(), 1, "{asked:?}");
+}
+
+#[test]
+fn replaced_source_that_has_paused_is_not_disconnected() {
+    let mut harness = start_player(2);
+    for relay in &mut harness.relays {
+        relay.filter = delay_parts(|_| None);
+    }
+    harness.run_for(2000);
+    // Each relay delivers one part of the backlog, the standby 900 ms after the source.
+    for index in [0, 1] {
+        let next = harness
+            .list_plays()
+            .last()
+            .unwrap()
+            .1
+            .part
+            .header
+            .next_position();
+        let mut parts = harness.relays[index].parts.iter();
+        let part = parts
+            .find(|part| part.header.position == next)
+            .unwrap()
+            .clone();
+        let filter = harness.relays[index].filter.take();
+        harness.send_from(index, LiveMessage::Part(part));
+        harness.relays[index].filter = filter;
+        harness.run_for(900);
+    }
+    assert_eq!(harness.list_subscribed(SubscriptionMode::Push), [1]);
+    assert_eq!(harness.dialled.len(), 2);
+}
+
+#[test]
+fn viewer_discovers_relays_while_its_bootstrap_relays_are_unreachable() {
+    let mut harness = Harness::new(12, |config| {
+        config.bootstrap.truncate(2);
+        config.playback = Playback::Paced;
+    });
+    let roster = harness.relays[0].sample.clone();
+    for relay in &mut harness.relays[..2] {
+        relay.sample = roster[7..10].to_vec();
+    }
+    harness.watch_for(4000);
+    freeze_relays(&mut harness, 2);
+    for relay in &mut harness.relays[2..5] {
+        relay.filter = delay_parts(|_| None);
+    }
+    harness.run_for(4500);
+    assert!(harness.dialled.iter().any(|&index| index >= 5));
+    assert_eq!(harness.viewer.state(), ViewerState::Live);
+}
+
+#[test]
+fn viewer_insists_on_a_distant_relay_without_waiting_for_its_referral() {
+    let mut harness = start_player(3);
+    freeze_relays(&mut harness, 2);
+    harness.relays[2].latency_ms = 400;
+    harness.run_for(4000);
+    assert_uninterrupted(&harness);
+    let latency_ms = harness.get_max_latency_ms(4000);
+    assert!(latency_ms <= 2700, "{latency_ms} ms");
+}
