@@ -26,6 +26,9 @@ const UNREFERRED_VIEWER_PERCENT: u64 = 90;
 const FAILOVER_PERCENT: u64 = 99;
 /// The same for a channel's first viewer, while the relay's peers are full too.
 const LONE_VIEWER_PERCENT: u64 = 85;
+/// The same while the relay's repair budget is spent. Below it, faulty upstreams are the likelier
+/// cause than congestion, and the viewer may know no other honest relay.
+const IDLE_PERCENT: u64 = 30;
 /// The same for relays, each of which stands for many viewers. Their parts go first at a peak.
 const RELAY_PERCENT: u64 = 103;
 /// Share of the capacity that one channel's children beyond tier 1 would take if all asked for
@@ -219,6 +222,7 @@ impl Channel {
             .as_ref()
             .is_none_or(|feed| feed.fetching_since.is_none());
         let is_congested = context.repair_budget.is_spent(now)
+            && !load.has_lasting_room(rate, IDLE_PERCENT)
             || context.peer_loads.is_network_overloaded(now)
                 && !load.has_room(rate, LONE_VIEWER_PERCENT);
         if is_reserved || is_lone && is_congested {

@@ -7,7 +7,7 @@ use gust_wire::{
     SubscriptionMode,
 };
 
-use super::network::{Client, FIRST_SEQUENCE, TestNetwork};
+use super::network::{Client, FIRST_SEQUENCE, Filter, TestNetwork};
 
 fn ask_relay(network: &mut TestNetwork, rank: usize) -> Client {
     network.subscribe_client(rank, SubscriptionMode::Push, Start::Keyframe, false)
@@ -218,4 +218,36 @@ fn referred_viewers_do_not_widen_the_swarm() {
     network.stream_for(&mut encoder, 1);
     let (_, ranks) = network.get_referral(viewer).unwrap();
     assert!(matches!(ranks[..], [0..5, 0..5, 0..5, 5..7]), "{ranks:?}");
+}
+
+#[test]
+fn idle_relay_admits_a_new_channel_while_the_upstreams_of_another_withhold() {
+    let withhold_parts: Filter = |message| {
+        if let LiveMessage::Part(part) = message {
+            *message = LiveMessage::Header(part.header.clone());
+        }
+        Some(Duration::ZERO)
+    };
+    let mut network = TestNetwork::new(12);
+    network.add_viewer(11);
+    let mut encoder = network.add_encoder(0..5, 0);
+    network
+        .filters
+        .extend((0..11).map(|rank| (rank, withhold_parts)));
+    // The unanswered requests spend the relay's repair budget within this time.
+    for second in 0..60 {
+        let viewer = network.connect_client(11);
+        let subscription = Subscription {
+            channel: derive_key("identity", 100 + second).public_key().into(),
+            mode: SubscriptionMode::Headers,
+            start: Start::Keyframe,
+            is_insisting: true,
+            is_browser: false,
+        };
+        network.send_message(viewer, LiveMessage::Subscribe(subscription));
+        network.stream_for(&mut encoder, 1);
+        assert_eq!(network.get_referral(viewer), None, "second {second}");
+        assert!(network.get_live_messages(viewer).count() > 0);
+        network.close_client(viewer);
+    }
 }
