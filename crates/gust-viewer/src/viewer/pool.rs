@@ -12,12 +12,14 @@ use crate::ViewerConfig;
 
 /// Most connections beyond the control links, reached only while delivery is failing.
 const MAX_EXTRA_LINK_COUNT: usize = 11;
-/// A short timeout notices soon that a partition has healed.
-const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
-/// The timeout for one dial in four, so that very slow paths connect too.
-const LONG_CONNECT_TIMEOUT: Duration = Duration::from_secs(6);
+/// TCP may repeat a SYN only after 1 s and 3 s. A new dial in between notices sooner that a partition has
+/// healed, and still leaves a handshake two round trips of nearly 1 s.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// The timeout for one dial in four, so that very slow paths connect too. A longer one would send
+/// nothing from 3 s to 7 s. Dials last longer still once their budget is spent.
+const LONG_CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
 /// Sustained intervals between dials that time out: to known relays, and to all others.
-const KNOWN_DIAL_INTERVAL: Duration = Duration::from_millis(1500);
+const KNOWN_DIAL_INTERVAL: Duration = CONNECT_TIMEOUT;
 const LEARNED_DIAL_INTERVAL: Duration = Duration::from_secs(3);
 /// Delay before a relay whose connection failed is dialled again.
 pub(super) const REDIAL_DELAY: Duration = Duration::from_millis(500);

@@ -66,3 +66,14 @@ fn source_that_stays_seconds_behind_times_out_although_its_parts_lengthen_the_ti
         );
     }
 }
+
+#[test]
+fn first_dial_succeeds_at_a_round_trip_of_900_ms() {
+    let mut harness = Harness::new(5, |_| {});
+    for relay in &mut harness.relays {
+        relay.latency_ms = 450;
+    }
+    harness.watch_for(4500);
+    assert_eq!(harness.dialled.len(), 5);
+    assert_eq!(harness.viewer.state(), ViewerState::Live);
+}
