@@ -33,6 +33,7 @@ mod source;
 mod subscribers;
 mod substitutes;
 mod topology;
+mod unclaimed_ends;
 mod unconfirmed_headers;
 mod upstream;
 mod window;

@@ -13,6 +13,7 @@ use super::comparison::{Purpose, ReceivedHeader};
 use super::fair_queue::Source;
 use super::feed::Carrier;
 use super::subscribers::Role;
+use super::unclaimed_ends::UnclaimedEnds;
 
 /// Headers held outside the window, per channel.
 const MAX_WITNESS_COUNT: usize = 64;
@@ -29,6 +30,7 @@ const WITNESS_LIFETIME: Duration = Duration::from_secs(30);
 pub(super) struct Witnessed {
     entries: VecDeque<Entry>,
     forward_budget: TokenBucket,
+    unclaimed_ends: UnclaimedEnds,
 }
 
 #[derive(Debug)]
@@ -44,6 +46,7 @@ impl Default for Witnessed {
         Self {
             entries: VecDeque::new(),
             forward_budget: TokenBucket::new(FORWARD_RATE, FORWARD_BURST),
+            unclaimed_ends: UnclaimedEnds::default(),
         }
     }
 }
@@ -53,6 +56,7 @@ impl Witnessed {
         self.entries
             .back()
             .is_some_and(|entry| now - entry.received_at < WITNESS_LIFETIME)
+            || !self.unclaimed_ends.is_empty()
     }
 
     pub fn contains(&self, header: &SignedHeader) -> bool {
@@ -167,6 +171,7 @@ impl Carrier<'_> {
     }
 
     pub fn forward_due_witnesses(&mut self) {
+        self.claim_due_ends();
         let (now, window) = (self.now, &self.feed.window);
         self.feed.witnessed.entries.retain(|entry| {
             entry.forward_at.is_none_or(|time| now < time)
@@ -176,6 +181,7 @@ impl Carrier<'_> {
             let Witnessed {
                 entries,
                 forward_budget,
+                ..
             } = &mut self.feed.witnessed;
             let Some(forward_at) = entries[index].forward_at else {
                 continue;
@@ -193,6 +199,7 @@ impl Carrier<'_> {
 
     /// Reports the headers on both sides of a break in the chain, before `header` is inserted.
     pub fn report_discontinuity(&mut self, sender: ConnectionId, header: &VerifiedHeader) {
+        self.track_chain_end(header);
         let head = self.feed.window.head();
         if head.is_some_and(|head| header.previous == Some(head.link())) {
             return;
@@ -270,6 +277,22 @@ impl Carrier<'_> {
             self.report_to_homes(header);
         } else {
             self.claim_header(header);
+        }
+    }
+
+    fn track_chain_end(&mut self, header: &VerifiedHeader) {
+        let next = self.feed.window.get(header.next_position());
+        let has_successor = next.is_some_and(|next| next.header.previous == Some(header.link()));
+        let ends = &mut self.feed.witnessed.unclaimed_ends;
+        ends.insert_header(self.now, header, has_successor);
+        self.claim_due_ends();
+    }
+
+    fn claim_due_ends(&mut self) {
+        while let Some(header) = self.feed.witnessed.unclaimed_ends.poll_due(self.now) {
+            // A header that has left the window counts as claimed.
+            self.context.header_history.set_claimed(&header, false);
+            self.claim_header(&header);
         }
     }
 

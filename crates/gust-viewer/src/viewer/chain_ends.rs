@@ -1,14 +1,8 @@
 //! Selects the headers to show to relays, so that the hash chain covers every received one.
 
-use std::time::Duration;
-
 use gust_log::{Position, VerifiedHeader};
-use gust_wire::{CHECKPOINT_INTERVAL, Instant, TokenBucket, is_checkpoint};
+use gust_wire::{CHECKPOINT_TIMEOUT, Instant, SUCCESSOR_TIMEOUT, TokenBucket, is_checkpoint};
 
-/// A header that no other has followed for this long ends its chain.
-const SUCCESSOR_TIMEOUT: Duration = Duration::from_secs(3);
-/// A chain that avoids checkpoints is shown after this long.
-const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(CHECKPOINT_INTERVAL + 1);
 /// Chains that wait to be shown. Beyond it the one of lowest priority is dropped.
 const MAX_END_COUNT: usize = 8;
 /// Headers shown a second. Only a relay that replays old headers causes more.

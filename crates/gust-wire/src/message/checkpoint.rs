@@ -1,5 +1,7 @@
 //! Between relays: asks a channel's homes whether they know a header, so that forks meet.
 
+use std::time::Duration;
+
 use gust_log::{Advertisement, PartHeader, SignedHeader};
 use serde::{Deserialize, Serialize};
 
@@ -7,6 +9,10 @@ use super::Digest;
 
 /// Sequences from one checkpoint to the next. It is half of the 10 s in which forks must meet.
 pub const CHECKPOINT_INTERVAL: u64 = 5;
+/// A header that no other has followed for this long ends its chain.
+pub const SUCCESSOR_TIMEOUT: Duration = Duration::from_secs(3);
+/// A chain that avoids checkpoints is shown after this long.
+pub const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(CHECKPOINT_INTERVAL + 1);
 /// Most claims in one message, which then has about 25 KB.
 pub const MAX_CLAIMS_PER_MESSAGE: usize = 1024;
 

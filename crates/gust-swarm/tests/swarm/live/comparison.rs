@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gust_log::fixtures::create_stream;
+use gust_log::fixtures::{create_session_key, create_stream, derive_key};
 use gust_log::{Hash, Link, Part, PartHeader, Position, Signed};
 use gust_wire::{
     ArchiveMessage, CheckpointMessage, FetchMessage, IngestMessage, LiveMessage, Message, RelayTag,
@@ -270,5 +270,41 @@ fn viewers_that_show_a_header_before_the_stored_chain_has_ended_receive_its_end_
             let messages: Vec<_> = network.get_live_messages(viewer).collect();
             assert_eq!(messages, [&expected], "{relay_count} relays");
         }
+    }
+}
+
+/// Replaces a relay's feed by one head, which conflicts with part 1 of the first sequence.
+fn announce_only_a_rival(message: &mut LiveMessage) -> Option<Duration> {
+    if let LiveMessage::Subscribed { head, .. } = message {
+        let sequences = FIRST_SEQUENCE..=FIRST_SEQUENCE;
+        let key = create_session_key(&derive_key("identity", 0), 1, sequences.clone());
+        *head = Some(create_stream(&key, sequences, 1).remove(1).header);
+        return Some(Duration::ZERO);
+    }
+    None
+}
+
+#[test]
+fn rival_head_that_the_window_accepted_reaches_the_homes() {
+    for viewer_leaves in [false, true] {
+        let mut network = TestNetwork::new(12);
+        let mut encoder = network.add_encoder(0..5, 0);
+        network.stream_for(&mut encoder, 1);
+        for rank in 0..11 {
+            network.filters.insert(rank, announce_only_a_rival);
+        }
+        // The homes must not receive the rival from each other.
+        network.is_reachable = |from, to| from == 11 || to == 11;
+        let viewer = network.add_viewer(11);
+        network.filters.insert(11, |message| {
+            matches!(message, LiveMessage::Subscribe(_)).then_some(Duration::ZERO)
+        });
+        network.run_for(SECOND / 2);
+        if viewer_leaves {
+            network.close_client(viewer);
+        }
+        assert_eq!(network.count_compromised(), 0);
+        network.run_for(SECOND * 5);
+        assert!(network.relays[11].records().is_compromised(network.channel));
     }
 }
