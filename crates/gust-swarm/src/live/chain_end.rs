@@ -5,11 +5,13 @@ use std::time::Duration;
 
 use gust_log::{Position, Rejection, SignedHeader};
 use gust_wire::{
-    CheckpointMessage, Claim, ConnectionId, Digest, Instant, LiveMessage, Priority, compute_digest,
+    CHECKPOINT_INTERVAL, CheckpointMessage, Claim, ConnectionId, Digest, Instant, LiveMessage,
+    Priority, compute_digest,
 };
 use rustc_hash::FxHashMap;
 
 use super::Live;
+use super::header_history::MAX_SENDER_ANSWER_COUNT;
 use crate::relay::Context;
 
 /// A stored chain has ended if its last sequence is this old. A running one trails by two.
@@ -50,13 +52,42 @@ impl ChainEndRequests {
 }
 
 impl Live {
+    /// Answers a shown `header` that follows the end of a stored chain: now, or once that has ended.
+    pub(super) fn request_chain_end(
+        &self,
+        context: &mut Context,
+        sender: ConnectionId,
+        header: &SignedHeader,
+    ) {
+        let Some(end) = self.find_preceding_end(context, header) else {
+            return;
+        };
+        if context.links.contains(sender) || !context.can_improve_proof(header) {
+            return;
+        }
+        let (digest, requests) = (compute_digest(header), &mut context.chain_end_requests.0);
+        if requests.len() < MAX_REQUEST_COUNT {
+            requests.entry(digest).or_insert_with(|| Request {
+                header: header.clone(),
+                expires_at: context.now.instant + REQUEST_LIFETIME,
+                requesters: Vec::new(),
+            });
+        }
+        if context.has_chain_ended(end) {
+            self.send_chain_ends(context, sender, header, end);
+        } else {
+            context
+                .chain_end_requests
+                .add_requester(&digest, sender, None);
+        }
+    }
+
     /// Answers the requests whose chain has ended. A claimant must first show the header, which
     /// sets up the route back.
     pub(super) fn serve_chain_end_requests(&self, context: &mut Context) {
         let mut requests = std::mem::take(&mut context.chain_end_requests.0);
         requests.retain(|_, request| {
-            let end = context.archive.find_preceding_end(&request.header);
-            let Some(end) = end.filter(|_| !self.is_in_window(&request.header)) else {
+            let Some(end) = self.find_preceding_end(context, &request.header) else {
                 return false;
             };
             if context.has_chain_ended(end) {
@@ -65,9 +96,7 @@ impl Live {
                         Some(claim) => context
                             .outbox
                             .send_control(sender, CheckpointMessage::Unconfirmed(vec![claim])),
-                        None => context
-                            .archive
-                            .request_header(sender, request.header.channel, end),
+                        None => self.send_chain_ends(context, sender, &request.header, end),
                     }
                 }
             }
@@ -75,32 +104,49 @@ impl Live {
         });
         context.chain_end_requests.0 = requests;
     }
-}
 
-impl Context {
-    /// Answers a shown `header` that follows the end of a stored chain with that end: now, or
-    /// once the chain has ended.
-    pub(super) fn send_chain_end(&mut self, sender: ConnectionId, header: &SignedHeader) {
-        if let Some(end) = self.archive.find_preceding_end(header)
-            && !self.links.contains(sender)
-            && self.can_improve_proof(header)
-        {
-            let (digest, requests) = (compute_digest(header), &mut self.chain_end_requests.0);
-            if requests.len() < MAX_REQUEST_COUNT {
-                requests.entry(digest).or_insert_with(|| Request {
-                    header: header.clone(),
-                    expires_at: self.now.instant + REQUEST_LIFETIME,
-                    requesters: Vec::new(),
-                });
-            }
-            if self.has_chain_ended(end) {
-                self.archive.request_header(sender, header.channel, end);
-            } else {
-                self.chain_end_requests.add_requester(&digest, sender, None);
+    fn find_preceding_end(&self, context: &Context, header: &SignedHeader) -> Option<Position> {
+        if self.is_in_window(header) {
+            return None;
+        }
+        context.archive.find_preceding_end(header)
+    }
+
+    /// Sends the stored header at `end`, and the last headers before `shown` whose parts were
+    /// announced but never stored.
+    fn send_chain_ends(
+        &self,
+        context: &mut Context,
+        recipient: ConnectionId,
+        shown: &SignedHeader,
+        end: Position,
+    ) {
+        context
+            .archive
+            .request_header(recipient, shown.channel, end);
+        let limit = shown
+            .position
+            .min(Position::new(end.sequence + CHECKPOINT_INTERVAL, 0));
+        let head = self
+            .get_feed(shown.channel)
+            .and_then(|feed| feed.window.head());
+        let history = context.header_history.iter_from(shown.channel, end);
+        let held = history
+            .take_while(|header| header.position < limit)
+            .cloned();
+        let mut held: Vec<_> = held.chain(head.map(|head| head.to_signed())).collect();
+        held.retain(|header| end < header.position && header.position < limit);
+        for header in held.into_iter().rev().take(MAX_SENDER_ANSWER_COUNT - 1) {
+            if header.verify(shown.channel).is_ok() {
+                context
+                    .outbox
+                    .send_control(recipient, LiveMessage::Witness(header));
             }
         }
     }
+}
 
+impl Context {
     fn has_chain_ended(&self, end: Position) -> bool {
         end.sequence + MIN_ENDED_AGE <= self.now.unix_ms / 1000
     }
@@ -117,7 +163,7 @@ impl Context {
             if let Some(group) = self.find_other_group(sender) {
                 self.list_header(header, Some(group));
             }
-            let witnesses = self.header_history.take_witnesses(header.channel);
+            let witnesses = self.header_history.admit_answer(sender, header);
             let message = LiveMessage::Witness(header.clone());
             self.outbox
                 .broadcast(witnesses.into(), message, Priority::Control);

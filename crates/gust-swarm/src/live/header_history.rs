@@ -8,7 +8,7 @@ use gust_log::{
     CLOCK_TOLERANCE_SECONDS, ChannelId, Position, Rejection, SessionRecord, SignedHeader,
     VerifiedHeader, is_conflict,
 };
-use gust_wire::{ConnectionId, Instant, Now};
+use gust_wire::{ConnectionId, Digest, Instant, Now, compute_digest};
 use rustc_hash::FxHashMap;
 
 use crate::relay::Context;
@@ -19,6 +19,9 @@ const MAX_HEADER_COUNT: usize = 32_768;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 /// Connections that are remembered as a channel's newest witnesses.
 const MAX_WITNESS_COUNT: usize = 16;
+/// Answers passed on to one of them: from one sender, and in all.
+pub(super) const MAX_SENDER_ANSWER_COUNT: usize = 3;
+const MAX_ANSWER_COUNT: usize = 32;
 
 #[derive(Debug, Default)]
 pub(crate) struct HeaderHistory {
@@ -32,7 +35,14 @@ struct ChannelHistory {
     entries: VecDeque<Entry>,
     updated_at: Instant,
     /// The connections that showed headers, the newest last.
-    witnesses: Vec<ConnectionId>,
+    witnesses: Vec<Witness>,
+}
+
+#[derive(Debug)]
+struct Witness {
+    connection: ConnectionId,
+    /// The answers passed on since it last showed a header, each with its sender.
+    answers: Vec<(ConnectionId, Digest)>,
 }
 
 #[derive(Debug)]
@@ -108,17 +118,55 @@ impl HeaderHistory {
 
     pub(super) fn add_witness(&mut self, channel: ChannelId, connection: ConnectionId) {
         if let Some(ChannelHistory { witnesses, .. }) = self.channels.get_mut(&channel) {
-            witnesses.retain(|&known| known != connection);
+            witnesses.retain(|known| known.connection != connection);
             if witnesses.len() == MAX_WITNESS_COUNT {
                 witnesses.remove(0);
             }
-            witnesses.push(connection);
+            witnesses.push(Witness {
+                connection,
+                answers: Vec::new(),
+            });
         }
     }
 
-    pub(super) fn take_witnesses(&mut self, channel: ChannelId) -> Vec<ConnectionId> {
-        let history = self.channels.get_mut(&channel);
-        history.map_or_else(Vec::new, |history| std::mem::take(&mut history.witnesses))
+    /// Returns the witnesses to which `header`, an answer from `sender`, is passed on.
+    pub(super) fn admit_answer(
+        &mut self,
+        sender: ConnectionId,
+        header: &SignedHeader,
+    ) -> Vec<ConnectionId> {
+        let Some(history) = self.channels.get_mut(&header.channel) else {
+            return Vec::new();
+        };
+        let (digest, mut recipients) = (compute_digest(header), Vec::new());
+        for Witness {
+            connection,
+            answers,
+        } in &mut history.witnesses
+        {
+            let sender_count = answers.iter().filter(|answer| answer.0 == sender).count();
+            if sender_count < MAX_SENDER_ANSWER_COUNT
+                && answers.len() < MAX_ANSWER_COUNT
+                && answers.iter().all(|answer| answer.1 != digest)
+            {
+                answers.push((sender, digest));
+                recipients.push(*connection);
+            }
+        }
+        recipients
+    }
+
+    /// Returns the held headers of `channel` from `first` on. They may be unverified.
+    pub(super) fn iter_from(
+        &self,
+        channel: ChannelId,
+        first: Position,
+    ) -> impl Iterator<Item = &SignedHeader> {
+        let entries = self.channels.get(&channel).map(|history| {
+            let (Ok(index) | Err(index)) = history.find_index(first);
+            history.entries.range(index..)
+        });
+        entries.into_iter().flatten().map(|entry| &entry.header)
     }
 
     fn find_entry(&self, header: &SignedHeader) -> Option<&Entry> {

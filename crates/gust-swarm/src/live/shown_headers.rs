@@ -26,9 +26,7 @@ impl Live {
         header: SignedHeader,
     ) {
         let id = header.channel;
-        if !self.is_in_window(&header) {
-            context.send_chain_end(peer.connection, &header);
-        }
+        self.request_chain_end(context, peer.connection, &header);
         if peer.relay.is_some() || self.is_carrying(id) || self.needs_report(context, &header) {
             let result = self.update_channel(context, id, |channel, context| {
                 channel

@@ -308,3 +308,27 @@ fn rival_head_that_the_window_accepted_reaches_the_homes() {
         assert!(network.relays[11].records().is_compromised(network.channel));
     }
 }
+
+#[test]
+fn viewer_receives_the_last_header_of_a_chain_although_its_part_was_not_stored() {
+    let mut network = TestNetwork::new(12);
+    let mut encoder = network.add_encoder(0..5, 0);
+    network.stream_for(&mut encoder, 1);
+    let last = encoder.sign_part(network.now).header;
+    for &link in &encoder.links {
+        network.send_message(link, LiveMessage::Header(last.clone()));
+    }
+    network.run_for(SECOND * 5);
+    let sequences = FIRST_SEQUENCE + 2..=FIRST_SEQUENCE + 6;
+    let mut rivals = create_stream(&network.create_key(1), sequences, 1).into_iter();
+    let checkpoint = rivals.find(|part| is_checkpoint(&part.header)).unwrap();
+    let viewer = network.connect_client(11);
+    network.send_message(viewer, LiveMessage::Witness(checkpoint.header));
+    network.run_for(SECOND * 2);
+    let expected = LiveMessage::Witness(last);
+    assert!(
+        network
+            .get_live_messages(viewer)
+            .any(|message| *message == expected)
+    );
+}
