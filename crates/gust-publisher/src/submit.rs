@@ -21,7 +21,11 @@ use crate::discovery::select_tls_contacts;
 const TARGET_RELAY_COUNT: usize = 8;
 /// Bootstrap relays that should hold the record. Colluders name only each other, so these are the
 /// only independent ones.
-const TARGET_BOOTSTRAP_COUNT: usize = 3;
+const TARGET_BOOTSTRAP_COUNT: usize = 5;
+/// Bootstrap relays that suffice after [`SLOW_BOOTSTRAP_TIMEOUT`].
+const QUORUM_BOOTSTRAP_COUNT: usize = 3;
+/// Covers two lost packets, so that the fastest relays cannot end the submission by colluding.
+const SLOW_BOOTSTRAP_TIMEOUT: Duration = Duration::from_secs(5);
 /// Bootstrap relays that suffice after [`BOOTSTRAP_TIMEOUT`], since an entry may be dead for good.
 const MIN_BOOTSTRAP_COUNT: usize = 2;
 /// Outlasts the restart of a relay, and ends before the 30 s after which `gust` gives up.
@@ -80,7 +84,7 @@ enum Attempt {
     Stored,
 }
 
-/// Submits one record until relays in three certified domains hold it durably, and three
+/// Submits one record until relays in three certified domains hold it durably, and enough
 /// bootstrap relays do. It retries for as long as it is driven, so the caller chooses the timeout.
 #[derive(Debug)]
 pub struct Submitter {
@@ -396,6 +400,8 @@ impl Node for Submitter {
         self.next_tick_at = now.instant + TICK_INTERVAL;
         if now.instant - self.started_at >= BOOTSTRAP_TIMEOUT {
             self.required_bootstrap_count = MIN_BOOTSTRAP_COUNT;
+        } else if now.instant - self.started_at >= SLOW_BOOTSTRAP_TIMEOUT {
+            self.required_bootstrap_count = QUORUM_BOOTSTRAP_COUNT;
         }
         for (index, candidate) in self.candidates.iter_mut().enumerate() {
             let timeout = ATTEMPT_TIMEOUTS[index % ATTEMPT_TIMEOUTS.len()];

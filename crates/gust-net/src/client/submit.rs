@@ -32,7 +32,7 @@ pub enum DeliveryError {
 }
 
 /// Submits `record`, and returns once relays in three certified domains hold it durably.
-/// Three bootstrap relays must hold it too, or two after 25 s, or all if there are fewer.
+/// Five bootstrap relays must hold it too, three after 5 s, two after 25 s, or all if there are fewer.
 /// `on_progress` is called whenever another relay has stored it.
 pub async fn submit_record(
     network: &Network,

@@ -59,6 +59,17 @@ fn bootstrap_relay_that_returns_receives_a_record_that_only_referred_relays_stor
 }
 
 #[test]
+fn three_of_five_bootstrap_relays_suffice_only_after_5_seconds() {
+    let mut network = TestNetwork::new(20, 5);
+    network.bootstrap_count = 5;
+    network.set_behaviour(17..19, Behaviour::Silent);
+    let mut submitter = run_submitter(&mut network, 4);
+    assert!(!submitter.is_finished());
+    run_node(&mut network, &mut submitter, 2);
+    assert!(submitter.is_finished());
+}
+
+#[test]
 fn two_bootstrap_relays_suffice_after_25_seconds_and_one_of_three_never_does() {
     for (dead_indices, is_finished) in [(17..18, true), (17..19, false)] {
         let mut network = TestNetwork::new(20, 5);
