@@ -121,7 +121,8 @@ fn find_rival(
     best.map(|(index, _)| index)
 }
 
-/// A revoked key disputes nothing that an unrevoked key signed.
+/// A revoked key disputes nothing that an unrevoked key signed. A channel keeps only one proof, so
+/// while it is compromised, a listed branch disputes a segment even if nobody supplies it.
 fn is_disputed(segment: &FetchedSegment, control: &ChannelControl) -> bool {
     let proven_serials = control
         .proof()
@@ -138,6 +139,7 @@ fn is_disputed(segment: &FetchedSegment, control: &ChannelControl) -> bool {
     rival_serials
         .chain(proven_serials)
         .any(|serial| !control.is_revoked(serial) || control.is_revoked(segment.id.serial))
+        || segment.has_unsupplied_claim && control.is_compromised()
 }
 
 pub(super) fn links_to(segment: &FetchedSegment, previous: &SignedHeader) -> bool {

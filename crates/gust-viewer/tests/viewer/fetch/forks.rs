@@ -296,3 +296,13 @@ fn saved_fragment_is_fetched_after_two_of_its_three_ackers_crash() {
         parts[..2]
     );
 }
+
+#[test]
+fn withheld_branch_disputes_a_segment_only_while_the_channel_is_compromised() {
+    let [saved, rival] = [b"a", b"b"].map(|payload| sign_branch(&[], 1, 10, payload));
+    let mut relays = store_chains(&[(&saved, 0..1), (&rival, 1..4)]);
+    relays[0].behaviour = Behaviour::Withhold;
+    assert!(expect_segment(&fetch_items(&relays, FIRST + 1, false)[1]).is_disputed);
+    add_record(&mut relays, &sign_revocation(2));
+    assert!(!expect_segment(&fetch_items(&relays, FIRST + 1, false)[1]).is_disputed);
+}
