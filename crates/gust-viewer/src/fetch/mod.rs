@@ -13,6 +13,7 @@ mod fragment;
 mod holder;
 mod missing;
 mod pipeline;
+mod proxy;
 mod recording;
 mod release;
 mod search;
@@ -28,8 +29,8 @@ use gust_log::{
     RelayId, SignedHeader, VerifiedHeader,
 };
 use gust_wire::{
-    ArchiveMessage, CloseReason, Command, ConnectionId, ControlMessage, Input, Instant, Message,
-    Node, Now, Outbox, SessionMessage,
+    ArchiveMessage, CloseReason, Command, ConnectionId, Contact, ControlMessage, Input, Instant,
+    Message, Node, Now, Outbox, SessionMessage,
 };
 
 pub use branches::is_link_broken;
@@ -137,6 +138,18 @@ impl RangeFetcher {
         self.upload_deadline = deadline;
     }
 
+    /// Also asks the relays of `contacts`, if none so far has supplied or lists the next sequence.
+    pub fn add_bootstrap(&mut self, now: Now, outbox: &mut Outbox, contacts: Vec<Contact>) {
+        if self.is_finished() || self.find_next_sequence(self.cursor) == Some(self.cursor) {
+            return;
+        }
+        for contact in contacts {
+            self.search
+                .add_bootstrap(now.instant, outbox, &self.get_remaining(), contact);
+        }
+        self.update_requests(now, outbox);
+    }
+
     /// Stops waiting for the relays that have yet to answer. Listed segments are still retrieved.
     pub fn settle_search(&mut self) {
         self.search.first_sequence = self.cursor;
@@ -184,6 +197,7 @@ impl RangeFetcher {
     pub fn close(&mut self, outbox: &mut Outbox) {
         self.cursor = u64::MAX;
         self.next_tick_at = None;
+        self.search.proxy_connections.set_primary(outbox, None, 0);
         for mut holder in self.search.holders.drain(..) {
             holder.disconnect(outbox, HolderState::Failed);
         }
@@ -191,6 +205,15 @@ impl RangeFetcher {
 
     /// Processes input on a connection that the fetcher opened, and ignores any other.
     pub fn handle_input(&mut self, now: Now, outbox: &mut Outbox, input: Input) {
+        let remaining = self.get_remaining();
+        if let Input::Closed { connection, .. } = input
+            && self
+                .search
+                .remove_proxy_connection(now.instant, outbox, &remaining, connection)
+        {
+            self.needs_rescan = true;
+            return self.update_requests(now, outbox);
+        }
         let Some((index, input)) = self.route_input(input) else {
             return;
         };
@@ -280,7 +303,7 @@ impl RangeFetcher {
         };
         let has_answered = holder.retained_from_sequence.is_some();
         for holder in &mut self.search.holders {
-            if holder.connection.or(holder.proxy) == Some(proxy) && holder.is_usable() {
+            if (holder.connection == Some(proxy) || holder.proxy.is_some()) && holder.is_usable() {
                 holder.disconnect(outbox, HolderState::Failed);
             }
         }

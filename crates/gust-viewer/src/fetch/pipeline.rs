@@ -38,7 +38,10 @@ pub(super) struct Pipeline {
     pub progressed_at: Instant,
     /// Its pending requests are repeated elsewhere. It lasts until the relay finishes a segment.
     pub is_stalled: bool,
+    pub has_sent_part: bool,
     is_proven: bool,
+    /// The longest wait for one of its parts since it last finished a segment.
+    longest_interval: Duration,
     request_limit: usize,
     fault_count: usize,
     /// Whole segments whose `Sent` has yet to arrive.
@@ -58,6 +61,7 @@ pub(super) struct Downlink {
     /// The longest recent wait for a needed part. It decays with time and not with each part, since
     /// connections that share a slow link finish their parts in bursts.
     part_interval: Duration,
+    initial_interval: Duration,
     /// The latest request time of a finished download.
     answered_request_at: Instant,
     /// Until then, needed parts have arrived at [`BUSY_BYTES_PER_SECOND`].
@@ -70,7 +74,9 @@ impl Pipeline {
             downloads: BTreeMap::new(),
             progressed_at: Instant::default(),
             is_stalled: false,
+            has_sent_part: false,
             is_proven: false,
+            longest_interval: Duration::ZERO,
             request_limit: INITIAL_REQUEST_LIMIT,
             fault_count: 0,
             expected_sent_count: 0,
@@ -107,6 +113,11 @@ impl Pipeline {
         } else {
             !self.is_stalled && self.downloads.len() < self.request_limit
         }
+    }
+
+    /// Returns whether the relay supplies segments, and would soon start on a further one.
+    pub fn has_short_queue(&self) -> bool {
+        self.is_proven && self.downloads.len() < INITIAL_REQUEST_LIMIT
     }
 
     pub fn has_too_many_faults(&self) -> bool {
@@ -154,7 +165,8 @@ impl Pipeline {
         let Some(download) = self.downloads.get_mut(&request) else {
             return Ok(None);
         };
-        self.progressed_at = now;
+        self.longest_interval = self.longest_interval.max(now - self.progressed_at);
+        (self.progressed_at, self.has_sent_part) = (now, true);
         download.segment.push_part(verifier, part)
     }
 
@@ -163,6 +175,9 @@ impl Pipeline {
         if let Some(download) = self.downloads.remove(&request) {
             downlink.answered_request_at = downlink.answered_request_at.max(download.requested_at);
         }
+        // A longer wait was not the link's. A dripping relay would otherwise raise every stall timeout.
+        let interval = std::mem::take(&mut self.longest_interval).max(downlink.initial_interval);
+        downlink.part_interval = downlink.part_interval.min(interval);
         self.expected_sent_count += 1;
         self.is_stalled &= !is_needed && !self.is_empty();
         self.is_proven = is_needed;
@@ -213,12 +228,14 @@ impl Pipeline {
 
 impl Downlink {
     pub fn new(mode: FetchMode) -> Self {
+        let initial_interval = match mode {
+            FetchMode::Playback => PLAYBACK_PART_INTERVAL,
+            FetchMode::Recording | FetchMode::Evidence => DEFAULT_PART_INTERVAL,
+        };
         Self {
             received_at: Instant::default(),
-            part_interval: match mode {
-                FetchMode::Playback => PLAYBACK_PART_INTERVAL,
-                FetchMode::Recording | FetchMode::Evidence => DEFAULT_PART_INTERVAL,
-            },
+            part_interval: initial_interval,
+            initial_interval,
             answered_request_at: Instant::default(),
             busy_until: Instant::default(),
         }

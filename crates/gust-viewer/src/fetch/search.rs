@@ -9,9 +9,10 @@ use gust_wire::{
     Outbox, SegmentId, StorageOrder, compute_search_width,
 };
 
-use super::FetchConfig;
 use super::choice::Votes;
 use super::holder::{Holder, HolderState, Origin};
+use super::proxy::ProxyConnections;
+use super::{FetchConfig, FetchMode};
 
 /// Ranks that a wide search asks. They include an old home unless the roster has grown tenfold.
 pub(super) const WIDE_SEARCH_DEPTH: usize = 20;
@@ -30,6 +31,7 @@ pub(super) struct Search {
     pub is_wide: bool,
     unused_bootstrap: Vec<Contact>,
     pub order: StorageOrder,
+    pub proxy_connections: ProxyConnections,
     /// Bootstrap relays asked at once. It grows while most relays are silent.
     width: usize,
 }
@@ -44,6 +46,7 @@ impl Search {
             order: StorageOrder::new(config.channel, config.authorities.clone()),
             config,
             holders: Vec::new(),
+            proxy_connections: ProxyConnections::default(),
             started_at: now,
             is_wide: false,
             unused_bootstrap,
@@ -74,6 +77,7 @@ impl Search {
                 Holder::new(contact, Origin::Bootstrap),
             );
         }
+        self.update_proxy_connections(outbox);
         let depth = if self.is_wide {
             WIDE_SEARCH_DEPTH.max(self.width)
         } else {
@@ -140,6 +144,45 @@ impl Search {
             }
             self.holders[index].is_polled = true;
         }
+    }
+
+    /// Asks `contact` like a bootstrap relay, unless the search already includes it.
+    pub fn add_bootstrap(
+        &mut self,
+        now: Instant,
+        outbox: &mut Outbox,
+        remaining: &RangeInclusive<u64>,
+        contact: Contact,
+    ) {
+        if !self.config.is_pinned && self.holders.len() < MAX_RELAYS_PER_MESSAGE {
+            self.add_holder(
+                now,
+                outbox,
+                remaining,
+                Holder::new(contact, Origin::Bootstrap),
+            );
+        }
+    }
+
+    /// If `connection` was a further one to the proxy, moves its holders to the others and returns true.
+    pub fn remove_proxy_connection(
+        &mut self,
+        now: Instant,
+        outbox: &mut Outbox,
+        remaining: &RangeInclusive<u64>,
+        connection: ConnectionId,
+    ) -> bool {
+        if !self.proxy_connections.remove_connection(connection) {
+            return false;
+        }
+        for index in 0..self.holders.len() {
+            let holder = &mut self.holders[index];
+            if holder.proxy == Some(connection) && holder.is_usable() {
+                holder.disconnect(outbox, HolderState::Failed);
+                self.query_holder(now, outbox, remaining, index);
+            }
+        }
+        true
     }
 
     /// Returns whether every contacted relay has failed, or has listed `sequence` and the next.
@@ -313,6 +356,30 @@ impl Search {
         }
     }
 
+    /// Follows a change of a pinned fetch's connection to its relay, and fails the holders behind the old one.
+    fn update_proxy_connections(&mut self, outbox: &mut Outbox) {
+        if !self.config.is_pinned || !self.config.allows_proxy {
+            return;
+        }
+        let direct = self
+            .holders
+            .iter()
+            .find(|holder| holder.connection.is_some());
+        let direct = direct.and_then(|holder| Some((holder.connection?, &holder.contact)));
+        let is_playback = self.config.mode == FetchMode::Playback;
+        let connection_count = if is_playback { HOME_COUNT } else { 1 };
+        if self
+            .proxy_connections
+            .set_primary(outbox, direct, connection_count)
+        {
+            for holder in &mut self.holders {
+                if holder.proxy.is_some() && holder.is_usable() {
+                    holder.disconnect(outbox, HolderState::Failed);
+                }
+            }
+        }
+    }
+
     /// Returns the connection through which a pinned fetch reaches what its relay does not hold.
     fn find_proxy(&self) -> Option<ConnectionId> {
         self.holders
@@ -362,11 +429,19 @@ impl Search {
         sequences: &RangeInclusive<u64>,
         index: usize,
     ) {
+        self.update_proxy_connections(outbox);
         let (channel, proxy) = (self.config.channel, self.find_proxy());
         let holder = &mut self.holders[index];
+        let is_usable = holder.is_usable();
         if let Some(previous_proxy) = &mut holder.proxy {
             let Some(proxy) = proxy else { return };
-            *previous_proxy = proxy;
+            // Its pending answers would not follow it to another connection.
+            if !is_usable {
+                *previous_proxy = self
+                    .proxy_connections
+                    .choose_connection(index)
+                    .unwrap_or(proxy);
+            }
         }
         holder.invalidate_listing();
         holder.send_message(outbox, ControlMessage::GetChannel(channel));

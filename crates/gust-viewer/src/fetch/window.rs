@@ -221,7 +221,7 @@ impl RangeFetcher {
             }
             while self.needs_download(id, is_urgent)
                 && let Some(index) =
-                    self.choose_holder(id, |pipeline| pipeline.has_capacity(is_urgent))
+                    self.choose_holder(id, |pipeline| self.may_request(pipeline, id, is_urgent))
             {
                 self.request_segment(now, outbox, index, id);
             }
@@ -250,6 +250,18 @@ impl RangeFetcher {
             stalled_count += usize::from(pipeline.is_stalled);
         }
         active_count == 0 || is_urgent && active_count <= stalled_count
+    }
+
+    /// A request cannot be cancelled, so repeating it at a busy relay adds to a congestion that stalls
+    /// them all. That is done only if the stalled relays have sent nothing at all.
+    fn may_request(&self, pipeline: &Pipeline, id: SegmentId, is_urgent: bool) -> bool {
+        let is_first = self.find_pipelines(id).next().is_none();
+        let is_withheld = !self.find_pipelines(id).any(|asked| asked.has_sent_part);
+        pipeline.has_capacity(is_urgent)
+            && (is_first
+                || pipeline.is_empty()
+                || is_withheld && (is_urgent || pipeline.has_short_queue())
+                || is_urgent && self.is_rival_wait_over)
     }
 
     /// Returns the index of the least loaded eligible holder of `id` that is not yet sending it.

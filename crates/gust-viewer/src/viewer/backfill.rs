@@ -4,10 +4,11 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use gust_log::{Position, Rejection, RelayId, VerifiedPart};
-use gust_wire::{Input, Instant, Now};
+use gust_wire::{Contact, Input, Instant, Now};
 
 use super::chain_ends::Relevance;
 use super::events::EventQueue;
+use super::link::Link;
 use super::pool::Pool;
 use super::session::Session;
 use crate::fetch::{FetchConfig, FetchItem, FetchMode, MissingReason, RangeFetcher};
@@ -37,8 +38,14 @@ const MAX_TAIL_INTERVAL: Duration = Duration::from_secs(60);
 /// A fetch keeps its connections through a silence of this length, so that they are ready when the
 /// stream resumes. Beyond it the broadcast has probably stopped.
 const MAX_OUTAGE_DURATION: Duration = Duration::from_secs(60);
+/// A fetch stays open this long after it last filled a hole. A source that lost one part often loses
+/// more, and a new fetch would wait for [`HOLE_TIMEOUT`], dial, and try the malicious holders again.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Time for a head to arrive before a rewind is placed by the wall clock.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(2);
+/// Time after which a rewind starts behind its unreachable first segments. A search that is then
+/// running takes up to 4 s with silent holders, and a rewind is promised to start within 10 s.
+const REWIND_START_TIMEOUT: Duration = Duration::from_secs(5);
 /// Segments fetched ahead of a player, and of a file or pipe.
 const PLAYER_WINDOW_SEGMENTS: usize = 3;
 const LOSSLESS_WINDOW_SEGMENTS: usize = 48;
@@ -48,6 +55,8 @@ const LOSSLESS_WINDOW_SEGMENTS: usize = 48;
 pub(super) struct Backfill {
     fetcher: RangeFetcher,
     started_at: Instant,
+    /// The fetch stays open until then, even if no part is missing.
+    idle_deadline: Instant,
     last_sequence: u64,
     /// The unreleased parts of the current segment, with their relay.
     parts: VecDeque<(VerifiedPart, RelayId)>,
@@ -102,11 +111,10 @@ impl Session {
         };
         backfill.fetcher.set_upload_deadline(upload_deadline);
         let silence = (now.instant - self.released_at) * u32::from(is_tail_unknown);
-        let interval = (silence / 8).clamp(RETRY_INTERVAL, MAX_TAIL_INTERVAL);
         let is_last_attempt =
             is_tail_overdue && !std::mem::replace(&mut backfill.is_tail_overdue, true);
         let is_retry_due = backfill.needs_retry
-            && (is_last_attempt || now.instant - backfill.started_at >= interval);
+            && (is_last_attempt || now.instant - backfill.started_at >= RETRY_INTERVAL);
         let is_exhausted =
             backfill.parts.is_empty() && (backfill.needs_retry || backfill.fetcher.is_finished());
         if is_exhausted && self.timeline.has_reached_end() {
@@ -114,10 +122,11 @@ impl Session {
             return self.stop_backfill(pool);
         }
         if backfill.needs_retry && silence >= MAX_OUTAGE_DURATION {
-            self.next_backfill_at = now.instant + interval;
+            self.next_backfill_at = now.instant + MAX_TAIL_INTERVAL.min(silence / 8);
             return self.stop_backfill(pool);
         }
-        if !is_interrupted && missing.sequence > last_sequence.max(backfill.last_sequence) {
+        let is_idle = !is_interrupted && now.instant >= backfill.idle_deadline;
+        if is_idle && missing.sequence > last_sequence.max(backfill.last_sequence) {
             return self.stop_backfill(pool);
         }
         if last_sequence > backfill.last_sequence {
@@ -126,6 +135,7 @@ impl Session {
                 .fetcher
                 .extend_to(now, &mut pool.outbox, last_sequence);
         }
+        let contacts = list_connected_relays(pool);
         let outbox = &mut pool.outbox;
         if has_resumed && backfill.parts.is_empty() || is_retry_due {
             (
@@ -136,6 +146,7 @@ impl Session {
             backfill.fetcher.retry_from(now, outbox, missing.sequence);
         }
         backfill.fetcher.skip_to(now, outbox, missing.sequence);
+        backfill.fetcher.add_bootstrap(now, outbox, contacts);
         backfill.fetcher.handle_timeout(now, outbox);
     }
 
@@ -291,6 +302,7 @@ impl Session {
         self.backfill = Some(Box::new(Backfill {
             fetcher,
             started_at: now.instant,
+            idle_deadline: now.instant,
             last_sequence,
             parts: VecDeque::new(),
             needs_retry: false,
@@ -388,6 +400,9 @@ impl Session {
                     backfill.needs_retry = true;
                 }
                 FetchItem::Segment(segment) => {
+                    if !self.timeline.is_rewinding() {
+                        backfill.idle_deadline = now.instant + IDLE_TIMEOUT;
+                    }
                     if let Some(relay) = backfill.fetcher.find_advertisement(segment.relay) {
                         pool.add_archive_source(relay);
                     }
@@ -405,8 +420,13 @@ impl Session {
                     let is_revoked_tail = self.has_revoked_key
                         && self.timeline.last_header().is_none()
                         && has_successor;
+                    let is_start_overdue = self.timeline.last_header().is_none()
+                        && range.last_sequence < backfill.last_sequence
+                        && now.instant - self.timeline.started_at() >= REWIND_START_TIMEOUT;
                     let is_final = self.timeline.is_rewinding()
-                        && (range.reason != MissingReason::Unreachable || is_revoked_tail)
+                        && (range.reason != MissingReason::Unreachable
+                            || is_revoked_tail
+                            || is_start_overdue)
                         || is_replaced && range.reason == MissingReason::NeverPublished
                         || self.archive_miss_count >= MAX_MISS_COUNT;
                     backfill.needs_retry = !is_final;
@@ -422,6 +442,14 @@ impl Session {
             .parts
             .pop_front_if(|(part, _)| self.timeline.is_due(now.instant, &part.header))
     }
+}
+
+/// Returns the control relays. In a partition, they may be the only ones that a fetch can reach.
+fn list_connected_relays(pool: &Pool) -> Vec<Contact> {
+    pool.filter_links(Link::is_control)
+        .filter_map(|(_, link)| link.advertisement.as_ref())
+        .filter_map(|relay| Contact::from_advertisement(relay, pool.config.transport))
+        .collect()
 }
 
 /// Returns whether the first of `parts` links to an unreleased part of the segment of `next`.

@@ -1,5 +1,6 @@
 //! Tests of the viewer against scripted relays, in virtual time.
 
+mod backfill;
 mod control;
 mod control_links;
 mod cut_paths;

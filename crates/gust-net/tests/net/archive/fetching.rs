@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use gust_log::fixtures::{create_session_key, derive_key};
 use gust_log::{Hash, MAX_SEQUENCE, Payload};
 use gust_viewer::fetch::MissingReason::{BeyondHead, Expired, NeverPublished, Unreachable};
-use gust_viewer::fetch::{FetchConfig, FetchItem, MissingRange, MissingReason};
+use gust_viewer::fetch::{FetchConfig, FetchItem, FetchMode, MissingRange, MissingReason};
 use gust_wire::{ArchiveMessage, FetchMessage, MAX_PENDING_GETS, Message, SegmentId};
 
 use super::network::{START, VirtualNetwork, collect_parts, get_channel, sign_stream};
@@ -384,4 +384,23 @@ fn reader_that_never_acknowledges_gets_one_window() {
         refused_count,
         10_000 - stats.served_count as usize - MAX_PENDING_GETS
     );
+}
+
+#[test]
+fn pinned_playback_spreads_holders_over_five_connections_and_needs_only_one() {
+    let mut network = VirtualNetwork::start(10);
+    let (order, sequences) = (network.get_order(), START - 40..=START - 21);
+    let parts = sign_stream(1, sequences.clone(), 0);
+    network.store_parts(&order[..1], &parts);
+    let mut config = network.configure_fetch(order[9], sequences);
+    (config.is_pinned, config.mode, config.window_segments) = (true, FetchMode::Playback, 1);
+    network.start_fetch(config);
+    network.run_for_seconds(1);
+    let connections = network.list_fetcher_connections();
+    assert_eq!(connections.len(), 5);
+    connections[1..]
+        .iter()
+        .for_each(|&endpoint| network.close_link(endpoint));
+    assert_eq!(collect_parts(&network.finish_fetch()), parts);
+    assert_eq!(network.list_fetcher_connections(), []);
 }

@@ -429,7 +429,16 @@ impl VirtualNetwork {
         }
     }
 
-    fn close_link(&mut self, endpoint: Endpoint) {
+    /// Returns the relays' ends of the fetcher's connections, in the order of their dials.
+    pub fn list_fetcher_connections(&self) -> Vec<Endpoint> {
+        let links = self
+            .links
+            .iter()
+            .filter(|(endpoint, _)| endpoint.0 == FETCHER);
+        links.map(|(_, &peer)| peer).collect()
+    }
+
+    pub fn close_link(&mut self, endpoint: Endpoint) {
         if let Some((index, connection)) = self.links.remove(&endpoint) {
             self.links.remove(&(index, connection));
             self.deliver_input(

@@ -101,3 +101,30 @@ fn end_of_a_crashed_broadcast_is_not_unreachable_because_homes_lie_or_catch_up()
         );
     }
 }
+
+#[test]
+fn holder_that_once_dripped_the_only_copy_does_not_slow_later_hedging() {
+    let (mut relays, parts) = (create_relays(), sign_branch(&[], 1, 60, b"a"));
+    relays[0].behaviour = Behaviour::Drip { interval_ms: 2000 };
+    relays[1].behaviour = Behaviour::Withhold;
+    relays[2].behaviour = Behaviour::Withhold;
+    let mut network = start_playback(&relays, FIRST + 11);
+    let deadline = network.now().instant + Duration::from_secs(100);
+    network.fetcher.set_upload_deadline(deadline);
+    for (index, segment) in parts.chunks(5).enumerate() {
+        for relay in &mut network.relays[..3] {
+            relay.store_parts(segment);
+        }
+        let stored_at_ms = network.time_ms + if index == 0 { 3000 } else { 200 };
+        network.run_until(stored_at_ms);
+        network.relays[7].store_parts(segment);
+        assert_eq!(collect_parts(&[network.fetch_next().unwrap()]), segment);
+        let delay_ms = network.time_ms - stored_at_ms;
+        println!("segment {index}: {delay_ms} ms");
+        assert!(
+            delay_ms <= 6 * ROUND_TRIP_MS,
+            "segment {index}: {delay_ms} ms"
+        );
+        network.run_until(network.time_ms + 3500);
+    }
+}

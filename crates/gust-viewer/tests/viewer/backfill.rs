@@ -1,0 +1,83 @@
+//! When a viewer turns to the archive, and which relays it asks.
+
+use gust_log::Position;
+use gust_viewer::{Playback, StartAt, ViewerState};
+use gust_wire::{LiveMessage, Message};
+
+use crate::harness::{BASE, Harness, JOIN_MS, get_channel};
+
+#[test]
+fn repeated_holes_are_filled_over_the_connections_of_one_fetch() {
+    let mut harness = Harness::new(1, |config| {
+        (config.playback, config.is_pinned) = (Playback::Lossless, true)
+    });
+    let relay = &mut harness.relays[0];
+    (relay.latency_ms, relay.archive) = (90, Some(relay.parts.clone()));
+    let holes = [25, 30, 35].map(|second| Position::new(BASE + second, 3));
+    relay.filter = Some(Box::new(move |message| match &message {
+        Message::Live(LiveMessage::Part(part)) if holes.contains(&part.header.position) => {
+            Vec::new()
+        }
+        _ => vec![(0, message)],
+    }));
+    harness.watch_for(30_000 - JOIN_MS);
+    let dial_count = harness.dialled.len();
+    harness.run_for(10_000);
+    println!("highest latency: {} ms", harness.get_max_latency_ms(9000));
+    assert_eq!(harness.dialled.len(), dial_count);
+    assert_eq!(harness.list_gaps(), []);
+    assert_eq!(harness.viewer.state(), ViewerState::Live);
+}
+
+#[test]
+fn rewind_into_lost_segments_starts_in_time_with_two_silent_relays() {
+    let mut harness = Harness::new(5, |_| {});
+    for (index, relay) in harness.relays.iter_mut().enumerate() {
+        (relay.archive, relay.is_frozen) = (Some(relay.parts[25..].to_vec()), index > 2);
+    }
+    harness
+        .viewer
+        .watch(harness.now(), get_channel(), StartAt::Sequence(BASE + 2));
+    harness.run_for(9000);
+    let first_play = harness
+        .list_plays()
+        .first()
+        .map(|(_, play)| play.part.header.position);
+    assert_eq!(first_play, Some(Position::new(BASE + 5, 0)));
+}
+
+#[test]
+fn fetch_asks_the_connected_relays_when_no_bootstrap_relay_is_reachable() {
+    let mut harness = Harness::new(8, |config| config.playback = Playback::Lossless);
+    let parts = harness.relays[0].parts.clone();
+    harness.set_parts(&[&parts[..140], &parts[180..]].concat());
+    for (index, relay) in harness.relays.iter_mut().enumerate() {
+        (relay.archive, relay.is_frozen) = (Some(parts[..180].to_vec()), (1..5).contains(&index));
+    }
+    harness.watch_for(27_000 - JOIN_MS);
+    harness.kill_relay(0);
+    harness.run_for(12_000);
+    assert_eq!(harness.viewer.state(), ViewerState::Live);
+    assert_eq!(harness.list_gaps(), []);
+}
+
+#[test]
+fn backlog_is_listed_each_second_of_a_long_outage() {
+    for outage_ms in (30_000..34_000).step_by(1000) {
+        let mut harness = Harness::new(5, |config| config.playback = Playback::Lossless);
+        let parts = harness.relays[0].parts.clone();
+        harness.set_parts(&parts[..125]);
+        for relay in &mut harness.relays {
+            relay.archive = Some(parts[..125].to_vec());
+        }
+        harness.watch_for(outage_ms);
+        let play_count = harness.list_plays().len();
+        harness.relays[2].archive = Some(parts[..200].to_vec());
+        harness.run_for(1300);
+        assert_eq!(
+            harness.list_plays().len(),
+            play_count + 75,
+            "{outage_ms} ms"
+        );
+    }
+}
