@@ -192,7 +192,16 @@ fn check_fetch(context: &Context, end_time: Time, fetch: &Fetch, summary: &mut S
         context.describe_relays(fetch.bootstrap_relays.iter().copied(), start_time),
     );
     let violation = context.build_violation(Property::P4, start_time, message);
-    if (fetch.result.is_ok() && !is_exact) || is_fetch_promised(context, fetch, &ackers, window) {
+    // Once the saved branch is lost, a thief's is all that a client can find. With a warning, that is a loss.
+    let is_remaining_rival = fetch.has_key_warning
+        && are_rivals_signed
+        && contains_sign(payloads, &|sign| sign.author != Author::Streamer)
+        && !fetch
+            .rival_results
+            .iter()
+            .any(|rival| contains_sign(Some(rival), &is_saved));
+    let is_wrong = fetch.result.is_ok() && !is_exact && !is_remaining_rival;
+    if is_wrong || is_fetch_promised(context, fetch, &ackers, window) {
         summary.add_violation(violation);
     } else {
         summary

@@ -150,6 +150,8 @@ pub struct Fetch {
     pub rival_results: Vec<Vec<Digest>>,
     /// The fetch reported that `result` may be a thief's.
     pub is_disputed: bool,
+    /// The fetch reported the channel as compromised, or the key of `result` as revoked.
+    pub has_key_warning: bool,
 }
 
 /// Everything that is recorded outside viewer sessions.

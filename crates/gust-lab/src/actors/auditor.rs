@@ -49,6 +49,9 @@ impl Role for Auditor {
                 fetch.result = Ok(digest_payloads(&segment));
                 fetch.rival_results = segment.rivals.iter().map(digest_payloads).collect();
                 fetch.is_disputed = segment.is_disputed;
+                let control = self.fetcher.control();
+                fetch.has_key_warning =
+                    control.is_compromised() || control.is_revoked(segment.id.serial);
             }
             FetchItem::Missing(range) => fetch.result = Err(range.to_string()),
         }

@@ -92,6 +92,7 @@ impl ClientActor {
                     result: Ok(Vec::new()),
                     rival_results: Vec::new(),
                     is_disputed: false,
+                    has_key_warning: false,
                 };
                 Box::new(Auditor::new(&environment, party, fetch, now))
             }
