@@ -16,6 +16,10 @@ const PARTS_PER_REPAIR: usize = 4;
 const MAX_SAVED_REPAIR_COUNT: usize = 300;
 /// How long a relay counts as congested after it has had to give parts up.
 const CONGESTION_DURATION: Duration = Duration::from_millis(1500);
+/// The share of late parts is smoothed over about this many parts.
+const LATE_SHARE_SMOOTHING: u32 = 16;
+/// Below this share of late parts, in thousandths, the relay's links are not congested.
+const MAX_LATE_PERMILLE: u32 = 125;
 
 /// A requested part that arrives twice was late, not withheld. If that keeps happening, the
 /// network is congested, and further requests would only add to the queues.
@@ -48,11 +52,22 @@ impl Backoff {
 }
 
 /// Limits the parts that all of a relay's feeds request, like a retry budget in an RPC client.
+/// See `journal/repair-budget.md`.
 #[derive(Debug, Default)]
 pub(crate) struct RepairBudget {
     /// Announcements until the budget is full again.
     debt: usize,
     spent_until: Instant,
+    late_permille: u32,
+}
+
+/// What a request says about congestion.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum RepairCause {
+    /// A supplier is overdue, and may still have the parts in its queue.
+    Timeout,
+    /// No supplier has been asked, or so many that probably none holds the parts.
+    Backlog,
 }
 
 impl RepairBudget {
@@ -60,18 +75,70 @@ impl RepairBudget {
         self.debt = self.debt.saturating_sub(1);
     }
 
-    /// A request may overdraw the budget, so that one long backlog is never refused by itself.
-    pub(super) fn try_acquire(&mut self, now: Instant, part_count: usize) -> bool {
-        let is_available = self.debt < MAX_SAVED_REPAIR_COUNT * PARTS_PER_REPAIR;
-        if is_available {
-            self.debt += part_count.min(MAX_SAVED_REPAIR_COUNT / 4) * PARTS_PER_REPAIR;
-        } else {
-            self.spent_until = now + CONGESTION_DURATION;
+    /// While nearly all parts are prompt, each earns a repair, so that a burst is soon repaid.
+    pub(super) fn record_part(&mut self, is_prompt: bool) {
+        self.late_permille = (self.late_permille * (LATE_SHARE_SMOOTHING - 1)
+            + 1000 * u32::from(!is_prompt))
+            / LATE_SHARE_SMOOTHING;
+        if is_prompt && self.late_permille < MAX_LATE_PERMILLE {
+            self.debt = self.debt.saturating_sub(PARTS_PER_REPAIR);
         }
-        is_available
+    }
+
+    /// A request may overdraw the budget, so that one long backlog is never refused by itself.
+    /// Backlogs are charged only once timeouts have used half of the budget.
+    pub(super) fn try_acquire(
+        &mut self,
+        now: Instant,
+        part_count: usize,
+        cause: RepairCause,
+    ) -> bool {
+        let max_debt = MAX_SAVED_REPAIR_COUNT * PARTS_PER_REPAIR;
+        if self.debt >= max_debt {
+            self.spent_until = now + CONGESTION_DURATION;
+            return false;
+        }
+        if cause == RepairCause::Timeout || self.debt >= max_debt / 2 {
+            self.debt += part_count.min(MAX_SAVED_REPAIR_COUNT / 4) * PARTS_PER_REPAIR;
+        }
+        true
     }
 
     pub(super) fn is_spent(&self, now: Instant) -> bool {
         now < self.spent_until
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn count_grants(budget: &mut RepairBudget, cause: RepairCause) -> usize {
+        (0..1000)
+            .filter(|_| budget.try_acquire(Instant::default(), 1, cause))
+            .count()
+    }
+
+    #[test]
+    fn backlogs_are_limited_only_after_timeouts() {
+        let mut budget = RepairBudget::default();
+        assert_eq!(count_grants(&mut budget, RepairCause::Backlog), 1000);
+        for _ in 0..2 {
+            assert!(budget.try_acquire(Instant::default(), 75, RepairCause::Timeout));
+        }
+        assert_eq!(count_grants(&mut budget, RepairCause::Backlog), 150);
+    }
+
+    #[test]
+    fn prompt_parts_earn_repairs_unless_many_are_late() {
+        for (late_period, expected) in [(20, 90..100), (3, 0..5)] {
+            let mut budget = RepairBudget::default();
+            count_grants(&mut budget, RepairCause::Timeout);
+            for index in 0..100 {
+                budget.record_part(index % late_period != 0);
+            }
+            let grant_count = count_grants(&mut budget, RepairCause::Timeout);
+            assert!(expected.contains(&grant_count), "{grant_count}");
+        }
     }
 }

@@ -6,6 +6,7 @@ use gust_wire::{ConnectionId, LiveMessage, Priority};
 use super::fair_queue::Source;
 use super::feed::Carrier;
 use super::ingest::Arrival;
+use super::repair::FAILOVER_TIMEOUT;
 use super::subscribers::Group;
 
 /// Above this CPU load, standby viewers get one header a segment. A header costs nearly as much
@@ -71,7 +72,12 @@ impl Carrier<'_> {
         let Some(index) = self.accept_header(sender, &header)? else {
             return Ok(());
         };
-        let was_requested = self.feed.window.slot(index).request.is_some();
+        let slot = self.feed.window.slot(index);
+        let was_requested = slot.request.is_some();
+        let is_prompt = !was_requested
+            && self.now - slot.seen_at < FAILOVER_TIMEOUT
+            && self.now < self.feed.health.starved_at();
+        self.context.repair_budget.record_part(is_prompt);
         let length = part.payload.len() as u64;
         if self.feed.window.insert_part(index, &part) {
             self.context.stats.parts_total += 1;

@@ -6,11 +6,12 @@ use std::time::Duration;
 use gust_log::{HOME_COUNT, Position};
 use gust_wire::{ConnectionId, Instant, LiveMessage};
 
+use super::congestion::RepairCause;
 use super::feed::Carrier;
 use super::window::{Request, Slot};
 
 /// Time for the source to deliver a part after anyone has announced it.
-const FAILOVER_TIMEOUT: Duration = Duration::from_millis(300);
+pub(super) const FAILOVER_TIMEOUT: Duration = Duration::from_millis(300);
 /// The same for a source that has announced nothing, and so has nothing in flight.
 const IDLE_SOURCE_TIMEOUT: Duration = Duration::from_millis(100);
 /// Round trips until a first part arrives: one for the request and two for TCP slow start.
@@ -27,6 +28,8 @@ const HOME_EXCHANGE_TIMEOUT: Duration = Duration::from_millis(700);
 const PUBLISHER_TIMEOUT: Duration = Duration::from_secs(1);
 /// A supplier keeps a request for this long, and links are reliable, so it is not repeated sooner.
 pub(super) const REQUEST_LIFETIME: Duration = Duration::from_millis(2500);
+/// After this many unanswered requests, a part is more likely lost than queued.
+const MAX_TIMEOUT_COUNT: usize = 3;
 
 impl Carrier<'_> {
     /// Makes the timer repair the window if a part is missing. Most parts arrive before it fires.
@@ -87,8 +90,11 @@ impl Carrier<'_> {
     }
 
     /// Charges the relay's budget. If that is spent, gives up the backlog and returns `false`.
-    pub fn acquire_repair_budget(&mut self, part_count: usize) -> bool {
-        let is_available = self.context.repair_budget.try_acquire(self.now, part_count);
+    pub fn acquire_repair_budget(&mut self, part_count: usize, cause: RepairCause) -> bool {
+        let is_available = self
+            .context
+            .repair_budget
+            .try_acquire(self.now, part_count, cause);
         if !is_available {
             self.feed.window.skip_held_headers();
         }
@@ -229,7 +235,14 @@ impl Carrier<'_> {
         } else {
             0
         };
-        if self.acquire_repair_budget(estimate_part_count(first, last).max(pushed_count)) {
+        let is_timeout =
+            failed.is_some() && self.feed.window.slot(index).count_requests() < MAX_TIMEOUT_COUNT;
+        let cause = if is_timeout {
+            RepairCause::Timeout
+        } else {
+            RepairCause::Backlog
+        };
+        if self.acquire_repair_budget(estimate_part_count(first, last).max(pushed_count), cause) {
             if !is_promoted || Some(first) < self.feed.window.resume_position() {
                 self.context.outbox.send_control(
                     supplier,
@@ -270,7 +283,7 @@ impl Carrier<'_> {
             .map(|connection| Some(self.feed.get_upstream(connection?)?.expected_delay()));
         // Each change of source duplicates what is queued for this relay, which is much under congestion.
         let is_settling = self.context.repair_budget.is_spent(self.now)
-            && self.now - self.feed.source.active_at() < REQUEST_LIFETIME;
+            && self.now - self.feed.source.promoted_at < REQUEST_LIFETIME;
         supplier_delay.is_some()
             && (source.is_none()
                 || source == failed && supplier_delay < source_delay && !is_settling)

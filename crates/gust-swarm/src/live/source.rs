@@ -5,6 +5,7 @@ use std::time::Duration;
 use gust_log::Position;
 use gust_wire::{ConnectionId, Instant, LiveMessage, Start, Subscription, SubscriptionMode};
 
+use super::congestion::RepairCause;
 use super::feed::Carrier;
 use super::upstream::{Upstream, UpstreamKind};
 
@@ -20,7 +21,7 @@ const MIN_SOURCE_DURATION: Duration = Duration::from_millis(1500);
 #[derive(Debug, Default)]
 pub(super) struct Source {
     pub connection: Option<ConnectionId>,
-    promoted_at: Instant,
+    pub promoted_at: Instant,
     delivered_at: Instant,
     /// The source pushes from here on. Earlier parts must be requested.
     start: Position,
@@ -123,7 +124,10 @@ impl Carrier<'_> {
 
     fn promote_upstream(&mut self, connection: ConnectionId) {
         if let Some(start) = self.feed.window.resume_position() {
-            self.acquire_repair_budget(self.feed.window.count_slots_from(start));
+            self.acquire_repair_budget(
+                self.feed.window.count_slots_from(start),
+                RepairCause::Backlog,
+            );
         }
         self.promote_upstream_from(connection, self.feed.window.resume_position());
     }

@@ -106,8 +106,11 @@ impl Carrier<'_> {
             return;
         }
         // More upstreams cannot help a channel whose viewers have stopped playing, or a congested relay
-        // that still receives headers.
+        // that still receives headers from one.
         let is_congested = self.context.repair_budget.is_spent(self.now)
+            && self.feed.upstreams.iter().any(|upstream| {
+                upstream.head.is_some() && self.now - upstream.announced_at < TRIAL_DURATION
+            })
             && self.now - self.feed.health.advanced_at < TRIAL_DURATION;
         if is_congested || self.context.control.records().is_compromised(self.channel) {
             return;

@@ -377,6 +377,12 @@ impl Window {
 }
 
 impl Slot {
+    pub fn count_requests(&self) -> usize {
+        self.request
+            .as_ref()
+            .map_or(0, |request| request.history.len())
+    }
+
     fn payload_length(&self) -> u64 {
         self.part
             .as_ref()

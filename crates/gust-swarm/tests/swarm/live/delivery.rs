@@ -3,7 +3,7 @@ use std::time::Duration;
 use gust_log::Payload;
 use gust_wire::{LiveMessage, Start, SubscriptionMode};
 
-use super::network::{Client, Filter, PART_LENGTH, TestNetwork};
+use super::network::{Client, Encoder, Filter, PART_DURATION, PART_LENGTH, TestNetwork};
 
 const SETTLE_DURATION: Duration = Duration::from_secs(2);
 
@@ -34,6 +34,16 @@ fn count_requests(network: &TestNetwork, links: &[Client]) -> usize {
     messages
         .filter(|message| matches!(message, LiveMessage::GetParts { .. }))
         .count()
+}
+
+fn push_to_every_home(network: &mut TestNetwork, encoder: &mut Encoder, seconds: u64) {
+    for _ in 0..seconds * 5 {
+        let part = encoder.sign_part(network.now);
+        for &link in &encoder.links {
+            network.send_message(link, LiveMessage::Part(part.clone()));
+        }
+        network.run_for(PART_DURATION);
+    }
 }
 
 #[test]
@@ -256,4 +266,30 @@ fn relay_on_the_small_side_of_a_partition_finds_a_distant_substitute_within_two_
     let mut encoder = network.add_encoder([ranks[3]], 0);
     network.stream_for(&mut encoder, 2);
     network.assert_received(viewer, &encoder.parts);
+}
+
+#[test]
+fn source_that_skips_parts_is_replaced_after_the_repair_budget_was_spent() {
+    let skip_most: Filter = |message| {
+        (!matches!(message, LiveMessage::Part(part) if part.header.position.part > 1))
+            .then_some(Duration::ZERO)
+    };
+    for malicious_rank in 0..5 {
+        let mut network = TestNetwork::new(12);
+        let viewer = network.add_viewer(11);
+        let mut encoder = network.add_encoder(0..5, 0);
+        push_to_every_home(&mut network, &mut encoder, 2);
+        network.filters.extend((0..5).map(|rank| (rank, skip_most)));
+        push_to_every_home(&mut network, &mut encoder, 40);
+        network.filters.retain(|&rank, _| rank == malicious_rank);
+        push_to_every_home(&mut network, &mut encoder, 4);
+        let recovered_index = encoder.parts.len();
+        push_to_every_home(&mut network, &mut encoder, 10);
+        assert!(
+            network
+                .get_parts(viewer)
+                .ends_with(&encoder.parts[recovered_index..]),
+            "malicious rank {malicious_rank}"
+        );
+    }
 }
