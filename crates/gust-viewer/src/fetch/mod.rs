@@ -158,6 +158,17 @@ impl RangeFetcher {
         }
     }
 
+    /// Drops the relays whose downloads have stalled, until the next search.
+    pub fn drop_stalled_holders(&mut self, now: Now, outbox: &mut Outbox) {
+        for holder in &mut self.search.holders {
+            if holder.pipeline.is_stalled {
+                holder.disconnect(outbox, HolderState::Failed);
+            }
+        }
+        self.needs_rescan = true;
+        self.update_requests(now, outbox);
+    }
+
     /// Names the header that precedes the next sequence. A segment that continues it is released
     /// without waiting for control records, which the caller must receive by other means.
     pub fn set_previous(&mut self, header: SignedHeader) {

@@ -46,6 +46,8 @@ const HEAD_TIMEOUT: Duration = Duration::from_secs(2);
 /// Time after which a rewind starts behind its unreachable first segments. A search that is then
 /// running takes up to 4 s with silent holders, and a rewind is promised to start within 10 s.
 const REWIND_START_TIMEOUT: Duration = Duration::from_secs(5);
+/// Time after which it also stops waiting for a holder that drips them.
+const REWIND_DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(7);
 /// Segments fetched ahead of a player, and of a file or pipe.
 const PLAYER_WINDOW_SEGMENTS: usize = 3;
 const LOSSLESS_WINDOW_SEGMENTS: usize = 48;
@@ -57,6 +59,8 @@ pub(super) struct Backfill {
     started_at: Instant,
     /// The fetch stays open until then, even if no part is missing.
     idle_deadline: Instant,
+    /// When stalled holders are dropped, once, if a rewind has yet to start.
+    start_deadline: Option<Instant>,
     last_sequence: u64,
     /// The unreleased parts of the current segment, with their relay.
     parts: VecDeque<(VerifiedPart, RelayId)>,
@@ -147,6 +151,15 @@ impl Session {
         }
         backfill.fetcher.skip_to(now, outbox, missing.sequence);
         backfill.fetcher.add_bootstrap(now, outbox, contacts);
+        if backfill
+            .start_deadline
+            .take_if(|deadline| now.instant >= *deadline)
+            .is_some()
+            && self.timeline.last_header().is_none()
+        {
+            backfill.fetcher.settle_search();
+            backfill.fetcher.drop_stalled_holders(now, outbox);
+        }
         backfill.fetcher.handle_timeout(now, outbox);
     }
 
@@ -303,6 +316,10 @@ impl Session {
             fetcher,
             started_at: now.instant,
             idle_deadline: now.instant,
+            start_deadline: self
+                .timeline
+                .is_rewinding()
+                .then(|| now.instant + REWIND_DOWNLOAD_TIMEOUT),
             last_sequence,
             parts: VecDeque::new(),
             needs_retry: false,

@@ -2,7 +2,7 @@
 
 use gust_log::Position;
 use gust_viewer::{Playback, StartAt, ViewerState};
-use gust_wire::{LiveMessage, Message};
+use gust_wire::{ArchiveMessage, LiveMessage, Message};
 
 use crate::harness::{BASE, Harness, JOIN_MS, get_channel};
 
@@ -30,20 +30,31 @@ fn repeated_holes_are_filled_over_the_connections_of_one_fetch() {
 }
 
 #[test]
-fn rewind_into_lost_segments_starts_in_time_with_two_silent_relays() {
-    let mut harness = Harness::new(5, |_| {});
-    for (index, relay) in harness.relays.iter_mut().enumerate() {
-        (relay.archive, relay.is_frozen) = (Some(relay.parts[25..].to_vec()), index > 2);
+fn rewind_into_lost_segments_starts_in_time_despite_silent_and_dripping_relays() {
+    for has_dripping_holder in [false, true] {
+        let mut harness = Harness::new(5, |_| {});
+        for (index, relay) in harness.relays.iter_mut().enumerate() {
+            (relay.archive, relay.is_frozen) = (Some(relay.parts[25..].to_vec()), index > 2);
+        }
+        if has_dripping_holder {
+            let (relay, mut data_count) = (&mut harness.relays[0], 0);
+            relay.archive = Some(relay.parts.clone());
+            relay.filter = Some(Box::new(move |message| {
+                let is_data = matches!(message, Message::Archive(ArchiveMessage::Data { .. }));
+                data_count += u64::from(is_data);
+                vec![(if is_data { 2000 * data_count } else { 0 }, message)]
+            }));
+        }
+        harness
+            .viewer
+            .watch(harness.now(), get_channel(), StartAt::Sequence(BASE + 2));
+        harness.run_for(9000);
+        let first_play = harness
+            .list_plays()
+            .first()
+            .map(|(_, play)| play.part.header.position);
+        assert_eq!(first_play, Some(Position::new(BASE + 5, 0)));
     }
-    harness
-        .viewer
-        .watch(harness.now(), get_channel(), StartAt::Sequence(BASE + 2));
-    harness.run_for(9000);
-    let first_play = harness
-        .list_plays()
-        .first()
-        .map(|(_, play)| play.part.header.position);
-    assert_eq!(first_play, Some(Position::new(BASE + 5, 0)));
 }
 
 #[test]
