@@ -12,6 +12,7 @@ mod choice;
 mod fragment;
 mod holder;
 mod missing;
+mod node;
 mod pipeline;
 mod proxy;
 mod recording;
@@ -30,12 +31,13 @@ use gust_log::{
 };
 use gust_wire::{
     ArchiveMessage, CloseReason, Command, ConnectionId, Contact, ControlMessage, Input, Instant,
-    Message, Node, Now, Outbox, SessionMessage,
+    Message, Now, Outbox, SessionMessage,
 };
 
 pub use branches::is_link_broken;
 use choice::ChainEnds;
 use holder::HolderState;
+pub use node::Fetcher;
 use pipeline::Downlink;
 pub use recording::{RecordingError, RecordingReader, RecordingWriter};
 use search::{POLL_INTERVAL, Search};
@@ -466,65 +468,5 @@ impl RangeFetcher {
             .holders
             .iter()
             .position(|holder| holder.connection == Some(connection))
-    }
-}
-
-/// A [`RangeFetcher`] as a [`Node`] of its own. It closes its connections after the last item.
-#[derive(Debug)]
-pub struct Fetcher {
-    range: RangeFetcher,
-    outbox: Outbox,
-}
-
-impl Fetcher {
-    /// Starts the fetch that `config` describes.
-    pub fn new(now: Now, config: FetchConfig, seed: u64) -> Self {
-        let mut outbox = Outbox::default();
-        Self {
-            range: RangeFetcher::new(now, config, seed, &mut outbox),
-            outbox,
-        }
-    }
-
-    /// See [`RangeFetcher::poll_item`].
-    pub fn poll_item(&mut self, now: Now) -> Option<FetchItem> {
-        let item = self.range.poll_item(now, &mut self.outbox);
-        if self.range.is_finished() {
-            self.range.close(&mut self.outbox);
-        }
-        item
-    }
-
-    /// See [`RangeFetcher::poll_rejection`].
-    pub fn poll_rejection(&mut self) -> Option<(Option<RelayId>, Rejection)> {
-        self.range.poll_rejection()
-    }
-
-    /// See [`RangeFetcher::is_finished`].
-    pub fn is_finished(&self) -> bool {
-        self.range.is_finished()
-    }
-
-    /// See [`RangeFetcher::control`].
-    pub fn control(&self) -> &ChannelControl {
-        self.range.control()
-    }
-}
-
-impl Node for Fetcher {
-    fn handle_input(&mut self, now: Now, input: Input) {
-        self.range.handle_input(now, &mut self.outbox, input);
-    }
-
-    fn handle_timeout(&mut self, now: Now) {
-        self.range.handle_timeout(now, &mut self.outbox);
-    }
-
-    fn poll_timeout(&self) -> Option<Instant> {
-        self.range.poll_timeout()
-    }
-
-    fn poll_command(&mut self) -> Option<Command> {
-        self.outbox.poll_command()
     }
 }

@@ -33,10 +33,11 @@ impl RangeFetcher {
             return None;
         }
         let keeps_truncated = self.search.config.mode != FetchMode::Recording;
+        let is_unusable = |segment: &FetchedSegment| {
+            segment.is_truncated && segment.rivals.iter().all(|rival| rival.is_truncated)
+        };
         let range = match self.take_segment() {
-            Some(segment)
-                if !segment.is_truncated || keeps_truncated || !segment.rivals.is_empty() =>
-            {
+            Some(segment) if keeps_truncated || !is_unusable(&segment) => {
                 self.move_cursor(now, self.cursor + 1);
                 return Some(FetchItem::Segment(segment));
             }
