@@ -8,7 +8,10 @@ use super::{Context, format_time};
 use crate::channel_log::SegmentLog;
 use crate::interval::IntervalSet;
 use crate::topology::SAVE_DOMAIN_COUNT;
-use crate::{Author, CrashMode, Digest, Fetch, Position, Property, RelayIndex, SECOND, Sign, Time};
+use crate::{
+    Author, CrashMode, Digest, Fetch, FetchWarning, Position, Property, RelayIndex, SECOND, Sign,
+    Time,
+};
 
 /// Saved segments survive the loss of this many relays at once.
 const TOLERATED_LOSS_COUNT: usize = 2;
@@ -154,7 +157,8 @@ fn check_fetch(context: &Context, end_time: Time, fetch: &Fetch, summary: &mut S
     };
     let may_be_rival = |sign: &Sign| {
         is_saved(sign)
-            && (fetch.is_disputed || is_revoked(sign) && !contains_sign(payloads, &is_revoked))
+            && (fetch.warning == FetchWarning::Disputed
+                || is_revoked(sign) && !contains_sign(payloads, &is_revoked))
     };
     // A cold client cannot always tell which of two signed branches was saved.
     let is_ambiguous = !contains_sign(payloads, &is_saved)
@@ -193,7 +197,7 @@ fn check_fetch(context: &Context, end_time: Time, fetch: &Fetch, summary: &mut S
     );
     let violation = context.build_violation(Property::P4, start_time, message);
     // Once the saved branch is lost, a thief's is all that a client can find. With a warning, that is a loss.
-    let is_remaining_rival = fetch.has_key_warning
+    let is_remaining_rival = fetch.warning != FetchWarning::None
         && are_rivals_signed
         && contains_sign(payloads, &|sign| sign.author != Author::Streamer)
         && !fetch

@@ -148,10 +148,19 @@ pub struct Fetch {
     pub result: Result<Vec<Digest>, String>,
     /// The other branches that the same fetch returned.
     pub rival_results: Vec<Vec<Digest>>,
-    /// The fetch reported that `result` may be a thief's.
-    pub is_disputed: bool,
-    /// The fetch reported the channel as compromised, or the key of `result` as revoked.
-    pub has_key_warning: bool,
+    /// What the fetch reported about `result`.
+    pub warning: FetchWarning,
+}
+
+/// Why a fetch's result may be a thief's. The first two are encoded as the `bool` of older files.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FetchWarning {
+    /// The fetch gave no warning.
+    None,
+    /// The channel forked at that sequence.
+    Disputed,
+    /// The channel is compromised, or the result's key is revoked.
+    UntrustedKey,
 }
 
 /// Everything that is recorded outside viewer sessions.

@@ -23,8 +23,7 @@ fn build_fetch(end_s: Time, result: Result<Vec<Digest>, String>) -> Run {
         site: 0,
         bootstrap_relays: vec![4],
         rival_results: Vec::new(),
-        is_disputed: false,
-        has_key_warning: false,
+        warning: FetchWarning::None,
         result,
     };
     run.add_record(end_s * SECOND, Record::Fetch(Box::new(fetch)));
@@ -162,7 +161,7 @@ fn second_fetch_counts_only_after_a_signed_rival_branch() {
         let mut run = build_fetch(56, result);
         if let Some((_, Record::Fetch(fetch))) = run.records.last_mut() {
             fetch.rival_results = vec![list_payloads()];
-            fetch.is_disputed = true;
+            fetch.warning = FetchWarning::Disputed;
         }
         run.add_record(3 * SECOND, Record::Sign(build_rival(14)));
         run
@@ -216,23 +215,25 @@ fn rival_may_be_undisputed_only_if_the_saved_key_alone_is_revoked() {
 fn rival_of_a_segment_lost_outside_the_promise_is_a_loss_only_with_a_warning() {
     let prefix = &list_payloads()[..4];
     let rival = [prefix, &[build_rival(14).part.payload]].concat();
-    let build_run = |payloads: &[Digest], has_key_warning, destroyed: &[RelayIndex]| {
+    let build_run = |payloads: &[Digest], warning, destroyed: &[RelayIndex]| {
         let mut run = build_fetch(56, Ok(payloads.to_vec()));
         if let Some((_, Record::Fetch(fetch))) = run.records.last_mut() {
-            fetch.has_key_warning = has_key_warning;
+            fetch.warning = warning;
         }
         run.add_record(3 * SECOND, Record::Sign(build_rival(14)));
         run.add_fault(1, None, FaultKind::Malicious { relays: vec![2] });
         destroy_relays(&mut run, 10, destroyed);
         run
     };
-    let figures = build_run(&rival, true, &[0, 1]).assert_passes().figures;
+    let figures = build_run(&rival, FetchWarning::UntrustedKey, &[0, 1])
+        .assert_passes()
+        .figures;
     assert_eq!(figures.saved_lost_share, Some(1.0));
     for run in [
-        build_run(&rival, false, &[0, 1]),
-        build_run(&rival, true, &[0]),
-        build_run(prefix, true, &[0, 1]),
-        build_run(&rival[1..], true, &[0, 1]),
+        build_run(&rival, FetchWarning::None, &[0, 1]),
+        build_run(&rival, FetchWarning::UntrustedKey, &[0]),
+        build_run(prefix, FetchWarning::UntrustedKey, &[0, 1]),
+        build_run(&rival[1..], FetchWarning::UntrustedKey, &[0, 1]),
     ] {
         run.assert_violates(P4, "returned other bytes");
     }

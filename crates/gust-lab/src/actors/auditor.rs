@@ -1,6 +1,6 @@
 //! A cold client that fetches one saved segment.
 
-use gust_check::{Fetch, Record, Time};
+use gust_check::{Fetch, FetchWarning, Record, Time};
 use gust_viewer::ViewerConfig;
 use gust_viewer::fetch::{FetchConfig, FetchItem, FetchedSegment, Fetcher};
 use gust_wire::{Node, Now};
@@ -48,10 +48,14 @@ impl Role for Auditor {
             FetchItem::Segment(segment) => {
                 fetch.result = Ok(digest_payloads(&segment));
                 fetch.rival_results = segment.rivals.iter().map(digest_payloads).collect();
-                fetch.is_disputed = segment.is_disputed;
                 let control = self.fetcher.control();
-                fetch.has_key_warning =
-                    control.is_compromised() || control.is_revoked(segment.id.serial);
+                fetch.warning = if segment.is_disputed {
+                    FetchWarning::Disputed
+                } else if control.is_compromised() || control.is_revoked(segment.id.serial) {
+                    FetchWarning::UntrustedKey
+                } else {
+                    FetchWarning::None
+                };
             }
             FetchItem::Missing(range) => fetch.result = Err(range.to_string()),
         }

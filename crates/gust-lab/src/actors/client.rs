@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use gust_check::{ChannelRank, Fetch, Time};
+use gust_check::{ChannelRank, Fetch, FetchWarning, Time};
 use gust_wire::{Command, ConnectionId, Input, Instant, Node, Now};
 
 use super::announcer::Announcer;
@@ -91,8 +91,7 @@ impl ClientActor {
                     bootstrap_relays,
                     result: Ok(Vec::new()),
                     rival_results: Vec::new(),
-                    is_disputed: false,
-                    has_key_warning: false,
+                    warning: FetchWarning::None,
                 };
                 Box::new(Auditor::new(&environment, party, fetch, now))
             }
