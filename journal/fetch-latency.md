@@ -45,3 +45,40 @@ Early repeats waste traffic if the client's own link is the cause. Bytes receive
 
 The aim of 1.10 was missed, and the test allows 1.2. The first requests are repeated before any part has measured the link.
 This is a loss at 5 Mbit/s, and for a single segment at 1 Mbit/s, which takes 4.5 s instead of 4.0.
+
+## Lossless viewers after an outage
+
+All figures are simulated. Each fault has a test that fails without its fix.
+
+| Fault | Fix | Before | After |
+|---|---|---|---|
+| One dripped part counted as a measurement of the viewer's link, and raised every stall timeout to 4 s. Each later segment then waited for the 1 s hedge. This may be audit findings 39 and 40, whose records show no requests | A finished download caps the estimate at its own longest wait | 1,000 ms a segment, with three malicious homes | 260 to 400 ms |
+| The fetch closed after each hole, so the next one waited 2 s and dialled again. A pinned viewer of the audit of `4b53e15` had a hole in most segments for 12 s | It stays open for 10 s | 2,820 ms from capture | 2,060 ms |
+| A fetch that started before the viewer had five control links used only the original bootstrap relays, all beyond the partition | It also asks the connected relays | 15 s not live | None |
+| After 30 s of outage the backlog was listed every 3.6 s, and only its newest sequence in between | It is listed each second | | |
+| A rewind into lost segments needed six searches of 3 s each (`explore` seed 53725) | It starts behind them after 5 s | 9 late rewinds in 150 scenarios | 0 |
+| A dripping relay that alone held them renewed its timeout with each part | It is dropped after 7 s | 10 in 500 | 0 |
+
+After a 30 s partition of 6 of 20 relays, with 40 lossless viewers, the small side's uplinks are the limit. Viewers received
+1.4 bytes per byte needed, because every holder seemed stalled and had its requests repeated. A relay shares its
+uplink by connection, so pinned viewers were last. The figures are seconds not live, summed over the viewers that each report lists.
+
+| Version | Seeds | With an outage | Pinned | Others |
+|---|---|---|---|---|
+| Before | 201 to 300 | 13 | 16.5 | 6.1 |
+| The first four fixes, and five connections for a pinned viewer | 201 to 300 | 8 | 10.8 | 9.5 |
+
+| Stalled requests are repeated (seeds 201 to 260) | Pinned | Others | Bytes per byte | 16 segments, 4 homes withhold |
+|---|---|---|---|---|
+| At any holder | 10.1 | 9.5 | 1.38 to 1.40 | 1,318 ms |
+| At one with under two requests | 6.4 | 5.8 | 1.23 to 1.32 | 1,832 ms |
+| At a proven one with under four | 7.3 | 9.7 | 1.25 to 1.33 | 1,495 ms |
+| At an idle one | 6.2 | 5.6 | 1.18 to 1.31 | 2,764 ms |
+| At an idle one, or a proven one with under four if the stalled holder has sent nothing (chosen) | 5.0 | 5.8 | 1.23 to 1.30 | 1,495 ms |
+
+The next segment is exempt from these limits, in the last two rows only if its holder has sent nothing. The choice costs 177 ms
+with four withholding homes. On the slow links above it receives 1.05 to 1.07 bytes per byte, down from 1.10 to 1.13.
+It has no test of its own.
+
+**Open.** With the changes to relays and the publisher up to `a85efde`, 4 of the 60 seeds still have an outage, of at most 1.1 s.
+Repair took up to half of the busiest relays' traffic in those 5 s. It was not delayed, since the segments had few copies.

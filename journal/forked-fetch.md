@@ -54,7 +54,9 @@ The unrevoked segment still ranks first, the saved one is now returned beside it
 
 `GUST_TEST_SEEDS=600000..1100000 cargo test --release -p gust-viewer fetch::model::every` repeats the last row.
 
-## Open
+## Open in 0.3.0
+
+[fragments.md](fragments.md) resolves this case.
 
 A plain fetch calls a saved fragment unreachable if a thief continued its broadcast and a malicious relay lists a longer
 segment that it withholds. A lost complete segment looks the same (seed 65891), so the fetch fails instead of guessing.
