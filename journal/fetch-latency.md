@@ -78,7 +78,6 @@ uplink by connection, so pinned viewers were last. The figures are seconds not l
 
 The next segment is exempt from these limits, in the last two rows only if its holder has sent nothing. The choice costs 177 ms
 with four withholding homes. On the slow links above it receives 1.05 to 1.07 bytes per byte, down from 1.10 to 1.13.
-It has no test of its own.
 
 **Open.** With the changes to relays and the publisher up to `a85efde`, 4 of the 60 seeds still have an outage, of at most 1.1 s.
 Repair took up to half of the busiest relays' traffic in those 5 s. It was not delayed, since the segments had few copies.

@@ -115,3 +115,10 @@ fn slow_downlink_is_not_mistaken_for_stalled_relays() {
         }
     }
 }
+
+#[test]
+fn stalled_requests_are_not_repeated_at_busy_relays() {
+    for (mode, downlink_mbit) in [(Recording, 1), (Recording, 2), (Playback, 3)] {
+        assert!(measure_fetch(mode, 100, downlink_mbit, 0, |_| {}).traffic_ratio <= 1.08);
+    }
+}
