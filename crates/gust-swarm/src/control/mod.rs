@@ -171,6 +171,11 @@ impl ControlPlane {
         self.overlay.responsive_connections().count()
     }
 
+    /// Returns the responsive overlay links.
+    pub fn iter_neighbour_connections(&self) -> impl Iterator<Item = ConnectionId> {
+        self.overlay.responsive_connections()
+    }
+
     /// Returns the number of hash-chosen neighbours that have sent nothing recently.
     pub fn count_silent_neighbours(&self) -> usize {
         self.overlay.count_silent_neighbours()

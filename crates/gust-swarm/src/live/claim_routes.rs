@@ -53,6 +53,8 @@ struct Batch {
     /// The home of the first claim.
     home: Advertisement,
     claims: Vec<Claim>,
+    /// It repeats claims of a failed batch.
+    is_retry: bool,
 }
 
 /// A batch that may still fail.
@@ -142,7 +144,12 @@ impl Context {
     }
 
     /// Queues the claims again: for another contact, or for the substitutes of their home.
-    fn handle_failed_batch(&mut self, hop: Hop, Batch { home, mut claims }: Batch) {
+    fn handle_failed_batch(&mut self, hop: Hop, batch: Batch) {
+        let Batch {
+            home,
+            mut claims,
+            is_retry,
+        } = batch;
         match hop {
             // It needs substitutes no more than a malicious home that was not detected.
             Hop::Home(_) if self.links.is_banned(self.now.instant, home.id()) => return,
@@ -150,7 +157,13 @@ impl Context {
             Hop::Group(_) => claims.retain(|claim| self.claims.is_pending(&claim.digest)),
         }
         for claim in claims {
+            if is_retry {
+                self.show_to_neighbours(&claim.digest, claim.home.0 & self.claim_routes.group_mask);
+            }
             self.queue_claim(hop, &home, claim);
+        }
+        if let Some(batch) = self.claim_routes.batches.get_mut(&hop) {
+            batch.is_retry = matches!(hop, Hop::Group(_));
         }
     }
 
@@ -162,6 +175,7 @@ impl Context {
         let batch = batches.entry(hop).or_insert_with(|| Batch {
             home: home.clone(),
             claims: Vec::new(),
+            is_retry: false,
         });
         batch.claims.push(claim);
         if batch.claims.len() == MAX_CLAIMS_PER_MESSAGE

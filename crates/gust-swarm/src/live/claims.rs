@@ -5,7 +5,7 @@ use std::time::Duration;
 use gust_log::{Advertisement, ChannelId, HOME_COUNT, Rejection, SignedHeader};
 use gust_wire::{
     CheckpointMessage, Claim, ConnectionId, Digest, Instant, LiveMessage, MAX_CLAIMS_PER_MESSAGE,
-    RelayTag, compute_digest,
+    Priority, RelayTag, compute_digest,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -31,6 +31,8 @@ pub(super) const MAX_FORWARDED_ANSWER_COUNT: usize = 64;
 const RECENT_COUNT: usize = 57_000;
 /// This many silent overlay neighbours indicate a partition.
 const PARTITION_NEIGHBOUR_COUNT: usize = 2;
+/// With this many of eight silent, this side of the partition may have no relay of a given group.
+const ISOLATION_NEIGHBOUR_COUNT: usize = 5;
 /// Channels whose headers are claimed again after a partition.
 const MAX_UNSETTLED_CHANNEL_COUNT: usize = 4096;
 /// Such headers of one channel. The first half and the newest half bracket a branch.
@@ -187,6 +189,33 @@ impl Context {
             self.outbox
                 .send_control(claimant, CheckpointMessage::Unconfirmed(vec![claim]));
         }
+    }
+
+    /// Sends the header of a claim that found no contact in `group` to the overlay neighbours, if
+    /// this relay is on a small side of a partition. They claim it in turn.
+    pub(super) fn show_to_neighbours(&mut self, digest: &Digest, group: u32) {
+        let own_tag = self.get_own_tag();
+        let Some(PendingClaim { header, shown, .. }) = self.claims.pending.get_mut(digest) else {
+            return;
+        };
+        if self.claims.silent_neighbour_count < ISOLATION_NEIGHBOUR_COUNT
+            || header.verify(header.channel).is_err()
+        {
+            return;
+        }
+        let mut connections: Vec<_> = self.control.iter_neighbour_connections().collect();
+        connections.retain(|&connection| !shown.contains(&(connection, own_tag)));
+        if self
+            .substitutes
+            .try_acquire(self.now.instant, connections.len())
+        {
+            shown.extend(connections.iter().map(|&connection| (connection, own_tag)));
+            let message = LiveMessage::Witness(header.clone());
+            self.outbox
+                .broadcast(connections.into(), message, Priority::Control);
+        }
+        let header = header.clone();
+        self.list_header(&header, Some(group));
     }
 
     fn handle_claims(&mut self, sender: ConnectionId, mut claims: Vec<Claim>) {

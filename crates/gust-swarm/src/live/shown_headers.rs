@@ -27,6 +27,7 @@ impl Live {
     ) {
         let id = header.channel;
         self.request_chain_end(context, peer.connection, &header);
+        self.share_unstored_header(context, &header);
         if peer.relay.is_some() || self.is_carrying(id) || self.needs_report(context, &header) {
             let result = self.update_channel(context, id, |channel, context| {
                 channel

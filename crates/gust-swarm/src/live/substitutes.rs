@@ -13,6 +13,7 @@ use super::Live;
 use super::claim_routes::MAX_FULLY_LINKED_ROSTER_SIZE;
 use super::comparison::{Purpose, ReceivedHeader};
 use super::fair_queue::{FairQueue, Source};
+use super::reports::REPORT_LIFETIME;
 use crate::relay::Context;
 
 /// Claims of shared headers a second for each Mbit/s of uplink. If every one is shown, they take
@@ -20,6 +21,8 @@ use crate::relay::Context;
 const CLAIM_RATE_PER_MBIT: u64 = 10;
 /// Even the smallest relay shares eight headers a second with 63 members.
 const MIN_CLAIM_RATE: u64 = 512;
+/// A home has normally stored a sequence of this age.
+const MIN_STORED_AGE: u64 = 4;
 /// Interval between dials of an unreachable member.
 const REDIAL_INTERVAL: Duration = Duration::from_secs(3);
 /// An outage is forgotten this long after it began, unless a home lacks shared headers.
@@ -44,7 +47,7 @@ struct Outage {
     redial_at: Instant,
 }
 
-/// A verified header whose claim did not reach `recipient`.
+/// A verified header that `recipient` has not compared.
 #[derive(Debug, PartialEq, Eq)]
 pub(super) struct UndeliveredHeader {
     pub header: SignedHeader,
@@ -76,6 +79,11 @@ impl Substitutes {
         });
     }
 
+    /// Returns whether the budget admits `header_count` more headers, and charges it if so.
+    pub(super) fn try_acquire(&mut self, now: Instant, header_count: usize) -> bool {
+        self.budget.try_acquire(now, header_count as u64)
+    }
+
     pub(super) fn queue_header(&mut self, undelivered: UndeliveredHeader) {
         let own_source = Source::Channel(undelivered.header.channel);
         let source = undelivered.claimant.map_or(own_source, Source::Connection);
@@ -91,6 +99,27 @@ impl Live {
             !self.needs_substitutes(context, undelivered) || context.try_share_header(undelivered)
         });
         context.substitutes.waiting = waiting;
+    }
+
+    /// Shares a shown `header` if this relay is its home and lacks the sequence, as after an outage
+    /// or the loss of its disk.
+    pub(super) fn share_unstored_header(&mut self, context: &mut Context, header: &SignedHeader) {
+        let age = (context.now.unix_ms / 1000).saturating_sub(header.position.sequence);
+        let own_tag = context.get_own_tag();
+        if (MIN_STORED_AGE..REPORT_LIFETIME.as_secs()).contains(&age)
+            && !context.header_history.contains(header)
+            && !context.archive.has_sequence(header)
+            && !self.is_in_window(header)
+            && context.can_mark_channel(header)
+            && self.is_home(context, header.channel, own_tag)
+            && header.verify(header.channel).is_ok()
+        {
+            context.substitutes.queue_header(UndeliveredHeader {
+                header: header.clone(),
+                recipient: own_tag,
+                claimant: None,
+            });
+        }
     }
 
     /// Handles a header that another member shares with this relay, which is not one of its homes.
@@ -153,11 +182,7 @@ impl Context {
                 continue;
             };
             let count = backlog.len().min(MAX_BACKLOG_BATCH_LENGTH);
-            if self
-                .substitutes
-                .budget
-                .try_acquire(self.now.instant, count as u64)
-            {
+            if self.substitutes.try_acquire(self.now.instant, count) {
                 for header in backlog.drain(backlog.len() - count..) {
                     self.send_claims(std::slice::from_ref(&member), &header);
                 }
@@ -195,7 +220,7 @@ impl Context {
                     .is_unreachable(RelayTag::from_relay(member))
             });
             let cost = members.len().min(MAX_FULLY_LINKED_ROSTER_SIZE);
-            self.substitutes.budget.try_acquire(now, cost as u64);
+            self.substitutes.try_acquire(now, cost);
             self.send_claims(&members, header);
         }
         true

@@ -50,7 +50,7 @@ struct Entry {
     header: SignedHeader,
     listed_at: Instant,
     is_shared: bool,
-    /// The other groups that have sent the header, each for an unreachable home.
+    /// The other groups in which a home is unreachable.
     groups: SmallVec<[u32; MIN_OUTAGE_COUNT]>,
     /// The current recipients that have been sent the header. `None` for a current checkpoint.
     recipients: Option<Vec<ConnectionId>>,
@@ -80,8 +80,8 @@ impl Live {
 }
 
 impl Context {
-    /// Lists a verified `header` for the recipients of its channel. `group` is its sender's, unless
-    /// that is this relay's own.
+    /// Lists a verified `header` for the recipients of its channel. `group` is another group in
+    /// which it did not reach a home.
     pub(super) fn list_header(&mut self, header: &SignedHeader, group: Option<u32>) {
         if !self.can_mark_channel(header) {
             return;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use gust_log::SignedHeader;
-use gust_wire::{LiveMessage, Start, SubscriptionMode, is_checkpoint};
+use gust_wire::{CheckpointMessage, LiveMessage, RelayTag, Start, SubscriptionMode, is_checkpoint};
 
 use super::checkpoints::show_header;
 use super::network::TestNetwork;
@@ -211,4 +211,32 @@ fn flood_during_an_outage_sends_a_viewer_at_most_four_headers_a_second() {
         .filter(|message| matches!(message, LiveMessage::Witness(_)))
         .count();
     assert!((1..=40).contains(&count), "{count} headers in 10 s");
+}
+
+#[test]
+fn branches_meet_on_a_side_without_any_relay_of_the_groups_of_the_homes() {
+    let mut network = TestNetwork::new(70);
+    let get_group = |rank: usize| RelayTag::from_relay(network.relays[rank].advertisement()).0 % 8;
+    let (cut_off, side): (Vec<_>, Vec<_>) = (0..70)
+        .partition(|&rank| rank < 50 || (0..5).any(|home| get_group(home) == get_group(rank)));
+    let rivals = sign_rivals(&mut network);
+    network.paused.extend(cut_off);
+    network.run_for(CHECKPOINT_DEADLINE);
+    show_header(&mut network, side[0], &rivals[0]);
+    show_header(&mut network, side[1], &rivals[1]);
+    network.run_for(CHECKPOINT_DEADLINE);
+    assert_eq!(network.count_compromised(), side.len());
+}
+
+#[test]
+fn rival_of_a_sequence_that_the_homes_lack_reaches_the_relay_that_holds_it() {
+    let mut network = TestNetwork::new(12);
+    let [held, rival] = [0, 1].map(|variant| sign_branch(&mut network, variant).remove(2));
+    // A relay keeps the header of a `Show` without claiming it.
+    let (client, home) = (network.connect_client(11), RelayTag(0));
+    network.send_message(client, CheckpointMessage::Show { home, header: held });
+    network.run_for(MEETING_DEADLINE);
+    show_header(&mut network, 10, &rival);
+    network.run_for(CHECKPOINT_DEADLINE);
+    assert_eq!(network.count_compromised(), 12);
 }
