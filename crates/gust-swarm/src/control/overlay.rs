@@ -14,6 +14,8 @@ use super::reconcile::Reconciliation;
 const OUTBOUND_COUNT: usize = 8;
 /// Most concurrent dials, reached while searching a small side of a partition.
 const MAX_PENDING_DIALS: usize = 64;
+/// Outbound links to a relay's own domain during that search. The others join the domains.
+const OWN_DOMAIN_LINK_COUNT: usize = OUTBOUND_COUNT / 2;
 /// Most accepted neighbours. Only a bootstrap relay of a starting network comes near it.
 const MAX_INBOUND_COUNT: usize = 256;
 /// Three missed digests make a link dormant.
@@ -283,11 +285,18 @@ impl Overlay {
             self.failure_count = 0;
             return self.close_substitutes(outbox, established_count - OUTBOUND_COUNT);
         }
-        // Each round of failures multiplies the search width.
-        let width = (OUTBOUND_COUNT - established_count) * (1 + self.failure_count.div_ceil(2));
+        // Each round of failures multiplies the search width, and silent neighbours are the first.
+        let is_silent =
+            |link: &&Link| link.is_outbound() && link.is_established() && link.is_dormant;
+        let silent_count = self.links.values().filter(is_silent).count();
+        let width = (OUTBOUND_COUNT - established_count)
+            * (silent_count.max(1) + self.failure_count.div_ceil(2));
         let mut dial_count = width
             .min(MAX_PENDING_DIALS)
             .saturating_sub(outbound().count() - established_count);
+        if silent_count + self.failure_count > OUTBOUND_COUNT / 2 {
+            self.dial_own_domain(now, outbox, own, roster);
+        }
         for _ in 0..roster.len() + self.bootstrap.len() {
             if dial_count == 0 || self.search_budget.available_at(1) > now {
                 break;
@@ -298,6 +307,32 @@ impl Overlay {
                 None => self.bootstrap[self.cursor - roster.len()].clone(),
             };
             dial_count -=
+                usize::from(self.dial_contact(now, outbox, own, contact, LinkKind::Substitute));
+        }
+    }
+
+    /// Dials relays that are probably on this side of a partition, however small its share.
+    fn dial_own_domain(
+        &mut self,
+        now: Instant,
+        outbox: &mut Outbox,
+        own: &Advertisement,
+        roster: &Roster,
+    ) {
+        let is_local = |relay: &Advertisement| relay.domain() == own.domain();
+        let links = self
+            .links
+            .values()
+            .filter(|link| link.is_outbound() && !link.is_dormant);
+        let relays = links.filter_map(|link| roster.get(link.contact.id?));
+        let mut link_count = relays.filter(|relay| is_local(relay)).count();
+        let (first, second) = roster.relays().split_at(self.cursor % (roster.len() + 1));
+        for relay in second.iter().chain(first).filter(|relay| is_local(relay)) {
+            if link_count >= OWN_DOMAIN_LINK_COUNT || self.search_budget.available_at(1) > now {
+                return;
+            }
+            let contact = Contact::from_relay(relay);
+            link_count +=
                 usize::from(self.dial_contact(now, outbox, own, contact, LinkKind::Substitute));
         }
     }

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use gust_log::fixtures::derive_key;
+use gust_log::fixtures::{create_relay, derive_key};
 use gust_log::{ChannelGrant, ControlRecord, Revocation, Signed};
 use gust_wire::*;
 
@@ -91,6 +91,41 @@ fn a_small_side_of_a_partition_finds_itself_and_rejoins() {
     network.relays.iter_mut().for_each(|relay| relay.side = 0);
     assert!(
         network.run_until(|network| is_revoked_everywhere(network, 5)) <= Duration::from_secs(3)
+    );
+}
+
+#[test]
+fn the_first_search_is_wide_if_every_neighbour_is_silent() {
+    let mut network = TestNetwork::start(100);
+    (network.relays[1].side, network.relays[1].dial_count) = (1, 0);
+    network.run_for(Duration::from_millis(3500));
+    let dial_count = network.relays[1].dial_count;
+    assert!((60..=70).contains(&dial_count), "{dial_count} dials");
+}
+
+#[test]
+fn a_relay_that_reaches_no_neighbour_dials_its_own_domain() {
+    let authority = derive_key("authority", 0);
+    let create_member =
+        |index: u64| create_relay(&authority, index, &format!("d{}", index / 2), 100).1;
+    let records: RecordSet = (0..1000)
+        .map(create_member)
+        .map(ControlRecord::Advertisement)
+        .collect();
+    let (own, now, mut outbox) = (create_member(0), Instant::default(), Outbox::default());
+    let mut overlay = Overlay::new(&own, &[], &mut fastrand::Rng::with_seed(0));
+    for _ in 0..2 {
+        while let Some(&connection) = overlay.links.keys().next() {
+            overlay.remove_link(connection);
+        }
+        overlay.maintain_links(now, &mut outbox, &own, records.roster());
+    }
+    let expected = Some(create_member(1).id());
+    assert!(
+        overlay
+            .links
+            .values()
+            .any(|link| link.contact.id == expected)
     );
 }
 
