@@ -78,6 +78,15 @@ impl Context {
         }
     }
 
+    /// Queues a claim of `header`, even if it counts as claimed.
+    pub(super) fn repeat_claim(&mut self, header: SignedHeader) {
+        self.header_history.set_claimed(&header, false);
+        let (source, purpose) = (Source::Channel(header.channel), Purpose::Comparison);
+        self.claim_budget
+            .waiting
+            .push_item(source, ReceivedHeader { header, purpose });
+    }
+
     /// Returns false if `header` needs a claim and must wait for it.
     fn try_claim(&mut self, placement: &mut Placement, header: &SignedHeader) -> bool {
         let (now, id) = (self.now, header.channel);

@@ -10,8 +10,6 @@ use gust_wire::{
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Live;
-use super::comparison::{Purpose, ReceivedHeader};
-use super::fair_queue::Source;
 use super::subscribers::Peer;
 use super::substitutes::UndeliveredHeader;
 use crate::recent_set::RecentSet;
@@ -353,10 +351,7 @@ impl Live {
         context.claims.next_flush_at = (context.claims.next_flush_at + FLUSH_INTERVAL).max(now);
         let silent_neighbour_count = context.control.count_silent_neighbours();
         for header in context.claims.poll_repeats(now, silent_neighbour_count) {
-            context.header_history.set_claimed(&header, false);
-            let (source, purpose) = (Source::Channel(header.channel), Purpose::Comparison);
-            let waiting = &mut context.claim_budget.waiting;
-            waiting.push_item(source, ReceivedHeader { header, purpose });
+            context.repeat_claim(header);
         }
         context.claims.expire_entries(now);
         self.serve_waiting_claims(context);

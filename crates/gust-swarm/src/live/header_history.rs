@@ -8,7 +8,9 @@ use gust_log::{
     CLOCK_TOLERANCE_SECONDS, ChannelId, Position, Rejection, SessionRecord, SignedHeader,
     VerifiedHeader, is_conflict,
 };
-use gust_wire::{ConnectionId, Digest, Instant, Now, compute_digest};
+use gust_wire::{
+    ConnectionId, Digest, Instant, Now, compute_digest, find_next_checkpoint, is_checkpoint,
+};
 use rustc_hash::FxHashMap;
 
 use crate::relay::Context;
@@ -51,6 +53,18 @@ struct Entry {
     header: SignedHeader,
     /// It was claimed, or is part of a chain whose checkpoints were.
     is_claimed: bool,
+    /// It was listed as unconfirmed.
+    is_listed: bool,
+}
+
+impl Entry {
+    fn new(header: SignedHeader, is_claimed: bool) -> Self {
+        Self {
+            header,
+            is_claimed,
+            is_listed: false,
+        }
+    }
 }
 
 impl Context {
@@ -169,6 +183,26 @@ impl HeaderHistory {
         entries.into_iter().flatten().map(|entry| &entry.header)
     }
 
+    /// Marks `header` as listed. Returns the last held header between it and the preceding checkpoint,
+    /// unless `header` links to that or it was listed before. The result may be unverified.
+    pub(super) fn take_unlinked_end(&mut self, header: &SignedHeader) -> Option<SignedHeader> {
+        let history = self.channels.get_mut(&header.channel)?;
+        let result = history.find_index(header.position);
+        if let Ok(index) = result {
+            history.entries[index].is_listed = true;
+        }
+        let (Ok(index) | Err(index)) = result;
+        let Entry {
+            header: end,
+            is_listed,
+            ..
+        } = &mut history.entries[index.checked_sub(1)?];
+        let is_unlinked = header.position <= find_next_checkpoint(end)
+            && !is_checkpoint(end)
+            && header.previous != Some(end.link());
+        (is_unlinked && !std::mem::replace(is_listed, true)).then(|| end.clone())
+    }
+
     fn find_entry(&self, header: &SignedHeader) -> Option<&Entry> {
         let history = self.channels.get(&header.channel)?;
         history.entries.get(history.find_identical(header)?)
@@ -183,11 +217,13 @@ impl HeaderHistory {
             Ok(index) => {
                 let held = &history.entries[index].header;
                 if held.serial() <= header.serial() || held.verify(held.channel).is_err() {
-                    history.entries[index] = Entry { header, is_claimed };
+                    history.entries[index] = Entry::new(header, is_claimed);
                 }
             }
             Err(index) => {
-                history.entries.insert(index, Entry { header, is_claimed });
+                history
+                    .entries
+                    .insert(index, Entry::new(header, is_claimed));
                 self.header_count += 1;
             }
         }

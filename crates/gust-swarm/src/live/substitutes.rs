@@ -133,9 +133,13 @@ impl Live {
         if !context.archive.needs_comparison(&header) {
             context.claims.record_comparison(&header);
         }
+        let received = ReceivedHeader {
+            header: header.clone(),
+            purpose: Purpose::Comparison,
+        };
+        self.compare_header(context, sender, received, false)?;
         context.list_header(&header, None);
-        let purpose = Purpose::Comparison;
-        self.compare_header(context, sender, ReceivedHeader { header, purpose }, false)
+        Ok(())
     }
 
     /// A claimant may name any member as the home.

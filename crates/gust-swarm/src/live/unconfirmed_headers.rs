@@ -83,13 +83,25 @@ impl Context {
     /// Lists a verified `header` for the recipients of its channel. `group` is another group in
     /// which it did not reach a home.
     pub(super) fn list_header(&mut self, header: &SignedHeader, group: Option<u32>) {
-        if !self.can_mark_channel(header) {
+        let lists = &self.unconfirmed_headers.0;
+        let has_room = lists.len() < MAX_CHANNEL_COUNT || lists.contains_key(&header.channel);
+        if !has_room || !self.can_mark_channel(header) {
             return;
         }
-        let lists = &mut self.unconfirmed_headers.0;
-        if lists.len() < MAX_CHANNEL_COUNT || lists.contains_key(&header.channel) {
-            let list = lists.entry(header.channel).or_default();
-            list.insert_header(self.now, header, group);
+        let list = self
+            .unconfirmed_headers
+            .0
+            .entry(header.channel)
+            .or_default();
+        if !list.insert_header(self.now, header, group) {
+            return;
+        }
+        // This relay's branch may end just before `header`, and only the homes were shown that end.
+        if let Some(end) = self.header_history.take_unlinked_end(header)
+            && end.verify(end.channel).is_ok()
+            && list.insert_header(self.now, &end, None)
+        {
+            self.repeat_claim(end);
         }
     }
 }
@@ -144,12 +156,13 @@ impl UnconfirmedHeaders {
 }
 
 impl HeaderList {
-    fn insert_header(&mut self, now: Now, header: &SignedHeader, group: Option<u32>) {
+    /// Returns whether `header` is new.
+    fn insert_header(&mut self, now: Now, header: &SignedHeader, group: Option<u32>) -> bool {
         let mut entries = self.entries.iter_mut();
         if let Some(Entry { groups, .. }) = entries.find(|entry| entry.header == *header) {
             let is_new = |group: &u32| groups.len() < MIN_OUTAGE_COUNT && !groups.contains(group);
             groups.extend(group.filter(is_new));
-            return;
+            return false;
         }
         if self.entries.len() == MAX_HEADER_COUNT {
             // A later checkpoint stands for an earlier one, but nothing stands for a chain's end.
@@ -166,6 +179,7 @@ impl HeaderList {
             groups: SmallVec::from_iter(group),
             recipients: (!is_current).then(Vec::new),
         });
+        true
     }
 
     fn expire_entries(&mut self, context: &Context) {

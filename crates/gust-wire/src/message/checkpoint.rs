@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gust_log::{Advertisement, PartHeader, SignedHeader};
+use gust_log::{Advertisement, PartHeader, Position, SignedHeader};
 use serde::{Deserialize, Serialize};
 
 use super::Digest;
@@ -59,7 +59,17 @@ pub fn compute_digest(header: &SignedHeader) -> Digest {
 /// Returns whether `header` is one that every viewer of its channel shows to its relays. The hash
 /// chain makes it stand for all earlier ones. The phase differs by channel, which spreads the load.
 pub fn is_checkpoint(header: &PartHeader) -> bool {
-    header.position.part == 0
-        && header.position.sequence % CHECKPOINT_INTERVAL
-            == u64::from(header.channel.0[0]) % CHECKPOINT_INTERVAL
+    header.position.part == 0 && count_sequences_since_checkpoint(header) == 0
+}
+
+/// Returns the position of the first checkpoint after `header`.
+pub fn find_next_checkpoint(header: &PartHeader) -> Position {
+    let distance = CHECKPOINT_INTERVAL - count_sequences_since_checkpoint(header);
+    Position::new(header.position.sequence.saturating_add(distance), 0)
+}
+
+fn count_sequences_since_checkpoint(header: &PartHeader) -> u64 {
+    let phase = u64::from(header.channel.0[0]) % CHECKPOINT_INTERVAL;
+    (header.position.sequence % CHECKPOINT_INTERVAL + CHECKPOINT_INTERVAL - phase)
+        % CHECKPOINT_INTERVAL
 }

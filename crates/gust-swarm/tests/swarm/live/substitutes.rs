@@ -240,3 +240,24 @@ fn rival_of_a_sequence_that_the_homes_lack_reaches_the_relay_that_holds_it() {
     network.run_for(CHECKPOINT_DEADLINE);
     assert_eq!(network.count_compromised(), 12);
 }
+
+#[test]
+fn end_that_only_the_homes_were_shown_is_shared_when_a_later_header_is() {
+    let mut network = TestNetwork::new(12);
+    let [end, rival] = [0, 1].map(|variant| sign_branch(&mut network, variant).remove(1));
+    let later = sign_branch(&mut network, 1).remove(4);
+    show_header(&mut network, 11, &end);
+    network.run_for(MEETING_DEADLINE);
+    isolate_homes(&mut network);
+    let (client, home) = (network.connect_client(10), RelayTag(0));
+    network.send_message(
+        client,
+        CheckpointMessage::Show {
+            home,
+            header: rival,
+        },
+    );
+    show_header(&mut network, 10, &later);
+    network.run_for(CHECKPOINT_DEADLINE);
+    assert_eq!(network.count_compromised(), 7);
+}
