@@ -151,25 +151,24 @@ impl Context {
         end.sequence + MIN_ENDED_AGE <= self.now.unix_ms / 1000
     }
 
-    /// Remembers a `sender` that dialled this relay and shows `header`. A header from a relay that
-    /// this one dialled is an answer, and goes once to each remembered sender.
+    /// Passes an answer from a relay that this one dialled on to the remembered witnesses. Claimants
+    /// get only those of this relay's group, so an answer takes at most two hops between relays.
     pub(super) fn route_chain_end(
         &mut self,
         sender: ConnectionId,
         header: &SignedHeader,
     ) -> Result<(), Rejection> {
-        if self.links.contains(sender) {
-            header.verify(header.channel)?;
-            if let Some(group) = self.find_other_group(sender) {
-                self.list_header(header, Some(group));
-            }
-            let witnesses = self.header_history.admit_answer(sender, header);
-            let message = LiveMessage::Witness(header.clone());
-            self.outbox
-                .broadcast(witnesses.into(), message, Priority::Control);
-        } else {
-            self.header_history.add_witness(header.channel, sender);
+        header.verify(header.channel)?;
+        let other_group = self.find_other_group(sender);
+        if other_group.is_some() {
+            self.list_header(header, other_group);
         }
+        let witnesses = self
+            .header_history
+            .admit_answer(sender, header, other_group.is_none());
+        let message = LiveMessage::Witness(header.clone());
+        self.outbox
+            .broadcast(witnesses.into(), message, Priority::Control);
         Ok(())
     }
 }

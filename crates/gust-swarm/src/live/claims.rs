@@ -279,9 +279,14 @@ impl Context {
     ) -> Result<(), Rejection> {
         let key = (home, compute_digest(&header));
         if self.claims.forwarded.contains(&key) {
+            self.header_history.add_witness(&header, sender, true);
             return Ok(());
         }
         header.verify(header.channel)?;
+        if self.can_improve_proof(&header) {
+            self.record_header(&header)?;
+            self.header_history.add_witness(&header, sender, true);
+        }
         if self.claims.pending.len() < MAX_PENDING_COUNT {
             self.claims.hold_header(self.now.instant, &header);
         }

@@ -95,7 +95,7 @@ impl Live {
             }
             context.record_header(header)?;
         }
-        if received.purpose != Purpose::Delivery {
+        if received.purpose != Purpose::Delivery && context.links.contains(sender) {
             context.route_chain_end(sender, header)?;
         }
         let source = Source::Connection(sender);

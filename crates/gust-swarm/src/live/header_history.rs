@@ -23,7 +23,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 const MAX_WITNESS_COUNT: usize = 16;
 /// Answers passed on to one of them: from one sender, and in all.
 pub(super) const MAX_SENDER_ANSWER_COUNT: usize = 3;
-const MAX_ANSWER_COUNT: usize = 32;
+const MAX_ANSWER_COUNT: usize = 16;
 
 #[derive(Debug, Default)]
 pub(crate) struct HeaderHistory {
@@ -43,6 +43,10 @@ struct ChannelHistory {
 #[derive(Debug)]
 struct Witness {
     connection: ConnectionId,
+    /// It is a relay, for which this one is the intermediate.
+    is_claimant: bool,
+    /// Of the header that it last showed.
+    position: Position,
     /// The answers passed on since it last showed a header, each with its sender.
     answers: Vec<(ConnectionId, Digest)>,
 }
@@ -130,14 +134,22 @@ impl HeaderHistory {
         }
     }
 
-    pub(super) fn add_witness(&mut self, channel: ChannelId, connection: ConnectionId) {
-        if let Some(ChannelHistory { witnesses, .. }) = self.channels.get_mut(&channel) {
+    /// Remembers a viewer or claimant that showed `header`, if its channel has a history.
+    pub fn add_witness(
+        &mut self,
+        header: &SignedHeader,
+        connection: ConnectionId,
+        is_claimant: bool,
+    ) {
+        if let Some(ChannelHistory { witnesses, .. }) = self.channels.get_mut(&header.channel) {
             witnesses.retain(|known| known.connection != connection);
             if witnesses.len() == MAX_WITNESS_COUNT {
                 witnesses.remove(0);
             }
             witnesses.push(Witness {
                 connection,
+                is_claimant,
+                position: header.position,
                 answers: Vec::new(),
             });
         }
@@ -148,6 +160,7 @@ impl HeaderHistory {
         &mut self,
         sender: ConnectionId,
         header: &SignedHeader,
+        includes_claimants: bool,
     ) -> Vec<ConnectionId> {
         let Some(history) = self.channels.get_mut(&header.channel) else {
             return Vec::new();
@@ -155,11 +168,15 @@ impl HeaderHistory {
         let (digest, mut recipients) = (compute_digest(header), Vec::new());
         for Witness {
             connection,
+            is_claimant,
+            position,
             answers,
         } in &mut history.witnesses
         {
             let sender_count = answers.iter().filter(|answer| answer.0 == sender).count();
-            if sender_count < MAX_SENDER_ANSWER_COUNT
+            if header.position < *position
+                && (includes_claimants || !*is_claimant)
+                && sender_count < MAX_SENDER_ANSWER_COUNT
                 && answers.len() < MAX_ANSWER_COUNT
                 && answers.iter().all(|answer| answer.1 != digest)
             {

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use gust_log::{Advertisement, ControlRecord, Rejection, RelayId};
 use gust_wire::{
-    CloseReason, Command, ConnectionId, Input, Instant, Message, Node, Now, Priority,
+    CloseReason, Command, ConnectionId, Input, Instant, LiveMessage, Message, Node, Now, Priority,
     SessionMessage, Welcome,
 };
 
@@ -179,10 +179,25 @@ impl Relay {
 
     fn handle_message(&mut self, connection: ConnectionId, message: Message) {
         let received = ReceivedHeader::from_message(&message);
+        let shown = match &message {
+            Message::Live(LiveMessage::Witness(header)) if self.is_client(connection) => {
+                Some(header.clone())
+            }
+            _ => None,
+        };
         self.dispatch_message(connection, message);
         if let Some(received) = received {
             self.compare_header(connection, received);
         }
+        if let Some(header) = shown {
+            self.context
+                .header_history
+                .add_witness(&header, connection, false);
+        }
+    }
+
+    fn is_client(&self, connection: ConnectionId) -> bool {
+        self.sessions.contains(connection) && self.sessions.get_key(connection).is_none()
     }
 
     /// Compares the header of every message, since no handler has to accept it.

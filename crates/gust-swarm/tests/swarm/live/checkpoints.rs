@@ -245,3 +245,34 @@ fn intermediate_relay_passes_on_a_bounded_number_of_answers() {
     });
     assert_eq!(counts.sum::<usize>(), 64);
 }
+
+#[test]
+fn answer_of_a_home_is_passed_on_to_a_viewer_and_not_to_a_reporting_relay() {
+    let mut network = TestNetwork::new(12);
+    let headers = sign_old_headers(&network);
+    let [viewer, relay] = [None, Some(10)].map(|rank| {
+        let connection = open_connection(&mut network, rank);
+        count_reactions(
+            &mut network,
+            connection,
+            LiveMessage::Witness(headers[9].clone()),
+        );
+        connection
+    });
+    let (connection, _) = collect_claims(&mut network)[0];
+    let message = LiveMessage::Witness(headers[1].clone()).into();
+    network.relays[11].handle_input(
+        network.now,
+        Input::Message {
+            connection,
+            message,
+        },
+    );
+    let mut recipients = Vec::new();
+    while let Some(command) = network.relays[11].poll_command() {
+        if let Command::Broadcast { connections, .. } = command {
+            recipients.extend_from_slice(&connections);
+        }
+    }
+    assert!(recipients.contains(&viewer) && !recipients.contains(&relay));
+}
