@@ -125,3 +125,23 @@ fn viewers_join_a_byte_stream_with_three_malicious_homes() {
         assert!(slowest.duration_s < 4.0, "seed {seed}: {slowest:?}");
     }
 }
+
+/// The backlog takes at least 5.3 s on this link, so P5b cannot hold.
+#[test]
+fn viewers_catch_up_on_a_link_of_two_and_a_half_times_the_rate() {
+    let scenario = BASE_SCENARIO
+        .replace("count = 4\n", "count = 2\n")
+        .replace("count = 40", "count = 20")
+        .replace("size_kb = [250]", "size_kb = [500]")
+        .replace("link_mbit_s = [100]", "link_mbit_s = [10]")
+        .replace("link_rtt_ms = [2]", "link_rtt_ms = [40]")
+        .replace("pinned_share = 0.25", "");
+    let event = "[[events]]\nat_s = 8\nkind = 'partition'\nside = ['west']\nfor_s = 10";
+    for seed in 1..=2 {
+        let text = format!("seed = {seed}\nduration_s = 45{scenario}{event}");
+        let report = simulate_scenario(&text, &SimulatorOptions::default()).unwrap();
+        assert_eq!(report.figures.gap_count, 0, "seed {seed}");
+        let longest = &report.worst_outages[0];
+        assert!(longest.duration_s < 17.0, "seed {seed}: {longest:?}");
+    }
+}

@@ -389,6 +389,7 @@ impl RangeFetcher {
         let slot = slot.filter(|slot| slot.branches.needs_segment(id));
         let holder = &mut self.search.holders[index];
         let pipeline = &mut holder.pipeline;
+        self.downlink.record_media(now, id);
         self.downlink
             .record_part(now, pipeline, &part, slot.is_some());
         let Some(parts) = pipeline.push_part(now, &mut self.verifier, request, part.to_part())?

@@ -30,6 +30,13 @@ const DEFAULT_PART_INTERVAL: Duration = Duration::from_millis(300);
 const BUSY_BYTES_PER_SECOND: u32 = 125_000;
 /// Most time for which past parts count toward that rate.
 const MAX_BUSY_DURATION: Duration = Duration::from_secs(2);
+/// Parts that together arrive at this percentage of the stream's rate may be filling the client's link.
+const CATCH_UP_PERCENT: u32 = 125;
+/// They must be this far ahead of that rate. The maximum bridges the pauses between bursts.
+const MIN_CATCH_UP_LEAD: Duration = Duration::from_millis(200);
+const MAX_CATCH_UP_LEAD: Duration = Duration::from_millis(700);
+/// Interval between hedged requests on such a link, unless one wins. Each costs it a second of media.
+const HEDGE_BACKOFF: Duration = Duration::from_secs(5);
 
 #[derive(Debug)]
 pub(super) struct Pipeline {
@@ -66,6 +73,10 @@ pub(super) struct Downlink {
     answered_request_at: Instant,
     /// Until then, needed parts have arrived at [`BUSY_BYTES_PER_SECOND`].
     pub busy_until: Instant,
+    /// When the parts so far would have arrived at [`CATCH_UP_PERCENT`].
+    paced_at: Instant,
+    /// The latest request that was hedged at that rate, and when, unless it won.
+    hedge: Option<(u32, Instant)>,
 }
 
 impl Pipeline {
@@ -182,6 +193,7 @@ impl Pipeline {
         self.is_stalled &= !is_needed && !self.is_empty();
         self.is_proven = is_needed;
         if is_needed {
+            downlink.hedge.take_if(|(hedged, _)| *hedged == request);
             self.request_limit = (self.request_limit + 2).min(MAX_REQUEST_LIMIT);
         }
     }
@@ -238,7 +250,32 @@ impl Downlink {
             initial_interval,
             answered_request_at: Instant::default(),
             busy_until: Instant::default(),
+            paced_at: Instant::default(),
+            hedge: None,
         }
+    }
+
+    /// Records a part of the segment `id`, which lasts one second.
+    pub fn record_media(&mut self, now: Instant, id: SegmentId) {
+        let duration = Duration::from_secs(100) / CATCH_UP_PERCENT / (u32::from(id.last_part) + 1);
+        self.paced_at = (self.paced_at.max(now) + duration).min(now + MAX_CATCH_UP_LEAD);
+    }
+
+    /// Returns whether all downloads together gain on the stream. A slow one then probably has its
+    /// share of a full link.
+    pub fn is_faster_than_stream(&self, now: Instant) -> bool {
+        self.paced_at - now >= MIN_CATCH_UP_LEAD
+    }
+
+    /// Returns whether `request` may repeat a slow download. On a full link, every repeat would slow
+    /// the others until they are repeated too.
+    pub fn try_hedge(&mut self, now: Instant, request: u32) -> bool {
+        if !self.is_faster_than_stream(now) {
+            return true;
+        }
+        self.hedge
+            .take_if(|(_, sent_at)| now - *sent_at >= HEDGE_BACKOFF);
+        self.hedge.get_or_insert((request, now)).0 == request
     }
 
     /// Call it before `pipeline` receives `part`.

@@ -146,6 +146,12 @@ impl RangeFetcher {
                 && self.is_downloading_playable(self.cursor)
     }
 
+    /// Returns whether the downloads outpace the stream, and include a playable segment of `sequence`.
+    pub(crate) fn is_supplying(&self, now: Instant, sequence: u64) -> bool {
+        self.downlink.is_faster_than_stream(now)
+            && (self.has_playable_branch(sequence) || self.is_downloading_playable(sequence))
+    }
+
     fn is_downloading_playable(&self, sequence: u64) -> bool {
         self.list_pending(sequence).into_iter().any(|id| {
             id.is_complete && !self.control.is_revoked(id.serial) && self.has_active_download(id)
@@ -215,7 +221,9 @@ impl RangeFetcher {
                 0
             };
             for _ in 0..hedge_count {
-                if let Some(index) = self.choose_holder(id, Pipeline::is_empty) {
+                if let Some(index) = self.choose_holder(id, Pipeline::is_empty)
+                    && self.downlink.try_hedge(now, self.next_request)
+                {
                     self.request_segment(now, outbox, index, id);
                 }
             }

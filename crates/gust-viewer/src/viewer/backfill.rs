@@ -11,6 +11,7 @@ use super::events::EventQueue;
 use super::link::Link;
 use super::pool::Pool;
 use super::session::Session;
+use super::timeline::Missing;
 use crate::fetch::{FetchConfig, FetchItem, FetchMode, MissingReason, RangeFetcher};
 use crate::{GapReason, Playback, StartAt};
 
@@ -161,6 +162,21 @@ impl Session {
             backfill.fetcher.drop_stalled_holders(now, outbox);
         }
         backfill.fetcher.handle_timeout(now, outbox);
+    }
+
+    /// Returns the missing parts to request from live relays. While the fetch supplies the next one,
+    /// any further download would share the viewer's link with it, and both would time out.
+    pub fn list_live_missing(&self, now: Now) -> Vec<Missing> {
+        let mut ranges = self.timeline.list_missing(now);
+        if let Some(backfill) = &self.backfill {
+            let is_supplied = |missing: &Missing| {
+                let sequence = missing.positions.start().sequence;
+                backfill.fetcher.is_supplying(now.instant, sequence)
+            };
+            let is_next_supplied = ranges.first().is_some_and(is_supplied);
+            ranges.retain(|missing| !is_next_supplied && !is_supplied(missing));
+        }
+        ranges
     }
 
     /// Returns when the fetch next needs [`Self::maintain_backfill`].

@@ -10,7 +10,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use gust_log::{ChannelId, PartHeader, Position};
-use gust_wire::{ConnectionId, Instant, LiveMessage, Now};
+use gust_wire::{ConnectionId, Instant, LiveMessage};
 
 use super::downlink::Downlink;
 use super::link::{Link, SILENCE_TIMEOUT};
@@ -68,15 +68,15 @@ struct PartRequest {
 }
 
 impl Repair {
-    /// Requests every overdue range, and returns when the next one will be overdue.
+    /// Requests each of `ranges` that is overdue, and returns when the next one will be overdue.
     pub fn request_overdue_parts(
         &mut self,
-        now: Now,
+        now: Instant,
+        ranges: &[Missing],
         channel: ChannelId,
         pool: &mut Pool,
         timeline: &Timeline,
     ) -> Option<Instant> {
-        let (ranges, now) = (timeline.list_missing(now), now.instant);
         // A queue matters only if it can be longer than a probe, and delays another relay's parts.
         let is_wasteful = |link: &Link| {
             link.feed.stale_part_count >= MAX_STALE_PART_COUNT
@@ -88,10 +88,10 @@ impl Repair {
         if let Some(index) = pool.links.iter().position(is_wasteful) {
             pool.close_link(now, index, REDIAL_DELAY);
         }
-        self.remove_finished_requests(now, pool, &ranges);
+        self.remove_finished_requests(now, pool, ranges);
         let sent_count = self.requests.len();
-        self.mark_overdue_suppliers(now, pool, &ranges, timeline);
-        self.assign_ranges(now, pool, &ranges, timeline);
+        self.mark_overdue_suppliers(now, pool, ranges, timeline);
+        self.assign_ranges(now, pool, ranges, timeline);
         for request in &self.requests[sent_count..] {
             if let Some(index) = pool.find_index(request.connection) {
                 pool.links[index].feed.probed_at = now;
@@ -106,7 +106,7 @@ impl Repair {
                 },
             );
         }
-        self.mark_overdue_suppliers(now, pool, &ranges, timeline)
+        self.mark_overdue_suppliers(now, pool, ranges, timeline)
     }
 
     /// Records that `link` sent the part of `header`, which `is_new` unless it was held

@@ -287,8 +287,10 @@ impl Session {
         }
         if self.needs_source(now, events.is_paused) {
             self.supply.maintain_source(now, pool, &self.timeline);
+            let ranges = self.list_live_missing(now);
             repair_at = self.repair.request_overdue_parts(
-                now,
+                now.instant,
+                &ranges,
                 self.control.channel(),
                 pool,
                 &self.timeline,
