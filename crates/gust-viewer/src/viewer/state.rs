@@ -42,6 +42,7 @@ impl Session {
         if std::mem::replace(&mut self.state, state) != state {
             events.push(ViewerEvent::State(state));
         }
+        self.timeline.is_live = state == ViewerState::Live;
         if proven_lag_ms.is_some() || state != ViewerState::Live {
             self.handover = None;
         }

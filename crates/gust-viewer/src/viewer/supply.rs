@@ -34,7 +34,8 @@ const TRIAL_DURATION: Duration = Duration::from_millis(500);
 const CATCH_UP_ROUND_TRIP_COUNT: u32 = 4;
 /// A trial doubles the download, so it ends when a part has been awaited this long.
 const MAX_TRIAL_BACKLOG: Duration = Duration::from_millis(400);
-/// Longest time for which no relay is asked to push while announced parts are missing.
+/// Longest time for which no relay is asked to push while announced parts are missing. A probe that
+/// takes longer was slow too, or shared a slow link with the source.
 const MAX_PROBING_DURATION: Duration = Duration::from_millis(1500);
 /// Longest interval between the parts of a queue that shares a slow link with a probe.
 const MAX_QUEUED_PART_INTERVAL: Duration = Duration::from_millis(600);
@@ -219,11 +220,7 @@ impl Supply {
             }
             // Its long queue would all arrive twice. One that has paused may be waiting for its
             // upstream, and may be the only honest relay.
-            let is_sending = link
-                .feed
-                .delivered_at
-                .is_some_and(|delivered_at| now.instant - delivered_at < MAX_QUEUED_PART_INTERVAL);
-            if is_succession && is_sending && timeline.has_backlog(now) {
+            if is_succession && is_sending(now.instant, &link.feed) && timeline.has_backlog(now) {
                 pool.close_link(now.instant, index, REDIAL_DELAY);
             } else {
                 self.subscribe_link(now, pool, index, Request::HEADERS, timeline);
@@ -311,18 +308,30 @@ fn has_earned_push(now: Now, standby: &Feed, source: Option<&Feed>, timeline: &T
         return is_requested;
     };
     if is_requested {
+        // A source that is working through a backlog has not lost the race for a later part.
+        let is_queued = timeline.has_backlog(now)
+            && is_sending(now.instant, source)
+            && source.highest_part < standby.repaired_position
+            && timeline.get_first_missing() < Some(standby.repaired_position);
         return source.is_overdue
             || source.delivered_at.is_none() && source.push_start <= standby.repaired_position
-            || source.failure_count >= standby.failure_count.saturating_add(MAX_FAILURE_COUNT);
+            || !is_queued
+                && source.failure_count >= standby.failure_count.saturating_add(MAX_FAILURE_COUNT);
     }
     // A source that only keeps pace far behind the edge wins every probe, which takes a round trip.
     let distance = timeline.get_edge_distance(now.instant) + timeline.pace.part_duration();
     source.failure_count > 0
         && standby.probed_at > standby.requested_at
+        && now.instant - standby.probed_at < MAX_PROBING_DURATION
         && now.instant - source.requested_at >= CATCH_UP_DURATION
         && standby.failure_count == 0
         && timeline.has_backlog(now)
         && distance.as_millis() >= source.failure_edge_distance_ms.into()
+}
+
+fn is_sending(now: Instant, feed: &Feed) -> bool {
+    feed.delivered_at
+        .is_some_and(|delivered_at| now - delivered_at < MAX_QUEUED_PART_INTERVAL)
 }
 
 /// Returns the standby that is most likely to deliver soon.

@@ -77,3 +77,15 @@ fn first_dial_succeeds_at_a_round_trip_of_900_ms() {
     assert_eq!(harness.dialled.len(), 5);
     assert_eq!(harness.viewer.state(), ViewerState::Live);
 }
+
+#[test]
+fn part_that_arrives_late_is_an_entry_point_once_no_newer_one_has() {
+    let mut harness = create_byte_stream_harness();
+    for relay in &mut harness.relays {
+        relay.filter = delay_parts(|_| Some(1500));
+    }
+    harness.watch_for(1900);
+    assert_eq!(harness.viewer.state(), ViewerState::Starting);
+    harness.run_for(600);
+    assert_eq!(harness.viewer.state(), ViewerState::Live);
+}

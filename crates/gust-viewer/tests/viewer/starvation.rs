@@ -6,7 +6,7 @@ use gust_wire::{LiveMessage, Message, SubscriptionMode};
 
 use crate::delivery::delay_parts;
 use crate::harness::{BASE, Harness, create_key};
-use crate::relay::PART_MS;
+use crate::relay::{Filter, PART_MS};
 
 fn start_player() -> Harness {
     Harness::start_live(|config| config.playback = Playback::Paced)
@@ -215,4 +215,88 @@ fn player_waits_for_a_part_that_can_still_play_live() {
     harness.run_for(9000);
     assert_eq!(harness.list_gaps(), []);
     assert!(!harness.has_state(ViewerState::Stalled));
+}
+
+#[test]
+fn player_that_resumed_just_in_time_keeps_its_buffer_as_its_proof_ages() {
+    for delay_ms in (4300..4450).step_by(10) {
+        let mut harness = Harness::new(1, |config| config.playback = Playback::Paced);
+        harness.watch_for(3000);
+        harness.relays[0].filter =
+            delay_parts(move |index| Some(u64::saturating_sub(delay_ms, index * PART_MS)));
+        harness.run_for(7000);
+        harness.events.clear();
+        harness.run_for(30_000);
+        assert_eq!(harness.viewer.state(), ViewerState::Live);
+        assert_eq!(
+            harness.find_event(&ViewerEvent::Flush),
+            None,
+            "delay_ms {delay_ms}"
+        );
+    }
+}
+
+fn announce_and_delay(delay_ms: u64) -> Option<Filter> {
+    Some(Box::new(move |message| match &message {
+        Message::Live(LiveMessage::Part(part)) => vec![
+            (0, LiveMessage::Header(part.header.clone()).into()),
+            (delay_ms, message),
+        ],
+        _ => vec![(0, message)],
+    }))
+}
+
+/// Sends the part at `position` from the relay at `index`, past its filter.
+fn deliver_part(harness: &mut Harness, index: usize, position: Position) {
+    let filter = harness.relays[index].filter.take();
+    send_parts(harness, index, position, 1);
+    harness.relays[index].filter = filter;
+}
+
+#[test]
+fn probe_that_arrives_seconds_late_does_not_earn_the_push() {
+    let mut harness = Harness::new(2, |config| config.playback = Playback::Paced);
+    harness.relays[1].latency_ms = 350;
+    harness.watch_for(3000);
+    harness.relays[0].filter = announce_and_delay(2000);
+    harness.relays[1].filter = delay_parts(|_| None);
+    // The standby announces for a while, and is last probed 2 s before the end.
+    for (feed_delay_ms, duration_ms) in [(9000, 1800), (0, 1200), (9000, 4000)] {
+        harness.relays[1].feed_delay_ms = feed_delay_ms;
+        harness.run_for(duration_ms);
+    }
+    let (index, probed) = list_requests(&harness).pop().unwrap();
+    assert_eq!(index, 1);
+    deliver_part(&mut harness, 1, probed);
+    harness.run_for(400);
+    assert_eq!(harness.list_subscribed(SubscriptionMode::Push), [0]);
+}
+
+#[test]
+fn later_part_does_not_replace_a_source_that_is_sending_the_backlog() {
+    let mut harness = Harness::new(2, |config| config.playback = Playback::Paced);
+    harness.relays[1].latency_ms = 350;
+    harness.watch_for(5000);
+    let played = harness.list_plays().last().unwrap().1.part.header.position;
+    let positions = harness.relays[0]
+        .parts
+        .iter()
+        .map(|part| part.header.position);
+    let missing: Vec<_> = positions.filter(|&position| position > played).collect();
+    harness.relays[0].filter = announce_and_delay(60_000);
+    harness.relays[1].filter = delay_parts(|_| None);
+    harness.relays[1].feed_delay_ms = 9000;
+    // The source fails twice. The standby is then probed with the next three parts.
+    harness.run_for(1500);
+    deliver_part(&mut harness, 0, missing[0]);
+    harness.run_for(1000);
+    harness.relays[1].feed_delay_ms = 0;
+    harness.run_for(600);
+    assert!(list_requests(&harness).contains(&(1, missing[1])));
+
+    harness.relays[1].latency_ms = harness.relays[0].latency_ms;
+    deliver_part(&mut harness, 0, missing[1]);
+    deliver_part(&mut harness, 1, missing[3]);
+    harness.run_for(100);
+    assert_eq!(harness.list_subscribed(SubscriptionMode::Push), [0]);
 }

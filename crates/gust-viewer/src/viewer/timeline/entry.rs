@@ -1,5 +1,7 @@
 //! Chooses where live play begins: at a join, and after a revocation.
 
+use std::time::Duration;
+
 use gust_log::{PartHeader, Position};
 use gust_wire::Now;
 
@@ -9,6 +11,9 @@ use crate::Playback;
 /// An entry point counts only if a header this close to the newest one names it, so that a replay
 /// cannot start the session seconds behind.
 const MAX_ENTRY_AGE_MS: u64 = 1000;
+/// Once parts have been announced for this long, twice that age is accepted. On a long path each
+/// requested entry point would otherwise be too old when it arrives.
+const PROMPT_ENTRY_TIMEOUT: Duration = Duration::from_secs(2);
 /// After a revocation, the viewer waits this many sequences for the new key to pass the revoked
 /// one's position. Beyond that it goes back.
 const MAX_WAIT_SEQUENCES: u64 = 5;
@@ -57,8 +62,12 @@ impl Timeline {
     pub(super) fn iter_entries(&self, now: Now) -> impl Iterator<Item = (Position, &Slot)> {
         let slots = self.iter_eligible(now);
         let newest_ms = slots.clone().map(|slot| slot.header.capture_time_ms).max();
+        let is_overdue = slots
+            .clone()
+            .any(|slot| now.instant - slot.seen_at >= PROMPT_ENTRY_TIMEOUT);
+        let max_age_ms = MAX_ENTRY_AGE_MS * (1 + u64::from(is_overdue));
         slots
-            .filter(move |slot| Some(slot.header.capture_time_ms + MAX_ENTRY_AGE_MS) >= newest_ms)
+            .filter(move |slot| Some(slot.header.capture_time_ms + max_age_ms) >= newest_ms)
             .map(move |slot| (self.get_entry(now, &slot.header), slot))
             .filter(move |(entry, slot)| {
                 self.uncovered.is_none_or(|uncovered| {

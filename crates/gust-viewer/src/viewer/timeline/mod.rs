@@ -31,6 +31,9 @@ const URGENT_HOLE_TIMEOUT: Duration = Duration::from_millis(300);
 const URGENT_AGE_MS: i64 = 4200;
 /// A skip must gain at least this much to be worth the discontinuity.
 const MIN_SKIP_GAIN_MS: i64 = 800;
+/// A live player drops its buffer at this lag. One that resumed just below `RESUME_LIVE_LAG_MS` does
+/// not drift that far before its proof is renewed.
+const MAX_BUFFERED_LAG_MS: i64 = MAX_LIVE_LAG_MS - 30;
 /// Media that a paced player holds during a rewind.
 const REWIND_BUFFER_MS: i64 = 2000;
 /// A broadcast without an end marker is over once it has been silent this long. Until then a
@@ -47,6 +50,8 @@ pub(super) struct Timeline {
     pub pace: Pace,
     /// How much earlier than usual `Live` ends, because the viewer's timers have run late.
     pub margin_ms: u16,
+    /// The session's state is `Live`.
+    pub is_live: bool,
     playback: Playback,
     started_at: Instant,
     /// When a part was last released, or late ones were skipped.
@@ -85,6 +90,7 @@ impl Timeline {
             is_rewinding: start != StartAt::Live,
             pace: Pace::default(),
             margin_ms: 0,
+            is_live: false,
         }
     }
 
@@ -151,7 +157,12 @@ impl Timeline {
     /// long part counts as being as old as its first frame.
     fn can_stay_live(&self, lag_ms: i64) -> bool {
         let lag_ms = lag_ms + i64::from(self.margin_ms);
-        lag_ms < RESUME_LIVE_LAG_MS && !self.display.has_recurring_step(MAX_LIVE_LAG_MS - lag_ms)
+        let limit_ms = if self.is_live {
+            MAX_BUFFERED_LAG_MS
+        } else {
+            RESUME_LIVE_LAG_MS
+        };
+        lag_ms < limit_ms && !self.display.has_recurring_step(MAX_LIVE_LAG_MS - lag_ms)
     }
 
     /// A paced player would otherwise keep its old delay across the discontinuity.
