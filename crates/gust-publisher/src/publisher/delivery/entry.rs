@@ -130,9 +130,19 @@ impl Entry {
             None => {
                 // A distant recipient's acknowledgement can arrive after that of the home it supplied.
                 let first_recipient = self.transfers.first().map(|transfer| transfer.connection);
+                let copies = self.transfers.iter().filter(|transfer| {
+                    transfer.kind != TransferKind::Push && transfer.acknowledged_at.is_some()
+                });
+                // A wrong guess would move the push to a home that withholds.
+                let is_ambiguous = copies.count() > 1;
                 self.spread.get_or_insert(Spread {
                     seen_at: now,
-                    forwarder: self.holders.last().copied().or(first_recipient),
+                    forwarder: self
+                        .holders
+                        .last()
+                        .copied()
+                        .or(first_recipient)
+                        .filter(|_| !is_ambiguous),
                 });
             }
         }

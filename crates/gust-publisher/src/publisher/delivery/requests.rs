@@ -182,6 +182,9 @@ impl Delivery {
             .iter()
             .filter(|entry| entry.spread.is_none())
             .filter_map(|entry| entry.find_transfer(home.connection));
-        transfers.any(|transfer| now - transfer.sent_at < TRIAL_INTERVAL)
+        // A hedged part goes to several homes, and so tests none of them.
+        transfers.any(|transfer| {
+            (transfer.kind != TransferKind::Hedge) && now - transfer.sent_at < TRIAL_INTERVAL
+        })
     }
 }

@@ -371,3 +371,28 @@ fn a_part_that_spreads_from_a_copy_does_not_end_a_starvation() {
     fixture.stream_parts(15, 0..5);
     assert!(!fixture.delivery.is_starved(fixture.now, true));
 }
+
+#[test]
+fn a_hedge_does_not_postpone_a_homes_trial() {
+    let mut fixture = Fixture::new([250; 5]);
+    fixture.stream_parts(20, 0..5);
+    fixture.remove_push_home();
+    fixture.stream_parts(5, 1..2);
+    assert_eq!(fixture.list_recipients(20), [1, 2]);
+    fixture.request_part(22, [2]);
+    assert_eq!(fixture.list_recipients(22), [1, 2]);
+}
+
+#[test]
+fn a_part_that_two_further_homes_were_sent_credits_neither() {
+    let mut fixture = Fixture::new([250; 5]);
+    fixture.stream_parts(20, 0..5);
+    fixture.remove_push_home();
+    fixture.stream_parts(5, 1..2);
+    fixture.request_part(20, 2..5);
+    fixture.advance_time(300);
+    assert_eq!(fixture.list_recipients(20), [1, 2, 3]);
+    fixture.acknowledge_part(20, 2..5);
+    fixture.remove_push_home();
+    assert_eq!(fixture.get_push_rank(), 2);
+}
