@@ -342,3 +342,31 @@ fn a_substitute_is_not_closed_during_an_upload_to_it() {
     encoder.assert_lossless_finish();
     assert_eq!(encoder.network.aborted_upload_count, 0);
 }
+
+#[test]
+fn copies_that_add_no_domain_to_an_unsaved_segment_are_paced() {
+    let mut encoder = Encoder::start();
+    encoder.stream_for(3);
+    encoder.network.set_behaviour(0..20, Behaviour::Silent);
+    encoder.stream_for(20);
+    let domain = encoder.network.relays[0].advertisement.domain().clone();
+    for relay in &mut encoder.network.relays {
+        if *relay.advertisement.domain() == domain {
+            relay.behaviour = Behaviour::Honest;
+        }
+    }
+    encoder.network.sent_messages.clear();
+    encoder.stream_for(10);
+    let messages = encoder.network.sent_messages.iter();
+    let upload_count = messages
+        .filter(|message| {
+            matches!(
+                message,
+                Message::Archive(ArchiveMessage::Store { is_final: true, .. })
+            )
+        })
+        .count();
+    assert!((15..=25).contains(&upload_count), "{upload_count} uploads");
+    encoder.network.set_behaviour(0..20, Behaviour::Honest);
+    encoder.assert_lossless_finish();
+}

@@ -169,11 +169,14 @@ impl Home {
     }
 
     /// Accepting takes three round trips: TCP, TLS and `Publish`. A relay that has just started
-    /// delays the third until it has caught up.
+    /// delays the third until it has caught up, and a repeated SYN delays the first by seconds.
     pub fn estimate_round_trip(&self) -> Duration {
-        let round_trip = (self.accepted_at.unwrap_or(self.opened_at) - self.opened_at) / 3;
+        let accepted_at = self.accepted_at.unwrap_or(self.opened_at);
+        let round_trip = self.min_ping_time.min((accepted_at - self.opened_at) / 3);
         self.connected_at.map_or(round_trip, |connected_at| {
-            round_trip.min((connected_at - self.opened_at) / 2)
+            round_trip
+                .min((connected_at - self.opened_at) / 2)
+                .min(accepted_at - connected_at)
         })
     }
 

@@ -140,3 +140,14 @@ fn slowness_outlasts_a_link_only_if_the_relay_was_reachable() {
         assert_eq!(home.reputation.is_slow(), is_reachable);
     }
 }
+
+#[test]
+fn a_repeated_syn_does_not_count_as_distance() {
+    let mut fixture = Fixture::new("a");
+    fixture.run_ticks(1, |now, home| {
+        home.connected_at = Some(now + Duration::from_millis(1120));
+        home.accepted_at = Some(now + Duration::from_millis(1180));
+    });
+    let round_trip = fixture.homes.links[0].estimate_round_trip();
+    assert_eq!(round_trip, Duration::from_millis(60));
+}

@@ -18,7 +18,8 @@ const MAX_OFFER_LIMIT: usize = HOME_COUNT;
 /// The offers then delay a live part by at most a third of a second in the uplink's queue.
 const SPARE_STREAMS_PER_OFFER: usize = 3;
 /// Further copies of segments that live delivery saved add at most a fifth to the upload, since
-/// they fall due when homes fail under load. The relays repair such segments too.
+/// they fall due when homes fail under load. The relays repair such segments too. The same holds
+/// for copies that add no domain to an unsaved segment, as in a partition.
 const SPARE_OFFER_INTERVAL: Duration = Duration::from_secs(5);
 /// Segments that can still be saved within 10 s.
 const RECENT_SEGMENT_COUNT: u64 = 9;
@@ -95,7 +96,9 @@ impl Spool {
                 {
                     continue;
                 }
-                let is_paced = is_spare && segment.is_saved_live && segment.trusted_count > 0;
+                let is_paced = is_spare
+                    && (segment.is_saved_live || !segment.is_saved)
+                    && segment.trusted_count > 0;
                 if is_paced && now < self.next_spare_offer_at {
                     continue;
                 }
