@@ -96,6 +96,8 @@ fn estimate_delay(home: &Home) -> Duration {
 /// Why a push home is replaced, the least serious first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Fault {
+    /// Another home passed a part on during its trial.
+    Overtaken,
     /// It does not acknowledge the upload in time.
     Stall,
     /// Some home keeps requesting parts, which may be that home's fault.
@@ -176,6 +178,11 @@ impl PushHome {
     /// Returns whether the previous failover failed too, and this home has yet to pass a part on.
     pub fn is_on_trial(&self, now: Instant) -> bool {
         self.follows_failed_handover && self.forwarded_at.is_none() && !self.is_established(now)
+    }
+
+    /// Gives the push up, because another home has passed a part on.
+    pub fn end_trial(&mut self) {
+        self.fault.get_or_insert(Fault::Overtaken);
     }
 
     pub fn is_proven(&self, now: Instant) -> bool {

@@ -154,6 +154,16 @@ impl Delivery {
                 .filter(|home| home.connection != connection)
         };
         let has_answering_peer = iter_peers().any(|home| is_answering(now, home));
+        let is_on_trial = self
+            .push_home
+            .as_ref()
+            .is_some_and(|home| home.is_on_trial(now));
+        let has_forwarding_peer = is_on_trial
+            && iter_peers().any(|home| {
+                !home.reputation.is_slow()
+                    && !home.reputation.is_suspected()
+                    && judge_forwarding(&self.entries, now, home) == Forwarding::Seen
+            });
         let spread_time = self.measure_spread_time();
         let peer_round_trip = iter_peers()
             .map(Home::estimate_round_trip)
@@ -196,6 +206,9 @@ impl Delivery {
             has_answering_peer,
             home,
         );
+        if has_forwarding_peer && judge_forwarding(&self.entries, now, home) != Forwarding::Seen {
+            push_home.end_trial();
+        }
         let is_working = home.is_responsive(now) && !push_home.is_faulty();
         push_home.update_reputation(now, is_working, &mut home.reputation);
         if !is_working && has_answering_peer && push_home.is_behind() {

@@ -25,7 +25,7 @@ const MAX_RECIPIENT_COUNT: usize = HOME_COUNT - 1;
 /// Seconds of the stream in the budget. With 10, a failover during a raid exceeded the bound of P7.
 const BUDGET_SECONDS: u64 = 2;
 /// Further seconds for the parts that no home has passed on by the next constant's age.
-const RESERVE_SECONDS: u64 = 3;
+const RESERVE_SECONDS: u64 = 8;
 const URGENT_AGE: Duration = Duration::from_millis(1500);
 /// The budget gains one byte for this many signed, so that lasting overload cannot multiply the upload.
 const REFILL_DIVISOR: u64 = 8;

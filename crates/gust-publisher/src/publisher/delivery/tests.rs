@@ -396,3 +396,17 @@ fn a_part_that_two_further_homes_were_sent_credits_neither() {
     fixture.remove_push_home();
     assert_eq!(fixture.get_push_rank(), 2);
 }
+
+#[test]
+fn a_trial_ends_when_another_home_passes_a_part_on() {
+    let mut fixture = Fixture::new([250; 5]);
+    fixture.stream_parts(2, 0..1);
+    fixture.request_part(0, [3]);
+    fixture.get_home(1).awaiting_since = None;
+    fixture.remove_push_home();
+    fixture.stream_parts(1, 1..2);
+    assert_eq!(fixture.get_push_rank(), 1);
+    fixture.acknowledge_part(0, [3, 4]);
+    fixture.advance_time(1);
+    assert_eq!(fixture.get_push_rank(), 3);
+}
