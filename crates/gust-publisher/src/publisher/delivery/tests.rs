@@ -410,3 +410,16 @@ fn a_trial_ends_when_another_home_passes_a_part_on() {
     fixture.advance_time(1);
     assert_eq!(fixture.get_push_rank(), 3);
 }
+
+#[test]
+fn an_uplink_that_narrows_has_no_room_within_two_seconds() {
+    let (mut uplink, mut now) = (UplinkEstimate::default(), Instant::default());
+    for (rate, expected) in [(12_500_000, true), (300_000, false)] {
+        for _ in 0..10 {
+            uplink.record_sent_bytes(now, 50_000);
+            now += Duration::from_millis(200);
+            uplink.record_sample(now, rate);
+        }
+        assert_eq!(uplink.has_room(now), expected);
+    }
+}

@@ -1,7 +1,8 @@
 //! Estimates the uplink's rate, and how much of it is in use.
 //!
 //! A sample is a push's length over the time by which its acknowledgement exceeds the link's
-//! minimum round trip. Queues, losses and a busy home can only lower it.
+//! minimum round trip. Queues, losses and a busy home lower it. A push home that delays every `Pong`
+//! raises it, to at most 16 lengths per round trip, so hedges and offers have fixed limits too.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -50,7 +51,9 @@ impl UplinkEstimate {
     /// Counts bytes sent on any connection. At most one second of the full rate stays counted, since
     /// those for a dead link never use the uplink.
     pub fn record_sent_bytes(&mut self, now: Instant, byte_count: u64) {
-        let micros = byte_count * UTILIZATION_DIVISOR * 1_000_000 / self.get_rate().max(1);
+        // The highest median would hide for 10 s that the uplink has narrowed.
+        let latest_rate = self.medians.back().map_or(0, |&(_, rate)| rate);
+        let micros = byte_count * UTILIZATION_DIVISOR * 1_000_000 / latest_rate.max(1);
         self.busy_until = (self.busy_until.max(now) + Duration::from_micros(micros))
             .min(now + Duration::from_secs(UTILIZATION_DIVISOR));
     }
