@@ -196,13 +196,73 @@ After an outage of all relays, the segments from before it reached an honest rel
 
 The raid is not the cause. With its audience set to zero, all 15 still exceed the bound: 1.51 to 2.70, against 1.54 to 2.53 with the raid. The raid adds at most 0.08.
 
-## Open
-
-About 2% of the lossy seeds still miss, the worst with 95.95% live. Most have two or three malicious homes besides the two crashes. There the hedge budget can run out before the push finds an honest relay, and a substitute's handshake ends about 2 s after the crash. In the others, the parts reach an honest relay within 1.5 s and a few viewers skip some.
-
 ## Two regressions that only real processes showed
 
 | Change | Result | Action |
 |---|---|---|
 | A hedging budget of 10 s | `smoke` broke P7 in 2 of 16 runs (1.61, 1.65); 0.2.0 in none | 2 s: at most 1.44 in 28 runs, 16 of them void on a busy machine. Lossy seeds that miss rose from 1 to 5 of 128 |
 | Offers while the push is behind, if the uplink seems idle | `leak-partition` failed 2 of 2 runs, with stalls of up to 17 s and unsaved segments. The uplink is probably overestimated | Limiting it to 1.5 s failed 4 of 4. Reverted, with its test: 2 of 2 pass. That removal has had no second reader, and the audit was not repeated |
+
+## The uplink estimate on real sockets
+
+A log of the estimate in `leak-partition.toml` (real processes) showed 32 to 8,200 times the stream's rate, on uplinks of six times. The timing ping shared a TLS record of 16 KB with its part, so the relay read both at almost the same time. The simulator delivers each frame by itself, and so hid this.
+
+A sample is now a push's length over the time by which its acknowledgement exceeds the link's minimum round trip. The same 30 channels then measured 4.1 to 5.9 times. The old test for an idle uplink also left out the offers themselves; it now counts everything sent, against half of the latest rate. The removed test is back, unchanged.
+
+## Restarts and partitions
+
+Simulated. Seeds 80869, 1209, 5179 and 400969 of the generated scenarios showed these causes:
+
+| Cause | Fix |
+|---|---|
+| A restart knew only the bootstrap relays and the homes, all dead or across the partition | It stores 30 relays of the storage order |
+| A relay named by a colluder's short storage order kept its rank as a home | Ranks follow the order at every tick |
+| A distant push home was replaced 0.1 s before its first acknowledgement, in slow start | Two more round trips if it answers |
+| A push home was replaced for being behind while it caught up with the input queue | Progress at 1.5 times real time restarts that timeout |
+| After a partition the homes counted as slow, so their requests were ignored | A link that dies silently clears the mark |
+| The push stayed at a substitute of rank 14, which the homes took 7 s to find | It moves to a returned home that gets no parts |
+| A repeated SYN made a 60 ms path count as 870 ms | The round trip is the least of the handshake's steps and the pings |
+
+Three directed scenarios have 20 relays, a fifth malicious, and one channel on an uplink of six streams. The site 250 ms away is cut off.
+
+| Fault | Seeds | Failed in 0.3.0 | With the first six fixes | All seven, unseen seeds 101 to 196 |
+|---|---|---|---|---|
+| One partition of 10 s | 1 to 64 | 0 | 0 | 0 |
+| The encoder restarts inside it | 1 to 64 | 6 | 0 | 0 |
+| Two partitions, 2 s apart | 1 to 64 | 2 | 0 | 0 |
+
+Without either the fifth or the sixth fix, 2 of 96 seeds of the last row fail. The third and fourth changed nothing there.
+
+## Long lossy paths: evidence during hedges
+
+Simulated. Hedges hid the evidence that finds an honest home. They counted as open trials, and a part with several recipients credited the last one. The push then went from one withholding home to the next, with the hedge budget spent.
+
+| Change, cumulative | Seeds 1 to 384 that miss P5b | Time not live |
+|---|---|---|
+| 0.3.0 | 17 | 0.082% |
+| A reserve of 3 s for parts that nobody has passed on in 1.5 s; a hedge does not overtake the push home | 4 | 0.036% |
+| Substitutes dialled for withheld parts stay until a push home is proven | 6 | 0.011% |
+| The same with newer relays and viewers | 7 | 0.009% |
+| A hedge is no open trial | 4 | 0.004% |
+| A part with two further recipients credits neither | 1 | 0.002% |
+
+That last figure was luck: unseen seeds 1001 to 1384 missed 12 times. On the 150 slowest seeds of both sets, a reserve of 8 s lowered the 90th percentile of the runs' p99 latency from 3,211 to 3,064 ms, and ending a trial when another home forwards lowered it to 3,162 ms. Both were kept. Using the reserve for every part that few homes hold gained only 17 ms more, and was not.
+
+| Unseen seeds 2001 to 2384 | Miss P5b | Time not live | Lowest live share | Uploads a run |
+|---|---|---|---|---|
+| 0.3.0 | 22 | 0.082% | 93.2% | 270 |
+| All of the above, with newer relays and viewers | 4 | 0.006% | 98.9% | 270 |
+
+`smoke.toml` on real processes, 16 at once, then passed with a streamer growth of 0.90 to 1.29.
+
+## What is left of the growth after a partition
+
+Simulated. One waste was found: inside a partition, an unsaved backlog was uploaded to every relay of the one reachable domain. Such copies are now paced, which took one test from 86 uploads to at most 25.
+
+Of unseen generated seeds 300,000 to 300,999, 20 broke the bound before that change and 16 of them after it. All 16 have a partition. In the 13 s after their first raid began, 73% to 100% of the parts uploaded for storage went to a domain that an unsaved segment lacked.
+
+With the raid's audience set to zero, 14 of the 16 still exceed the bound, at 1.57 to 2.14 against 1.54 to 2.14 with the raid. Seed 300144 gave 1.46 against 1.50. Seed 300163 gave 1.24 against 1.90, but on a later build it uploaded 140 parts for storage without the raid and 90 with it. The checker is unchanged.
+
+## Open
+
+About 1% of the lossy seeds still miss the live share. In most of the earlier misses that were traced, two or three malicious homes survived the two crashes, and each held the push for 2 s. In the others the parts reached an honest relay within 1.7 s, and a few viewers skipped some.

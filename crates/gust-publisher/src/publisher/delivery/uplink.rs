@@ -53,7 +53,9 @@ impl UplinkEstimate {
     pub fn record_sent_bytes(&mut self, now: Instant, byte_count: u64) {
         // The highest median would hide for 10 s that the uplink has narrowed.
         let latest_rate = self.medians.back().map_or(0, |&(_, rate)| rate);
-        let micros = byte_count * UTILIZATION_DIVISOR * 1_000_000 / latest_rate.max(1);
+        let micros = (byte_count * UTILIZATION_DIVISOR * 1_000_000)
+            .checked_div(latest_rate)
+            .unwrap_or(0);
         self.busy_until = (self.busy_until.max(now) + Duration::from_micros(micros))
             .min(now + Duration::from_secs(UTILIZATION_DIVISOR));
     }
