@@ -18,8 +18,10 @@ use crate::relay::Context;
 const MIN_ENDED_AGE: u64 = 4;
 /// A header waits this long for the chain before it to end or to reach it.
 const REQUEST_LIFETIME: Duration = Duration::from_secs(10);
-/// Such headers, and the messages that each one answers later.
+/// Such headers: in all, and of one channel.
 const MAX_REQUEST_COUNT: usize = 1024;
+const MAX_CHANNEL_REQUEST_COUNT: usize = 32;
+/// The messages that each one answers later.
 const MAX_REQUESTER_COUNT: usize = 64;
 
 /// The shown headers that follow the end of a stored chain.
@@ -66,12 +68,22 @@ impl Live {
             return;
         }
         let (digest, requests) = (compute_digest(header), &mut context.chain_end_requests.0);
-        if requests.len() < MAX_REQUEST_COUNT {
-            requests.entry(digest).or_insert_with(|| Request {
-                header: header.clone(),
-                expires_at: context.now.instant + REQUEST_LIFETIME,
-                requesters: Vec::new(),
-            });
+        let similar = requests
+            .values()
+            .filter(|request| request.header.channel == header.channel);
+        if !requests.contains_key(&digest)
+            && requests.len() < MAX_REQUEST_COUNT
+            && similar.count() < MAX_CHANNEL_REQUEST_COUNT
+            && header.verify(header.channel).is_ok()
+        {
+            requests.insert(
+                digest,
+                Request {
+                    header: header.clone(),
+                    expires_at: context.now.instant + REQUEST_LIFETIME,
+                    requesters: Vec::new(),
+                },
+            );
         }
         if context.has_chain_ended(end) {
             self.send_chain_ends(context, sender, header, end);

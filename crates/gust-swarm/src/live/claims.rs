@@ -283,10 +283,11 @@ impl Context {
             return Ok(());
         }
         header.verify(header.channel)?;
-        if self.can_improve_proof(&header) {
-            self.record_header(&header)?;
-            self.header_history.add_witness(&header, sender, true);
+        if !self.can_improve_proof(&header) {
+            return Ok(());
         }
+        self.record_header(&header)?;
+        self.header_history.add_witness(&header, sender, true);
         if self.claims.pending.len() < MAX_PENDING_COUNT {
             self.claims.hold_header(self.now.instant, &header);
         }

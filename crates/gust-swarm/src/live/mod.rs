@@ -190,6 +190,7 @@ impl Live {
     pub fn remove_connection(&mut self, context: &mut Context, connection: ConnectionId) {
         self.deferred.remove_connection(connection);
         context.claim_budget.waiting.remove_connection(connection);
+        context.substitutes.remove_connection(connection);
         context.archive_comparisons.remove_connection(connection);
         for id in self.memberships.remove(&connection).unwrap_or_default() {
             self.update_channel(context, id, |channel, context| {

@@ -84,6 +84,10 @@ impl Substitutes {
         self.budget.try_acquire(now, header_count as u64)
     }
 
+    pub(super) fn remove_connection(&mut self, connection: ConnectionId) {
+        self.waiting.remove_connection(connection);
+    }
+
     pub(super) fn queue_header(&mut self, undelivered: UndeliveredHeader) {
         let own_source = Source::Channel(undelivered.header.channel);
         let source = undelivered.claimant.map_or(own_source, Source::Connection);

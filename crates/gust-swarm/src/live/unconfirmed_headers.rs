@@ -3,6 +3,7 @@
 //! Substitutes hold only checkpoints. The rival of any other header may exist only in the memory of
 //! a viewer, or of a relay outside the group.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use gust_log::{ChannelId, HOME_COUNT, SignedHeader};
@@ -18,7 +19,7 @@ use crate::relay::Context;
 
 /// Over three times the channels whose homes are in one group at the target scale.
 const MAX_CHANNEL_COUNT: usize = 4096;
-/// Headers of one channel. The first half and the newest half bracket a branch.
+/// Headers of one channel. The oldest half and the newest half bracket a branch.
 const MAX_HEADER_COUNT: usize = 16;
 /// How long a header stays listed, unless it was shared and one of its homes is still unreachable.
 const HEADER_LIFETIME: Duration = Duration::from_secs(30);
@@ -37,7 +38,7 @@ pub(crate) struct UnconfirmedHeaders(FxHashMap<ChannelId, HeaderList>);
 
 #[derive(Debug, Default)]
 struct HeaderList {
-    /// In arrival order.
+    /// The nearest to the clock last, so that replays neither delay nor evict a recent header.
     entries: Vec<Entry>,
     unreachable_homes: SmallVec<[RelayTag; HOME_COUNT]>,
     /// The relays whose claims this one could not deliver, the newest last.
@@ -170,8 +171,9 @@ impl HeaderList {
             let index = (1..=middle).rfind(|&index| self.entries[index].recipients.is_none());
             self.entries.remove(index.unwrap_or(middle));
         }
-        let age = (now.unix_ms / 1000).abs_diff(header.position.sequence);
-        let is_current = is_checkpoint(header) && age <= MAX_CURRENT_CHECKPOINT_AGE;
+        let get_age =
+            |header: &SignedHeader| (now.unix_ms / 1000).abs_diff(header.position.sequence);
+        let is_current = is_checkpoint(header) && get_age(header) <= MAX_CURRENT_CHECKPOINT_AGE;
         self.entries.push(Entry {
             header: header.clone(),
             listed_at: now.instant,
@@ -179,6 +181,8 @@ impl HeaderList {
             groups: SmallVec::from_iter(group),
             recipients: (!is_current).then(Vec::new),
         });
+        self.entries
+            .sort_by_key(|entry| (Reverse(get_age(&entry.header)), entry.header.position));
         true
     }
 

@@ -166,7 +166,7 @@ fn open_connection(network: &mut TestNetwork, rank: Option<usize>) -> Connection
 }
 
 /// Returns 1,000 valid headers from an hour ago.
-fn sign_old_headers(network: &TestNetwork) -> Vec<SignedHeader> {
+pub fn sign_old_headers(network: &TestNetwork) -> Vec<SignedHeader> {
     let sequences = FIRST_SEQUENCE - 3600..=FIRST_SEQUENCE - 3401;
     let key = create_session_key(&network.identity, 1, sequences.clone());
     let parts = create_stream(&key, sequences, 0);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use gust_log::SignedHeader;
 use gust_wire::{CheckpointMessage, LiveMessage, RelayTag, Start, SubscriptionMode, is_checkpoint};
 
-use super::checkpoints::show_header;
+use super::checkpoints::{show_header, sign_old_headers};
 use super::network::TestNetwork;
 
 const MEETING_DEADLINE: Duration = Duration::from_secs(10);
@@ -260,4 +260,28 @@ fn end_that_only_the_homes_were_shown_is_shared_when_a_later_header_is() {
     show_header(&mut network, 10, &later);
     network.run_for(CHECKPOINT_DEADLINE);
     assert_eq!(network.count_compromised(), 7);
+}
+
+#[test]
+fn replays_do_not_keep_a_recent_header_from_a_viewer() {
+    let mut network = TestNetwork::new(12);
+    let viewer = network.subscribe_client(11, SubscriptionMode::Control, Start::Keyframe, false);
+    let rival = sign_branch(&mut network, 1).remove(2);
+    let replays = sign_old_headers(&network);
+    isolate_homes(&mut network);
+    for (index, batch) in replays.chunks(12).take(32).enumerate() {
+        if index == 16 {
+            show_header(&mut network, 10, &rival);
+        }
+        batch
+            .iter()
+            .for_each(|header| show_header(&mut network, 9, header));
+        network.run_for(Duration::from_millis(250));
+    }
+    let expected = LiveMessage::Witness(rival);
+    assert!(
+        network
+            .get_live_messages(viewer)
+            .any(|message| *message == expected)
+    );
 }
