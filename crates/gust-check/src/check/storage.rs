@@ -196,8 +196,12 @@ fn check_fetch(context: &Context, end_time: Time, fetch: &Fetch, summary: &mut S
         context.describe_relays(fetch.bootstrap_relays.iter().copied(), start_time),
     );
     let violation = context.build_violation(Property::P4, start_time, message);
+    let has_honest_copy = ackers.iter().any(|(&relay, &time)| {
+        context.topology.get_relay(relay).is_honest && has_copy(context, relay, time..window.end)
+    });
     // Once the saved branch is lost, a thief's is all that a client can find. With a warning, that is a loss.
-    let is_remaining_rival = fetch.warning != FetchWarning::None
+    let is_remaining_rival = (fetch.warning == FetchWarning::Disputed
+        || fetch.warning == FetchWarning::UntrustedKey && !has_honest_copy)
         && are_rivals_signed
         && contains_sign(payloads, &|sign| sign.author != Author::Streamer)
         && !fetch
@@ -258,15 +262,6 @@ fn is_fetch_promised(
             .compute_reachability(fetch.site, relay)
             .covers(window.clone())
     };
-    let has_copy = |relay, ack_time| {
-        !topology
-            .get_relay(relay)
-            .crashes
-            .iter()
-            .any(|&(time, mode)| {
-                mode == CrashMode::Destroy && (ack_time - SECOND..window.end).contains(&time)
-            })
-    };
     let honest_count = ackers
         .keys()
         .filter(|&&relay| topology.get_relay(relay).is_honest)
@@ -276,11 +271,18 @@ fn is_fetch_promised(
         .bootstrap_relays
         .iter()
         .any(|&relay| is_reachable(relay))
-        && (ackers
-            .iter()
-            .any(|(&relay, &time)| is_reachable(relay) && has_copy(relay, time))
-            || (honest_count >= SAVE_DOMAIN_COUNT
-                && is_within_fault_budget(context, first_ack_time, window.clone())))
+        && (ackers.iter().any(|(&relay, &time)| {
+            is_reachable(relay) && has_copy(context, relay, time..window.end)
+        }) || (honest_count >= SAVE_DOMAIN_COUNT
+            && is_within_fault_budget(context, first_ack_time, window.clone())))
+}
+
+/// Returns whether `relay` kept its disk through `period`, which starts at its ack.
+fn has_copy(context: &Context, relay: RelayIndex, period: Range<Time>) -> bool {
+    let mut crashes = context.topology.get_relay(relay).crashes.iter();
+    !crashes.any(|&(time, mode)| {
+        mode == CrashMode::Destroy && (period.start - SECOND..period.end).contains(&time)
+    })
 }
 
 /// Returns whether `window` has no partition, and relays were lost from `since` to its end no

@@ -229,7 +229,17 @@ fn rival_of_a_segment_lost_outside_the_promise_is_a_loss_only_with_a_warning() {
         .assert_passes()
         .figures;
     assert_eq!(figures.saved_lost_share, Some(1.0));
+    let mut unreachable = build_run(&rival, FetchWarning::UntrustedKey, &[0]);
+    unreachable.add_fault(
+        10,
+        None,
+        FaultKind::Crash {
+            targets: target_relays(&[1]),
+            mode: CrashMode::Kill,
+        },
+    );
     for run in [
+        unreachable,
         build_run(&rival, FetchWarning::None, &[0, 1]),
         build_run(&rival, FetchWarning::UntrustedKey, &[0]),
         build_run(prefix, FetchWarning::UntrustedKey, &[0, 1]),
