@@ -52,7 +52,8 @@ impl SessionRecord for RaidNotice {
 }
 
 /// Asks relays to store a segment whose key was revoked before it was saved. Signed by an unrevoked
-/// session key. It does not make the segment playable.
+/// session key. It does not make the segment playable. For a segment without a last part, it also
+/// tells a fetch that the segment ends there.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StorageEndorsement {
     /// The channel.

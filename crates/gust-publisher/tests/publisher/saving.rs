@@ -195,6 +195,21 @@ fn each_acker_of_a_fragment_receives_an_endorsement_as_new_as_its_key() {
 }
 
 #[test]
+fn a_torn_spool_file_of_an_earlier_sequence_is_not_endorsed() {
+    let mut encoder = Encoder::start();
+    encoder.stream_for(4);
+    let part = encoder.parts[0].clone();
+    let last = part.header.link();
+    encoder.disk.execute_request(DiskRequest::AppendPart(part));
+    encoder.restart_publisher();
+    encoder.stream_for(8);
+    let is_endorsed = encoder.network.sent_messages.iter().any(|message| {
+        matches!(message, Message::Archive(ArchiveMessage::Endorse(record)) if record.last == last)
+    });
+    assert!(!is_endorsed);
+}
+
+#[test]
 fn a_lost_spool_file_is_reported_and_fails_the_run() {
     let mut encoder = Encoder::start();
     encoder.stream_for(4);

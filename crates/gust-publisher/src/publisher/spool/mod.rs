@@ -36,6 +36,8 @@ struct Segment {
     opened_at: Option<Instant>,
     /// When its receipts are overdue, or `None` while parts are added.
     due_at: Option<Instant>,
+    /// An earlier run signed later sequences, so a file without a last part may have lost its end.
+    may_be_torn: bool,
     is_synced: bool,
     is_overdue: bool,
     is_saved: bool,
@@ -55,6 +57,7 @@ impl Segment {
             content,
             opened_at,
             due_at,
+            may_be_torn: false,
             is_synced: false,
             is_overdue: false,
             is_saved: false,
@@ -112,12 +115,17 @@ impl Spool {
         channel: ChannelId,
         max_bytes: u64,
         recovered: &[SpooledSegment],
+        high_water_sequence: u64,
     ) -> Self {
         let create_entry = |content: &SpooledSegment| {
-            (
-                content.last.position.sequence,
-                Segment::new(*content, None, Some(now)),
-            )
+            let sequence = content.last.position.sequence;
+            let is_next = |other: &SpooledSegment| other.last.position.sequence == sequence + 1;
+            let segment = Segment {
+                may_be_torn: high_water_sequence > sequence + 1
+                    || !content.has_last_part && recovered.iter().any(is_next),
+                ..Segment::new(*content, None, Some(now))
+            };
+            (sequence, segment)
         };
         Self {
             channel,
@@ -233,7 +241,7 @@ impl Spool {
         self.last_receipt_at = now;
         self.offers
             .retain(|offer| (offer.sequence, offer.connection) != (sequence, home.connection));
-        if !segment.content.has_last_part {
+        if !segment.content.has_last_part && !segment.may_be_torn {
             // Only this tells a fetch that the fragment is no prefix of a longer segment. It has the
             // priority of uploads, since it would abort one that it interrupted.
             let message =
