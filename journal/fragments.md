@@ -42,7 +42,14 @@ In seed 20904 every acker was down or malicious, and the fetch returned the thie
 that were traced, a malicious acker sent a part of the saved branch and withheld the rest.
 A listed branch now disputes a compromised channel's segment even if nobody supplies it, so `gust fetch` exits 3.
 If nobody lists it, nothing shows that it existed. P4 allows that loss, so the checker now counts it in `saved_lost_share`,
-if the fetch warned of the key. It still reports an answer without a warning.
+if the fetch reported a dispute, or warned of the key while no honest acker had its disk. It still reports an answer without a warning.
+
+## Faults of the first version
+
+| Fault | Fix |
+|---|---|
+| In 2 of 7 local audits, a saved fragment of a revoked key was unreachable after a power loss of all relays. Two relays were down. Both fetches ended after exactly 4 s, which suggests that a third flagged its listing as unsynchronized | Such a listing counts, since it covers the disk. A reachable relay that sends none is excused if three domains received the fragment |
+| A publisher whose spool file had lost its end endorsed a prefix of a saved segment | It does not if its state shows later sequences. The newest segment remains exposed |
 
 ## Results
 
@@ -58,6 +65,6 @@ loss of all relays around one moment, and fetches during and after the partition
 
 All 15 have a thief and a partition. In 14, the fetch found one complete segment, the thief's. That remains:
 it looks the same as a saved segment with one reachable acker. In the other, the library returned one of two truncated
-branches, which only the command rejected. That is fixed.
+branches, flagged, which the command rejects.
 
 `cargo test -p gust-viewer fetch::fragments` checks 1,120 combinations of ackers, prefix holders, successors, ranges and revocations.

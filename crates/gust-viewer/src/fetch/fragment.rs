@@ -61,7 +61,8 @@ impl RangeFetcher {
     /// Returns whether the relays' answers leave room for a longer segment with three receipts.
     ///
     /// A broadcast that links to `fragment` does not rule that out, since an encoder links to the
-    /// head that it finds. It only excuses the relays that are reachable and send no listing.
+    /// head that it finds. Like copies in three domains, it only excuses the relays that are
+    /// reachable and send no listing.
     fn may_have_saved_extension(&self, fragment: &FetchedSegment) -> bool {
         let (id, branches) = (fragment.id, self.get_branches(self.cursor));
         let holders = self.search.holders.iter();
@@ -71,10 +72,11 @@ impl RangeFetcher {
                 && claim.last_part > id.last_part
                 && !branches.iter().any(|branch| branch.has_prefix(claim))
         };
-        let is_linked = self.has_linked_successor(fragment);
+        let is_corroborated = self.has_linked_successor(fragment)
+            || self.search.count_votes(id).domain_count >= SAVED_DOMAIN_COUNT;
         claims.any(may_extend)
             || self.search.may_conceal_save(|holder| {
-                holder.is_unreachable() || !is_linked && holder.owes_listing(id.sequence)
+                holder.is_unreachable() || !is_corroborated && holder.owes_listing(id.sequence)
             })
     }
 

@@ -40,7 +40,7 @@ pub(super) struct Holder {
     /// The pending query only repeats an earlier one, so the search does not wait for it.
     pub is_polled: bool,
     pub is_synchronized: bool,
-    /// It has sent a synchronized listing since it was last dialled anew, even if it then failed.
+    /// It has sent a listing since it was last dialled anew, even if it then failed.
     has_listed: bool,
     /// The same for a completed handshake.
     pub has_connected: bool,
@@ -240,7 +240,7 @@ impl Holder {
             .round_trip
             .min(now - self.queried_at.max(self.connected_at));
         self.is_synchronized = listing.is_synchronized;
-        self.has_listed = listing.is_synchronized;
+        self.has_listed = true;
         self.retained_from_sequence = Some(listing.retained_from_sequence);
         self.pointers = listing.pointers;
         self.pointers.truncate(MAX_LISTING_POINTERS);
@@ -317,11 +317,10 @@ impl Holder {
 
     /// Returns whether nothing has arrived from the relay since it was last dialled anew.
     pub fn is_unreachable(&self) -> bool {
-        let has_answered = self.has_listed || self.retained_from_sequence.is_some();
-        !self.has_connected && !has_answered && self.state != HolderState::Banned
+        !self.has_connected && !self.has_listed && self.state != HolderState::Banned
     }
 
-    /// Returns whether no synchronized listing has covered `sequence`. That of a banned relay would mean nothing.
+    /// Returns whether no listing has covered `sequence`. That of a banned relay would mean nothing.
     pub fn owes_listing(&self, sequence: u64) -> bool {
         let is_listed = self.has_listed && sequence < self.first_unlisted_sequence;
         !is_listed && self.state != HolderState::Banned

@@ -30,8 +30,8 @@ use gust_log::{
     RelayId, SignedHeader, VerifiedHeader,
 };
 use gust_wire::{
-    ArchiveMessage, CloseReason, Command, ConnectionId, Contact, ControlMessage, Input, Instant,
-    Message, Now, Outbox, SessionMessage,
+    ArchiveMessage, CloseReason, ConnectionId, Contact, ControlMessage, Input, Instant, Message,
+    Now, Outbox, SessionMessage,
 };
 
 pub use branches::is_link_broken;

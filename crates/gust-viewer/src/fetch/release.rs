@@ -3,13 +3,12 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use gust_log::{HOME_COUNT, SAVED_DOMAIN_COUNT};
+use gust_log::SAVED_DOMAIN_COUNT;
 use gust_wire::{Instant, Outbox};
 
 use super::choice::{Candidate, breaks_link, choose_branch};
 use super::holder::{Holder, HolderState};
 use super::missing::Evidence;
-use super::search::WIDE_SEARCH_DEPTH;
 use super::window::SEARCH_DELAY;
 use super::{FetchItem, FetchMode, FetchedSegment, MissingRange, MissingReason, RangeFetcher};
 
@@ -33,9 +32,8 @@ impl RangeFetcher {
             return None;
         }
         let keeps_truncated = self.search.config.mode != FetchMode::Recording;
-        let is_unusable = |segment: &FetchedSegment| {
-            segment.is_truncated && segment.rivals.iter().all(|rival| rival.is_truncated)
-        };
+        let is_unusable =
+            |segment: &FetchedSegment| segment.is_truncated && segment.rivals.is_empty();
         let range = match self.take_segment() {
             Some(segment) if keeps_truncated || !is_unusable(&segment) => {
                 self.move_cursor(now, self.cursor + 1);
@@ -118,14 +116,8 @@ impl RangeFetcher {
     pub(super) fn is_awaiting_publisher(&self, now: Instant) -> bool {
         let age_seconds = (self.started_at.unix_ms / 1000).checked_sub(self.cursor);
         let branches = self.get_branches(self.cursor);
-        let depth = if branches.is_empty() {
-            HOME_COUNT
-        } else {
-            WIDE_SEARCH_DEPTH
-        };
         let is_catching_up = || {
-            self.search.config.mode != FetchMode::Playback
-                && self.search.has_unsynchronized_relay(depth)
+            self.search.config.mode != FetchMode::Playback && self.search.has_unsynchronized_home()
         };
         let is_too_early = now < self.started_at.instant + LIVE_EDGE_TIMEOUT
             && branches

@@ -15,7 +15,7 @@ use super::proxy::ProxyConnections;
 use super::{FetchConfig, FetchMode};
 
 /// Ranks that a wide search asks. They include an old home unless the roster has grown tenfold.
-pub(super) const WIDE_SEARCH_DEPTH: usize = 20;
+const WIDE_SEARCH_DEPTH: usize = 20;
 /// Shortest interval between listings from one relay while an upload is awaited.
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Shortest interval between dials of one failed relay while an upload is awaited.
@@ -235,21 +235,21 @@ impl Search {
     /// Returns whether a home is silent, as in a partition. One that completed a handshake and then
     /// failed is reachable, and proves no more than if it had listed nothing.
     pub fn has_silent_home(&self) -> bool {
-        let faulty = self.iter_ranked(HOME_COUNT).filter(|home| {
+        let faulty = self.iter_homes().filter(|home| {
             home.state == HolderState::Banned
                 || home.state == HolderState::Failed && home.has_connected
         });
         self.count_homes().1 > faulty.count()
     }
 
-    /// Returns whether one of the first `depth` ranks has answered while it was catching up after a start.
-    pub fn has_unsynchronized_relay(&self, depth: usize) -> bool {
-        self.iter_ranked(depth)
+    /// Returns whether a home has answered while it was catching up after a start.
+    pub fn has_unsynchronized_home(&self) -> bool {
+        self.iter_homes()
             .any(|holder| holder.retained_from_sequence.is_some() && !holder.is_synchronized)
     }
 
-    fn iter_ranked(&self, depth: usize) -> impl Iterator<Item = &Holder> {
-        self.order.iter().take(depth).filter_map(|relay| {
+    fn iter_homes(&self) -> impl Iterator<Item = &Holder> {
+        self.order.iter().take(HOME_COUNT).filter_map(|relay| {
             self.holders
                 .iter()
                 .find(|holder| holder.contact.id == Some(relay.id()))

@@ -48,7 +48,7 @@ pub enum FetchMode {
     /// there is none, release whatever exists, without checking it for truncation.
     Playback,
     /// Retrieve every listed branch, from beyond the homes too if the channel has a conflict proof.
-    /// A sequence whose branches are all truncated counts as unreachable.
+    /// A truncated segment counts as unreachable, unless its sequence forked.
     Recording,
     /// Retrieve every listed branch, always from beyond the homes too, and keep truncated segments.
     Evidence,

@@ -308,15 +308,12 @@ fn withheld_branch_disputes_a_segment_only_while_the_channel_is_compromised() {
 }
 
 #[test]
-fn fork_of_two_fragments_is_unreachable_in_a_partition() {
+fn fork_of_two_fragments_is_flagged_as_truncated_in_a_partition() {
     let [first, second] = [b"a", b"b"].map(|payload| sign_branch(&[], 1, 2, payload));
     let mut relays = store_chains(&[(&first, 0..3), (&second, 3..4)]);
     assert_branches(&fetch_items(&relays, FIRST, false)[0], &[&first, &second]);
     relays[5..8]
         .iter_mut()
         .for_each(|relay| relay.behaviour = Behaviour::Silent);
-    assert!(matches!(
-        fetch_items(&relays, FIRST, false)[0],
-        FetchItem::Missing(_)
-    ));
+    assert!(expect_segment(&fetch_items(&relays, FIRST, false)[0]).is_truncated);
 }

@@ -231,3 +231,23 @@ fn segments_that_unreachable_substitutes_could_have_saved_are_not_skipped() {
         assert!(matches!(items[1], FetchItem::Missing(range) if range.reason == expected));
     }
 }
+
+#[test]
+fn unendorsed_fragment_survives_two_crashes_and_a_reachable_faulty_relay() {
+    let parts = sign_branch(&[], 1, FRAGMENT_LENGTH, b"a");
+    for (behaviour, holder_count) in [
+        (Behaviour::CatchUp, 3),
+        (Behaviour::Delay { delay_ms: 6000 }, 5),
+    ] {
+        let mut relays = create_relays();
+        relays[..holder_count]
+            .iter_mut()
+            .for_each(|relay| relay.store_parts(&parts));
+        relays[..2]
+            .iter_mut()
+            .for_each(|relay| relay.downtime_ms = 0..u64::MAX);
+        relays[11].behaviour = behaviour;
+        let items = ModelNetwork::new(&relays, configure_fetch(FIRST..=FIRST), 0).finish_fetch();
+        assert_eq!(collect_parts(&items), parts);
+    }
+}
