@@ -91,7 +91,7 @@ first proof. P5a is still judged on the true clock.
 One machine has no wide-area delay and cannot lose power, so the check was repeated at `777813a` with
 new workloads and a new checker. The scripts are tied to the test machines and are not in the
 repository. All figures are from real processes in release builds. Each repeat gives the state of the
-findings at its commit; [the last](#repeats-for-030) gives the present state.
+findings at its commit; [the last](#repeats-after-030) gives the present state.
 
 ### Method
 
@@ -413,8 +413,8 @@ were at 73%, 61% and 71% CPU when sampled. **Run 12 passes. Runs 11 and 13 fail 
 | 29, 31, 34, 35, 38 | Not seen in runs 9 to 13 |
 | 28 | Reduced to 39 and 40 |
 | 39 | After the power loss, a pinned viewer waited 2.8 s for one saved segment of its backlog. A dripping relay was among its holders. A download stopped the polling for other holders, and the hedge timer restarted for each segment. Fixed by `47c5ec7`, with a test that fails without it. The record does not show which relay was asked, so that cause is inferred |
-| 40 | **Open.** The same symptom after that fix, on the channel with three malicious homes. A pinned viewer was live 2.2 s after the relays returned, then waited 2.1 s for a segment and stalled for 0.3 s. Two of that segment's three receipts came from malicious relays, one of them dripping. An unpinned viewer on the same machine had it 1.8 s earlier. Not diagnosed |
-| 41 | **Open.** An unpinned viewer that joined that channel 8 s after the relays returned was first live after 5.16 s. It rejected a malicious home's part after 0.6 s, and then played nothing although the publisher saved each second. Not diagnosed |
+| 40 | Open in 0.3.0. The same symptom after that fix, on the channel with three malicious homes. A pinned viewer was live 2.2 s after the relays returned, then waited 2.1 s for a segment and stalled for 0.3 s. Two of that segment's three receipts came from malicious relays, one of them dripping. An unpinned viewer on the same machine had it 1.8 s earlier. Not diagnosed |
+| 41 | Open in 0.3.0. An unpinned viewer that joined that channel 8 s after the relays returned was first live after 5.16 s. It rejected a malicious home's part after 0.6 s, and then played nothing although the publisher saved each second. Not diagnosed |
 
 The checker passed 41 as 5.0 s: it samples every 0.1 s and starts a path just after the join, which understates
 a wait by up to 0.2 s. A check of each join from exact times was added after run 13, and no check was removed.
@@ -443,5 +443,41 @@ on both sides, and it fails if stored data is deleted in between. They also pass
 
 ### Repeat at `4b53e15`
 
-One run with seed 1 **fails**, undiagnosed. P4: a fetch during the partition exited 0 with a segment "cut short" whose
-complete form was saved. P5b: a pinned viewer of the channel with three malicious homes stalled for 16.5 s after the power loss.
+Run 14, with seed 1, was the last before 0.3.0. **It fails P4 and P5b.**
+
+| Finding | Observation |
+|---|---|
+| 42 | A fetch during the partition exited 0 with a segment noted as "cut short", although the whole segment was saved |
+| 43 | A pinned viewer of the channel with three malicious homes was live 3.4 s after the relays restarted, fell behind, and stalled for 0.2 s, 16 s after the restart |
+
+This journal first gave 43 as a stall of 16.5 s. That was a misreading: 16.5 s was the age of the viewer's honest path.
+
+### Repeats after 0.3.0
+
+The timeline and machine sizes are those of run 4. A model that wrote no product code made these runs.
+
+| Promise | Run 15, `2d1ad74`, seed 1 |
+|---|---|
+| Violations | 0 |
+| Slowest return to `live` after every relay lost power, and after the partition | 4.7 s, 4.1 s |
+
+| Finding | State |
+|---|---|
+| 40 | Changed by `f88b8ed`: one dripped part raised the stall timeout of every later download ([fetch-latency.md](fetch-latency.md)). The record shows no requests, so that cause is inferred |
+| 41 | Fixed by `fe6d67f`, with tests. In a byte stream every part is a keyframe, and each one voided the join's request before its timeout, so a withholding relay was asked repeatedly |
+| 42 | Fixed by `971f014` and `fc8d029`: a fetch returns a fragment only on evidence that nothing longer was saved ([fragments.md](fragments.md)) |
+| 43 | Fixed by `a4a3ac2`: a spent repair budget kept a source that skipped parts ([repair-budget.md](repair-budget.md)) |
+
+#### Checks added
+
+The checker was compared with the promises of the README and `docs/` as they changed since 0.3.0. The messages
+of `gust fetch` that it parses are unchanged. These checks were added, and none was removed or changed.
+
+| Added check | What could pass before |
+|---|---|
+| No returned fragment is a prefix of a segment that its publisher saves at any time | A prefix of a segment that was saved after the fetch began |
+| A fetch notes as "cut short" exactly the segments that lack their last part | A fragment with no note |
+| Outside an outage, no fetch calls a saved segment unreachable | That answer, if the range also held an unsaved segment |
+| A fetch fails only with a message that the checker parses, never with "expired", and leaves no recording if it exits 1 | A timeout or a reworded message during an outage |
+
+The first of them also catches 42. They add no violation to runs 9, 12 or 13.
