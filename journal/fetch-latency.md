@@ -81,3 +81,7 @@ with four withholding homes. On the slow links above it receives 1.05 to 1.07 by
 
 **Open.** With the changes to relays and the publisher up to `a85efde`, 4 of the 60 seeds still have an outage, of at most 1.1 s.
 Repair took up to half of the busiest relays' traffic in those 5 s. It was not delayed, since the segments had few copies.
+
+In a local audit with real processes, a pinned viewer was live 5.7 s after a power loss. It downloaded the newest segments, which its
+source also supplied, and the older ones queued behind them. The last four now wait while an older one awaits its upload.
+The simulator shows no gain: 3.8 s not live before and 4.6 s after in 60 power losses, and 12.5 s and 11.8 s in 40 partitions.

@@ -26,6 +26,9 @@ const MAX_WINDOW_PARTS: usize = 384;
 /// Branches of one sequence beyond which only those that three domains received are requested.
 /// A stolen key can sign any number.
 const MAX_BRANCH_COUNT: usize = 128;
+/// The end of a viewer's range that its source also supplies. It is not requested while an older
+/// segment awaits its upload, since that one would then queue behind it.
+const LIVE_SEQUENCE_COUNT: u64 = 4;
 /// Holders whose round trips differ by less than this take turns.
 const ROUND_TRIP_RESOLUTION_MS: u128 = 50;
 
@@ -167,6 +170,7 @@ impl RangeFetcher {
         }
         let (mut sequence, mut part_count) = (self.cursor, 0);
         let urgent_count = 1 + usize::from(self.needs_truncation_check());
+        let mut awaits_upload = false;
         for index in 0..self.search.config.window_segments.max(urgent_count) {
             let is_urgent = index < urgent_count;
             part_count += match self.slots.get(&sequence) {
@@ -178,6 +182,13 @@ impl RangeFetcher {
                     let Some(next) = self.find_next_sequence(sequence).filter(is_in_window) else {
                         return;
                     };
+                    awaits_upload |= next > sequence && now < self.upload_deadline;
+                    if awaits_upload
+                        && !is_urgent
+                        && self.last_sequence - next < LIVE_SEQUENCE_COUNT
+                    {
+                        return;
+                    }
                     sequence = next;
                     self.request_pending(now, outbox, sequence, is_urgent)
                 }

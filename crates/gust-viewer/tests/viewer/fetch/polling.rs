@@ -128,3 +128,18 @@ fn holder_that_once_dripped_the_only_copy_does_not_slow_later_hedging() {
         network.run_until(network.time_ms + 3500);
     }
 }
+
+#[test]
+fn newest_segments_are_not_requested_while_older_ones_await_their_upload() {
+    let (mut relays, parts) = (create_relays(), sign_branch(&[], 1, 30, b"a"));
+    relays[0].store_parts(&parts[10..]);
+    let mut network = start_playback(&relays, FIRST + 5);
+    network
+        .fetcher
+        .set_upload_deadline(network.now().instant + Duration::from_secs(5));
+    network.run_until(2000);
+    // The first one may show that the older sequences were never published.
+    assert_eq!(network.received_bytes, 5);
+    network.relays[0].store_parts(&parts);
+    assert_eq!(collect_parts(&network.finish_fetch()), parts);
+}
