@@ -251,3 +251,21 @@ fn unendorsed_fragment_survives_two_crashes_and_a_reachable_faulty_relay() {
         assert_eq!(collect_parts(&items), parts);
     }
 }
+
+#[test]
+fn relays_that_fail_after_their_listing_do_not_make_an_unendorsed_fragment_truncated() {
+    let parts = sign_branch(&[], 1, 10, b"a");
+    for behaviour in [Behaviour::Honest, Behaviour::Withhold] {
+        let mut relays = create_relays();
+        // Their lengths differ, so that no three domains corroborate the longest.
+        for length in 1..=FRAGMENT_LENGTH {
+            relays[length].store_parts(&parts[..length]);
+        }
+        for relay in &mut relays[5..8] {
+            relay.add_false_claim(&parts[5..], 0);
+            relay.behaviour = behaviour;
+        }
+        let items = ModelNetwork::new(&relays, configure_fetch(FIRST..=FIRST), 0).finish_fetch();
+        assert_eq!(collect_parts(&items), parts[..FRAGMENT_LENGTH]);
+    }
+}
