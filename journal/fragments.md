@@ -68,3 +68,7 @@ it looks the same as a saved segment with one reachable acker. In the other, the
 branches, flagged, which the command rejects.
 
 `cargo test -p gust-viewer fetch::fragments` checks 1,120 combinations of ackers, prefix holders, successors, ranges and revocations.
+
+With the final fetcher, 250 unseen `explore` seeds had no violation, and 2 of 300 further scenarios of the first generator had one.
+One is again a thief's segment in a partition. The other is **open**, and 0.3.0 would have returned it: a saved fragment was
+unreachable in a partition after a power loss of all relays, although honest ackers answered. It needs endorsements on disk.
