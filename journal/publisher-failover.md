@@ -233,6 +233,8 @@ Three directed scenarios have 20 relays, a fifth malicious, and one channel on a
 
 Without either the fifth or the sixth fix, 2 of 96 seeds of the last row fail. The third and fourth changed nothing there.
 
+After a power loss of all relays (real processes), a publisher pushed its backlog to a home 180 ms away, because its own site's home accepted 0.2 s later. The first push now waits for a nearer connected home, for the slow-start time that it saves and at most 0.5 s. The push then moved to a second distant home. Probably faults recorded while the relays were failing counted against the near one; that is unconfirmed and unchanged.
+
 ## Long lossy paths: evidence during hedges
 
 Simulated. Hedges hid the evidence that finds an honest home. They counted as open trials, and a part with several recipients credited the last one. The push then went from one withholding home to the next, with the hedge budget spent.

@@ -20,6 +20,10 @@ const PING_DELAY: Duration = Duration::from_millis(100);
 /// After an outage a substitute may accept first. The swarm looks for the stream at the homes, so
 /// the push waits this long for one that has connected.
 const HOME_ACCEPTANCE_TIMEOUT: Duration = Duration::from_millis(300);
+/// Round trips in which TCP slow start delivers the first 200 KB of a backlog.
+const BACKLOG_ROUND_TRIP_COUNT: u32 = 4;
+/// Longest wait for a nearer home. Relays that restart together accept within this time.
+const MAX_NEARER_HOME_DELAY: Duration = Duration::from_millis(500);
 /// Time for the other homes to accept after the first has returned, so that the best one is chosen.
 const RETURN_DELAY: Duration = Duration::from_millis(300);
 
@@ -125,8 +129,11 @@ impl Delivery {
         let is_new_substitute = |home: &Home| {
             home.is_substitute() && home.accepted_at > Some(now - HOME_ACCEPTANCE_TIMEOUT)
         };
-        let is_premature =
-            current.is_none() && best.is_some_and(is_new_substitute) && homes.has_connecting_home();
+        let is_premature = current.is_none()
+            && best.is_some_and(|home| {
+                is_new_substitute(home) && homes.has_connecting_home()
+                    || awaits_nearer_home(now, home, homes)
+            });
         if is_premature || is_working && best.is_none() {
             return;
         }
@@ -267,4 +274,15 @@ fn find_returned_home<'a>(
         })
         .min_by_key(|home| rank_candidate(now, home, Forwarding::Untested))?;
     homes.get_mut(best.connection)
+}
+
+/// Returns whether a home that has yet to accept would still take a backlog sooner than `home`.
+fn awaits_nearer_home(now: Instant, home: &Home, homes: &Homes) -> bool {
+    homes
+        .find_connecting_round_trip()
+        .is_some_and(|round_trip| {
+            let gain =
+                home.estimate_round_trip().saturating_sub(round_trip) * BACKLOG_ROUND_TRIP_COUNT;
+            home.accepted_at > Some(now - gain.min(MAX_NEARER_HOME_DELAY))
+        })
 }

@@ -423,3 +423,18 @@ fn an_uplink_that_narrows_has_no_room_within_two_seconds() {
         assert_eq!(uplink.has_room(now), expected);
     }
 }
+
+#[test]
+fn the_first_push_waits_a_limited_time_for_a_nearer_home() {
+    for (delay_ms, expected_rank) in [(300, 4), (600, 0)] {
+        let mut fixture = Fixture::new([330; 5]);
+        let (now, home) = (fixture.now, fixture.get_home(4));
+        (home.opened_at, home.connected_at, home.accepted_at) = (now, Some(now), None);
+        let connection = home.connection;
+        fixture.sign_part();
+        fixture.advance_time(delay_ms);
+        fixture.homes.get_mut(connection).unwrap().accepted_at = Some(fixture.now);
+        fixture.advance_time(1);
+        assert_eq!(fixture.list_recipients(0), [expected_rank]);
+    }
+}

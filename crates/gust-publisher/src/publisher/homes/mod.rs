@@ -164,6 +164,17 @@ impl Homes {
             .any(|home| !home.is_substitute() && home.connected_at.is_some() && !home.is_accepted())
     }
 
+    /// Returns the shortest round trip among those homes, unless they are suspected.
+    pub fn find_connecting_round_trip(&self) -> Option<Duration> {
+        let links = self.links.iter();
+        links
+            .filter(|home| {
+                !home.is_substitute() && !home.is_accepted() && !home.reputation.is_suspected()
+            })
+            .filter_map(|home| Some((home.connected_at? - home.opened_at) / 2))
+            .min()
+    }
+
     /// Returns how many relays said that the channel is not admitted.
     pub fn denial_count(&self) -> usize {
         self.backoffs
