@@ -243,7 +243,11 @@ fn handle_message(
     events: &mut EventQueue,
 ) -> Result<Urgency, Rejection> {
     let link = &mut pool.links[index];
-    link.active_at = now.instant;
+    // A relay sends witnesses unasked, so they do not show that requests reach it.
+    let is_activity = !matches!(message, Message::Live(LiveMessage::Witness(_)));
+    if is_activity {
+        link.active_at = now.instant;
+    }
     if let Message::Session(SessionMessage::Welcome(welcome)) = message {
         pool.handle_welcome(now.instant, index, welcome)?;
         return Ok(Urgency::Release);
@@ -251,7 +255,7 @@ fn handle_message(
     if link.advertisement.is_none() {
         return Err(Rejection::Malformed("the first message is not Welcome"));
     }
-    link.deadline = None;
+    link.deadline.take_if(|_| is_activity);
     if let Some(raid) = &mut session.raid {
         raid.observe_message(link.connection, &message)?;
     }

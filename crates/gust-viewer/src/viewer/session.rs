@@ -272,7 +272,8 @@ impl Session {
         let is_complete =
             !pool.links.iter().any(is_awaited) && (has_majority || !pool.is_discovering());
         // The timeout runs from the first answered request, since the network may have been down.
-        let answered = pool.filter_links(|link| link.is_control() && link.feed.has_answered);
+        // No referral for this channel chose a link of the previous session, so its answer counts too.
+        let answered = pool.filter_links(|link| !link.is_referred() && link.feed.has_answered);
         let first_request_at = answered.map(|(_, link)| link.feed.first_request_at).min();
         first_request_at.is_some_and(|requested_at| is_complete || now - requested_at >= timeout)
     }

@@ -135,3 +135,32 @@ fn viewer_insists_on_a_distant_relay_without_waiting_for_its_referral() {
     let latency_ms = harness.get_max_latency_ms(4000);
     assert!(latency_ms <= 2700, "{latency_ms} ms");
 }
+
+#[test]
+fn viewer_plays_a_new_session_from_its_former_source_while_no_control_link_answers() {
+    let mut harness = Harness::new(6, |_| {});
+    let carrier = harness.relays[5].advertisement.clone();
+    for relay in &mut harness.relays[..5] {
+        relay.referrals = Some(vec![carrier.clone()]);
+    }
+    harness.watch_for(4000);
+    assert_eq!(harness.list_subscribed(SubscriptionMode::Push), [5]);
+    freeze_relays(&mut harness, 5);
+    harness.events.clear();
+    // The control links keep their time to report a revocation.
+    harness.watch_for(1400);
+    assert!(harness.list_plays().is_empty());
+    harness.run_for(2000);
+    assert_eq!(harness.viewer.state(), ViewerState::Live);
+}
+
+#[test]
+fn link_that_carries_only_witnesses_is_replaced_if_requests_go_unanswered() {
+    let mut harness = Harness::new(1, |config| config.playback = Playback::Paced);
+    harness.watch_for(3000);
+    // After a partition, TCP's backoff can hold one direction for many seconds longer.
+    let witness = LiveMessage::Witness(harness.relays[0].parts[100].header.clone());
+    harness.relays[0].filter = Some(Box::new(move |_| vec![(0, witness.clone().into())]));
+    harness.run_for(5500);
+    assert_eq!(harness.dialled.len(), 2);
+}
