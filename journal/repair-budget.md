@@ -1,6 +1,6 @@
 # The repair budget after an outage
 
-**Problem.** On 26 machines, a pinned viewer stalled 14 s after every relay had restarted
+**Problem.** On 26 machines, a pinned viewer stalled 16 s after every relay had restarted
 ([audit.md](audit.md), finding 43). For 12 s its relay passed on about 70% of the parts, the share that one
 malicious home delivered, although two honest homes had them all. The viewer took the rest from the archive,
 and fell further behind.
@@ -53,3 +53,14 @@ Real processes in the namespaces, eight channels, four power losses and one part
 
 The usual recovery barely changes; the gain is the rare lock-in.
 `source_that_skips_parts_is_replaced_after_the_repair_budget_was_spent` fails without the changes.
+
+## Further faults that the namespaces showed
+
+Full audit runs with fresh seeds, on a machine that other work kept at a load of 90 to 260. Five of the first eleven failed.
+
+| Fault | Fix |
+|---|---|
+| A pinned viewer was live 6.6 s after a partition healed. Its polls kept its relay's tunnels open through the partition, and TCP retransmitted only 4.8 s after the heal | A tunnel that owes a listing for 2.5 s is closed, and dialled anew |
+| 5.7 s after a power loss. The viewer's oldest missing segments queued behind newer ones that the live path also supplied | The newest are deferred |
+| 6.6 s after a power loss. The publisher pushed its backlog to the first home that accepted, 180 ms away | It waits briefly for a nearer one |
+| A saved fragment was unreachable, in three runs | [fragments.md](fragments.md) |

@@ -25,6 +25,9 @@ const DIAL_RATE: u64 = 256;
 const MAX_UNACKNOWLEDGED_BYTES: u64 = 128 * MIB;
 /// A tunnel whose client sends nothing for this long is closed.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+/// A tunnel whose holder owes a listing and sends nothing for this long is closed, just before the
+/// client gives up. Its next request then dials anew, instead of waiting out TCP's backoff.
+const REPLY_TIMEOUT: Duration = Duration::from_millis(2500);
 /// A listing of up to this many segments overtakes media, so that the client's requests reach the
 /// holders while this relay's uplink is still busy.
 const MAX_URGENT_LISTING_LENGTH: usize = 128;
@@ -44,6 +47,8 @@ pub(super) struct Proxy {
 struct Tunnel {
     upstream: ConnectionId,
     closes_at: Instant,
+    /// Further requests do not postpone `closes_at` until the holder has sent something.
+    is_reply_due: bool,
     pending_request_count: usize,
     /// Endorsements forwarded since the last listing.
     endorsement_count: usize,
@@ -122,6 +127,7 @@ impl Proxy {
                 Tunnel {
                     upstream,
                     closes_at,
+                    is_reply_due: false,
                     pending_request_count: 0,
                     endorsement_count: 0,
                     forwarded_bytes: 0,
@@ -230,7 +236,15 @@ impl Archive {
             && tunnel.pending_request_count < MAX_PENDING_GETS
         {
             tunnel.pending_request_count += 1;
-            tunnel.closes_at = context.now.instant + IDLE_TIMEOUT;
+            if !tunnel.is_reply_due {
+                tunnel.is_reply_due = matches!(message, ArchiveMessage::List { .. });
+                let timeout = if tunnel.is_reply_due {
+                    REPLY_TIMEOUT
+                } else {
+                    IDLE_TIMEOUT
+                };
+                tunnel.closes_at = context.now.instant + timeout;
+            }
             context.outbox.send_control(tunnel.upstream, message);
         } else {
             context
@@ -256,6 +270,9 @@ impl Archive {
         else {
             return Ok(());
         };
+        if std::mem::take(&mut tunnel.is_reply_due) && context.now.instant < tunnel.closes_at {
+            tunnel.closes_at = context.now.instant + IDLE_TIMEOUT;
+        }
         let (message, priority) = match FetchMessage::try_from(message) {
             Ok(message) => tunnel.convert_reply(relay, message, &mut self.rng),
             // The client receives it as this relay's own, and would blame it for a forged one.

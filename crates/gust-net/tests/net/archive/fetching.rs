@@ -357,6 +357,28 @@ fn proxy_limits_tunnels_and_dials_only_the_roster() {
     assert_eq!((replies.len(), failed_count), (41, 5));
 }
 
+/// After a partition, TCP would resume the old tunnel only at its next retransmission.
+#[test]
+fn proxy_closes_a_tunnel_whose_holder_is_silent() {
+    let mut network = VirtualNetwork::start(3);
+    network.hosts[1].message_filter = Box::new(|_| None);
+    let [silent, answering] = [1, 2].map(|index| network.hosts[index].advertisement.id());
+    let requests = [silent, answering].map(|relay| ArchiveMessage::Proxied {
+        relay,
+        message: Box::new(FetchMessage::List {
+            channel: get_channel(),
+            first_sequence: 0,
+            last_sequence: 1,
+        }),
+    });
+    assert_eq!(network.send_messages(0, requests).len(), 1);
+    network.run_for_seconds(3);
+    assert_eq!(
+        network.replies,
+        [ArchiveMessage::ProxyFailed { relay: silent }.into()]
+    );
+}
+
 #[test]
 fn reader_that_never_acknowledges_gets_one_window() {
     let (mut network, parts) = (VirtualNetwork::start(1), sign_stream(1, START..=START, 0));
