@@ -23,8 +23,9 @@ that of a home with a prefix. No rule over listings can satisfy both demands.
 | The restarted publisher signs a last part | Not built. Its automatic key is gone, and it may have signed further parts |
 | The publisher endorses the fragment, and holders serve the endorsement | Chosen. `Endorse` exists in `gust.2`, and 0.3.0 clients ignore it |
 
-Endorsements stay in memory, so that the stored formats are unchanged. Holders repeat them with each offer. Writing them
-to disk would remove the limit after a restart of all holders.
+Holders repeat endorsements with each offer. The first version kept them only in memory, so a power loss of all holders
+lost them. They now go to a file beside the open segment file, which expires no earlier than the fragment's. A new
+record kind would have changed the segment format, and the control store never expires anything.
 
 The fallback also demands that three domains may have received the fragment from a publisher. That resolves seed 77388,
 which had been misread as a fork: malicious bootstrap relays concealed the homes, and two relays held a prefix.
@@ -48,7 +49,7 @@ if the fetch reported a dispute, or warned of the key while no honest acker had 
 
 | Fault | Fix |
 |---|---|
-| In 2 of 7 local audits, a saved fragment of a revoked key was unreachable after a power loss of all relays. Two relays were down. Both fetches ended after exactly 4 s, which suggests that a third flagged its listing as unsynchronized | Such a listing counts, since it covers the disk. A reachable relay that sends none is excused if three domains received the fragment |
+| In 3 of 11 local audits, a saved fragment of a revoked key was unreachable after a power loss of all relays. Two relays were down. Both fetches ended after exactly 4 s, which suggests that a third flagged its listing as unsynchronized | Such a listing counts, since it covers the disk. A reachable relay that sends none is excused if three domains received the fragment |
 | A publisher whose spool file had lost its end endorsed a prefix of a saved segment | It does not if its state shows later sequences. The newest segment remains exposed |
 
 ## Results
@@ -70,5 +71,5 @@ branches, flagged, which the command rejects.
 `cargo test -p gust-viewer fetch::fragments` checks 1,120 combinations of ackers, prefix holders, successors, ranges and revocations.
 
 With the final fetcher, 250 unseen `explore` seeds had no violation, and 2 of 300 further scenarios of the first generator had one.
-One is again a thief's segment in a partition. The other is **open**, and 0.3.0 would have returned it: a saved fragment was
-unreachable in a partition after a power loss of all relays, although honest ackers answered. It needs endorsements on disk.
+One is again a thief's segment in a partition. In the other, a saved fragment was unreachable in a partition after a
+power loss of all relays. That led to the endorsements on disk.

@@ -1,4 +1,5 @@
-//! Recovery from a segment file, its index and the clock file, then a read of every segment.
+//! Recovery from a segment file, its index, its endorsements and the clock file, then a read of
+//! every segment.
 //!
 //! With checksums as found, a read yields the stored parts or an error. An odd first byte has the
 //! checksums recomputed, so that mutations reach the decoders behind them.
@@ -17,6 +18,8 @@ const FILE_NAMES: [&str; 3] = [
     "segments/0000000000.index",
     "segments/0000000000.segments",
 ];
+/// It gets the same content as the clock file.
+const ENDORSEMENTS_FILE_NAME: &str = "segments/0000000000.endorsements";
 /// Offsets in a record header; see `docs/storage.md`.
 const LENGTH_OFFSET: usize = 99;
 const BODY_CHECKSUM_OFFSET: usize = 103;
@@ -41,6 +44,7 @@ fn read_store(input: &[u8]) -> Option<usize> {
     }
     let directory = tempfile::tempdir().unwrap();
     fs::create_dir(directory.path().join("segments")).unwrap();
+    fs::write(directory.path().join(ENDORSEMENTS_FILE_NAME), &files[0]).unwrap();
     for (name, content) in FILE_NAMES.iter().zip(files) {
         fs::write(directory.path().join(name), content).unwrap();
     }
@@ -92,7 +96,7 @@ fn open_store(directory: &Path) -> Option<(SegmentStore, Recovered, Receiver<Dis
     Some((store, recovered, responses))
 }
 
-fn create_seeds() -> [Vec<u8>; 4] {
+fn create_seeds() -> [Vec<u8>; 5] {
     let directory = tempfile::tempdir().unwrap();
     let (store, ..) = open_store(directory.path()).unwrap();
     for parts in FIXTURE.parts.chunks(5) {
@@ -102,6 +106,10 @@ fn create_seeds() -> [Vec<u8>; 4] {
             parts: parts[..2].to_vec(),
         });
     }
+    let endorsement = FIXTURE
+        .session_key
+        .endorse_segment(FIXTURE.parts[1].header.link());
+    store.submit(DiskRequest::WriteEndorsement(endorsement));
     store.submit(DiskRequest::Expire {
         clock_seconds: 2,
         cutoff_seconds: 0,
@@ -109,9 +117,17 @@ fn create_seeds() -> [Vec<u8>; 4] {
     drop(store);
     let [clock, index, segments] =
         FILE_NAMES.map(|name| fs::read(directory.path().join(name)).unwrap());
-    [(0_u8, &index[..]), (1, &index), (0, &[]), (1, &[])].map(|(selector, index)| {
+    let endorsements = fs::read(directory.path().join(ENDORSEMENTS_FILE_NAME)).unwrap();
+    [
+        (0_u8, &clock, &index[..]),
+        (1, &clock, &index),
+        (0, &clock, &[]),
+        (1, &clock, &[]),
+        (0, &endorsements, &index),
+    ]
+    .map(|(selector, clock, index)| {
         [
-            postcard::to_vec(&(selector, &clock, index)).unwrap(),
+            postcard::to_vec(&(selector, clock, index)).unwrap(),
             segments.clone(),
         ]
         .concat()

@@ -3,14 +3,14 @@
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use gust_log::Part;
 use gust_swarm::archive::{DiskError, Location};
 
-use super::format::decode_record;
-use crate::FileSystem;
+use super::format::{decode_record, encode_file_header};
+use crate::{FileSystem, WritableFile};
 
 /// The error number of a read from a bad sector.
 const EIO: i32 = 5;
@@ -37,6 +37,10 @@ impl Directory {
         self.path.join(format!("{file:010}.index"))
     }
 
+    pub fn get_endorsements_path(&self, file: u32) -> PathBuf {
+        self.path.join(format!("{file:010}.endorsements"))
+    }
+
     pub fn get_clock_path(&self) -> PathBuf {
         self.path.join("clock")
     }
@@ -55,14 +59,26 @@ impl Directory {
         Ok(files)
     }
 
-    /// Removes a segment file and its index, if they exist.
+    /// Creates a file with a header, and makes its name durable.
+    pub fn create_file(&self, path: &Path) -> io::Result<Box<dyn WritableFile>> {
+        let mut file = self.file_system.create_file(path)?;
+        file.append(&encode_file_header())?;
+        self.file_system.sync_path(&self.path)?;
+        Ok(file)
+    }
+
+    /// Removes a segment file, its index and its endorsements, if they exist.
     pub fn remove_files(&self, file: u32) -> io::Result<()> {
-        [self.get_index_path(file), self.get_segment_path(file)]
-            .iter()
-            .try_for_each(|path| match self.file_system.remove_file(path) {
-                Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-                result => result,
-            })
+        [
+            self.get_endorsements_path(file),
+            self.get_index_path(file),
+            self.get_segment_path(file),
+        ]
+        .iter()
+        .try_for_each(|path| match self.file_system.remove_file(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            result => result,
+        })
     }
 
     /// Writes an index or the clock without fsync. Recovery works without either.

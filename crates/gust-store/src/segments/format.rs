@@ -1,11 +1,11 @@
-//! Encoding of segment files, index files and the clock file. Integers are little-endian.
+//! Encoding of segment, index and endorsement files, and the clock file. Integers are little-endian.
 
 use bytes::{Buf, BufMut};
-use gust_log::{ChannelId, Hash, Part};
+use gust_log::{ChannelId, Delegated, Hash, Part, StorageEndorsement};
 use gust_swarm::archive::{Location, StoredSegment};
 use gust_wire::SegmentId;
 
-/// Version of the segment, index and clock files.
+/// Version of the segment, index, endorsement and clock files.
 pub(super) const SEGMENT_FORMAT_VERSION: u32 = 1;
 /// Magic, version and checksum.
 pub(super) const FILE_HEADER_LENGTH: usize = 16;
@@ -132,6 +132,19 @@ pub(super) fn decode_index(bytes: &[u8]) -> Option<Vec<RecordHeader>> {
         .chunks(RECORD_HEADER_LENGTH)
         .map(RecordHeader::decode)
         .collect()
+}
+
+/// Returns the endorsements before the first torn one. Their signatures serve as checksums.
+pub(super) fn decode_endorsements(bytes: &[u8]) -> Vec<Delegated<StorageEndorsement>> {
+    let mut bytes = bytes
+        .strip_prefix(&*encode_file_header())
+        .unwrap_or_default();
+    let mut endorsements = Vec::new();
+    while let Ok((endorsement, rest)) = postcard::take_from_bytes(bytes) {
+        endorsements.push(endorsement);
+        bytes = rest;
+    }
+    endorsements
 }
 
 pub(super) fn encode_clock(clock_seconds: u64) -> Vec<u8> {

@@ -20,8 +20,8 @@ pub(super) fn recover_store(
         .ok()
         .and_then(|bytes| format::decode_clock(&bytes));
     let mut recovered = Recovered {
-        segments: Vec::new(),
         clock_seconds: clock_seconds.unwrap_or(0),
+        ..Recovered::default()
     };
     let mut summaries = VecDeque::new();
     for file in directory
@@ -36,7 +36,11 @@ pub(super) fn recover_store(
             .ok()
             .and_then(|bytes| format::decode_index(&bytes));
         let mut headers = index.map_or_else(|| rebuild_index(directory, file, length), Ok)?;
-        let summary = FileSummary::new(file, length, &headers);
+        let endorsements = fs::read(directory.get_endorsements_path(file)).unwrap_or_default();
+        recovered
+            .endorsements
+            .extend(format::decode_endorsements(&endorsements));
+        let summary = FileSummary::new(file, length + endorsements.len() as u64, &headers);
         headers.retain(|header| u64::from(header.offset) + u64::from(header.length) <= length);
         recovered
             .segments

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::sync::mpsc::Receiver;
 
-use gust_log::Part;
+use gust_log::{Delegated, Part, StorageEndorsement};
 use gust_swarm::archive::{DiskError, DiskRequest, DiskResponse, Location};
 
 use super::directory::Directory;
@@ -25,7 +25,7 @@ const FILE_OVERHEAD_BYTES: u64 = (2 * FILE_HEADER_LENGTH + CHECKSUM_LENGTH) as u
 #[derive(Debug)]
 pub(super) struct FileSummary {
     number: u32,
-    /// Length of the file and its index.
+    /// Length of the file, its index and its endorsements.
     byte_count: u64,
     /// The retention clock at the last write.
     pub clock_seconds: u64,
@@ -49,6 +49,29 @@ struct ActiveFile {
     file: Box<dyn WritableFile>,
     length: u32,
     headers: Vec<RecordHeader>,
+    /// Created with the first endorsement.
+    endorsements: Option<Box<dyn WritableFile>>,
+    endorsements_length: u64,
+}
+
+impl ActiveFile {
+    /// Endorsements are rare, at most one for each stored fragment, so each has its own fsync.
+    fn append_endorsement(&mut self, directory: &Directory, bytes: &[u8]) -> io::Result<()> {
+        self.endorsements_length =
+            self.endorsements_length.max(FILE_HEADER_LENGTH as u64) + bytes.len() as u64;
+        let path = directory.get_endorsements_path(self.number);
+        let file = self
+            .endorsements
+            .take()
+            .map_or_else(|| directory.create_file(&path), Ok)?;
+        let file = self.endorsements.insert(file);
+        file.append(bytes)?;
+        file.sync()
+    }
+
+    fn measure_length(&self) -> u64 {
+        u64::from(self.length) + self.endorsements_length
+    }
 }
 
 impl FileSummary {
@@ -104,6 +127,11 @@ impl Writer {
                         Ok(location) => self.unsynced_writes.push((token, location)),
                         Err(error) => self.fail_write(token, &error),
                     },
+                    DiskRequest::WriteEndorsement(endorsement) => {
+                        if let Err(error) = self.append_endorsement(&endorsement) {
+                            tracing::warn!(%error, "cannot store an endorsement");
+                        }
+                    }
                     DiskRequest::Expire {
                         clock_seconds,
                         cutoff_seconds,
@@ -133,18 +161,7 @@ impl Writer {
             .map_or(FILE_HEADER_LENGTH as u32, |active| active.length);
         let header = format::encode_record(parts, clock_seconds, offset, &mut self.buffer)
             .ok_or(ErrorKind::InvalidInput)?;
-        let required_bytes =
-            u64::from(header.length) + RECORD_HEADER_LENGTH as u64 + FILE_OVERHEAD_BYTES;
-        if self.measure_usage() + required_bytes > self.quota_bytes {
-            return Err(io::Error::new(
-                ErrorKind::QuotaExceeded,
-                format!("the disk quota of {} bytes is exhausted", self.quota_bytes),
-            ));
-        }
-        let active = self
-            .active_file
-            .take()
-            .map_or_else(|| self.create_file(), Ok)?;
+        let active = self.take_file(u64::from(header.length) + RECORD_HEADER_LENGTH as u64)?;
         let active = self.active_file.insert(active);
         active.length += header.length;
         if let Err(error) = active.file.append(&self.buffer) {
@@ -155,21 +172,46 @@ impl Writer {
         Ok(header.to_stored_segment(active.number).location)
     }
 
+    /// Files expire in order, so the active one outlasts the endorsed fragment.
+    fn append_endorsement(
+        &mut self,
+        endorsement: &Delegated<StorageEndorsement>,
+    ) -> io::Result<()> {
+        let bytes = postcard::to_vec(endorsement).map_err(io::Error::other)?;
+        let active = self.take_file((FILE_HEADER_LENGTH + bytes.len()) as u64)?;
+        let result = self
+            .active_file
+            .insert(active)
+            .append_endorsement(&self.directory, &bytes);
+        result.inspect_err(|_| self.seal_file())
+    }
+
+    /// Takes or creates the active file, if the quota has room for `byte_count` more.
+    fn take_file(&mut self, byte_count: u64) -> io::Result<ActiveFile> {
+        if self.measure_usage() + byte_count + FILE_OVERHEAD_BYTES > self.quota_bytes {
+            return Err(io::Error::new(
+                ErrorKind::QuotaExceeded,
+                format!("the disk quota of {} bytes is exhausted", self.quota_bytes),
+            ));
+        }
+        self.active_file
+            .take()
+            .map_or_else(|| self.create_file(), Ok)
+    }
+
     fn create_file(&mut self) -> io::Result<ActiveFile> {
         let (number, directory) = (self.next_file_number, &self.directory);
         // An index can outlive a segment file that was deleted by hand.
         directory.remove_files(number)?;
-        let mut file = directory
-            .file_system
-            .create_file(&directory.get_segment_path(number))?;
-        file.append(&format::encode_file_header())?;
-        directory.file_system.sync_path(&directory.path)?;
+        let file = directory.create_file(&directory.get_segment_path(number))?;
         self.next_file_number += 1;
         Ok(ActiveFile {
             number,
             file,
             length: FILE_HEADER_LENGTH as u32,
             headers: Vec::new(),
+            endorsements: None,
+            endorsements_length: 0,
         })
     }
 
@@ -219,19 +261,19 @@ impl Writer {
 
     fn seal_file(&mut self) {
         self.sync_writes();
-        if let Some(ActiveFile {
-            number,
-            length,
-            headers,
-            ..
-        }) = self.active_file.take()
-        {
+        if let Some(active) = self.active_file.take() {
+            let (
+                length,
+                ActiveFile {
+                    number, headers, ..
+                },
+            ) = (active.measure_length(), active);
             self.directory.write_metadata(
                 self.directory.get_index_path(number),
                 &format::encode_index(&headers),
             );
             self.sealed_files
-                .push_back(FileSummary::new(number, length.into(), &headers));
+                .push_back(FileSummary::new(number, length, &headers));
         }
     }
 
@@ -261,7 +303,7 @@ impl Writer {
 
     fn measure_usage(&self) -> u64 {
         let active_bytes = self.active_file.as_ref().map_or(0, |active| {
-            measure_files(active.length.into(), active.headers.len())
+            measure_files(active.measure_length(), active.headers.len())
         });
         CLOCK_FILE_LENGTH as u64
             + active_bytes

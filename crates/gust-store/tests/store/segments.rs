@@ -352,6 +352,43 @@ fn quota_is_hard_across_restarts_until_files_expire() {
 }
 
 #[test]
+fn endorsements_survive_a_power_loss_and_expire_with_their_segment() {
+    let (directory, disk) = (TempDir::new().unwrap(), FaultyDisk::default());
+    let parts = create_segments(1).remove(0);
+    let key = create_session_key(&derive_key("channel", 0), 1, 0..=0);
+    let endorsement = key.endorse_segment(parts[0].header.link());
+    let expire = |cutoff_seconds| DiskRequest::Expire {
+        clock_seconds: 100,
+        cutoff_seconds,
+    };
+    let store = TestStore::open_with(directory.path(), disk.to_options());
+    store.write_segment(&parts[..1], 10).unwrap();
+    for _ in 0..2 {
+        store.store.submit(expire(10));
+        store
+            .store
+            .submit(DiskRequest::WriteEndorsement(endorsement.clone()));
+    }
+    drop(store);
+
+    let directory = disk.copy_durable_state();
+    let torn_path = directory.path().join("segments/0000000002.endorsements");
+    let torn_file = File::options().write(true).open(torn_path).unwrap();
+    torn_file.set_len(100).unwrap();
+    let store = TestStore::open(directory.path());
+    assert_eq!(store.recovered.endorsements, [endorsement]);
+    store.store.submit(expire(11));
+    drop(store);
+    assert_eq!(TestStore::open(directory.path()).recovered.endorsements, []);
+    assert_eq!(
+        fs::read_dir(directory.path().join("segments"))
+            .unwrap()
+            .count(),
+        1
+    );
+}
+
+#[test]
 fn newer_format_version_is_an_error() {
     let (directory, _) = create_store(&[]);
     let header = b"GUSTSEGS\x02\0\0\0";

@@ -3,7 +3,7 @@
 //! Times are on the retention clock: the seconds for which the relay has run with this disk. It
 //! never reads the wall clock, so a clock step expires nothing.
 
-use gust_log::{ChannelId, Part};
+use gust_log::{ChannelId, Delegated, Part, StorageEndorsement};
 use gust_wire::SegmentId;
 
 /// What the archive asks of its store. Responses may come in any order.
@@ -16,6 +16,8 @@ pub enum DiskRequest {
         clock_seconds: u64,
         parts: Vec<Part>,
     },
+    /// Stores the endorsement of a written fragment for at least as long as that. It is not answered.
+    WriteEndorsement(Delegated<StorageEndorsement>),
     /// Reads a segment. Answered by `Read`.
     Read { token: u64, location: Location },
     /// Records the clock, and deletes the files that were last written before `cutoff_seconds`.
@@ -82,6 +84,8 @@ pub struct StoredSegment {
 pub struct Recovered {
     /// The segments, oldest write first.
     pub segments: Vec<StoredSegment>,
+    /// The endorsements, unverified. Some may have outlived their fragment.
+    pub endorsements: Vec<Delegated<StorageEndorsement>>,
     /// The highest recorded value of the retention clock.
     pub clock_seconds: u64,
 }

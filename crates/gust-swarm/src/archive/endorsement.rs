@@ -1,8 +1,7 @@
 //! Endorsements of stored fragments: the publisher's signed statement that a segment without a last
 //! part ends where it does. They let a fetch accept a fragment from a single holder.
 //!
-//! They are kept in memory only. Holders send them along with each offer, so they outlast repair and
-//! the restart of any but all holders.
+//! Holders write them to disk, and send them along with each offer, so that repaired copies get them.
 
 use std::ops::RangeInclusive;
 

@@ -124,20 +124,29 @@ impl Index {
         self.segment_count < previous_count
     }
 
-    /// Keeps a verified `endorsement` of a stored fragment, unless a newer key has endorsed it.
-    pub fn insert_endorsement(&mut self, endorsement: &Delegated<StorageEndorsement>) {
+    /// Keeps a verified `endorsement` of a stored fragment, and returns whether it is the fragment's
+    /// first. One from an older key than the fragment's proves nothing.
+    pub fn insert_endorsement(&mut self, endorsement: &Delegated<StorageEndorsement>) -> bool {
         let (channel, last) = (endorsement.channel, endorsement.last);
         if let Some(Entry { id, .. }) = self.find_entry(channel, last.position.sequence, last.hash)
             && !id.is_complete
             && id.link() == last
+            && endorsement.serial() >= id.serial
             && let Some(index) = self.channels.get_mut(&channel)
-            && index
-                .endorsements
-                .get(&id)
-                .is_none_or(|held| held.serial() < endorsement.serial())
+            && !index.endorsements.contains_key(&id)
         {
             index.endorsements.insert(id, endorsement.clone());
+            return true;
         }
+        false
+    }
+
+    pub fn get_endorsement(
+        &self,
+        channel: ChannelId,
+        id: SegmentId,
+    ) -> Option<&Delegated<StorageEndorsement>> {
+        self.channels.get(&channel)?.endorsements.get(&id)
     }
 
     /// Returns the endorsements of `channel`, in ascending order of sequence.

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use gust_log::{ChannelId, Part};
+use gust_log::{ChannelId, Delegated, Part, StorageEndorsement};
 use gust_wire::SegmentId;
 
 use super::{
@@ -16,6 +16,8 @@ pub struct MemoryStore {
     first_file: u32,
     /// Tokens of the unsynced writes, which are the last records.
     unsynced_tokens: Vec<u64>,
+    /// Each is durable at once, and is removed with the files below its number.
+    endorsements: Vec<(u32, Delegated<StorageEndorsement>)>,
     used_bytes: u64,
     quota_bytes: u64,
 }
@@ -34,6 +36,7 @@ impl MemoryStore {
             records: VecDeque::new(),
             first_file: 0,
             unsynced_tokens: Vec::new(),
+            endorsements: Vec::new(),
             used_bytes: 0,
             quota_bytes,
         }
@@ -63,6 +66,11 @@ impl MemoryStore {
                 });
                 None
             }
+            DiskRequest::WriteEndorsement(endorsement) => {
+                let next_file = self.first_file + self.records.len() as u32;
+                self.endorsements.push((next_file, endorsement));
+                None
+            }
             DiskRequest::Read { token, location } => {
                 let index = location.file.checked_sub(self.first_file);
                 let record = index.and_then(|index| self.records.get(index as usize));
@@ -78,6 +86,8 @@ impl MemoryStore {
                     .min(self.synced_count());
                 self.remove_records(0..count);
                 self.first_file += count as u32;
+                self.endorsements
+                    .retain(|(file, _)| *file > self.first_file);
                 (count > 0).then(|| DiskResponse::Expired {
                     last_file: self.first_file - 1,
                 })
@@ -122,6 +132,11 @@ impl MemoryStore {
         });
         Recovered {
             segments: segments.collect(),
+            endorsements: self
+                .endorsements
+                .iter()
+                .map(|(_, endorsement)| endorsement.clone())
+                .collect(),
             clock_seconds: self.records.back().map_or(0, |record| record.clock_seconds),
         }
     }

@@ -135,6 +135,11 @@ impl Archive {
                 },
             );
         }
+        for endorsement in recovered.endorsements {
+            if endorsement.verify(endorsement.channel).is_ok() {
+                archive.index.insert_endorsement(&endorsement);
+            }
+        }
         for channel in archive.index.list_channels() {
             archive.load_heads(channel);
         }

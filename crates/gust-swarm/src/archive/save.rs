@@ -168,7 +168,10 @@ impl Archive {
         }
         let mut upload = Upload::new(context.now.instant, endorsement.channel);
         endorsement.verify(endorsement.channel)?;
-        self.index.insert_endorsement(&endorsement);
+        if self.index.insert_endorsement(&endorsement) {
+            self.disk_requests
+                .push_back(DiskRequest::WriteEndorsement(endorsement.clone()));
+        }
         upload.endorsement = Some(endorsement);
         self.saves.take_upload(connection);
         self.saves.uploads.insert(connection, upload);
@@ -378,6 +381,11 @@ impl Archive {
         };
         self.insert_entry(now, channel, entry);
         self.index.insert_head(&last_header);
+        // A fragment that is written again outlives its first record, and the endorsement beside it.
+        if let Some(endorsement) = self.index.get_endorsement(channel, id) {
+            self.disk_requests
+                .push_back(DiskRequest::WriteEndorsement(endorsement.clone()));
+        }
         self.compare_variants(channel, entry);
         self.send_receipt(context, channel, id, &origins);
     }

@@ -65,7 +65,7 @@ fn liars_do_not_count_as_copies() {
             token,
             result: Err(DiskError::Io),
         }),
-        DiskRequest::Expire { .. } => None,
+        DiskRequest::Expire { .. } | DiskRequest::WriteEndorsement(_) => None,
     });
     let false_statuses = [
         Some(ReplicaStatus::Complete {
@@ -365,4 +365,23 @@ fn endorsement_outlasts_its_first_holder_and_passes_a_proxy() {
         network.start_fetch(config);
         assert_eq!(collect_parts(&network.finish_fetch()), parts[..3]);
     }
+}
+
+#[test]
+fn endorsement_outlasts_a_power_loss_of_every_relay() {
+    let mut network = VirtualNetwork::start(12);
+    let order = network.get_order();
+    let parts = sign_stream(1, START - 9..=START - 8, 0);
+    network.store_parts(&order[..1], &parts[..3]);
+    network.store_parts(&order[..1], &parts[5..]);
+    let key = create_session_key(&derive_key("channel", 0), 1, 0..=0);
+    let endorsement = key.endorse_segment(parts[2].header.link());
+    network.send_messages(order[0], [ArchiveMessage::Endorse(endorsement)]);
+    (0..12).for_each(|index| network.cut_power(index));
+    (0..12).for_each(|index| network.start_relay(index));
+    network.run_for_seconds(5);
+    assert_eq!(
+        collect_parts(&network.fetch_range(START - 9..=START - 9)),
+        parts[..3]
+    );
 }
