@@ -265,6 +265,20 @@ Of unseen generated seeds 300,000 to 300,999, 20 broke the bound before that cha
 
 With the raid's audience set to zero, 14 of the 16 still exceed the bound, at 1.57 to 2.14 against 1.54 to 2.14 with the raid. Seed 300144 gave 1.46 against 1.50. Seed 300163 gave 1.24 against 1.90, but on a later build it uploaded 140 parts for storage without the raid and 90 with it. The checker is unchanged.
 
+## Checks of these changes
+
+The real processes ran on a shared machine, on several builds from the new estimate onward. A run is void if the load generator is over 100 ms late.
+
+| Check | Result |
+|---|---|
+| `leak-partition.toml`, real processes | 4 passed. 1 failed because a signal from outside killed a relay. 9 were void at load averages of 115 to 265, with most viewers stalled; so was a run of 0.3.0 |
+| The same, beside 0.3.0 | 99.96% live; 0.3.0 failed with 99.897% |
+| `smoke.toml`, real processes | 37 passed, with a growth of at most 1.30. 19 were void at load averages near 200, and many of those broke the bound: one only 164 ms late gave 1.62 |
+| `gusthaven-60.toml`, simulated, one run each | Worst cohort p99 of 774 ms; 766 ms in 0.3.0 |
+| Generated seeds 300,000 to 301,699, simulated | No late save. 31 broke the growth bound |
+
 ## Open
+
+Overloaded machines can still raise the streamer's traffic above the bound, as the void runs show.
 
 About 1% of the lossy seeds still miss the live share. In most of the earlier misses that were traced, two or three malicious homes survived the two crashes, and each held the push for 2 s. In the others the parts reached an honest relay within 1.7 s, and a few viewers skipped some.
