@@ -92,7 +92,8 @@ probe for each failed relay of any range (8 to 11), and a send queue of 4 s inst
 The slow-link scenario failed 5 of 200 seeds before these changes, and 2 of 400 after. In the two lossy seeds that
 remain, the missing part arrives just after a skip, which cannot be undone.
 
-**Open.** P5b still fails in some generated scenarios (`gust-lab explore --all-properties`).
+P5b still failed in some generated scenarios (`gust-lab explore --all-properties`).
+[liveness-sweeps.md](liveness-sweeps.md) continues from here.
 
 | Seeds | Commit | Failures | Circumstances |
 |---|---|---|---|
