@@ -106,8 +106,8 @@ Its overhead rose from 1.143 to 1.161 with the failover changes. It is 1.179 at 
 
 ## What remains
 
-These count as honest paths, and the checker is unchanged. In the capped cases, the capped relay is the only
-honest one from which the viewer heard, or the only one that its bootstrap list and sources suggest.
+These count as honest paths, and the checker is unchanged. That a capped relay is the viewer's only
+honest one is inferred from its bootstrap list and sources.
 
 | Seeds | Outage, s | Cause |
 |---|---|---|
@@ -118,4 +118,5 @@ honest one from which the viewer heard, or the only one that its bootstrap list 
 | 1271 | 8.9 | In a partition, all three reachable relays (100 Mbit/s each, for a raided stream of 4 Mbit/s) answer `Full` |
 | 421454, 425176 | 5.4, 6.9 | A publisher that restarts inside a partition cannot confirm its clock, and signs nothing until it heals |
 
-A lossless viewer also waits up to 20 s for a segment whose holders it cannot reach, while newer ones are live.
+A lossless viewer also waited 19.5 s for a segment that it did not get, while newer ones were live (403256 with
+lossless viewers, before the changes to the fetch).
