@@ -134,9 +134,60 @@ A second generator, not kept, put one to five crashes, pauses and partitions wit
 | The generator | P3 | A rival broadcast of four parts was shown only by its last header, which had no rival | Viewers show each broadcast's first header |
 | The generator | P3 | A rival continued the streamer's broadcast for viewers only, and the streamer crashed before the next checkpoint. No shown header had a rival | Homes send the end of their chain back along the claim's path |
 
-The last 3,000 scenarios had one violation. Two kinds remain, and `docs/security.md` states them.
+The last 3,000 scenarios had one violation. Two kinds remained then.
 
 - The channel's honest holders were all paused for 14 s, and two other nodes held one old branch each. They met after 13.2 s. Fixing that needs substitutes for the homes, to which every relay would claim its whole history again.
 - Three of an owner's five bootstrap relays colluded, and the other two were paused. Waiting for all five would cover that, but one dead bootstrap relay would then add 25 s to every `gust key revoke`.
 
 The first version of that wait ended after 30 s with a warning and exit code 0, while the lab's owner retried for ever. The rule now lies in the state machine that both use, and the command fails wherever the lab retries.
+
+## Forks while homes are unreachable
+
+With no honest home reachable, branches at different nodes never met.
+
+| Option | Verdict |
+|---|---|
+| Extend the witnesses along the rank order, on failure notices from contacts (`0f237bb`) | Built, and replaced. Substitutes held only checkpoints, so a fork between two checkpoints was still missed. Each further step cost a timeout, and a dead relay made its contacts notify every claimant |
+| Flood such headers over the overlay | Not built. A partition at the target scale would send each relay 1,500 to 4,000 checkpoints a second (calculated) |
+| Acknowledge every claim end to end | Not built. It doubles the claims, and a malicious contact can forge the answer |
+| **The home's group takes its place** | Every claim already passes through that group, so whoever notices the failure can act on it. A relay receives at most about 60 checkpoints a second in any partition (calculated). No message changes |
+
+Simulated relay CPU-s per GB, one run each:
+
+| Step | `gusthaven-60` | `unequal` | `churn` |
+|---|---|---|---|
+| 0.3.0 | 2.19 | 8.3 | 22.3 |
+| First version | 2.83 | 16.6 | 27.0 |
+| A banned home is no outage; viewers are sent headers only from two outages on | 2.30 | 13.3 | 25.6 |
+| A budget by uplink | | 11.6 | 26.0 |
+| Relays claim their chain ends; several answers are passed back | | 15.1 | 74.9 |
+| Answers go only to viewers and claimants | 2.28 | 12.1 | 29.6 |
+
+The fifth row was a mistake that the property checks passed: relays that reported to each other forwarded every answer in a cycle, and the p99 of `churn` rose from 1.2 to 2.3 s. The remaining cost arises during outages, apart from the pings. In `overload` the live share fell from 99.53% to 99.30%, and from 95.7% to 95.0% on another seed; those builds also differ in unrelated changes.
+
+`leak-partition` passed on real processes with every second relay running the relay code of 0.3.0.
+
+## A third sweep
+
+The generator now also stops every honest holder around the fork, and cuts 3 to 12 of about 80 relays off. Each fault has a directed test that fails without its change.
+
+| Found in | Property | Cause | Change |
+|---|---|---|---|
+| 2 of about 1,300 | P3 | A relay's window accepted a lone rival head from a malicious upstream. Only checkpoints of a window were claimed | Relays claim chain ends, as viewers do |
+| 1 of those | P3 | The streamer's last header reached the homes, but its part was never stored. They answered with the stored end | The answer includes later announced headers |
+| 12 of 300 with a small side | P3 | In a one-way partition each late digest restarted the overlay's search, whose first round only redialled lost neighbours. Proofs took up to 28 s | Silent neighbours widen the first round, which includes the relay's own domain |
+| 1 of the next 700 | P3 | A relay held only a short run of the true branch, between two claimed headers of the rival | It claims that run's end again |
+| Reading | P3 | A home never answered a header that was shown before its chain's end was 4 s old, or that it had confirmed to another claimant | The answer waits |
+| Reading | P3 | A small side may have no relay of any home's group. A home may lack the rival's sequence | The overlay, and sharing |
+| Reading | P6 | A joiner played after 0.9 s although its only honest relay had lost a packet | It waits 2.5 s, unless the identity key proves the broadcast |
+| Reading | P6 | Three colluding bootstrap relays could end a submission before a slower honest one answered | Five are awaited for 5 s |
+
+The joiner's wait costs 1.6 s on a stream signed with an exported key, or in a rewind, whenever one of its relays is silent. Waiting without limit would break P5b.
+
+After these changes, 1,000 further scenarios, 300 with a small side and 300 seeds of `gust-lab explore` had no violation.
+
+## Cost on 200 real processes
+
+`control-spread` ran on a machine that other work was loading. With these changes, five runs gave one pass; in four, delivery collapsed from the start with up to 132,000 sockets, and the run was void. Two of those four had an answer timeout that grew with the handshakes. With the relay code of 0.3.0, one of four runs collapsed. Suspending the probes during late handshakes did not help either (two more collapses). On a quieter machine it passed once without the wider overlay search, and once without pings to contacts. Passing runs peaked at 84,000 to 89,000 sockets against 29,000 to 67,000, counting the whole machine. The cause was not isolated.
+
+One failure of 0.3.0 was the checker's: it counts the owner as holding a revocation after the command has finished.

@@ -33,3 +33,7 @@ The audit's workload on loopback (real processes, one run, a shared machine) had
 - Parts in flight at the revocation are saved but never played. Signing their media again would duplicate it for viewers that had received them.
 - A viewer that saw only a thief's continuation of the streamer's broadcast, and no conflict proof, reports the thief's frozen frame as `live` for at most 4.8 s more. It plays nothing further of that key.
 - The browser player blanks the picture at a flush, so it reports `revoked` as before.
+
+## Postdated frames
+
+A random scenario reported `live` 0.2 s too long on a rival's frame. The viewer bounded a frame's age by the arrival of the newest released header, although a thief can fill the buffer with postdated parts. It now keeps each buffered part's arrival, and dates a part's first frame one part duration before it. The handover stores that instant on the monotonic clock.
