@@ -52,10 +52,10 @@ struct ActiveFile {
     /// Created with the first endorsement.
     endorsements: Option<Box<dyn WritableFile>>,
     endorsements_length: u64,
+    has_unsynced_endorsements: bool,
 }
 
 impl ActiveFile {
-    /// Endorsements are rare, at most one for each stored fragment, so each has its own fsync.
     fn append_endorsement(&mut self, directory: &Directory, bytes: &[u8]) -> io::Result<()> {
         self.endorsements_length =
             self.endorsements_length.max(FILE_HEADER_LENGTH as u64) + bytes.len() as u64;
@@ -64,9 +64,17 @@ impl ActiveFile {
             .endorsements
             .take()
             .map_or_else(|| directory.create_file(&path), Ok)?;
-        let file = self.endorsements.insert(file);
-        file.append(bytes)?;
-        file.sync()
+        self.has_unsynced_endorsements = true;
+        self.endorsements.insert(file).append(bytes)
+    }
+
+    /// A failure is only logged, since other holders repeat the endorsements.
+    fn sync_endorsements(&mut self) {
+        if std::mem::take(&mut self.has_unsynced_endorsements)
+            && let Some(Err(error)) = self.endorsements.as_mut().map(|file| file.sync())
+        {
+            tracing::warn!(%error, "cannot sync the endorsements");
+        }
     }
 
     fn measure_length(&self) -> u64 {
@@ -212,12 +220,16 @@ impl Writer {
             headers: Vec::new(),
             endorsements: None,
             endorsements_length: 0,
+            has_unsynced_endorsements: false,
         })
     }
 
     /// Answers the unsynced writes, and returns false if fsync failed. The file must then be
     /// sealed: the kernel may have dropped the pages, and a second fsync would report success.
     fn sync_writes(&mut self) -> bool {
+        self.active_file
+            .iter_mut()
+            .for_each(ActiveFile::sync_endorsements);
         let Some(active) = self
             .active_file
             .as_mut()
