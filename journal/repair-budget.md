@@ -64,3 +64,12 @@ Full audit runs with fresh seeds, on a machine that other work kept at a load of
 | 5.7 s after a power loss. The viewer's oldest missing segments queued behind newer ones that the live path also supplied | The newest are deferred |
 | 6.6 s after a power loss. The publisher pushed its backlog to the first home that accepted, 180 ms away | It waits briefly for a nearer one |
 | A saved fragment was unreachable, in three runs | [fragments.md](fragments.md) |
+
+One of the next six runs stalled a pinned viewer for 1.7 s through the other congestion control, the backoff. A malicious
+source answered 30% of the time with one old part, which had once been requested. Each copy counted as a late duplicate,
+and the failover timeout grew from 0.3 s to about 3 s. A part now counts once for each sender, and one sender can
+raise the timeout to 1.2 s at most. Limits of 0.3 and 0.6 s broke `congestion_on_every_link_does_not_multiply_the_traffic`,
+with 94% and 52% duplicates against its 50%. Two colluders can still reach 4.8 s while they have requested parts to repeat.
+
+Two more of those six reported P7, at 1.50 and 2.05 times. Their message logs show a steady five parts a second.
+The harness could sample the sockets only every 3 s on that machine, and missed the bytes of those that closed.

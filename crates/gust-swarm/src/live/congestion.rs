@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gust_wire::Instant;
+use gust_wire::{ConnectionId, Instant};
 
 /// The duplicates of one failover arrive within this time, and count once.
 const RAISE_INTERVAL: Duration = Duration::from_millis(400);
@@ -10,6 +10,8 @@ const RAISE_INTERVAL: Duration = Duration::from_millis(400);
 const DECAY_INTERVAL: Duration = Duration::from_millis(1500);
 /// At this level the failover timeout is 4.8 s, and a later part is no longer live.
 const MAX_LEVEL: u32 = 5;
+/// Levels that one sender can cause, since a malicious one can repeat parts at will.
+const LEVELS_PER_SENDER: u32 = 3;
 /// Announced parts that earn the repair of one, so repair adds at most a quarter to the traffic.
 const PARTS_PER_REPAIR: usize = 4;
 /// Repairs that can be saved up: one second of 60 channels, or a minute of one.
@@ -27,15 +29,22 @@ const MAX_LATE_PERMILLE: u32 = 125;
 pub(super) struct Backoff {
     level: u32,
     raised_at: Instant,
+    /// The senders of duplicates since the level was last zero.
+    senders: Vec<ConnectionId>,
 }
 
 impl Backoff {
-    pub fn record_duplicate(&mut self, now: Instant) {
+    pub fn record_duplicate(&mut self, now: Instant, sender: ConnectionId) {
+        let level = self.get_level(now);
+        if level == 0 {
+            self.senders.clear();
+        }
+        if self.senders.len() < MAX_LEVEL as usize && !self.senders.contains(&sender) {
+            self.senders.push(sender);
+        }
         if now - self.raised_at >= RAISE_INTERVAL {
-            *self = Self {
-                level: (self.get_level(now) + 1).min(MAX_LEVEL),
-                raised_at: now,
-            };
+            let max_level = (self.senders.len() as u32 * LEVELS_PER_SENDER).min(MAX_LEVEL);
+            (self.level, self.raised_at) = ((level + 1).min(max_level), now);
         }
     }
 

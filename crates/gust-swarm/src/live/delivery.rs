@@ -99,8 +99,8 @@ impl Carrier<'_> {
             self.store_part(&part);
         } else {
             self.context.stats.duplicate_bytes_total += length;
-            if was_requested {
-                self.feed.backoff.record_duplicate(self.now);
+            if self.feed.window.record_duplicate(index, sender) {
+                self.feed.backoff.record_duplicate(self.now, sender);
             }
             self.acknowledge_duplicate(sender, header.position);
         }

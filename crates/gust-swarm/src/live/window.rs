@@ -39,6 +39,8 @@ pub(super) struct Request {
     pub sent_at: Instant,
     /// Every supplier that was asked, and when.
     history: Vec<(ConnectionId, Instant)>,
+    /// The suppliers that sent the part after it had arrived.
+    duplicate_senders: Vec<ConnectionId>,
 }
 
 #[derive(Debug, Default)]
@@ -279,7 +281,20 @@ impl Window {
             supplier,
             sent_at: now,
             history,
+            duplicate_senders: Vec::new(),
         }));
+    }
+
+    /// Returns whether the held part at `index` was requested, and is the first duplicate from `sender`.
+    pub fn record_duplicate(&mut self, index: usize, sender: ConnectionId) -> bool {
+        let senders = self.slots[index]
+            .request
+            .as_mut()
+            .map(|request| &mut request.duplicate_senders);
+        senders
+            .filter(|senders| !senders.contains(&sender))
+            .map(|senders| senders.push(sender))
+            .is_some()
     }
 
     pub fn count_slots_from(&self, first: Position) -> usize {

@@ -1,6 +1,7 @@
+use std::sync::OnceLock;
 use std::time::Duration;
 
-use gust_log::Payload;
+use gust_log::{Part, Payload};
 use gust_wire::{LiveMessage, Start, SubscriptionMode};
 
 use super::network::{Client, Encoder, Filter, PART_DURATION, PART_LENGTH, TestNetwork};
@@ -289,6 +290,38 @@ fn source_that_skips_parts_is_replaced_after_the_repair_budget_was_spent() {
             network
                 .get_parts(viewer)
                 .ends_with(&encoder.parts[recovered_index..]),
+            "malicious rank {malicious_rank}"
+        );
+    }
+}
+
+#[test]
+fn replayed_parts_do_not_lengthen_the_failover_timeout() {
+    static REPLAYED: OnceLock<Part> = OnceLock::new();
+    let replay: Filter = |message| {
+        if matches!(message, LiveMessage::Part(_) | LiveMessage::Header(_)) {
+            *message = LiveMessage::Part(REPLAYED.get().unwrap().clone());
+        }
+        Some(Duration::ZERO)
+    };
+    for malicious_rank in 0..5 {
+        let mut network = TestNetwork::new(12);
+        let viewer = network.add_viewer(11);
+        let mut encoder = network.add_encoder(0..5, 0);
+        push_to_every_home(&mut network, &mut encoder, 2);
+        // The relay has to request the parts of this second.
+        network
+            .filters
+            .extend((0..5).map(|rank| (rank, WITHHOLD_PARTS)));
+        push_to_every_home(&mut network, &mut encoder, 1);
+        REPLAYED.get_or_init(|| encoder.parts[10].clone());
+        network.filters = [(malicious_rank, replay)].into();
+        push_to_every_home(&mut network, &mut encoder, 5);
+        let accomplices = [1, 2].map(|offset| ((malicious_rank + offset) % 5, WITHHOLD_PARTS));
+        network.filters.extend(accomplices);
+        push_to_every_home(&mut network, &mut encoder, 2);
+        assert!(
+            network.get_parts(viewer).contains(&encoder.parts[40]),
             "malicious rank {malicious_rank}"
         );
     }
