@@ -187,7 +187,7 @@ function __wbg_get_imports() {
             const ret = Array.from(arg0);
             return ret;
         },
-        __wbg_getItem_5d036ad98dc4b610: function() { return handleError(function (arg0, arg1, arg2) {
+        __wbg_getItem_e15c103b651f1f5e: function() { return handleError(function (arg0, arg1, arg2) {
             const ret = localStorage.getItem(getStringFromWasm0(arg1, arg2));
             var ptr1 = isLikeNone(ret) ? 0 : passStringToWasm0(ret, wasm.__wbindgen_malloc, wasm.__wbindgen_realloc);
             var len1 = WASM_VECTOR_LEN;
@@ -202,15 +202,15 @@ function __wbg_get_imports() {
             const ret = new Object();
             return ret;
         },
-        __wbg_now_0f35408cf447ea4d: function() {
+        __wbg_now_5a390635c5c484ff: function() {
             const ret = Date.now();
             return ret;
         },
-        __wbg_now_ec65bbfcd3d4c772: function() {
+        __wbg_now_ccb2f681344673ca: function() {
             const ret = performance.now();
             return ret;
         },
-        __wbg_setItem_cd5bee9c82319ca3: function() { return handleError(function (arg0, arg1, arg2, arg3) {
+        __wbg_setItem_8da249210a7adbd2: function() { return handleError(function (arg0, arg1, arg2, arg3) {
             localStorage.setItem(getStringFromWasm0(arg0, arg1), getStringFromWasm0(arg2, arg3));
         }, arguments); },
         __wbg_set_e4b9a833d288759a: function(arg0, arg1, arg2) {
