@@ -83,3 +83,49 @@ revocation and declared a gap, as [expected](revocation-handover.md#limits) of a
 
 One finding remains. With `--all-branches`, each recording contains the control records known when its
 chain ended, so it can lack a proof that the fetch found later. `gust verify --network` is unaffected.
+
+## The changes after 0.3.0
+
+A model that wrote none of them read the product changes from `4cfe7a1` through `882b3dc`. It found no panic on
+peer input, and no new or changed wire message. Only the first finding was reproduced; the others come from reading.
+
+| Finding | State |
+|---|---|
+| A restarted publisher endorsed a spool file that had lost its end, although the whole segment was saved. A fetch that reached only substitutes exited 0 with 100,000 of 250,000 bytes | Fixed by `37b0e4d` if the stored state shows later sequences. **Open** for the newest segment, and for a revoked key's |
+| Any leaked key that is at least as new as a segment's can endorse a prefix of it, outside its range and after its revocation | **Open** |
+| Since `169f036`, a prefix in three domains is returned if two ackers are down and the third accepts a connection but sends no listing | **Open.** It looks the same as a saved fragment beside a malicious relay that sends none |
+| An unendorsed, saved fragment is refused once two of its three ackers return with empty disks | **Open.** `--all-branches` saves it |
+| Each stored endorsement had its own fsync, so a leaked key could delay the saves of every channel on a relay | `678c51d` syncs once for each batch |
+| The queue of shared headers kept a queue for every closed connection, and held headers of unadmitted channels | Fixed by `7565c99` |
+| Unverified headers could fill the table of chain-end requests | Fixed by `7565c99`. Replays can still fill one channel's 32 entries |
+| Replays of old headers starved and evicted an unconfirmed chain end | Fixed by `7565c99`. Eight older and eight newer replays still evict it |
+| The publisher used the highest recent uplink rate, so offers competed with the push after the uplink narrowed | `62aa103` uses the latest rate |
+
+[docs/security.md](../docs/security.md#limits) states each open finding.
+
+### Mixed versions (real processes)
+
+Twelve relays ran on loopback, on a shared machine. In each run the publisher was killed in mid-segment and restarted.
+A viewer and a fetcher of each version read the whole stream. All relays were then killed and started in the new
+version, `e943d3e`, and both fetches were repeated.
+
+| Relays | Publisher | Result, one run each |
+|---|---|---|
+| 0.3.0 | 0.3.0 | All six outputs are identical, and include the fragment |
+| 0.3.0 | New | The same |
+| Mixed | New | The same |
+| New | 0.3.0 | The same |
+
+Fork detection in a mixed network was only read, not run.
+
+### Design
+
+These are unchanged.
+
+- Fork comparison is about a third of the files in `gust-swarm/src/live`, and its parts call each other through
+  `Context`. It should be a module of its own beside `live`.
+- The relay's `unclaimed_ends.rs` and the viewer's `chain_ends.rs` both select the headers that no checkpoint covers.
+  They share only their timeouts.
+- `StorageEndorsement` has two meanings: store this segment of a revoked key, and this segment ends here. The publisher
+  cannot sign the first without the second. They should be separate records at the next wire version.
+- `Proof::is_from_identity` recognizes the identity key by its equality with the session key. That rule belongs in `gust-log`.

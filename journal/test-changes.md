@@ -103,3 +103,35 @@ Another model read these. The checker, the lab and the scenarios did not change.
 | Viewer: `saved_parts_do_not_overtake_live_parts_…`, new in `3e25efc` | Its timing and delays changed in `9c90cfc`, `e2a05d7` and `0abec75` | Stricter. All four forms pass at `0abec75`, so no failure was hidden. With the fix reverted, only the last form fails |
 
 The fix in `9c90cfc`, which reports `live` only after an unread gap, has no test in the viewer's suite: all 132 pass with it reverted.
+
+## Since 0.3.0
+
+Every change from `4cfe7a1` through `882b3dc` was read by a model that had made none of them. The verdicts
+come from reading; the tests were not rerun with fixes reverted. No scenario file changed.
+
+The publisher's fault test `a_backlog_is_saved_on_a_wide_uplink_while_the_push_is_behind` was deleted by `a23e697`,
+although it was not wrong. `59951bd` restores it. The test and its scripted relay are identical to those of `4b53e15`.
+`d436288` adds the test that `9c90cfc` lacked.
+
+### The checker and the lab
+
+| Change | Verdict | Was the old check wrong? |
+|---|---|---|
+| P4 counts a thief's branch, returned with a warning, as a loss where no fetch is promised (`a85efde`) | **Looser, and rejected:** it also excused a partition in which every acker was honest and kept its copy | Not in that case |
+| The same, but only if the fetch disputes the branch or no honest acker has its disk (`f6a2606`) | Looser than 0.3.0, and accepted. The fetch still counts in `saved_lost_share` | Yes. P4 allows that loss, and nothing shows a client that the saved branch existed |
+| A fetch record has a `warning` instead of `is_disputed` | As strict | It did not apply |
+| The scenario key `byte_stream` (`8737bc1`) | As strict. It is off by default | It did not apply |
+
+### Tests
+
+| Test | Change | Verdict |
+|---|---|---|
+| Archive: `segment_cut_short_is_saved_and_later_completed`, `fetch_waits_for_the_segment_that_a_revocation_cuts_short` and `segment_is_returned_short_only_if_its_broadcast_stopped_there` (`fc8d029`) | Three relays receive the fragment instead of one | Accepted. They demanded an unsaved fragment, which P4 does not promise and which looks the same as a prefix. The third now also asserts that it is refused |
+| Fetch: `saved_fragment_is_fetched_although_a_thief_…`, `withholding_relays_make_a_fragment_truncated_…`, `further_part_on_one_relay_…`, `relays_that_fail_after_their_listing_…` and `saved_fragment_is_fetched_after_two_of_its_three_ackers_crash` (`971f014`) | The holders have an endorsement. Without one, the first now expects a refusal | **Looser, and the old tests were right by P4.** 0.3.0 fetched an unendorsed, saved fragment that a thief had continued, and 0.3.0 stores no endorsements. The refusal is deliberate, since that rule also returned prefixes. docs/security.md states it |
+| The second and fourth of those | The endorsement bypassed the rule that they tested | **Rejected.** `d40b8d8` adds an unendorsed test of that rule |
+| The fetch model (`971f014`) | A fragment may be omitted if no honest relay has its endorsement, instead of if its broadcast continued | Stricter for endorsed fragments and looser for the others. Accepted, since `fetch::fragments` demands an unendorsed one after two failures |
+| The `segment_store` fuzz target | It also reads an endorsement file, and has a fifth seed | Stricter |
+| The scripted relays and stores, and the handover and checkpoint helpers | New behaviours that earlier tests do not use, and extracted functions | As strict |
+
+`fork_of_two_fragments_…`, new in `d071954`, was relaxed by `169f036`: the library may return a truncated branch
+if it flags it. `gust fetch` still refuses that branch, and the checker still reports a prefix of a saved segment.
