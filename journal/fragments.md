@@ -50,7 +50,7 @@ if the fetch reported a dispute, or warned of the key while no honest acker had 
 | Fault | Fix |
 |---|---|
 | In 3 of 11 local audits, a saved fragment of a revoked key was unreachable after a power loss of all relays. Two relays were down. Both fetches ended after exactly 4 s, which suggests that a third flagged its listing as unsynchronized | Such a listing counts, since it covers the disk. A reachable relay that sends none is excused if three domains received the fragment |
-| A publisher whose spool file had lost its end endorsed a prefix of a saved segment | It does not if its state shows later sequences. The newest segment remains exposed |
+| A publisher whose spool file had lost its end endorsed a prefix of a saved segment | It does not if its state shows later sequences. That left the newest segment exposed for a part's duration, so the state now records each last part too, at one more fsync a second. Raising the high-water mark instead would delay restarts |
 
 ## Results
 

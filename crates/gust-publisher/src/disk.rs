@@ -18,6 +18,9 @@ const PART_OVERHEAD_BYTES: usize = 600;
 pub struct PublisherState {
     /// No higher sequence was signed. During a broadcast it is written one segment ahead.
     pub high_water_sequence: u64,
+    /// The highest sequence whose last part was signed.
+    #[serde(default)]
+    pub completed_sequence: u64,
     /// The highest key serial that was used.
     pub key_serial: u64,
     /// The newest broadcast.

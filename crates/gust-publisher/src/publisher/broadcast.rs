@@ -187,6 +187,10 @@ impl Publisher {
         let state = PublisherState {
             // One ahead, so that the mark holds while the next segment's write is in progress.
             high_water_sequence: header.position.sequence + u64::from(!header.flags.is_end),
+            completed_sequence: match header.flags.is_last {
+                true => header.position.sequence,
+                false => self.state.completed_sequence,
+            },
             key_serial: self.state.key_serial.max(header.serial()),
             broadcast: Some(header.broadcast),
             relays: relays.map(|relay| Contact::from_relay(relay)).collect(),

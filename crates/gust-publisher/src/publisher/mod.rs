@@ -108,7 +108,13 @@ impl Publisher {
             .iter()
             .map(|segment| segment.last.position.sequence);
         state.high_water_sequence = spooled_sequences.fold(state.high_water_sequence, u64::max);
-        let high_water_sequence = state.high_water_sequence;
+        let spool = Spool::new(
+            now.instant,
+            channel,
+            config.max_spool_bytes,
+            &segments,
+            &state,
+        );
         let mut network = config.network;
         let mut known_relays = state.relays.iter().cloned();
         network
@@ -132,13 +138,7 @@ impl Publisher {
             discovery,
             homes: Homes::new(channel),
             delivery: Delivery::default(),
-            spool: Spool::new(
-                now.instant,
-                channel,
-                config.max_spool_bytes,
-                &segments,
-                high_water_sequence,
-            ),
+            spool,
             prober: Prober::new(channel, rng.fork()),
             output: Output::default(),
             rng,

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use gust_log::{Hash, Link};
+use gust_log::{Hash, Link, Part};
 use gust_publisher::*;
 use gust_wire::{ArchiveMessage, Message};
 
@@ -192,6 +192,28 @@ fn each_acker_of_a_fragment_receives_an_endorsement_as_new_as_its_key() {
         }
     }
     assert_eq!(endorsement_count, 5);
+}
+
+#[test]
+fn a_torn_spool_file_of_the_newest_sequence_is_not_endorsed() {
+    let mut encoder = Encoder::start();
+    encoder.stream_for(4);
+    while !encoder.parts.last().unwrap().header.flags.is_last {
+        encoder.run_for(Duration::from_millis(10));
+    }
+    let is_first = |part: &&Part| part.header.position.part == 0;
+    let part = encoder.parts.iter().rfind(is_first).unwrap().clone();
+    let last = part.header.link();
+    encoder
+        .disk
+        .execute_request(DiskRequest::RemoveSegment(last.position.sequence));
+    encoder.disk.execute_request(DiskRequest::AppendPart(part));
+    encoder.restart_publisher();
+    encoder.stream_for(8);
+    let is_endorsed = encoder.network.sent_messages.iter().any(|message| {
+        matches!(message, Message::Archive(ArchiveMessage::Endorse(record)) if record.last == last)
+    });
+    assert!(!is_endorsed);
 }
 
 #[test]

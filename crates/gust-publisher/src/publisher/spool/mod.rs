@@ -15,7 +15,8 @@ use super::homes::{Home, Homes};
 use super::output::Output;
 use crate::keys::KeyRing;
 use crate::{
-    AbandonReason, DiskRequest, PublisherEvent, PublisherWarning, Receipt, SpooledSegment,
+    AbandonReason, DiskRequest, PublisherEvent, PublisherState, PublisherWarning, Receipt,
+    SpooledSegment,
 };
 
 /// Time for the homes to swap, store and acknowledge a segment that was delivered live.
@@ -36,7 +37,8 @@ struct Segment {
     opened_at: Option<Instant>,
     /// When its receipts are overdue, or `None` while parts are added.
     due_at: Option<Instant>,
-    /// An earlier run signed later sequences, so a file without a last part may have lost its end.
+    /// An earlier run signed its last part or later sequences, so a file without a last part
+    /// may have lost its end.
     may_be_torn: bool,
     is_synced: bool,
     is_overdue: bool,
@@ -115,13 +117,14 @@ impl Spool {
         channel: ChannelId,
         max_bytes: u64,
         recovered: &[SpooledSegment],
-        high_water_sequence: u64,
+        state: &PublisherState,
     ) -> Self {
         let create_entry = |content: &SpooledSegment| {
             let sequence = content.last.position.sequence;
             let is_next = |other: &SpooledSegment| other.last.position.sequence == sequence + 1;
             let segment = Segment {
-                may_be_torn: high_water_sequence > sequence + 1
+                may_be_torn: state.completed_sequence == sequence
+                    || state.high_water_sequence > sequence + 1
                     || !content.has_last_part && recovered.iter().any(is_next),
                 ..Segment::new(*content, None, Some(now))
             };
