@@ -26,7 +26,7 @@ impl RangeFetcher {
 
     /// Returns whether the publisher has signed that its segment ends within `fragment`. The
     /// endorsing key must be as new as the segment's, or a long-revoked one could shorten it.
-    fn is_endorsed(&self, fragment: &FetchedSegment) -> bool {
+    pub(super) fn is_endorsed(&self, fragment: &FetchedSegment) -> bool {
         fragment.parts.iter().any(|part| {
             let (link, mut holders) = (part.header.link(), self.search.holders.iter());
             holders.any(|holder| holder.find_endorser_serial(link) >= Some(fragment.id.serial))

@@ -125,8 +125,10 @@ impl RangeFetcher {
                 .all(|branch| self.needs_truncation_check() && self.is_truncated(branch))
             && (age_seconds.is_some_and(|age| age <= LIVE_EDGE_TIMEOUT.as_secs())
                 || is_catching_up());
-        let is_upload_expected =
-            now < self.upload_deadline && branches.iter().all(|branch| !branch.id.is_complete);
+        let is_upload_expected = now < self.upload_deadline
+            && branches
+                .iter()
+                .all(|branch| !branch.id.is_complete && !self.is_endorsed(branch));
         !self.is_finished()
             && (is_too_early || is_upload_expected)
             && !(branches.is_empty() && self.collect_evidence().is_outside_broadcast(self.cursor))

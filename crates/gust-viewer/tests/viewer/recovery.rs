@@ -2,7 +2,7 @@
 
 use gust_log::{BroadcastId, LogWriter, Part, PartDraft, Position, Rejection};
 use gust_viewer::{Playback, ViewerEvent, ViewerState};
-use gust_wire::{LiveMessage, Message, Node, ReferralReason, SubscriptionMode};
+use gust_wire::{ArchiveMessage, LiveMessage, Message, Node, ReferralReason, SubscriptionMode};
 
 use crate::delivery::{assert_uninterrupted, delay_parts};
 use crate::harness::{BASE, Harness, create_key, get_channel};
@@ -403,6 +403,26 @@ fn end_of_a_broadcast_is_played_if_a_restarted_publisher_uploads_it() {
     harness.run_for(1500);
     assert_eq!(harness.viewer.state(), ViewerState::Live);
     assert_eq!(harness.list_gaps()[0].first, Position::new(BASE + 28, 0));
+}
+
+#[test]
+fn endorsed_fragment_is_played_without_waiting_for_a_longer_upload() {
+    let (mut harness, first, second) = start_with_replaced_broadcast(136);
+    harness.run_for(38_000 - harness.elapsed_ms);
+    let endorsement = create_key(1).endorse_segment(first[136].header.link());
+    harness.relays[1].archive = Some([first, second].concat());
+    harness.relays[1].filter = Some(Box::new(move |message| match message {
+        Message::Archive(ArchiveMessage::Listing(_)) => {
+            vec![
+                (0, ArchiveMessage::Endorse(endorsement.clone()).into()),
+                (0, message),
+            ]
+        }
+        _ => vec![(0, message)],
+    }));
+    harness.run_for(1500);
+    assert_eq!(harness.viewer.state(), ViewerState::Live);
+    assert_eq!(harness.list_gaps()[0].first, Position::new(BASE + 27, 2));
 }
 
 #[test]
