@@ -188,6 +188,14 @@ After these changes, 1,000 further scenarios, 300 with a small side and 300 seed
 
 ## Cost on 200 real processes
 
-`control-spread` ran on a machine that other work was loading. With these changes, five runs gave one pass; in four, delivery collapsed from the start with up to 132,000 sockets, and the run was void. Two of those four had an answer timeout that grew with the handshakes. With the relay code of 0.3.0, one of four runs collapsed. Suspending the probes during late handshakes did not help either (two more collapses). On a quieter machine it passed once without the wider overlay search, and once without pings to contacts. Passing runs peaked at 84,000 to 89,000 sockets against 29,000 to 67,000, counting the whole machine. The cause was not isolated.
+`control-spread` ran on a machine that other work was loading. With these changes, five runs gave one pass; in four, delivery collapsed from the start with up to 132,000 sockets, and the run was void. Two of those four had an answer timeout that grew with the handshakes. With the relay code of 0.3.0, one of four runs collapsed. Suspending the probes during late handshakes did not help either (two more collapses). On a quieter machine it passed once without the wider overlay search, and once without pings to contacts. Passing runs peaked at 84,000 to 89,000 sockets against 29,000 to 67,000, counting the whole machine.
+
+On an otherwise idle machine it passes with 32 cores. Confined to 16, 0.3.0 used 12 to 13 of them and passed 3 of 3 runs. The new code
+needs about a fifth more, saturates them, and collapsed in 5 of 5. Once the CPU is saturated, timeouts cause redials, and
+connections double within seconds. **That collapse does not end by itself, and is open.** Each relay there has under 0.1 core.
+
+A simulated trace of eight relays showed eight times as many pings, which added 46% to all messages. Contacts are now probed
+quickly only in a partition. That did not prevent the collapse on 16 cores; two of those five runs had it. Connections are also opened earlier
+than in 0.3.0, which was not traced.
 
 One failure of 0.3.0 was the checker's: it counts the owner as holding a revocation after the command has finished.

@@ -20,12 +20,34 @@ pub(super) const MAX_FULLY_LINKED_ROSTER_SIZE: usize = 64;
 const MAX_DUPLICATED_GROUP_COUNT: u32 = 32;
 /// A contact is chosen again after this many batches on average, since it may drop claims.
 const MEAN_BATCHES_PER_CONTACT: u32 = 128;
-/// A link is probed for this long after a batch, which covers the answers and the shown headers.
-/// Nothing else reveals a paused home, since one that confirms a claim is silent too.
-const PROBE_DURATION: Duration = Duration::from_secs(3);
 /// A batch has failed if a dial or probe of its link is unanswered for this long: three round trips
 /// on a long path. A false failure only adds claims.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+/// Its duration covers the answers and the shown headers. Nothing else reveals a paused home, since
+/// one that confirms a claim is silent too.
+const FAST_PROBE: Probe = Probe {
+    interval: Duration::from_secs(1),
+    timeout: ANSWER_TIMEOUT,
+    duration: Duration::from_secs(3),
+};
+/// Outside a partition, contacts fail independently and each claim takes several. Fast probes of
+/// them all would add half to an idle relay's messages. The duration outlasts a partition's detection.
+const SLOW_PROBE: Probe = Probe {
+    interval: Duration::from_secs(10),
+    timeout: Duration::MAX,
+    duration: Duration::from_secs(6),
+};
+
+/// How the links of a sent batch are checked.
+#[derive(Clone, Copy, Debug)]
+struct Probe {
+    /// Silence after which a `Ping` is sent.
+    interval: Duration,
+    /// Time for its answer, unless the link ends first.
+    timeout: Duration,
+    /// Time after the batch for which the checks go on.
+    duration: Duration,
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct ClaimRoutes {
@@ -121,16 +143,19 @@ impl Context {
         let now = self.now.instant;
         let mut has_failures = false;
         for mut sent in std::mem::take(&mut self.claim_routes.sent_batches) {
+            let probe = self.choose_probe(matches!(sent.hop, Hop::Group(_)));
             let mut is_unanswered = false;
             sent.connections.retain(|&mut connection| {
-                let wait = self.links.probe_link(now, &mut self.outbox, connection);
+                let wait = self
+                    .links
+                    .probe_link(now, &mut self.outbox, connection, probe.interval);
                 is_unanswered |= wait > Some(Duration::ZERO);
-                wait.is_some_and(|wait| wait < ANSWER_TIMEOUT)
+                wait.is_some_and(|wait| wait < probe.timeout)
             });
             if sent.connections.is_empty() {
                 has_failures = true;
                 self.handle_failed_batch(sent.hop, sent.batch);
-            } else if is_unanswered || now - sent.sent_at < PROBE_DURATION {
+            } else if is_unanswered || now - sent.sent_at < probe.duration {
                 self.claim_routes.sent_batches.push(sent);
             }
         }
@@ -248,14 +273,26 @@ impl Context {
 
     fn is_usable_contact(&self, relay: RelayId) -> bool {
         !self.links.is_suspected(relay)
-            && self.links.get_answer_wait(self.now.instant, relay) < ANSWER_TIMEOUT
+            && self.links.get_answer_wait(self.now.instant, relay) < self.choose_probe(true).timeout
+    }
+
+    fn choose_probe(&self, is_contact: bool) -> Probe {
+        if is_contact && !self.claims.is_partitioned() {
+            SLOW_PROBE
+        } else {
+            FAST_PROBE
+        }
     }
 
     /// Prefers a relay that this one has dialled and just heard from. An adversary chooses who dials
     /// in. In a partition it next prefers the domains that the overlay still reaches.
     fn choose_contact(&mut self, group: u32, excluded: Option<RelayId>) -> Option<Advertisement> {
         let (roster, mut rng) = (self.control.records().roster(), self.rng.fork());
-        let heard_from = self.now.instant - ANSWER_TIMEOUT;
+        let heard_from = if self.claims.is_partitioned() {
+            self.now.instant - ANSWER_TIMEOUT
+        } else {
+            Instant::default()
+        };
         roster
             .iter_group(self.claim_routes.group_mask, group)
             .filter(|relay| Some(relay.id()) != excluded && self.is_usable_contact(relay.id()))

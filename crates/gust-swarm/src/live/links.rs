@@ -209,16 +209,17 @@ impl Links {
         }
     }
 
-    /// Probes a silent link as if it carried channels. Returns how long its dial or probe has gone
+    /// Probes a link that has been silent for `interval`. Returns how long its dial or probe has gone
     /// unanswered, or `None` if the link has ended.
     pub(super) fn probe_link(
         &mut self,
         now: Instant,
         outbox: &mut Outbox,
         connection: ConnectionId,
+        interval: Duration,
     ) -> Option<Duration> {
         let link = self.links.get_mut(&connection)?;
-        if link.probed_at.is_none() && now - link.heard_at >= PING_INTERVAL {
+        if link.probed_at.is_none() && now - link.heard_at >= interval {
             link.send_ping(now, outbox, connection);
         }
         Some(now - link.probed_at.unwrap_or(now))
