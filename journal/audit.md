@@ -454,12 +454,24 @@ This journal first gave 43 as a stall of 16.5 s. That was a misreading: 16.5 s w
 
 ### Repeats after 0.3.0
 
-The timeline and machine sizes are those of run 4. A model that wrote no product code made these runs.
+The timeline and machine sizes are those of run 4. A model that wrote no product code made these runs, and drew
+seed 30295 at random. The busiest relay machines were at 64%, 76%, 78% and 69% CPU when sampled.
+**Run 16 fails P5b (44). The others pass**, within 0.3 s of the 5 s limit after the power loss.
 
-| Promise | Run 15, `2d1ad74`, seed 1 |
-|---|---|
-| Violations | 0 |
-| Slowest return to `live` after every relay lost power, and after the partition | 4.7 s, 4.1 s |
+| Promise | Run 15, `2d1ad74`, seed 1 | Run 16, `882b3dc`, seed 1 | Run 17, `882b3dc`, seed 49845 | Run 18, `882b3dc`, seed 30295 |
+|---|---|---|---|---|
+| Violations | 0 | **1** | 0 | 0 |
+| P3: fork to the last viewer's mark, and the last relay's | 2.0 s, 2.1 s | 1.7 s, 2.2 s | 3.0 s, 3.7 s | 1.8 s, 1.9 s |
+| P4: saved segments fetched intact, counting repeats | 9,658 | 9,740 | 9,720 | 9,682 |
+| P4: slowest fetch of six segments, and slowest save | 3.6 s, 3.7 s | 4.0 s, 4.2 s | 4.4 s, 5.3 s | 4.7 s, 3.2 s |
+| P5a: highest lag while `live` | 4.7 s | 4.8 s | 4.7 s | 4.7 s |
+| P5b: slowest return to `live` after every relay lost power | 4.7 s | 4.7 s | 4.8 s | 4.9 s |
+| After the partition healed | 4.1 s | 3.4 s | 4.6 s | 4.0 s |
+| After a pinned viewer's relay returned | 1.4 s | 0.7 s | 1.8 s | 2.8 s |
+| After a publisher started | 2.4 s | **5.4 s** | 0.9 s | 0.7 s |
+| After joining | 3.6 s | 2.9 s | 3.0 s | 3.6 s |
+| P6: revocation to the last viewer, and the last relay | 2.0 s, 3.4 s | 1.7 s, 4.4 s | 1.8 s, 3.6 s | 1.8 s, 3.5 s |
+| P7: growth of the streamer's traffic | 1.00 | 1.01 | 1.18 | 1.01 |
 
 | Finding | State |
 |---|---|
@@ -467,6 +479,7 @@ The timeline and machine sizes are those of run 4. A model that wrote no product
 | 41 | Fixed by `fe6d67f`, with tests. In a byte stream every part is a keyframe, and each one voided the join's request before its timeout, so a withholding relay was asked repeatedly |
 | 42 | Fixed by `971f014` and `fc8d029`: a fetch returns a fragment only on evidence that nothing longer was saved ([fragments.md](fragments.md)) |
 | 43 | Fixed by `a4a3ac2`: a spent repair budget kept a source that skipped parts ([repair-budget.md](repair-budget.md)) |
+| 44 | **Open.** In run 16 a viewer was live 5.5 s, by exact times, after a killed publisher's first new part. A viewer holds a broadcast's last fragment until a 3.3 s timeout, even if it is saved, and each part released restarts that timeout. This viewer got the preceding part 2.2 s late. Six others waited the same 3.3 s, and were live in time. Run 14 shows such pauses too |
 
 #### Checks added
 
