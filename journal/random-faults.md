@@ -64,6 +64,7 @@ Seeds 0 to 999 had guided the fixes, so passing them showed little. Each sweep b
 | e997d3f | 60,000 to 65,999 | 3 of 6,000 |
 | db1e928 | 70,000 to 78,999 | 1 of 9,000: 77388 |
 | 3e25efc | 80,000 to 82,999 | 1 of 3,000: 80869 |
+| 882b3dc | 500,000 to 502,999 | 0 of 3,000 |
 
 Three further sweeps were stopped early for a newer build, and found the other seeds below.
 
@@ -83,8 +84,10 @@ The simulator's viewers never pause for a write, so it missed a loss of parts th
 
 ## Open
 
-- **80869, P4.** A publisher that restarted in a partition, after two homes were destroyed, saved a segment after 10.9 s. Its input waited about 5 s for the start, and 5 s for a third domain.
-- **77388 and 20904, P4.** With only malicious bootstrap relays, or no honest acker left, a fetch returns the rival branch that remains. The checker reports any such answer.
-- **53725, P4.** A rewind into lost segments plays nothing for over 10 s.
-- **P5b** fails in about 0.5% of seeds; see [outage-recovery.md](outage-recovery.md).
-- **P5a**, in one scenario aimed at forks: `live` lasted 0.2 s too long on a rival's frame after a revocation. Probably the newest part's arrival is used, not the displayed one's.
+- **P5b**: [liveness-sweeps.md](liveness-sweeps.md).
+- **P7** fails in about 2% of `--all-properties` seeds, where a partition's backlog coincides with the raid: [publisher-failover.md](publisher-failover.md).
+- **P4**: a partitioned fetch can return a thief's segment, and in narrow cases a prefix: [fragments.md](fragments.md).
+- The checker counts the owner as holding a revocation after its command has finished, which can report a false P6.
+
+Seeds 80869, 77388 and 53725, and the late P5a on a rival's frame, are fixed. For 20904 the checker changed;
+see [test-changes.md](test-changes.md).
