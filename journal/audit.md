@@ -439,7 +439,8 @@ certificates, segments and control records after SIGTERM and SIGKILL, every kind
 unsaved segments, recordings, a proof, a grant file and a share link. Its 18 checks pass with `777813a`
 on both sides, and it fails if stored data is deleted in between. They also pass with data written by
 `777813a` and opened by `ca32a58` or `1a52ad1`, and with data written by 0.1.0 or 0.2.0 and opened by
-`506e7a7`, `10f8ac7`, `0abec75` or `47c5ec7`.
+`506e7a7`, `10f8ac7`, `0abec75` or `47c5ec7`. Data written by 0.1.0, 0.2.0 or 0.3.0 passes with `2d1ad74`, `882b3dc`
+and `94fc3f7`.
 
 ### Repeat at `4b53e15`
 
@@ -473,13 +474,38 @@ seed 30295 at random. The busiest relay machines were at 64%, 76%, 78% and 69% C
 | P6: revocation to the last viewer, and the last relay | 2.0 s, 3.4 s | 1.7 s, 4.4 s | 1.8 s, 3.6 s | 1.8 s, 3.5 s |
 | P7: growth of the streamer's traffic | 1.00 | 1.01 | 1.18 | 1.01 |
 
+`94fc3f7` adds the change for finding 44, and seed 376716 was drawn at random. The busiest relay machines were at
+75%, 78% and 73% CPU when sampled. **Runs 19 and 20 fail (45 to 48). Run 21 passes.**
+
+| Promise | Run 19, `94fc3f7`, seed 1 | Run 20, `94fc3f7`, seed 49845 | Run 21, `94fc3f7`, seed 376716 |
+|---|---|---|---|
+| Violations | **7** | **3** | 0 |
+| P3: fork to the last viewer's mark, and the last relay's | 1.7 s, 2.1 s | 2.0 s, 2.2 s | 1.9 s, 2.3 s |
+| P4: saved segments fetched intact, counting repeats | 9,697 | 9,669 | 9,715 |
+| P4: slowest fetch of six segments, and slowest save | 4.0 s, 3.2 s | 4.4 s, 3.7 s | 4.0 s, 3.0 s |
+| P5a: highest lag while `live` | 4.7 s | 4.6 s | 4.8 s |
+| P5b: slowest return to `live` after every relay lost power | **5.9 s** | **5.6 s** | 4.4 s |
+| After the partition healed | **8.8 s** | 4.4 s | 3.1 s |
+| After a pinned viewer's relay returned | 2.4 s | 2.9 s | 1.4 s |
+| After a publisher started | 3.6 s | 0.9 s | 1.2 s |
+| After joining | 3.6 s | 3.6 s | 4.3 s |
+| P6: revocation to the last viewer, and the last relay | 1.9 s, 4.2 s | 2.0 s, 4.0 s | 1.9 s, 3.8 s |
+| P7: growth of the streamer's traffic | 1.01 | 0.94 | 1.07 |
+
+None of runs 15 to 21 output a wrong, revoked or reordered byte, marked a channel falsely, lost a saved segment or
+called stale video live. A seed fixes only the draw of faults: each run has new keys, and so other homes and targets.
+
 | Finding | State |
 |---|---|
-| 40 | Changed by `f88b8ed`: one dripped part raised the stall timeout of every later download ([fetch-latency.md](fetch-latency.md)). The record shows no requests, so that cause is inferred |
+| 40 | Changed by `f88b8ed`: one dripped part raised the stall timeout of every later download ([fetch-latency.md](fetch-latency.md)). The record shows no requests, so that cause is inferred. The symptom recurs as 46 |
 | 41 | Fixed by `fe6d67f`, with tests. In a byte stream every part is a keyframe, and each one voided the join's request before its timeout, so a withholding relay was asked repeatedly |
 | 42 | Fixed by `971f014` and `fc8d029`: a fetch returns a fragment only on evidence that nothing longer was saved ([fragments.md](fragments.md)) |
 | 43 | Fixed by `a4a3ac2`: a spent repair budget kept a source that skipped parts ([repair-budget.md](repair-budget.md)) |
-| 44 | **Open.** In run 16 a viewer was live 5.5 s, by exact times, after a killed publisher's first new part. A viewer holds a broadcast's last fragment until a 3.3 s timeout, even if it is saved, and each part released restarts that timeout. This viewer got the preceding part 2.2 s late. Six others waited the same 3.3 s, and were live in time. Run 14 shows such pauses too |
+| 44 | In run 16 a viewer was live 5.5 s, by exact times, after a killed publisher's first new part. A viewer held a broadcast's last fragment until a 3.3 s timeout, even if it was saved, and each part released restarts that timeout. This viewer got the preceding part 2.2 s late. Six others waited the same 3.3 s, and were live in time. Run 14 shows such pauses too. **Partly fixed** by `35685d6`, which releases an endorsed fragment at once; the timeout still restarts. Not seen in runs 19 to 21, but nor was it in 15, 17 or 18 |
+| 45 | **Open.** For 6 s after the partition of run 19, one honest relay took up to 5.2 s to answer local `status` requests, and one failed (P8). Its three pinned viewers with a 30 s backlog were live after 7.2 to 8.8 s. It was a home of four channels. The machine was probably saturated: at that point of run 21, the only one with a CPU record, it was 97% busy, with 0.3 of its two cores in the relay |
+| 46 | **Open.** Two viewers pinned to that relay were live 5.5 and 5.9 s after the power loss. The slower waited 1.8 and 0.9 s for two proxied segments. Not diagnosed |
+| 47 | A fetch in run 19 called saved segments unreachable. It ran for 0.2 s while their holders' processes were starting, and reported a refused connection. This is probably an error of a new check, which ends an outage once two relays have been started. The check is unchanged, and the case is counted above |
+| 48 | **Open.** In run 20, three unpinned viewers were live 5.2 to 5.6 s after the power loss. The publisher took about 2 s to resume its push, and then saved its seven newest segments before the four oldest, which a pipe needs first. The slowest viewers of runs 15, 17 and 18 met a similar order |
 
 #### Checks added
 
@@ -493,4 +519,7 @@ of `gust fetch` that it parses are unchanged. These checks were added, and none 
 | Outside an outage, no fetch calls a saved segment unreachable | That answer, if the range also held an unsaved segment |
 | A fetch fails only with a message that the checker parses, never with "expired", and leaves no recording if it exits 1 | A timeout or a reworded message during an outage |
 
-The first of them also catches 42. They add no violation to runs 9, 12 or 13.
+The first of them also catches 42. They add no violation to runs 9, 12 or 13. The checker caught all 26 doctored forms of run 15.
+
+The [unchecked promises](#promises-that-these-runs-do-not-check) are as before, with 13 to 20 failed fetches a run not judged.
+Nor do these runs cover a fork within one side of a partition, round trips above 180 ms, or a network of mixed versions.
