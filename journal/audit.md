@@ -499,7 +499,7 @@ called stale video live. A seed fixes only the draw of faults: each run has new 
 |---|---|
 | 40 | Changed by `f88b8ed`: one dripped part raised the stall timeout of every later download ([fetch-latency.md](fetch-latency.md)). The record shows no requests, so that cause is inferred. The symptom recurs as 46 |
 | 41 | Fixed by `fe6d67f`, with tests. In a byte stream every part is a keyframe, and each one voided the join's request before its timeout, so a withholding relay was asked repeatedly |
-| 42 | Fixed by `971f014` and `fc8d029`: a fetch returns a fragment only on evidence that nothing longer was saved ([fragments.md](fragments.md)) |
+| 42 | The audited case is fixed by `971f014` and `fc8d029`: a fetch returns a fragment only on evidence that nothing longer was saved ([fragments.md](fragments.md)). Narrower cases in which it returns a prefix remain **open** ([security.md](../docs/security.md#storage-p4)) |
 | 43 | Fixed by `a4a3ac2`: a spent repair budget kept a source that skipped parts ([repair-budget.md](repair-budget.md)) |
 | 44 | In run 16 a viewer was live 5.5 s, by exact times, after a killed publisher's first new part. A viewer held a broadcast's last fragment until a 3.3 s timeout, even if it was saved, and each part released restarts that timeout. This viewer got the preceding part 2.2 s late. Six others waited the same 3.3 s, and were live in time. Run 14 shows such pauses too. **Partly fixed** by `35685d6`, which releases an endorsed fragment at once; the timeout still restarts. Not seen in runs 19 to 21, but nor was it in 15, 17 or 18 |
 | 45 | **Open.** For 6 s after the partition of run 19, one honest relay took up to 5.2 s to answer local `status` requests, and one failed (P8). Its three pinned viewers with a 30 s backlog were live after 7.2 to 8.8 s. It was a home of four channels. The machine was probably saturated: at that point of run 21, the only one with a CPU record, it was 97% busy, with 0.3 of its two cores in the relay |
