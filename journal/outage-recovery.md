@@ -102,3 +102,12 @@ P5b still failed in some generated scenarios (`gust-lab explore --all-properties
 | 5000 to 5999, unseen | `bc1dbf9` | 7 | 5265, 5550, 5592, 5705: eclipses. 5532, 5882: degraded links. 5179: a partition, undiagnosed |
 
 The last seven outages took 5.3 to 7.7 s. The old code was not run on those seeds, so they show no gain.
+
+Later sweeps are in [liveness-sweeps.md](liveness-sweeps.md).
+
+## Open: first copies go out one at a time
+
+In finding 48 of [audit.md](audit.md), a viewer got the three oldest segments 0.8 to 1.1 s apart. That matches an offer
+limit of two, of which one goes to the oldest segments. The limit follows the uplink estimate, which 0.3.0 put far too
+high and which a long path in slow start now probably puts too low. This is inferred: the record holds no offers.
+Not tried: giving both offers to first copies while the backlog is short.
