@@ -328,6 +328,30 @@ fn the_oldest_segment_of_a_backlog_is_offered_first() {
 }
 
 #[test]
+fn every_first_offer_goes_to_the_oldest_segments_of_a_short_backlog() {
+    let mut encoder = Encoder::start();
+    encoder.stream_for(3);
+    encoder.network.set_behaviour(0..20, Behaviour::Silent);
+    encoder.stream_for(7);
+    let oldest = encoder.publisher.status().saved_through.unwrap() + 1;
+    encoder.network.sent_messages.clear();
+    encoder.network.set_behaviour(0..20, Behaviour::Honest);
+    encoder.stream_for(7);
+    let messages = encoder.network.sent_messages.iter();
+    let offsets: Vec<_> = messages
+        .filter_map(|message| match message {
+            Message::Archive(ArchiveMessage::Store {
+                part,
+                is_final: true,
+            }) => Some(part.header.position.sequence - oldest),
+            _ => None,
+        })
+        .collect();
+    assert_eq!(offsets[..5], [0, 0, 1, 1, 2]);
+    encoder.assert_lossless_finish();
+}
+
+#[test]
 fn a_new_substitute_is_offered_an_old_backlog_at_once() {
     let mut encoder = Encoder::start();
     encoder.stream_for(3);

@@ -194,7 +194,8 @@ impl Spool {
     }
 
     /// Uses half of the offers for the oldest segments that lack a first copy, since a lossless viewer
-    /// plays nothing until it has them. A wide uplink sends two, in case one relay withholds them.
+    /// plays nothing until it has them. A short backlog gets all offers, as it delays newer segments only
+    /// briefly. A wide uplink sends two, in case one relay withholds them.
     fn offer_first_copies(
         &mut self,
         now: Instant,
@@ -211,7 +212,16 @@ impl Spool {
             (0..usize::saturating_sub(copy_count, segment.receipts.len()))
                 .map(move |index| (sequence, segment, index))
         });
-        for (sequence, segment, index) in copies.take(offer_limit.div_ceil(2)) {
+        let is_short = copies
+            .clone()
+            .nth(RECENT_SEGMENT_COUNT as usize * copy_count)
+            .is_none();
+        let max_count = if is_short {
+            offer_limit
+        } else {
+            offer_limit.div_ceil(2)
+        };
+        for (sequence, segment, index) in copies.take(max_count) {
             if self.offers.len() < offer_limit
                 && self
                     .offers
