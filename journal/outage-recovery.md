@@ -105,9 +105,17 @@ The last seven outages took 5.3 to 7.7 s. The old code was not run on those seed
 
 Later sweeps are in [liveness-sweeps.md](liveness-sweeps.md).
 
-## Open: first copies go out one at a time
+## The order of a short backlog
 
-In finding 48 of [audit.md](audit.md), a viewer got the three oldest segments 0.8 to 1.1 s apart. That matches an offer
-limit of two, of which one goes to the oldest segments. The limit follows the uplink estimate, which 0.3.0 put far too
-high and which a long path in slow start now probably puts too low. This is inferred: the record holds no offers.
-Not tried: giving both offers to first copies while the backlog is short.
+In finding 48 of [audit.md](audit.md), a viewer got the three oldest segments 0.8 to 1.1 s apart. The first guess was
+that the corrected uplink estimate allowed only two offers. Message logs on one machine showed up to five, each taking 1.1 s in
+slow start. Three of them went to the oldest segments, two copies each. A backlog of up to nine segments now gets all five.
+
+Real processes in [namespaces](repair-budget.md), four power losses a run, 63 lossless viewers. Seconds to `live`:
+
+| | Median | Slowest |
+|---|---|---|
+| Before, two runs; the first also logged messages | 2.5 to 3.1, and 2.1 to 2.7 | 3.7 to 5.1, and 3.3 to 3.8 |
+| After, two runs | 2.1 to 2.6, and 1.8 to 2.3 | 3.3 to 4.3, and 3.0 to 4.4 |
+
+The median gains about 0.3 s, and the slowest viewer shows no clear gain. Sixteen simulated seeds showed none.

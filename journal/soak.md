@@ -38,4 +38,11 @@ The rise looked like a leak. It is the header history of a relay that is not a h
 ## 2 h 29 min, on 0.2.0
 
 The same workload. At 2 h 2 min the steady viewers had no gap, and fetches from 7,200 s back had the published byte counts. Disk use
-levelled off. Relays held 34 to 47 MB; three were still growing by up to 4 KB a second. Version 0.3.0 has not been soaked.
+levelled off. Relays held 34 to 47 MB; three were still growing by up to 4 KB a second.
+
+## 2 h 35 min, on 0.3.0
+
+The same workload. At 2 h 29 min the steady viewers had been `live` without a gap through 14 key rotations and both losses, and
+fetches from 7,200 s back had the published byte counts. Disk use was level from 8,050 s. Relays held 38 to 49 MB. In the last
+ten minutes seven were flat, and one still grew by 1.4 KB a second; its header history was probably not yet full.
+Version 0.4.0 has not been soaked.
