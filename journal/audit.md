@@ -440,7 +440,7 @@ unsaved segments, recordings, a proof, a grant file and a share link. Its 18 che
 on both sides, and it fails if stored data is deleted in between. They also pass with data written by
 `777813a` and opened by `ca32a58` or `1a52ad1`, and with data written by 0.1.0 or 0.2.0 and opened by
 `506e7a7`, `10f8ac7`, `0abec75` or `47c5ec7`. Data written by 0.1.0, 0.2.0 or 0.3.0 passes with `2d1ad74`, `882b3dc`
-and `94fc3f7`.
+and `94fc3f7`. Data written by 0.3.0 passes with `a2f9d39`.
 
 ### Repeat at `4b53e15`
 
@@ -523,3 +523,32 @@ The first of them also catches 42. They add no violation to runs 9, 12 or 13. Th
 
 The [unchecked promises](#promises-that-these-runs-do-not-check) are as before, with 13 to 20 failed fetches a run not judged.
 Nor do these runs cover a fork within one side of a partition, round trips above 180 ms, or a network of mixed versions.
+
+### Repeats at `a2f9d39`
+
+`a2f9d39` adds the change for finding 48: a publisher gives every offer to the oldest segments of a short backlog.
+A model that wrote no product code made these runs, with the checker, timeline and machine sizes of run 21.
+Seed 241382 was drawn at random. The busiest relay machines were at 68%, 80% and 68% CPU when sampled.
+**Run 22 fails P4 (49), and run 24 fails P5b (50). Run 23 passes**, at the 5 s limit after the partition.
+
+| Promise | Run 22, seed 49845 | Run 23, seed 1 | Run 24, seed 241382 |
+|---|---|---|---|
+| Violations | **3** | 0 | **2** |
+| P3: fork to the last viewer's mark, and the last relay's | 4.1 s, 5.0 s | 1.8 s, 2.0 s | 1.9 s, 2.2 s |
+| P4: saved segments fetched intact, counting repeats | 9,695 | 9,696 | 9,686 |
+| P4: slowest fetch of six segments, and slowest save | 4.2 s, 5.5 s | 4.0 s, 5.3 s | 3.7 s, 3.8 s |
+| P5a: highest lag while `live` | 4.8 s | 4.8 s | 4.7 s |
+| P5b: slowest return to `live` after every relay lost power | 4.8 s | 4.0 s | 4.8 s |
+| After the partition healed | 4.1 s | 5.0 s | **6.1 s** |
+| After a pinned viewer's relay returned | 1.3 s | 1.3 s | 1.7 s |
+| After a publisher started | 2.0 s | 1.2 s | 1.7 s |
+| After joining | 2.7 s | 2.9 s | 3.5 s |
+| P6: revocation to the last viewer, and the last relay | 1.9 s, 3.7 s | 1.8 s, 3.3 s | 2.0 s, 3.7 s |
+| P7: growth of the streamer's traffic | 1.01 | 0.95 | 1.06 |
+
+Finding 48 did not recur. That does not establish a fix, because most runs without the change met that limit too.
+
+| Finding | State |
+|---|---|
+| 49 | **Open.** In run 22, the final `--rival` fetch at each of three sites lacked one saved segment. For that sequence it returned the duplicate encoder's unsaved fragment, four parts of five, noted it as cut short, and exited 3. `--majority` and `--all-branches` returned the whole saved segment, so none was lost. This is probably an error of the check, which accepts an unsaved branch under `--rival` from an equivocator but not from a duplicate encoder. The fragment also broke the recording's chain, which [storage.md](../docs/storage.md) allows only if three domains received it; that was not verified. The check is unchanged, and the cases are counted above |
+| 50 | **Open.** In run 24, two viewers pinned to one relay of the partitioned site were live 5.3 and 6.1 s after the partition healed. The symptom resembles 45, but with no P8 violation. Not diagnosed |
