@@ -194,19 +194,9 @@ fn each_acker_of_a_fragment_receives_an_endorsement_as_new_as_its_key() {
     assert_eq!(endorsement_count, 5);
 }
 
-#[test]
-fn a_torn_spool_file_of_the_newest_sequence_is_not_endorsed() {
-    let mut encoder = Encoder::start();
-    encoder.stream_for(4);
-    while !encoder.parts.last().unwrap().header.flags.is_last {
-        encoder.run_for(Duration::from_millis(10));
-    }
-    let is_first = |part: &&Part| part.header.position.part == 0;
-    let part = encoder.parts.iter().rfind(is_first).unwrap().clone();
+/// Restarts the publisher with a spool file that ends at `part`.
+fn assert_torn_file_is_not_endorsed(mut encoder: Encoder, part: Part) {
     let last = part.header.link();
-    encoder
-        .disk
-        .execute_request(DiskRequest::RemoveSegment(last.position.sequence));
     encoder.disk.execute_request(DiskRequest::AppendPart(part));
     encoder.restart_publisher();
     encoder.stream_for(8);
@@ -217,18 +207,26 @@ fn a_torn_spool_file_of_the_newest_sequence_is_not_endorsed() {
 }
 
 #[test]
+fn a_torn_spool_file_of_the_newest_sequence_is_not_endorsed() {
+    let mut encoder = Encoder::start();
+    encoder.stream_for(4);
+    while !encoder.parts.last().unwrap().header.flags.is_last {
+        encoder.run_for(Duration::from_millis(10));
+    }
+    let is_first = |part: &&Part| part.header.position.part == 0;
+    let part = encoder.parts.iter().rfind(is_first).unwrap().clone();
+    encoder
+        .disk
+        .execute_request(DiskRequest::RemoveSegment(part.header.position.sequence));
+    assert_torn_file_is_not_endorsed(encoder, part);
+}
+
+#[test]
 fn a_torn_spool_file_of_an_earlier_sequence_is_not_endorsed() {
     let mut encoder = Encoder::start();
     encoder.stream_for(4);
     let part = encoder.parts[0].clone();
-    let last = part.header.link();
-    encoder.disk.execute_request(DiskRequest::AppendPart(part));
-    encoder.restart_publisher();
-    encoder.stream_for(8);
-    let is_endorsed = encoder.network.sent_messages.iter().any(|message| {
-        matches!(message, Message::Archive(ArchiveMessage::Endorse(record)) if record.last == last)
-    });
-    assert!(!is_endorsed);
+    assert_torn_file_is_not_endorsed(encoder, part);
 }
 
 #[test]

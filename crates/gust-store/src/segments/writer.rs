@@ -274,18 +274,15 @@ impl Writer {
     fn seal_file(&mut self) {
         self.sync_writes();
         if let Some(active) = self.active_file.take() {
-            let (
-                length,
-                ActiveFile {
-                    number, headers, ..
-                },
-            ) = (active.measure_length(), active);
             self.directory.write_metadata(
-                self.directory.get_index_path(number),
-                &format::encode_index(&headers),
+                self.directory.get_index_path(active.number),
+                &format::encode_index(&active.headers),
             );
-            self.sealed_files
-                .push_back(FileSummary::new(number, length, &headers));
+            self.sealed_files.push_back(FileSummary::new(
+                active.number,
+                active.measure_length(),
+                &active.headers,
+            ));
         }
     }
 

@@ -287,14 +287,13 @@ impl Window {
 
     /// Returns whether the held part at `index` was requested, and is the first duplicate from `sender`.
     pub fn record_duplicate(&mut self, index: usize, sender: ConnectionId) -> bool {
-        let senders = self.slots[index]
-            .request
-            .as_mut()
-            .map(|request| &mut request.duplicate_senders);
-        senders
-            .filter(|senders| !senders.contains(&sender))
-            .map(|senders| senders.push(sender))
-            .is_some()
+        match &mut self.slots[index].request {
+            Some(request) if !request.duplicate_senders.contains(&sender) => {
+                request.duplicate_senders.push(sender);
+                true
+            }
+            _ => false,
+        }
     }
 
     pub fn count_slots_from(&self, first: Position) -> usize {

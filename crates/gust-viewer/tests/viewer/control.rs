@@ -442,14 +442,7 @@ fn postdated_frame_is_dated_by_its_own_arrival_in_a_handover() {
 #[test]
 fn unread_parts_are_dropped_when_a_conflict_proof_arrives() {
     let mut harness = Harness::start_live(|_| {});
-    let next = harness
-        .list_plays()
-        .last()
-        .unwrap()
-        .1
-        .part
-        .header
-        .next_position();
+    let next = harness.get_next_position();
     let parts = harness.relays[0].parts.clone().into_iter();
     let unread = parts.filter(|part| part.header.position >= next).take(3);
     let [first, second] = [0, 1].map(|variant| create_parts(1, 0..=0, variant)[0].header.clone());

@@ -83,14 +83,7 @@ fn replaced_source_that_has_paused_is_not_disconnected() {
     harness.run_for(2000);
     // Each relay delivers one part of the backlog, the standby 900 ms after the source.
     for index in [0, 1] {
-        let next = harness
-            .list_plays()
-            .last()
-            .unwrap()
-            .1
-            .part
-            .header
-            .next_position();
+        let next = harness.get_next_position();
         let mut parts = harness.relays[index].parts.iter();
         let part = parts
             .find(|part| part.header.position == next)

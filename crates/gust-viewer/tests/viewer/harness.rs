@@ -259,6 +259,11 @@ impl Harness {
             .collect()
     }
 
+    pub fn get_next_position(&self) -> gust_log::Position {
+        let (_, play) = *self.list_plays().last().unwrap();
+        play.part.header.next_position()
+    }
+
     pub fn list_gaps(&self) -> Vec<Gap> {
         let events = self.events.iter();
         events
