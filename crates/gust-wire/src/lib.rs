@@ -10,6 +10,7 @@ mod message;
 mod network;
 mod node;
 mod rate;
+mod retry;
 mod segment;
 mod time;
 
@@ -25,6 +26,7 @@ pub use message::*;
 pub use network::{Admission, Contact, ContactError, NETWORK_FILE_VERSION, Network, Transport};
 pub use node::{CloseReason, Command, ConnectionId, Input, Node, Outbox, Priority};
 pub use rate::TokenBucket;
+pub use retry::{Backoff, LocalHealth, RetryBudget};
 pub use segment::{SegmentDownload, SegmentId};
 pub use time::{Instant, Now};
 
