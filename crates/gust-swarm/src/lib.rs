@@ -6,9 +6,11 @@
 pub mod archive;
 pub mod control;
 
+mod budget;
 mod dial_budget;
 mod live;
 mod recent_set;
 mod relay;
 
+pub use budget::{Budgets, WorkClass};
 pub use relay::{ChannelPolicy, ChannelStats, Relay, RelayEvent, RelaySettings, RelayStats};

@@ -26,6 +26,11 @@ impl TokenBucket {
         }
     }
 
+    /// Changes the rate. The burst and the tokens held change by the same factor.
+    pub fn set_rate(&mut self, rate_per_second: u64) {
+        self.rate_per_second = rate_per_second.max(1);
+    }
+
     /// Takes `count` tokens if they are available, and returns whether they were.
     pub fn try_acquire(&mut self, now: Instant, count: u64) -> bool {
         let now_nanos = now.as_micros().saturating_mul(1000);

@@ -22,6 +22,11 @@ impl RetryBudget {
         }
     }
 
+    /// Changes the rate, and the burst by the same factor, as the node's healthy work changes.
+    pub fn set_rate(&mut self, rate_per_second: u64) {
+        self.bucket.set_rate(rate_per_second);
+    }
+
     /// Charges one retry if the budget allows it, and returns whether it did.
     pub fn try_acquire(&mut self, now: Instant) -> bool {
         let is_allowed = self.bucket.try_acquire(now, 1);

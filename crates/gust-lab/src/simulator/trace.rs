@@ -129,6 +129,7 @@ fn describe_message(environment: &Environment, message: &Message) -> String {
             channel,
             reason,
             relays,
+            ..
         }) => {
             format!("Referral {channel} {reason:?} {:?}", list_relays(relays))
         }

@@ -397,7 +397,7 @@ impl<N: Node + 'static> MainLoop<N> {
                     priority,
                 } => {
                     let bytes = (self.options.broadcast_encoder)(&message);
-                    let frame = OutgoingFrame::Encoded(Arc::new(bytes));
+                    let frame = OutgoingFrame::from_encoding(&message, bytes);
                     let find_worker = |&id| Some((id, self.routes.get(&id)?.worker));
                     self.pool.dispatch_broadcast(
                         connections.iter().filter_map(find_worker),

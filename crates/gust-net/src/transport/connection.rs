@@ -147,6 +147,9 @@ impl Connection {
         if self.is_closing() {
             return Ok(PushOutcome::Queued);
         }
+        if let Some(range) = frame.get_cancelled_parts() {
+            self.queue.remove_parts(range, OutgoingFrame::get_part);
+        }
         let length = frame.len();
         self.queue
             .push(read_monotonic_clock(), frame, length, priority)
@@ -325,7 +328,7 @@ impl Connection {
             if self.websocket.is_some() {
                 websocket::append_binary_header(frame.len(), plaintext);
             }
-            let bytes = frame.into_bytes();
+            let bytes = frame.to_bytes();
             if plaintext.is_empty() && self.queue.highest_priority().is_none() {
                 // The fan-out path: encrypt from the shared buffer without copying it.
                 self.encryption.seal(&bytes, output)?;

@@ -1,9 +1,11 @@
 //! Frames on their way to a socket, and the reassembly of frames from one.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use gust_wire::{
-    FRAME_PREFIX_LENGTH, Message, decode_frame, encode_frame, get_frame_length, measure_frame,
+    FRAME_PREFIX_LENGTH, LiveMessage, Message, PartRange, decode_frame, encode_frame,
+    get_frame_length, measure_frame,
 };
 
 use super::TransportError;
@@ -12,7 +14,7 @@ use super::TransportError;
 #[derive(Clone)]
 pub(crate) enum OutgoingFrame {
     /// Encoded once for all recipients of a broadcast.
-    Encoded(Arc<Vec<u8>>),
+    Encoded(Arc<EncodedFrame>),
     /// Encoded when it is written. Until then its payload stays shared with the node's cache, so
     /// the backlogs of thousands of joiners cost one copy.
     Deferred {
@@ -21,9 +23,19 @@ pub(crate) enum OutgoingFrame {
     },
 }
 
+pub(crate) struct EncodedFrame {
+    bytes: Vec<u8>,
+    part: Option<PartRange>,
+}
+
 impl OutgoingFrame {
     pub fn encode(message: &Message) -> Self {
-        Self::Encoded(Arc::new(encode_frame(message)))
+        Self::from_encoding(message, encode_frame(message))
+    }
+
+    pub fn from_encoding(message: &Message, bytes: Vec<u8>) -> Self {
+        let part = PartRange::from_message(message);
+        Self::Encoded(Arc::new(EncodedFrame { bytes, part }))
     }
 
     pub fn defer(message: Message) -> Self {
@@ -35,16 +47,34 @@ impl OutgoingFrame {
 
     pub fn len(&self) -> usize {
         match self {
-            Self::Encoded(bytes) => bytes.len(),
+            Self::Encoded(frame) => frame.bytes.len(),
             Self::Deferred { length, .. } => *length,
         }
     }
 
-    pub fn into_bytes(self) -> Arc<Vec<u8>> {
+    pub fn to_bytes(&self) -> Cow<'_, [u8]> {
         match self {
-            Self::Encoded(bytes) => bytes,
-            Self::Deferred { message, .. } => Arc::new(encode_frame(&message)),
+            Self::Encoded(frame) => Cow::Borrowed(&frame.bytes),
+            Self::Deferred { message, .. } => encode_frame(message).into(),
         }
+    }
+
+    /// Returns the live part that the frame carries.
+    pub fn get_part(&self) -> Option<PartRange> {
+        match self {
+            Self::Encoded(frame) => frame.part,
+            Self::Deferred { message, .. } => PartRange::from_message(message),
+        }
+    }
+
+    /// Returns the parts that queueing this frame removes.
+    pub fn get_cancelled_parts(&self) -> Option<PartRange> {
+        if let Self::Deferred { message, .. } = self
+            && let Message::Live(LiveMessage::Cancelled(range)) = **message
+        {
+            return Some(range);
+        }
+        None
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use gust_wire::{Instant, MAX_FRAME_LENGTH, Priority};
+use gust_wire::{Instant, MAX_FRAME_LENGTH, PartRange, Priority};
 
 use super::TransportError;
 
@@ -102,6 +102,18 @@ impl<F> SendQueue<F> {
             .find_map(FrameQueue::pop)
     }
 
+    /// Removes the live parts in `range`. `get_part` returns the part that a frame carries.
+    pub fn remove_parts(&mut self, range: PartRange, get_part: impl Fn(&F) -> Option<PartRange>) {
+        for priority in [Priority::Relay, Priority::Viewer] {
+            let queue = &mut self.queues[priority as usize];
+            queue.entries.retain(|entry| {
+                let is_removed = get_part(&entry.frame).is_some_and(|part| range.contains(&part));
+                queue.byte_count -= entry.cost * usize::from(is_removed);
+                !is_removed
+            });
+        }
+    }
+
     /// The highest priority that has a frame.
     pub fn highest_priority(&self) -> Option<Priority> {
         PRIORITIES
@@ -198,6 +210,29 @@ mod tests {
         assert_eq!(find_overflow_ms(Priority::Relay, 1, u64::MAX), Some(4200));
         assert_eq!(find_overflow_ms(Priority::Viewer, 1, 400), Some(6200));
         assert_eq!(find_overflow_ms(Priority::Bulk, 1, u64::MAX), None);
+    }
+
+    #[test]
+    fn cancelled_parts_leave_the_queue_and_others_stay() {
+        let create_range = |channel, first, last| PartRange {
+            channel: gust_log::fixtures::derive_key("channel", channel)
+                .public_key()
+                .into(),
+            first: gust_log::Position::new(first, 0),
+            last: gust_log::Position::new(last, 0),
+        };
+        let frames = [(0, 1), (0, 2), (1, 2), (0, 3), (0, 4)]
+            .map(|(channel, sequence)| create_range(channel, sequence, sequence));
+        let mut queue = SendQueue::default();
+        for frame in frames {
+            queue
+                .push(Instant::default(), frame, 100, Priority::Viewer)
+                .unwrap();
+        }
+        queue.remove_parts(create_range(0, 2, 3), |&frame| Some(frame));
+        let remaining: Vec<_> = std::iter::from_fn(|| queue.pop(Priority::Bulk)).collect();
+        assert_eq!(remaining, [frames[0], frames[2], frames[4]]);
+        assert_eq!(queue.queues[Priority::Viewer as usize].byte_count, 0);
     }
 
     #[test]

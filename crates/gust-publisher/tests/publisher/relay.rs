@@ -148,6 +148,7 @@ impl TestNetwork {
                 IngestMessage::Refused {
                     channel,
                     reason: ReferralReason::NotAdmitted,
+                    retry_after_ms: 0,
                 }
                 .into()
             }

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use gust_log::{Position, VerifiedPart};
 use gust_wire::{
-    Instant, LiveMessage, Priority, ReferralReason, SessionMessage, Start, SubscriptionMode,
+    ConnectionId, Instant, LiveMessage, PartRange, Priority, ReferralReason, SessionMessage, Start,
+    SubscriptionMode,
 };
 use rustc_hash::FxHashSet;
 
@@ -114,6 +115,18 @@ impl Carrier<'_> {
                 .or_insert(self.now);
             self.fetch_payloads(Some(first));
         }
+    }
+
+    /// Removes the requests of `sender` within `range`, and has its queued parts removed.
+    pub fn cancel_requests(&mut self, sender: ConnectionId, range: PartRange) {
+        self.feed.waiting_requests.retain(|request| {
+            request.peer.connection != sender
+                || *request.positions.start() < range.first
+                || *request.positions.end() > range.last
+        });
+        self.context
+            .outbox
+            .send_control(sender, LiveMessage::Cancelled(range));
     }
 
     /// Removes the requests that have expired or been served.

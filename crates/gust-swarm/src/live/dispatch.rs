@@ -155,6 +155,7 @@ impl Live {
                     position, oldest, ..
                 } => carrier.handle_unavailable(sender, position, oldest),
                 LiveMessage::Referral { .. } => carrier.handle_upstream_refusal(sender),
+                LiveMessage::Cancel(range) => carrier.cancel_requests(sender, range),
                 _ => {}
             }
             Ok(())
@@ -188,6 +189,7 @@ impl Live {
                         channel: id,
                         reason,
                         relays: Vec::new(),
+                        retry_after_ms: 0,
                     },
                 );
             }
@@ -216,6 +218,7 @@ impl Live {
                 IngestMessage::Refused {
                     channel: id,
                     reason,
+                    retry_after_ms: 0,
                 },
             ),
             _ => {}

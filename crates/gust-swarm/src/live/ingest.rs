@@ -231,6 +231,7 @@ impl Carrier<'_> {
                 IngestMessage::Refused {
                     channel: self.channel,
                     reason: ReferralReason::Full,
+                    retry_after_ms: 0,
                 },
             );
             self.remove_publisher(connection);

@@ -270,6 +270,7 @@ impl Live {
                     IngestMessage::Refused {
                         channel: id,
                         reason,
+                        retry_after_ms: 0,
                     },
                     Priority::Control,
                 );

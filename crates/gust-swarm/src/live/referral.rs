@@ -68,6 +68,7 @@ impl Channel {
                 channel: self.id,
                 reason,
                 relays,
+                retry_after_ms: 0,
             },
         );
     }

@@ -76,6 +76,7 @@ fn former_source_is_heard_when_every_bootstrap_relay_colludes() {
         channel: crate::harness::get_channel(),
         reason: ReferralReason::Full,
         relays: harness.relays[0].sample.clone(),
+        retry_after_ms: 0,
     };
     for relay in &mut harness.relays[..5] {
         relay.referrals = Some(relay.sample.clone());

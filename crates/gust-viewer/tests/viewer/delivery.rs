@@ -211,6 +211,7 @@ fn untried_standby_is_not_evicted_while_withholding_relays_are_tried() {
                 channel,
                 reason: ReferralReason::Full,
                 relays: carriers.clone(),
+                retry_after_ms: 0,
             };
             vec![(0, referral.into())]
         }

@@ -120,6 +120,7 @@ fn unreachable_referrals_do_not_delay_the_end_of_an_eclipse() {
                 channel,
                 reason,
                 relays: relays.to_vec(),
+                retry_after_ms: 0,
             },
         );
         harness.run_for(500);
@@ -231,6 +232,7 @@ fn chains_of_referrals_do_not_crowd_out_an_honest_bootstrap_relay() {
                         channel,
                         reason,
                         relays,
+                        retry_after_ms: 0,
                     }
                     .into(),
                 )]
@@ -263,6 +265,7 @@ fn backlog_that_a_relay_refuses_after_its_probe_is_requested_elsewhere_at_once()
                     channel,
                     reason,
                     relays,
+                    retry_after_ms: 0,
                 }
                 .into(),
             )],

@@ -155,6 +155,7 @@ impl Relay {
                     channel,
                     reason,
                     relays,
+                    retry_after_ms: 0,
                 }
                 .into(),
             );

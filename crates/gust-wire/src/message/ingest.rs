@@ -21,10 +21,12 @@ pub enum IngestMessage {
         channel: ChannelId,
         head: Option<SignedHeader>,
     },
-    /// Declines `Publish`. The publisher walks on in the storage order.
+    /// Declines `Publish`. The publisher walks on in the storage order, and does not ask this
+    /// relay again within `retry_after_ms`.
     Refused {
         channel: ChannelId,
         reason: ReferralReason,
+        retry_after_ms: u16,
     },
     /// The home holds the payload at `position`, from the publisher or from another relay. Sent
     /// once for each new part, and again if the publisher sends or announces a part that is held.

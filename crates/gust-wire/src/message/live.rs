@@ -6,6 +6,8 @@ use gust_log::{
 };
 use serde::{Deserialize, Serialize};
 
+use super::Message;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LiveMessage {
     /// Creates or replaces this connection's subscription to a channel. The relay sends the
@@ -21,11 +23,12 @@ pub enum LiveMessage {
         head: Option<SignedHeader>,
     },
     /// Declines or ends media delivery, and names other relays. The subscription stays in
-    /// `Control` mode.
+    /// `Control` mode. Asking this relay again within `retry_after_ms` is futile.
     Referral {
         channel: ChannelId,
         reason: ReferralReason,
         relays: Vec<Advertisement>,
+        retry_after_ms: u16,
     },
     /// A part: pushed, requested, or sent by a publisher.
     Part(Part),
@@ -68,6 +71,38 @@ pub enum LiveMessage {
         channel: ChannelId,
         relays: Vec<Advertisement>,
     },
+    /// Withdraws every request for these parts. A push continues with later ones.
+    Cancel(PartRange),
+    /// Answers `Cancel`. A transport that queues it removes the range's parts from its queue, so
+    /// only parts that were already in flight precede it.
+    Cancelled(PartRange),
+}
+
+/// An inclusive range of one channel's parts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartRange {
+    pub channel: ChannelId,
+    pub first: Position,
+    pub last: Position,
+}
+
+impl PartRange {
+    /// Returns the range of the live part that `message` carries, if it carries one.
+    pub fn from_message(message: &Message) -> Option<Self> {
+        let Message::Live(LiveMessage::Part(Part { header, .. })) = message else {
+            return None;
+        };
+        Some(Self {
+            channel: header.channel,
+            first: header.position,
+            last: header.position,
+        })
+    }
+
+    /// Returns whether every part of `other` is in this range.
+    pub fn contains(&self, other: &Self) -> bool {
+        self.channel == other.channel && self.first <= other.first && other.last <= self.last
+    }
 }
 
 /// A standing request.
@@ -109,7 +144,7 @@ pub enum Start {
 pub enum ReferralReason {
     /// It does not carry the channel. Insisting makes it do so.
     NotCarried,
-    /// It has no free capacity.
+    /// It is busy: out of bandwidth or CPU, or recovering. This is never final.
     Full,
     /// It has not caught up on control records. Retry shortly.
     Unsynchronized,
@@ -123,6 +158,8 @@ impl LiveMessage {
         match self {
             Self::Subscribe(Subscription { channel, .. })
             | Self::Unsubscribe(channel)
+            | Self::Cancel(PartRange { channel, .. })
+            | Self::Cancelled(PartRange { channel, .. })
             | Self::Subscribed { channel, .. }
             | Self::Referral { channel, .. }
             | Self::Regroup { channel, .. }

@@ -2,7 +2,10 @@
 
 use gust_check::{MILLISECOND, Time};
 use gust_net::{PushOutcome, SendQueue};
-use gust_wire::{CloseReason, ConnectionId, MAX_FRAME_LENGTH, Message, Priority, measure_frame};
+use gust_wire::{
+    CloseReason, ConnectionId, LiveMessage, MAX_FRAME_LENGTH, Message, PartRange, Priority,
+    measure_frame,
+};
 use rand::prelude::*;
 
 use super::connection::{Connection, PACKET_LENGTH, Readiness};
@@ -88,6 +91,9 @@ impl Transport {
             }
         }
         let queue = connection.queue.get_or_insert_default();
+        if let Message::Live(LiveMessage::Cancelled(range)) = *frame.message {
+            queue.remove_parts(range, |frame| PartRange::from_message(&frame.message));
+        }
         // The queue's limit on one frame excludes TLS overhead.
         let length = (frame.length as usize).min(MAX_FRAME_LENGTH);
         match queue.push(convert_to_instant(now), frame, length, priority) {

@@ -89,9 +89,14 @@ fn blocked_channel_is_neither_ingested_nor_served() {
     let reason = ReferralReason::NotAdmitted;
     assert_eq!(network.get_referral(viewer), Some((reason, vec![1])));
     assert!(
-        network
-            .get_messages(encoder.links[0])
-            .contains(&IngestMessage::Refused { channel, reason }.into())
+        network.get_messages(encoder.links[0]).contains(
+            &IngestMessage::Refused {
+                channel,
+                reason,
+                retry_after_ms: 0
+            }
+            .into()
+        )
     );
     assert_eq!(network.relays[0].stats().parts_total, 0);
 }

@@ -1,0 +1,176 @@
+//! What a relay may spend beyond control records, established delivery and current saves.
+//!
+//! Those three are never limited here. Every other kind of work is granted from spare CPU, in one
+//! order, and every reaction to a failure from one retry budget. See `journal/bounded-work.md`.
+
+use std::time::Duration;
+
+use gust_wire::{Instant, LocalHealth, RetryBudget, TokenBucket};
+
+/// Operations a second that a class gets from an idle relay: about a tenth of a core.
+const MAX_OPERATION_RATE: u64 = 2000;
+/// Operations a second that a class always gets, so that none starves.
+const MIN_OPERATION_RATE: u64 = 50;
+/// A class's rate falls from the maximum to the minimum over this many points of CPU load.
+const RAMP_PERCENT: u64 = 30;
+/// Retries a second for each carried channel: a fifth of the messages of one healthy upstream.
+const RETRY_RATE_PER_CHANNEL: u64 = 1;
+/// Retries a second on top of those, with which a relay of one channel searches at full speed.
+const MIN_RETRY_RATE: u64 = 24;
+/// Unused retries are saved for this long, which pays for replacing every upstream once.
+const RETRY_BURST: Duration = Duration::from_secs(4);
+
+/// Work that yields to established delivery, highest priority first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WorkClass {
+    /// Starting to carry another channel.
+    Join,
+    /// Rewind and fetch.
+    Read,
+    /// Saving segments that are no longer live.
+    Backlog,
+    /// Restoring lost copies.
+    Repair,
+    /// Comparing headers with those of other relays.
+    ForkComparison,
+}
+
+impl WorkClass {
+    const ALL: [Self; 5] = [
+        Self::Join,
+        Self::Read,
+        Self::Backlog,
+        Self::Repair,
+        Self::ForkComparison,
+    ];
+
+    /// Returns the CPU load from which the class gets only its minimum.
+    fn get_cutoff_percent(self) -> u64 {
+        match self {
+            Self::Join => 95,
+            Self::Read => 90,
+            Self::Backlog | Self::Repair | Self::ForkComparison => 85,
+        }
+    }
+}
+
+/// A relay's own lateness, its retry budget, and the rate of each [`WorkClass`].
+#[derive(Debug)]
+pub struct Budgets {
+    health: LocalHealth,
+    retries: RetryBudget,
+    /// Indexed by [`WorkClass`]. Each holds one second of its current rate.
+    buckets: [TokenBucket; WorkClass::ALL.len()],
+    cpu_percent: u8,
+}
+
+impl Default for Budgets {
+    fn default() -> Self {
+        Self {
+            health: LocalHealth::default(),
+            retries: RetryBudget::new(MIN_RETRY_RATE, MIN_RETRY_RATE * RETRY_BURST.as_secs()),
+            buckets: WorkClass::ALL
+                .map(|_| TokenBucket::new(MAX_OPERATION_RATE, MAX_OPERATION_RATE)),
+            cpu_percent: 0,
+        }
+    }
+}
+
+impl Budgets {
+    /// Records that the relay ran at `now` for work that was due at `due_at`.
+    pub fn record_wakeup(&mut self, now: Instant, due_at: Instant) {
+        self.health.record_wakeup(now, due_at);
+    }
+
+    /// Records the share of the CPU that the relay's established connections use.
+    pub fn record_cpu_load(&mut self, percent: u8) {
+        self.cpu_percent = percent;
+    }
+
+    /// Scales the retry budget to the number of carried channels.
+    pub fn set_channel_count(&mut self, channel_count: usize) {
+        self.retries
+            .set_rate(MIN_RETRY_RATE + RETRY_RATE_PER_CHANNEL * channel_count as u64);
+    }
+
+    /// Returns whether the relay is itself late, so that a peer's silence is no evidence.
+    pub fn is_late(&self, now: Instant) -> bool {
+        self.health.is_late(now)
+    }
+
+    /// Returns when [`Self::is_late`] ends.
+    pub fn late_until(&self) -> Instant {
+        self.health.late_until()
+    }
+
+    /// Charges one redial, extra subscription or repeated request, and returns whether it may be sent.
+    pub fn try_retry(&mut self, now: Instant) -> bool {
+        self.retries.try_acquire(now)
+    }
+
+    /// Returns the number of retries charged since the start.
+    pub fn retry_count(&self) -> u64 {
+        self.retries.retry_count()
+    }
+
+    /// Charges `operation_count` to `class`, and returns whether the work may run now.
+    ///
+    /// An operation is about 50 µs: a signature check, a message sent, or 50 KB hashed or copied.
+    /// A count above one second of the class's rate is charged as that second.
+    pub fn try_acquire(&mut self, now: Instant, class: WorkClass, operation_count: u64) -> bool {
+        let rate = self.compute_rate(now, class);
+        let bucket = &mut self.buckets[class as usize];
+        bucket.set_rate(rate);
+        bucket.try_acquire(now, operation_count.min(rate))
+    }
+
+    fn compute_rate(&self, now: Instant, class: WorkClass) -> u64 {
+        if self.is_late(now) {
+            return MIN_OPERATION_RATE;
+        }
+        let spare_percent = class
+            .get_cutoff_percent()
+            .saturating_sub(self.cpu_percent.into());
+        (MAX_OPERATION_RATE * spare_percent / RAMP_PERCENT)
+            .clamp(MIN_OPERATION_RATE, MAX_OPERATION_RATE)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const START: Instant = Instant::from_micros(60_000_000);
+
+    fn count_grants(budgets: &mut Budgets, class: WorkClass) -> u64 {
+        (0..10_000)
+            .map(|_| u64::from(budgets.try_acquire(START, class, 1)))
+            .sum()
+    }
+
+    #[test]
+    fn lower_classes_yield_first_and_keep_a_floor() {
+        for (percent, expected) in [(10, [2000, 2000]), (80, [1000, 333]), (100, [50, 50])] {
+            let mut budgets = Budgets::default();
+            budgets.record_cpu_load(percent);
+            let counts =
+                [WorkClass::Join, WorkClass::Repair].map(|class| count_grants(&mut budgets, class));
+            assert_eq!(counts, expected);
+        }
+    }
+
+    #[test]
+    fn a_late_relay_grants_only_the_floor() {
+        let mut budgets = Budgets::default();
+        budgets.record_wakeup(START, START - Duration::from_secs(10));
+        assert_eq!(count_grants(&mut budgets, WorkClass::Backlog), 50);
+    }
+
+    #[test]
+    fn work_larger_than_the_floor_is_not_starved() {
+        let mut budgets = Budgets::default();
+        budgets.record_cpu_load(100);
+        assert!(budgets.try_acquire(START, WorkClass::Read, 5000));
+        assert!(!budgets.try_acquire(START, WorkClass::Read, 1));
+    }
+}
