@@ -1,11 +1,15 @@
-//! Framing: a little-endian `u32` body length, then the postcard encoding of one [`Message`].
+//! Framing: a little-endian `u32` body length, then the body: a protocol number, a message
+//! number, and the postcard encoding of the message's fields.
 
 use gust_log::Rejection;
+use postcard::DeserializerError;
 
-use crate::Message;
+use crate::{Message, MessageType};
 
 /// Length of the prefix that holds the body length.
 pub const FRAME_PREFIX_LENGTH: usize = 4;
+/// Length of [`MessageType::code`].
+const CODE_LENGTH: usize = 2;
 /// Largest frame, prefix included. A part with its codec init takes at most 81 KiB.
 pub const MAX_FRAME_LENGTH: usize = 256 * 1024;
 
@@ -35,6 +39,9 @@ pub fn encode_frame(message: &Message) -> Vec<u8> {
     frame.extend_from_slice(&((length - FRAME_PREFIX_LENGTH) as u32).to_le_bytes());
     postcard::to_extend(message, &mut frame)
         .expect("messages contain only types that postcard encodes");
+    // Serde wrote the two variant indices, which differ between builds.
+    frame.resize(length, 0);
+    frame[FRAME_PREFIX_LENGTH..][..CODE_LENGTH].copy_from_slice(&message.message_type().code());
     frame
 }
 
@@ -43,6 +50,7 @@ pub fn measure_frame(message: &Message) -> usize {
     FRAME_PREFIX_LENGTH
         + postcard::serialized_size(message)
             .expect("messages contain only types that postcard encodes")
+            .max(CODE_LENGTH)
 }
 
 /// Returns the length, prefix included, of the frame that starts `buffer`, or `None` if the
@@ -60,11 +68,22 @@ pub fn get_frame_length(buffer: &[u8]) -> Result<Option<usize>, FrameError> {
 
 /// Decodes the frame that starts `buffer`. Returns the message and the frame's length, or `None`
 /// if the frame is incomplete.
+///
+/// Bytes after the known fields are ignored. An unknown type, or an unknown enum variant or record
+/// version in a field, gives [`Message::Unknown`].
 pub fn decode_frame(buffer: &[u8]) -> Result<Option<(Message, usize)>, FrameError> {
     let Some(frame) = get_frame_length(buffer)?.and_then(|length| buffer.get(..length)) else {
         return Ok(None);
     };
-    let message = postcard::from_bytes_exact(&frame[FRAME_PREFIX_LENGTH..])
-        .map_err(|_| FrameError::Malformed)?;
+    let (code, fields) = frame[FRAME_PREFIX_LENGTH..]
+        .split_first_chunk()
+        .ok_or(FrameError::Malformed)?;
+    let message_type = MessageType::from_code(*code);
+    let message = match message_type.decode_fields(&mut postcard::Deserializer::from_bytes(fields))
+    {
+        Ok(message) => message,
+        Err(DeserializerError::Custom(_)) => Message::Unknown,
+        Err(_) => return Err(FrameError::Malformed),
+    };
     Ok(Some((message, frame.len())))
 }

@@ -31,4 +31,4 @@ pub use segment::{SegmentDownload, SegmentId};
 pub use time::{Instant, Now};
 
 /// The wire protocol and its version, negotiated by TLS ALPN or as the WebSocket subprotocol.
-pub const PROTOCOL_NAME: &str = "gust.2";
+pub const PROTOCOL_NAME: &str = "gust.3";

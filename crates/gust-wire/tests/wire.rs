@@ -30,7 +30,7 @@ fn a_frame_decodes_only_when_complete() {
 }
 
 #[test]
-fn truncated_padded_and_oversized_frames_are_errors() {
+fn truncated_and_oversized_frames_are_errors() {
     let body = encode_frame(&create_message()).split_off(FRAME_PREFIX_LENGTH);
     for length in 0..body.len() {
         assert_eq!(
@@ -38,14 +38,39 @@ fn truncated_padded_and_oversized_frames_are_errors() {
             Err(FrameError::Malformed)
         );
     }
-    assert_eq!(
-        decode_frame(&frame_body(&[&body[..], &[0]].concat())),
-        Err(FrameError::Malformed)
-    );
     assert!(matches!(
         decode_frame(&(MAX_FRAME_LENGTH as u32).to_le_bytes()),
         Err(FrameError::Oversized(_))
     ));
+}
+
+#[test]
+fn unknown_types_values_and_trailing_fields_are_skipped() {
+    let decode_body = |body: &[u8]| decode_frame(&frame_body(body)).unwrap().unwrap();
+    let body = encode_frame(&create_message()).split_off(FRAME_PREFIX_LENGTH);
+    let extended_body = [&body[..], &[1, 2, 3]].concat();
+    assert_eq!(
+        decode_body(&extended_body),
+        (create_message(), FRAME_PREFIX_LENGTH + extended_body.len())
+    );
+    // An unknown protocol, an unknown message, and `GetRelays` with an unknown query.
+    for body in [[200, 0, 9, 9], [0, 200, 9, 9], [0, 2, 100, 9]] {
+        assert_eq!(decode_body(&body), (Message::Unknown, 8));
+    }
+}
+
+#[test]
+fn each_type_has_its_own_index_and_code() {
+    assert_eq!(MessageType::list_all().count(), MessageType::COUNT);
+    for (index, message_type) in MessageType::list_all().enumerate() {
+        assert_eq!(message_type.index(), index);
+        assert_eq!(MessageType::from_code(message_type.code()), message_type);
+    }
+    let mut counts = MessageCounts::default();
+    counts.add_count(create_message().message_type(), 2);
+    counts += &counts.clone();
+    let lines = counts.iter().map(|(name, count)| format!("{name} {count}"));
+    assert_eq!(Vec::from_iter(lines), ["Live.Part 4"]);
 }
 
 proptest! {

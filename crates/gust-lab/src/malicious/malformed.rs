@@ -10,10 +10,10 @@ use crate::workload::SeededRng;
 
 /// The payloads that mark a part.
 const TRUNCATED: &[u8] = b"gust-lab: truncate this frame";
-const EXTENDED: &[u8] = b"gust-lab: add trailing bytes to this frame";
+const SHORTENED: &[u8] = b"gust-lab: remove the last byte of this frame";
 const OVERSIZED: &[u8] = b"gust-lab: extend this frame past the limit";
 const EMPTY: &[u8] = b"gust-lab: empty this frame";
-const MARKERS: [&[u8]; 4] = [TRUNCATED, EXTENDED, OVERSIZED, EMPTY];
+const MARKERS: [&[u8]; 4] = [TRUNCATED, SHORTENED, OVERSIZED, EMPTY];
 
 pub(super) fn mark_part(rng: &mut SeededRng, part: &mut Part) {
     part.payload = Payload::new(MARKERS[rng.random_range(..MARKERS.len())]);
@@ -26,7 +26,7 @@ pub(crate) fn encode_invalid_frame(message: &Message) -> Option<Vec<u8>> {
     let mut frame = encode_frame(message);
     let length = match marker {
         TRUNCATED => frame.len() / 2,
-        EXTENDED => frame.len() + 1,
+        SHORTENED => frame.len() - 1,
         OVERSIZED => MAX_FRAME_LENGTH + 1,
         _ => FRAME_PREFIX_LENGTH,
     };

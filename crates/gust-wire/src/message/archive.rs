@@ -21,56 +21,57 @@ pub const INVENTORY_BLOCK_LENGTH: u64 = 64;
 /// Most blocks in one [`Offer`]: 72 hours of one channel.
 pub const MAX_INVENTORY_BLOCKS: usize = 4096;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ArchiveMessage {
-    /// Sent to a publisher once a segment is durable, whether its parts came live or by `Store`.
-    Receipt(Signed<StorageReceipt>),
-    /// Offers one part of a segment outside live delivery. Parts come in order from part 0, and
-    /// `is_final` marks the highest one that exists.
-    Store { part: Part, is_final: bool },
-    /// The relay will issue no receipt for the segment.
-    StoreRefused { channel: ChannelId, sequence: u64 },
-    /// Asks which segments of an inclusive range the relay holds. Answered by `Listing`.
-    List {
-        channel: ChannelId,
-        first_sequence: u64,
-        last_sequence: u64,
-    },
-    /// Answers `List`.
-    Listing(Box<Listing>),
-    /// Requests a segment. Answered by a `Data` for each part and then `Sent`, or by `NotHeld`.
-    Get {
-        request: u32,
-        channel: ChannelId,
-        sequence: u64,
-        last_hash: Hash,
-    },
-    /// One part of the answer to `Get`.
-    Data { request: u32, part: Part },
-    /// Follows a segment's parts. The receiver returns the random `token` in `Received`.
-    Sent { token: u64 },
-    /// Proves that a segment has left the relay's send queue, which frees its window.
-    Received { token: u64 },
-    /// The relay cannot supply the segment of `request`.
-    NotHeld { request: u32 },
-    /// A holder's inventory, from which the receiver repairs its own. Answered by `OfferReply`.
-    Offer(Box<Offer>),
-    /// Answers `Offer`.
-    OfferReply {
-        channel: ChannelId,
-        status: ReplicaStatus,
-    },
-    /// From a client: a request to forward to `relay`. From the proxy: an answer of `relay`.
-    Proxied {
-        relay: RelayId,
-        message: Box<FetchMessage>,
-    },
-    /// The pending requests for `relay` will not be answered.
-    ProxyFailed { relay: RelayId },
-    /// Precedes the first `Store` of a segment whose key is revoked, which is otherwise refused.
-    /// For a segment without a last part, it also answers each `Receipt`, and holders repeat it
-    /// before a `Listing` or an `Offer`.
-    Endorse(Delegated<StorageEndorsement>),
+define_messages! {
+    pub enum ArchiveMessage {
+        /// Sent to a publisher once a segment is durable, whether its parts came live or by `Store`.
+        Receipt(Signed<StorageReceipt>) = 0,
+        /// Offers one part of a segment outside live delivery. Parts come in order from part 0, and
+        /// `is_final` marks the highest one that exists.
+        Store { part: Part, is_final: bool } = 1,
+        /// The relay will issue no receipt for the segment.
+        StoreRefused { channel: ChannelId, sequence: u64 } = 2,
+        /// Asks which segments of an inclusive range the relay holds. Answered by `Listing`.
+        List {
+            channel: ChannelId,
+            first_sequence: u64,
+            last_sequence: u64,
+        } = 3,
+        /// Answers `List`.
+        Listing(Box<Listing>) = 4,
+        /// Requests a segment. Answered by a `Data` for each part and then `Sent`, or by `NotHeld`.
+        Get {
+            request: u32,
+            channel: ChannelId,
+            sequence: u64,
+            last_hash: Hash,
+        } = 5,
+        /// One part of the answer to `Get`.
+        Data { request: u32, part: Part } = 6,
+        /// Follows a segment's parts. The receiver returns the random `token` in `Received`.
+        Sent { token: u64 } = 7,
+        /// Proves that a segment has left the relay's send queue, which frees its window.
+        Received { token: u64 } = 8,
+        /// The relay cannot supply the segment of `request`.
+        NotHeld { request: u32 } = 9,
+        /// A holder's inventory, from which the receiver repairs its own. Answered by `OfferReply`.
+        Offer(Box<Offer>) = 10,
+        /// Answers `Offer`.
+        OfferReply {
+            channel: ChannelId,
+            status: ReplicaStatus,
+        } = 11,
+        /// From a client: a request to forward to `relay`. From the proxy: an answer of `relay`.
+        Proxied {
+            relay: RelayId,
+            message: Box<FetchMessage>,
+        } = 12,
+        /// The pending requests for `relay` will not be answered.
+        ProxyFailed { relay: RelayId } = 13,
+        /// Precedes the first `Store` of a segment whose key is revoked, which is otherwise refused.
+        /// For a segment without a last part, it also answers each `Receipt`, and holders repeat it
+        /// before a `Listing` or an `Offer`.
+        Endorse(Delegated<StorageEndorsement>) = 14,
+    }
 }
 
 /// A relay's unverified claim of what it holds.

@@ -16,18 +16,19 @@ pub const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(CHECKPOINT_INTERVAL
 /// Most claims in one message, which then has about 25 KB.
 pub const MAX_CLAIMS_PER_MESSAGE: usize = 1024;
 
-/// A message travels between a claimant and a home, directly or through one intermediate relay.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum CheckpointMessage {
-    /// Headers that the claimants have received. A home does not answer for those that it knows.
-    Claims(Vec<Claim>),
-    /// The home does not know the claimed headers. The claimant answers each with `Show`.
-    Unconfirmed(Vec<Claim>),
-    /// A verified header, which `home` treats as a `Witness`.
-    Show {
-        home: RelayTag,
-        header: SignedHeader,
-    },
+define_messages! {
+    /// A message travels between a claimant and a home, directly or through one intermediate relay.
+    pub enum CheckpointMessage {
+        /// Headers that the claimants have received. A home does not answer for those that it knows.
+        Claims(Vec<Claim>) = 0,
+        /// The home does not know the claimed headers. The claimant answers each with `Show`.
+        Unconfirmed(Vec<Claim>) = 1,
+        /// A verified header, which `home` treats as a `Witness`.
+        Show {
+            home: RelayTag,
+            header: SignedHeader,
+        } = 2,
+    }
 }
 
 /// Names a header to one of its channel's homes. It is unsigned: a false one is only sent back.

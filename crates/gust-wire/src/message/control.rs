@@ -6,38 +6,39 @@ use serde::{Deserialize, Serialize};
 /// Most records in one message. The largest record takes about 1 KB.
 pub const MAX_RECORDS_PER_MESSAGE: usize = 128;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ControlMessage {
-    /// Records that the receiver may lack, in either direction. A relay sends a channel's records
-    /// to each new subscriber before any other answer, and again whenever they improve.
-    Records(Vec<ControlRecord>),
-    /// Asks a relay to store and flood a record. Answered by `Stored` or `Refused`.
-    Submit(ControlRecord),
-    /// The relay durably holds `version` of `key`, which is at least the submitted version.
-    Stored { key: RecordKey, version: u64 },
-    /// The relay did not store the submitted record.
-    Refused {
-        key: RecordKey,
-        reason: SubmitRefusal,
-    },
-    /// Requests one channel's records.
-    GetChannel(ChannelId),
-    /// Answers `GetChannel` with the channel's denial, grant, floor and proof, where present.
-    Channel {
-        channel: ChannelId,
-        records: Vec<ControlRecord>,
-        is_synchronized: bool,
-    },
-    /// First message on a connection that a relay dials for the control overlay.
-    JoinOverlay(Advertisement),
-    /// The digest of the sender's whole record set, sent to each overlay neighbour every second.
-    Digest(Digest),
-    /// One step of the requester's reconciliation number `session`.
-    Query { session: u32, query: RecordQuery },
-    /// Answers `Query`, in request order.
-    Answer { session: u32, answer: RecordAnswer },
-    /// Requests the deny-list entries of relays. Answered by `Records` if there are any.
-    GetRelayDenials,
+define_messages! {
+    pub enum ControlMessage {
+        /// Records that the receiver may lack, in either direction. A relay sends a channel's records
+        /// to each new subscriber before any other answer, and again whenever they improve.
+        Records(Vec<ControlRecord>) = 0,
+        /// Asks a relay to store and flood a record. Answered by `Stored` or `Refused`.
+        Submit(ControlRecord) = 1,
+        /// The relay durably holds `version` of `key`, which is at least the submitted version.
+        Stored { key: RecordKey, version: u64 } = 2,
+        /// The relay did not store the submitted record.
+        Refused {
+            key: RecordKey,
+            reason: SubmitRefusal,
+        } = 3,
+        /// Requests one channel's records.
+        GetChannel(ChannelId) = 4,
+        /// Answers `GetChannel` with the channel's denial, grant, floor and proof, where present.
+        Channel {
+            channel: ChannelId,
+            records: Vec<ControlRecord>,
+            is_synchronized: bool,
+        } = 5,
+        /// First message on a connection that a relay dials for the control overlay.
+        JoinOverlay(Advertisement) = 6,
+        /// The digest of the sender's whole record set, sent to each overlay neighbour every second.
+        Digest(Digest) = 7,
+        /// One step of the requester's reconciliation number `session`.
+        Query { session: u32, query: RecordQuery } = 8,
+        /// Answers `Query`, in request order.
+        Answer { session: u32, answer: RecordAnswer } = 9,
+        /// Requests the deny-list entries of relays. Answered by `Records` if there are any.
+        GetRelayDenials = 10,
+    }
 }
 
 /// A truncated BLAKE3 hash of a subtree of the record set.

@@ -5,33 +5,33 @@
 //! records, and [`crate::ArchiveMessage::Receipt`]s.
 
 use gust_log::{ChannelId, Position, SignedHeader};
-use serde::{Deserialize, Serialize};
 
 use crate::ReferralReason;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum IngestMessage {
-    /// Asks a relay to act as a home, whatever its rank. The request is unauthenticated: the link
-    /// gains standing only by delivering new, validly signed headers. A publisher that waits for
-    /// another encoder repeats it to poll the head.
-    Publish(ChannelId),
-    /// Accepts `Publish`, after the channel's control records. `head` is the newest header that
-    /// the relay holds in memory or on disk.
-    Accepted {
-        channel: ChannelId,
-        head: Option<SignedHeader>,
-    },
-    /// Declines `Publish`. The publisher walks on in the storage order, and does not ask this
-    /// relay again within `retry_after_ms`.
-    Refused {
-        channel: ChannelId,
-        reason: ReferralReason,
-        retry_after_ms: u16,
-    },
-    /// The home holds the payload at `position`, from the publisher or from another relay. Sent
-    /// once for each new part, and again if the publisher sends or announces a part that is held.
-    Received {
-        channel: ChannelId,
-        position: Position,
-    },
+define_messages! {
+    pub enum IngestMessage {
+        /// Asks a relay to act as a home, whatever its rank. The request is unauthenticated: the link
+        /// gains standing only by delivering new, validly signed headers. A publisher that waits for
+        /// another encoder repeats it to poll the head.
+        Publish(ChannelId) = 0,
+        /// Accepts `Publish`, after the channel's control records. `head` is the newest header that
+        /// the relay holds in memory or on disk.
+        Accepted {
+            channel: ChannelId,
+            head: Option<SignedHeader>,
+        } = 1,
+        /// Declines `Publish`. The publisher walks on in the storage order, and does not ask this
+        /// relay again within `retry_after_ms`.
+        Refused {
+            channel: ChannelId,
+            reason: ReferralReason,
+            retry_after_ms: u16,
+        } = 2,
+        /// The home holds the payload at `position`, from the publisher or from another relay. Sent
+        /// once for each new part, and again if the publisher sends or announces a part that is held.
+        Received {
+            channel: ChannelId,
+            position: Position,
+        } = 3,
+    }
 }

@@ -8,74 +8,75 @@ use serde::{Deserialize, Serialize};
 
 use super::Message;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum LiveMessage {
-    /// Creates or replaces this connection's subscription to a channel. The relay sends the
-    /// channel's control records, if any, then `Subscribed` or `Referral`.
-    Subscribe(Subscription),
-    /// Ends a subscription, control records included.
-    Unsubscribe(ChannelId),
-    /// Accepts a subscription. `head` is the newest part that the relay holds. Without one, the relay
-    /// must fetch before it can push.
-    Subscribed {
-        channel: ChannelId,
-        mode: SubscriptionMode,
-        head: Option<SignedHeader>,
-    },
-    /// Declines or ends media delivery, and names other relays. The subscription stays in
-    /// `Control` mode. Asking this relay again within `retry_after_ms` is futile.
-    Referral {
-        channel: ChannelId,
-        reason: ReferralReason,
-        relays: Vec<Advertisement>,
-        retry_after_ms: u16,
-    },
-    /// A part: pushed, requested, or sent by a publisher.
-    Part(Part),
-    /// Announces that the sender holds or can fetch this part and those before it.
-    Header(SignedHeader),
-    /// Requests an inclusive range from the sender's memory. Answered by `Part`s, and by
-    /// `Unavailable` if `first` is not held.
-    GetParts {
-        channel: ChannelId,
-        first: Position,
-        last: Position,
-    },
-    /// `position` is not in memory; `oldest` is the oldest part that is. The archive may hold it.
-    Unavailable {
-        channel: ChannelId,
-        position: Position,
-        oldest: Option<Position>,
-    },
-    /// Requests the header at `position`, to turn a broken backlink into a proof. Answered by
-    /// `Witness` if it is held.
-    GetHeader {
-        channel: ChannelId,
-        position: Position,
-    },
-    /// Shows a header for comparison, in any direction. It offers no payload. A relay that did
-    /// not know it forwards it toward the homes, and homes forward it to the publisher.
-    Witness(SignedHeader),
-    /// Requests a freshness proof for a nonce or a root of nonces.
-    Challenge { channel: ChannelId, nonce: Hash },
-    /// Answers `Challenge`: `path` leads from `nonce` to the statement's root.
-    Freshness {
-        nonce: Hash,
-        path: Vec<PathStep>,
-        statement: Delegated<FreshnessStatement>,
-    },
-    /// A raid notice, sent to the homes and from there to every subscriber.
-    Raid(Delegated<RaidNotice>),
-    /// Advises a viewer to move to `relays`, since the audience has shrunk. The subscription continues.
-    Regroup {
-        channel: ChannelId,
-        relays: Vec<Advertisement>,
-    },
-    /// Withdraws every request for these parts. A push continues with later ones.
-    Cancel(PartRange),
-    /// Answers `Cancel`. A transport that queues it removes the range's parts from its queue, so
-    /// only parts that were already in flight precede it.
-    Cancelled(PartRange),
+define_messages! {
+    pub enum LiveMessage {
+        /// Creates or replaces this connection's subscription to a channel. The relay sends the
+        /// channel's control records, if any, then `Subscribed` or `Referral`.
+        Subscribe(Subscription) = 0,
+        /// Ends a subscription, control records included.
+        Unsubscribe(ChannelId) = 1,
+        /// Accepts a subscription. `head` is the newest part that the relay holds. Without one, the relay
+        /// must fetch before it can push.
+        Subscribed {
+            channel: ChannelId,
+            mode: SubscriptionMode,
+            head: Option<SignedHeader>,
+        } = 2,
+        /// Declines or ends media delivery, and names other relays. The subscription stays in
+        /// `Control` mode. Asking this relay again within `retry_after_ms` is futile.
+        Referral {
+            channel: ChannelId,
+            reason: ReferralReason,
+            relays: Vec<Advertisement>,
+            retry_after_ms: u16,
+        } = 3,
+        /// A part: pushed, requested, or sent by a publisher.
+        Part(Part) = 4,
+        /// Announces that the sender holds or can fetch this part and those before it.
+        Header(SignedHeader) = 5,
+        /// Requests an inclusive range from the sender's memory. Answered by `Part`s, and by
+        /// `Unavailable` if `first` is not held.
+        GetParts {
+            channel: ChannelId,
+            first: Position,
+            last: Position,
+        } = 6,
+        /// `position` is not in memory; `oldest` is the oldest part that is. The archive may hold it.
+        Unavailable {
+            channel: ChannelId,
+            position: Position,
+            oldest: Option<Position>,
+        } = 7,
+        /// Requests the header at `position`, to turn a broken backlink into a proof. Answered by
+        /// `Witness` if it is held.
+        GetHeader {
+            channel: ChannelId,
+            position: Position,
+        } = 8,
+        /// Shows a header for comparison, in any direction. It offers no payload. A relay that did
+        /// not know it forwards it toward the homes, and homes forward it to the publisher.
+        Witness(SignedHeader) = 9,
+        /// Requests a freshness proof for a nonce or a root of nonces.
+        Challenge { channel: ChannelId, nonce: Hash } = 10,
+        /// Answers `Challenge`: `path` leads from `nonce` to the statement's root.
+        Freshness {
+            nonce: Hash,
+            path: Vec<PathStep>,
+            statement: Delegated<FreshnessStatement>,
+        } = 11,
+        /// A raid notice, sent to the homes and from there to every subscriber.
+        Raid(Delegated<RaidNotice>) = 12,
+        /// Advises a viewer to move to `relays`, since the audience has shrunk. The subscription continues.
+        Regroup {
+            channel: ChannelId,
+            relays: Vec<Advertisement>,
+        } = 13,
+        /// Withdraws every request for these parts. A push continues with later ones.
+        Cancel(PartRange) = 14,
+        /// Answers `Cancel`. A transport that queues it removes the range's parts from its queue, so
+        /// only parts that were already in flight precede it.
+        Cancelled(PartRange) = 15,
+    }
 }
 
 /// An inclusive range of one channel's parts.

@@ -1,41 +1,49 @@
 //! Messages, grouped by protocol. Decoding checks structure only: receivers verify every signature.
 #![allow(missing_docs, reason = "each variant documents its fields")]
 
+#[macro_use]
+mod definition;
+
 mod archive;
 mod checkpoint;
 mod control;
 mod ingest;
 mod live;
+mod message_type;
 mod session;
 
 pub use archive::*;
 pub use checkpoint::*;
 pub use control::*;
+pub use definition::decode_appended;
 pub use ingest::*;
 pub use live::*;
+pub use message_type::{MessageCounts, MessageType};
 pub use session::*;
 
 use gust_log::SignedHeader;
-use serde::{Deserialize, Serialize};
 
-/// The content of one frame.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Message {
+define_protocols! {
     /// Connection set-up and relay discovery.
-    Session(SessionMessage),
+    Session(SessionMessage) = 0,
     /// Revocations, proofs and membership.
-    Control(ControlMessage),
+    Control(ControlMessage) = 1,
     /// Live delivery.
-    Live(LiveMessage),
+    Live(LiveMessage) = 2,
     /// A publisher's link to a home.
-    Ingest(IngestMessage),
+    Ingest(IngestMessage) = 3,
     /// Saving, fetching and repair.
-    Archive(ArchiveMessage),
+    Archive(ArchiveMessage) = 4,
     /// Fork detection between relays.
-    Checkpoint(CheckpointMessage),
+    Checkpoint(CheckpointMessage) = 5,
 }
 
 impl Message {
+    /// Returns the type, which names the message on the wire and in metrics.
+    pub fn message_type(&self) -> MessageType {
+        self.into()
+    }
+
     /// Returns the part header that the message carries. Those in conflict proofs are left out.
     pub fn header(&self) -> Option<&SignedHeader> {
         match self {
@@ -55,22 +63,3 @@ impl Message {
         }
     }
 }
-
-macro_rules! impl_from_message {
-    ($($variant:ident($message:ty)),*) => {$(
-        impl From<$message> for Message {
-            fn from(message: $message) -> Self {
-                Self::$variant(message)
-            }
-        }
-    )*};
-}
-
-impl_from_message!(
-    Session(SessionMessage),
-    Control(ControlMessage),
-    Live(LiveMessage),
-    Ingest(IngestMessage),
-    Archive(ArchiveMessage),
-    Checkpoint(CheckpointMessage)
-);

@@ -6,30 +6,31 @@ use serde::{Deserialize, Serialize};
 /// Most roster entries in one reply.
 pub const MAX_RELAYS_PER_MESSAGE: usize = 64;
 
-/// A client sends its requests right after connecting, without waiting for `Welcome`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum SessionMessage {
-    /// First message from a relay that dials another. Its key must be the one that TLS
-    /// authenticated. A connection without it belongs to a client.
-    Hello(Advertisement),
-    /// First message from a relay on every accepted connection.
-    Welcome(Welcome),
-    /// Requests up to `count` roster entries.
-    GetRelays { query: RelayQuery, count: u16 },
-    /// Answers `GetRelays`. A relay that is not synchronized may know only part of the roster.
-    Relays {
-        query: RelayQuery,
-        relays: Vec<Advertisement>,
-        is_synchronized: bool,
-    },
-    /// Requests a `Pong`.
-    Ping,
-    /// Answers `Ping` with the relay's wall clock.
-    Pong { unix_ms: u64 },
-    /// The relay is shutting down. It keeps serving for a few seconds while clients move.
-    Draining,
-    /// Between relays: the sender's load as a share of its capacity. Only busy relays send it.
-    Load { percent: u8 },
+define_messages! {
+    /// A client sends its requests right after connecting, without waiting for `Welcome`.
+    pub enum SessionMessage {
+        /// First message from a relay that dials another. Its key must be the one that TLS
+        /// authenticated. A connection without it belongs to a client.
+        Hello(Advertisement) = 0,
+        /// First message from a relay on every accepted connection.
+        Welcome(Welcome) = 1,
+        /// Requests up to `count` roster entries.
+        GetRelays { query: RelayQuery, count: u16 } = 2,
+        /// Answers `GetRelays`. A relay that is not synchronized may know only part of the roster.
+        Relays {
+            query: RelayQuery,
+            relays: Vec<Advertisement>,
+            is_synchronized: bool,
+        } = 3,
+        /// Requests a `Pong`.
+        Ping = 4,
+        /// Answers `Ping` with the relay's wall clock.
+        Pong { unix_ms: u64 } = 5,
+        /// The relay is shutting down. It keeps serving for a few seconds while clients move.
+        Draining = 6,
+        /// Between relays: the sender's load as a share of its capacity. Only busy relays send it.
+        Load { percent: u8 } = 7,
+    }
 }
 
 /// A relay's introduction.
