@@ -56,6 +56,8 @@ pub struct MediaChunk {
     pub is_discontinuity: bool,
     /// When the oldest frame of the chunk arrived.
     pub captured_at: Instant,
+    /// The decode time of the first frame.
+    pub media_time: Duration,
 }
 
 /// What the encoder is sending, for status displays.
@@ -253,6 +255,12 @@ impl Transmuxer {
         let Some(captured_at) = arrivals.min() else {
             return Ok(());
         };
+        let media_time_ms = match (video.first(), audio.first().zip(self.audio.config.as_ref())) {
+            (None, Some((sample, config))) => {
+                sample.decode_time * 1000 / u64::from(config.sample_rate)
+            }
+            (sample, _) => sample.map_or(0, |sample| sample.decode_time),
+        };
         self.fragment_count += 1;
         let tracks = [
             (mp4::VIDEO_TRACK_ID, &video[..]),
@@ -264,6 +272,7 @@ impl Transmuxer {
             is_keyframe,
             is_discontinuity: self.fragment_count == 1,
             captured_at,
+            media_time: Duration::from_millis(media_time_ms),
         });
         Ok(())
     }

@@ -13,6 +13,8 @@ use crate::{DiskRequest, PublishError, PublisherEvent, PublisherState, Publisher
 /// A forward jump of the wall clock by this much may be a suspend, which the monotonic clock does
 /// not count. Only the relays can tell it from a clock step.
 const MAX_CLOCK_JUMP_MS: i64 = 1000;
+/// Viewers do not show older media as live.
+const MAX_LIVE_AGE_MS: u64 = 5000;
 /// The streamer is told this many seconds before an exported key expires.
 const KEY_WARNING_SECONDS: [u64; 2] = [600, 60];
 
@@ -97,6 +99,7 @@ impl Publisher {
                 && self.keys.final_sequence() == Some(position.sequence);
             draft.flags.is_end |= is_expiring;
             let is_end = draft.flags.is_end;
+            self.report_input_age(clock.to_unix_ms(now).saturating_sub(draft.capture_time_ms));
             self.append_part(now, draft);
             self.spool
                 .evict_segments(now, &self.homes, &mut self.output);
@@ -117,6 +120,16 @@ impl Publisher {
             }
         }
         Ok(())
+    }
+
+    /// Warns once when the input stops being live, and again only after it has recovered.
+    fn report_input_age(&mut self, age_ms: u64) {
+        let limit_ms = MAX_LIVE_AGE_MS >> u32::from(self.is_input_delayed);
+        if !std::mem::replace(&mut self.is_input_delayed, age_ms > limit_ms) && age_ms > limit_ms {
+            self.output.emit_warning(PublisherWarning::InputDelayed {
+                age_seconds: age_ms / 1000,
+            });
+        }
     }
 
     fn start_broadcast(&mut self, plan: StartPlan) {

@@ -91,6 +91,7 @@ pub struct Publisher {
     /// The highest key serial whose foreign header was reported.
     reported_foreign_serial: Option<u64>,
     published_bytes: u64,
+    is_input_delayed: bool,
 }
 
 impl Publisher {
@@ -149,6 +150,7 @@ impl Publisher {
             outage_warning_at: Some(now.instant + OUTAGE_WARNING_DELAY),
             reported_foreign_serial: None,
             published_bytes: 0,
+            is_input_delayed: false,
         };
         publisher.handle_timeout(now);
         publisher

@@ -139,13 +139,18 @@ impl Process {
 
     /// Returns the events named `name` that have been written so far.
     pub fn read_events(&self, name: &str) -> Vec<Value> {
+        let mut events = self.read_all_events();
+        events.retain(|event| event["event"] == name);
+        events
+    }
+
+    pub fn read_all_events(&self) -> Vec<Value> {
         let text = fs::read_to_string(self.path_stem.with_extension("jsonl")).unwrap_or_default();
         let lines = text
             .split_inclusive('\n')
             .filter(|line| line.ends_with('\n'));
         lines
             .map(|line| serde_json::from_str::<Value>(line).unwrap())
-            .filter(|event| event["event"] == name)
             .collect()
     }
 

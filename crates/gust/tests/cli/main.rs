@@ -5,6 +5,7 @@ mod catch_up;
 mod delivery;
 mod forked_fetch;
 mod harness;
+mod input_age;
 mod key_files;
 mod network;
 mod publish;

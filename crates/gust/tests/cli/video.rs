@@ -31,7 +31,7 @@ fn decode_frames(directory: &Path, input: &str) -> Vec<String> {
 }
 
 /// Waits for a complete line of standard error with `label`, and returns the text after it.
-fn wait_for_setting(process: &Process, label: &str) -> String {
+pub fn wait_for_setting(process: &Process, label: &str) -> String {
     let find_value = || {
         Some(
             process

@@ -1,5 +1,6 @@
 //! `gust publish`: signs a stream and delivers it to the channel's relays.
 
+mod capture_time;
 mod report;
 pub mod rtmp;
 mod source;

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use super::capture_time::MediaClock;
 use super::source::{Source, SourceSender};
 use crate::listener::{bind_listener, get_local_address};
 
@@ -83,12 +84,14 @@ pub async fn start_rtmp(address: &str, config: IngestConfig) -> anyhow::Result<S
                }| {
             let mut events = spawn_ingest(listener, config, async { drop(stop.await) });
             let mut reporter = EncoderReporter::new(detail);
+            let mut clock = MediaClock::default();
             while let Some(event) = events.recv().await {
                 reporter.report_event(&event);
-                if let IngestEvent::Chunk(chunk, _) = event
-                    && chunks.send(Ok(convert_chunk(chunk))).await.is_err()
-                {
-                    return;
+                if let IngestEvent::Chunk(chunk, _) = event {
+                    let chunk = convert_chunk(chunk, &mut clock, chunks.capacity() == 0);
+                    if chunks.send(Ok(chunk)).await.is_err() {
+                        return;
+                    }
                 }
             }
         },
@@ -103,8 +106,12 @@ fn print_settings(address: SocketAddr, stream_key: &str) {
     );
 }
 
-fn convert_chunk(chunk: MediaChunk) -> Chunk {
-    let captured_at = SystemClock.now().instant - chunk.captured_at.elapsed();
+fn convert_chunk(chunk: MediaChunk, clock: &mut MediaClock, is_blocking: bool) -> Chunk {
+    if chunk.is_discontinuity {
+        *clock = MediaClock::default();
+    }
+    let arrived_at = SystemClock.now().instant - chunk.captured_at.elapsed();
+    let captured_at = clock.record_frame(arrived_at, chunk.media_time, is_blocking);
     Chunk {
         is_keyframe: chunk.is_keyframe,
         is_discontinuity: chunk.is_discontinuity,

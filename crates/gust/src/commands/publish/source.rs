@@ -1,6 +1,7 @@
 //! Sources of chunks: a byte stream and synthetic bytes.
 
 use std::io;
+use std::os::fd::AsFd;
 use std::path::Path;
 use std::time::Duration;
 
@@ -8,9 +9,12 @@ use anyhow::{Context, ensure};
 use gust_log::MAX_PART_LENGTH;
 use gust_net::{Clock, SystemClock};
 use gust_publisher::{Chunk, MAX_BYTES_PER_SECOND};
-use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio::fs::File;
+use tokio::io::AsyncReadExt;
 use tokio::sync::{mpsc, oneshot, watch};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::capture_time::{ByteStreamClock, POLL_INTERVAL};
 
 /// Chunks between a source and the publisher, whose own queue absorbs bursts.
 const CHUNK_QUEUE_CAPACITY: usize = 4;
@@ -62,19 +66,22 @@ impl Source {
 
 /// Reads the file at `path`, or standard input if it is `-`.
 pub async fn open_input(path: &Path, part_duration: Duration) -> anyhow::Result<Source> {
-    let reader: Box<dyn AsyncRead + Send + Unpin> = if path == "-" {
-        Box::new(tokio::io::stdin())
+    let file = if path == "-" {
+        std::fs::File::from(io::stdin().as_fd().try_clone_to_owned()?).into()
     } else {
-        ensure!(
-            !path.is_dir(),
-            "the input {} is a directory",
-            path.display()
-        );
-        let file = tokio::fs::File::open(path).await;
-        Box::new(file.with_context(|| format!("cannot open the input {}", path.display()))?)
+        let file = File::open(path).await;
+        file.with_context(|| format!("cannot open the input {}", path.display()))?
     };
+    let metadata = file.metadata().await?;
+    ensure!(
+        !metadata.is_dir(),
+        "the input {} is a directory",
+        path.display()
+    );
+    // No source waits behind a regular file, so its bytes date from their read.
+    let clock = (!metadata.is_file()).then(|| ByteStreamClock::new(SystemClock.now().instant));
     Ok(Source::spawn(|sender| {
-        forward_bytes(reader, part_duration, sender)
+        forward_bytes(file, clock, part_duration, sender)
     }))
 }
 
@@ -135,7 +142,8 @@ pub fn parse_bitrate(text: &str) -> anyhow::Result<u64> {
 /// Sends a chunk when it is full, and otherwise at most once per `part_duration`. Bytes that follow
 /// a silence therefore leave at once.
 async fn forward_bytes(
-    mut reader: impl AsyncRead + Unpin,
+    mut reader: File,
+    mut clock: Option<ByteStreamClock>,
     part_duration: Duration,
     mut sender: SourceSender,
 ) {
@@ -145,17 +153,26 @@ async fn forward_bytes(
         let mut data = Vec::with_capacity(MAX_PART_LENGTH);
         let mut captured_at = None;
         while end.is_none() && data.len() < MAX_PART_LENGTH {
+            let (started_at, initial_length) = (SystemClock.now().instant, data.len());
+            let mut is_due = false;
             tokio::select! {
-                result = reader.read_buf(&mut data) => match result {
-                    Ok(0) | Err(_) => end = Some(result.map(drop)),
-                    Ok(_) if captured_at.is_some() => {}
-                    Ok(_) => {
-                        captured_at = Some(SystemClock.now().instant);
-                        deadline = deadline.max(Instant::now() + MIN_GATHER_TIME);
-                    }
+                result = reader.read_buf(&mut data) => if let Ok(0) | Err(_) = result {
+                    end = Some(result.map(drop));
                 },
-                () = sleep_until(deadline), if captured_at.is_some() => break,
+                () = sleep_until(deadline), if captured_at.is_some() => is_due = true,
+                () = sleep(POLL_INTERVAL) => {}
                 _ = &mut sender.stop => end = Some(Ok(())),
+            }
+            let (now, byte_count) = (SystemClock.now().instant, data.len() - initial_length);
+            let estimate = clock
+                .as_mut()
+                .map_or(now, |clock| clock.record_read(started_at, now, byte_count));
+            if is_due {
+                break;
+            }
+            if initial_length == 0 && byte_count > 0 {
+                captured_at = Some(estimate);
+                deadline = deadline.max(Instant::now() + MIN_GATHER_TIME);
             }
         }
         deadline = Instant::now() + part_duration;
