@@ -9,6 +9,7 @@ mod driver;
 pub mod files;
 mod random;
 pub mod relay;
+pub mod schedule;
 pub mod server;
 mod transport;
 

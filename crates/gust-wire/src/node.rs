@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use gust_log::{Rejection, RelayId};
 
@@ -63,6 +64,8 @@ pub enum Input {
 pub enum CloseReason {
     #[error("the connection or its handshake failed")]
     ConnectFailed,
+    #[error("the relay is busy and asked for a retry after {retry_after:?}")]
+    Busy { retry_after: Duration },
     #[error("the connection was closed or reset")]
     Disconnected,
     #[error("the peer did not read its control messages")]

@@ -1,0 +1,9 @@
+//! The order in which a relay that is short of CPU time does its work.
+//!
+//! Nothing here performs I/O, so the simulator uses it too. See `journal/server-scheduling.md`.
+
+mod input_queue;
+mod scheduler;
+
+pub use input_queue::{InputQueue, QueuedInput};
+pub use scheduler::{CpuClass, CpuScheduler};
