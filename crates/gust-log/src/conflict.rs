@@ -54,6 +54,15 @@ impl ConflictProof {
         self.second.verify(channel)
     }
 
+    /// Returns whether this build understands every added field of both headers.
+    pub fn has_only_known_fields(&self) -> bool {
+        (self
+            .first
+            .check_known_fields()
+            .and(self.second.check_known_fields()))
+        .is_ok()
+    }
+
     /// Encodes the proof as a file.
     pub fn to_file_bytes(&self) -> Vec<u8> {
         postcard::to_vec(&(PROOF_FILE_MAGIC, FORMAT_VERSION, self))

@@ -7,8 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::rejection::ensure;
 use crate::{
-    Advertisement, ChannelGrant, ChannelId, ConflictProof, Delegation, Denial, PublicKey, Record,
-    Rejection, Signed,
+    ATTRIBUTE_KIND_COUNT, Advertisement, ChannelAttribute, ChannelGrant, ChannelId, ConflictProof,
+    Delegated, Delegation, Denial, NetworkAttribute, PublicKey, Record, Rejection, SessionRecord,
+    Signed,
 };
 
 /// Revokes every delegation whose serial is below `floor`. Signed by the identity key.
@@ -24,7 +25,7 @@ impl Record for Revocation {
     const DOMAIN_TAG: &'static str = "gust/revocation";
 }
 
-/// A record that every relay holds.
+/// A record that every relay holds. The list is final: a new kind of record is an attribute.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ControlRecord {
@@ -40,6 +41,10 @@ pub enum ControlRecord {
     Denial(Signed<Denial>),
     /// Adds a relay to the roster, or updates its addresses.
     Advertisement(Advertisement),
+    /// Sets a value that a channel publishes.
+    ChannelAttribute(Delegated<ChannelAttribute>),
+    /// Sets a value that an authority publishes.
+    NetworkAttribute(Signed<NetworkAttribute>),
 }
 
 /// The register that a record writes.
@@ -64,6 +69,25 @@ pub enum RecordKind {
     Conflict,
     /// The roster entry. The version is its serial.
     Advertisement,
+    /// A channel's attribute of this kind. The version follows its delegation and sequence.
+    ChannelAttribute(u8),
+    /// An authority's attribute of this kind. The version is its serial.
+    NetworkAttribute(u8),
+}
+
+impl RecordKind {
+    /// Returns the number that stands for the register in digests and database keys.
+    pub fn to_byte(self) -> u8 {
+        match self {
+            Self::Denial => 0,
+            Self::Grant => 1,
+            Self::Floor => 2,
+            Self::Conflict => 3,
+            Self::Advertisement => 4,
+            Self::ChannelAttribute(kind) => kind.wrapping_add(ATTRIBUTE_KIND_COUNT),
+            Self::NetworkAttribute(kind) => kind.wrapping_add(2 * ATTRIBUTE_KIND_COUNT),
+        }
+    }
 }
 
 impl ControlRecord {
@@ -78,6 +102,14 @@ impl ControlRecord {
             Self::Advertisement(advertisement) => {
                 (advertisement.id().into(), RecordKind::Advertisement)
             }
+            Self::ChannelAttribute(attribute) => (
+                attribute.channel().into(),
+                RecordKind::ChannelAttribute(attribute.kind()),
+            ),
+            Self::NetworkAttribute(attribute) => (
+                attribute.subject,
+                RecordKind::NetworkAttribute(attribute.kind()),
+            ),
         };
         RecordKey { subject, kind }
     }
@@ -91,6 +123,8 @@ impl ControlRecord {
             Self::Grant(_) => 1,
             Self::Denial(denial) => denial.serial,
             Self::Advertisement(advertisement) => advertisement.serial,
+            Self::ChannelAttribute(attribute) => attribute.version(),
+            Self::NetworkAttribute(attribute) => attribute.serial,
         }
     }
 
@@ -104,11 +138,13 @@ impl ControlRecord {
     pub fn verify(&self, authorities: &[PublicKey]) -> Result<(), Rejection> {
         match self {
             Self::Revocation(revocation) => revocation.verify_signature(revocation.channel),
-            Self::Delegation(delegation) => delegation.verify(delegation.channel),
+            Self::Delegation(delegation) => delegation.verify_origin(delegation.channel),
             Self::Conflict(proof) => proof.verify(proof.channel()),
             Self::Grant(grant) => grant.verify_authority(grant.authority, authorities),
             Self::Denial(denial) => denial.verify_authority(denial.authority, authorities),
             Self::Advertisement(advertisement) => advertisement.verify(authorities),
+            Self::ChannelAttribute(attribute) => attribute.verify_origin(attribute.channel()),
+            Self::NetworkAttribute(attribute) => attribute.verify(authorities),
         }
     }
 }

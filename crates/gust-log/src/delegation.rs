@@ -47,8 +47,14 @@ impl Delegation {
 }
 
 impl Signed<Delegation> {
-    /// Checks the field limits and the signature of the identity key of `channel`.
+    /// Checks the fields and the signature of the identity key of `channel`.
     pub fn verify(&self, channel: ChannelId) -> Result<(), Rejection> {
+        self.verify_origin(channel)?;
+        self.check_known_fields()
+    }
+
+    /// Like [`Self::verify`], but ignores added fields, so that every version agrees.
+    pub(crate) fn verify_origin(&self, channel: ChannelId) -> Result<(), Rejection> {
         ensure(self.channel == channel, Rejection::WrongChannel)?;
         let span = self.last_sequence.checked_sub(self.first_sequence);
         ensure(
@@ -90,6 +96,17 @@ pub struct Delegated<T: Record> {
 impl<T: SessionRecord> Delegated<T> {
     /// Checks that the signatures chain to `channel`. Revocation and expiry are not checked.
     pub fn verify(&self, channel: ChannelId) -> Result<(), Rejection> {
+        self.verify_origin(channel)?;
+        self.check_known_fields()
+    }
+
+    pub(crate) fn check_known_fields(&self) -> Result<(), Rejection> {
+        self.delegation.check_known_fields()?;
+        self.record.check_known_fields()
+    }
+
+    /// Like [`Self::verify`], but ignores added fields, so that every version agrees.
+    pub(crate) fn verify_origin(&self, channel: ChannelId) -> Result<(), Rejection> {
         ensure(self.record.channel() == channel, Rejection::WrongChannel)?;
         ensure(
             self.record.delegation_hash() == self.delegation.hash(),
@@ -100,7 +117,7 @@ impl<T: SessionRecord> Delegated<T> {
             Rejection::OutsideDelegation,
         )?;
         self.record.check_fields()?;
-        self.delegation.verify(channel)?;
+        self.delegation.verify_origin(channel)?;
         self.record.verify_signature(self.delegation.session_key)
     }
 

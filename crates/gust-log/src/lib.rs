@@ -4,9 +4,11 @@
 //! [`PartHeader`] per part. Only [`ChannelVerifier`] constructs a [`VerifiedPart`].
 //! `docs/log-format.md` specifies the encoding.
 
+mod attribute;
 mod conflict;
 mod control;
 mod delegation;
+mod field;
 #[cfg(feature = "fixtures")]
 pub mod fixtures;
 mod freshness;
@@ -23,9 +25,13 @@ mod signed;
 mod verifier;
 mod writer;
 
+pub use attribute::{
+    ATTRIBUTE_KIND_COUNT, AttributeValue, ChannelAttribute, MAX_ATTRIBUTE_LENGTH, NetworkAttribute,
+};
 pub use conflict::{ConflictProof, PROOF_FILE_MAGIC, is_conflict};
 pub use control::{ChannelControl, ControlRecord, RecordKey, RecordKind, Revocation};
 pub use delegation::{Delegated, Delegation, SessionRecord};
+pub use field::{AddedFields, Field, MAX_ADDED_FIELDS_LENGTH};
 pub use freshness::{FreshnessStatement, MAX_PATH_LENGTH, NonceTree, PathStep, compute_root};
 pub use hash::Hash;
 pub use header::{

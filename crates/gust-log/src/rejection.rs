@@ -38,6 +38,10 @@ pub enum Rejection {
     Expired,
     #[error("the sequence is ahead of the clock")]
     FutureSequence,
+    #[error("the record has a field from a later version of Gust; upgrade this program")]
+    UnknownField,
+    #[error("the session key was delegated for another network")]
+    WrongNetwork,
 }
 
 impl Rejection {
@@ -61,6 +65,8 @@ impl Rejection {
             Self::Revoked => "revoked",
             Self::Expired => "expired",
             Self::FutureSequence => "future_sequence",
+            Self::UnknownField => "unknown_field",
+            Self::WrongNetwork => "wrong_network",
         }
     }
 
@@ -75,6 +81,7 @@ impl Rejection {
                 | Self::Revoked
                 | Self::Expired
                 | Self::FutureSequence
+                | Self::UnknownField
         )
     }
 }

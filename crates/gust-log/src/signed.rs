@@ -1,21 +1,28 @@
 //! The envelope of every signed record.
 
 use std::fmt;
+use std::marker::PhantomData;
 use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
 
-use serde::de::Error as _;
+use serde::de::{Error as _, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Hash, PublicKey, Rejection, SecretKey};
+use crate::rejection::ensure;
+use crate::{AddedFields, Field, Hash, PublicKey, Rejection, SecretKey};
 
-/// Version of the signed-record format. It is part of every envelope and every record hash.
+/// Version of a record without added fields. It is part of the envelope and of the record hash.
 pub const FORMAT_VERSION: u8 = 1;
+/// Version of a record with [`AddedFields`].
+const EXTENDED_FORMAT_VERSION: u8 = 2;
 
 /// Content that can be signed.
 pub trait Record: Serialize {
     /// Separates this type's hashes from those of every other type.
     const DOMAIN_TAG: &'static str;
+    /// The [`Field::NUMBER`]s that this build understands. A delegation or session record with
+    /// another one is rejected, since it may be a restriction. Other records ignore it.
+    const KNOWN_FIELDS: &'static [u8] = &[];
 }
 
 /// A record with a signature, which may be invalid until [`Signed::verify_signature`] passes.
@@ -26,17 +33,21 @@ pub struct Signed<T>(Arc<Inner<T>>);
 
 struct Inner<T> {
     content: T,
+    fields: AddedFields,
     signature: [u8; 64],
     hash: Hash,
     verified_signer: OnceLock<PublicKey>,
 }
 
+/// The encoded form. `fields` is present exactly in version 2.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Envelope<T> {
     #[serde(rename = "record_version")]
     version: u8,
     content: T,
+    #[serde(default, skip_serializing_if = "AddedFields::is_empty")]
+    fields: AddedFields,
     /// `R` and `S`.
     signature: [Hash; 2],
 }
@@ -44,27 +55,50 @@ struct Envelope<T> {
 impl<T: Record> Signed<T> {
     /// Signs `content` with `key`.
     pub fn sign(content: T, key: &SecretKey) -> Self {
-        let hash = hash_record(&content);
+        Self::sign_with_fields(content, AddedFields::default(), key)
+    }
+
+    /// Signs `content` and its added `fields` with `key`.
+    pub fn sign_with_fields(content: T, fields: AddedFields, key: &SecretKey) -> Self {
+        let hash = hash_record(&content, &fields);
         #[cfg(feature = "fixtures")]
         if crate::fixtures::is_signing_elided() {
-            let record = Self::new(content, [0xff; 64], hash);
+            let record = Self::new(content, fields, [0xff; 64], hash);
             record.0.verified_signer.get_or_init(|| key.public_key());
             return record;
         }
-        Self::new(content, key.sign_hash(&hash), hash)
+        Self::new(content, fields, key.sign_hash(&hash), hash)
     }
 
     /// Combines `content` with an unverified `signature`.
     pub fn from_parts(content: T, signature: [u8; 64]) -> Self {
-        let hash = hash_record(&content);
-        Self::new(content, signature, hash)
+        Self::from_envelope(content, AddedFields::default(), signature)
+    }
+
+    /// Returns the added field `F`, if the record has it.
+    pub fn get_field<F: Field<Record = T>>(&self) -> Result<Option<F>, Rejection> {
+        self.0.fields.get_field()
+    }
+
+    /// Checks that every added field is among [`Record::KNOWN_FIELDS`].
+    pub(crate) fn check_known_fields(&self) -> Result<(), Rejection> {
+        ensure(
+            self.0.fields.is_subset_of(T::KNOWN_FIELDS),
+            Rejection::UnknownField,
+        )
+    }
+
+    fn from_envelope(content: T, fields: AddedFields, signature: [u8; 64]) -> Self {
+        let hash = hash_record(&content, &fields);
+        Self::new(content, fields, signature, hash)
     }
 }
 
 impl<T> Signed<T> {
-    fn new(content: T, signature: [u8; 64], hash: Hash) -> Self {
+    fn new(content: T, fields: AddedFields, signature: [u8; 64], hash: Hash) -> Self {
         Self(Arc::new(Inner {
             content,
+            fields,
             signature,
             hash,
             verified_signer: OnceLock::new(),
@@ -84,6 +118,11 @@ impl<T> Signed<T> {
     /// Returns the signed content.
     pub fn content(&self) -> &T {
         &self.0.content
+    }
+
+    /// Returns the added fields, for signing a changed copy.
+    pub fn added_fields(&self) -> &AddedFields {
+        &self.0.fields
     }
 
     /// Returns the record hash, which identifies the content and is the signed message.
@@ -112,11 +151,24 @@ impl<T> Signed<T> {
 }
 
 /// Hashes the re-encoded content, so that no other encoding of it has a different hash.
-fn hash_record<T: Record>(content: &T) -> Hash {
+fn hash_record<T: Record>(content: &T, fields: &AddedFields) -> Hash {
     let mut bytes = Vec::with_capacity(320);
-    postcard::to_extend(&(T::DOMAIN_TAG, FORMAT_VERSION, content), &mut bytes)
-        .expect("records contain only types that postcard encodes");
+    let prefix = (T::DOMAIN_TAG, get_version(fields), content);
+    if fields.is_empty() {
+        postcard::to_extend(&prefix, &mut bytes)
+    } else {
+        postcard::to_extend(&(prefix, fields), &mut bytes)
+    }
+    .expect("records contain only types that postcard encodes");
     Hash::compute(&bytes)
+}
+
+fn get_version(fields: &AddedFields) -> u8 {
+    if fields.is_empty() {
+        FORMAT_VERSION
+    } else {
+        EXTENDED_FORMAT_VERSION
+    }
 }
 
 impl<T> Clone for Signed<T> {
@@ -152,8 +204,9 @@ impl<T: Record> Serialize for Signed<T> {
         let (halves, _) = self.0.signature.as_chunks::<32>();
         let signature = [Hash(halves[0]), Hash(halves[1])];
         Envelope {
-            version: FORMAT_VERSION,
+            version: get_version(&self.0.fields),
             content: &self.0.content,
+            fields: self.0.fields.clone(),
             signature,
         }
         .serialize(serializer)
@@ -162,19 +215,54 @@ impl<T: Record> Serialize for Signed<T> {
 
 impl<'de, T: Record + Deserialize<'de>> Deserialize<'de> for Signed<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let envelope = if deserializer.is_human_readable() {
+            Envelope::deserialize(deserializer)?
+        } else {
+            deserializer.deserialize_tuple(4, EnvelopeVisitor(PhantomData))?
+        };
         let Envelope {
             version,
             content,
+            fields,
             signature: [r, s],
-        } = Envelope::<T>::deserialize(deserializer)?;
-        if version != FORMAT_VERSION {
+        } = envelope;
+        let expected_version = get_version(&fields);
+        if version != expected_version {
             return Err(D::Error::custom(format_args!(
-                "record format version {version} is unsupported; expected {FORMAT_VERSION}"
+                "record format version {version} is unsupported; expected {expected_version}"
             )));
         }
-        Ok(Self::from_parts(
-            content,
-            ed25519_dalek::Signature::from_components(r.0, s.0).to_bytes(),
-        ))
+        let signature = ed25519_dalek::Signature::from_components(r.0, s.0).to_bytes();
+        Ok(Self::from_envelope(content, fields, signature))
+    }
+}
+
+/// Decodes the positional form of an [`Envelope`], whose version says which elements follow.
+struct EnvelopeVisitor<T>(PhantomData<T>);
+
+impl<'de, T: Deserialize<'de>> Visitor<'de> for EnvelopeVisitor<T> {
+    type Value = Envelope<T>;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a signed record")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut elements: A) -> Result<Envelope<T>, A::Error> {
+        let create_error = || A::Error::custom("the signed record is truncated");
+        let version = elements.next_element()?.ok_or_else(create_error)?;
+        if !matches!(version, FORMAT_VERSION | EXTENDED_FORMAT_VERSION) {
+            return Err(A::Error::custom(format_args!(
+                "record format version {version} is unsupported; expected 1 or 2"
+            )));
+        }
+        Ok(Envelope {
+            version,
+            content: elements.next_element()?.ok_or_else(create_error)?,
+            fields: match version {
+                FORMAT_VERSION => AddedFields::default(),
+                _ => elements.next_element()?.ok_or_else(create_error)?,
+            },
+            signature: elements.next_element()?.ok_or_else(create_error)?,
+        })
     }
 }

@@ -112,7 +112,7 @@ impl ControlStore {
         for record in records {
             let key = record.key();
             table.insert(
-                &[&key.subject.0[..], &[key.kind as u8]].concat()[..],
+                &[&key.subject.0[..], &[key.kind.to_byte()]].concat()[..],
                 &encode_record(record)[..],
             )?;
         }

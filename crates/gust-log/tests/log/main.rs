@@ -1,5 +1,6 @@
 //! Tests of the signed log.
 
+mod evolution;
 mod placement;
 mod vectors;
 mod verification;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use gust_log::{ControlRecord, RecordKey};
+use gust_log::{ControlRecord, PublicKey, RecordKey, RecordKind};
 use gust_wire::{
     Admission, ConnectionId, ControlMessage, Instant, MAX_RECORDS_PER_MESSAGE, Now, Outbox,
     Priority, SubmitRefusal, TokenBucket,
@@ -33,6 +33,9 @@ pub(super) struct FloodState {
     /// costs one signature check per TLS handshake.
     muted: FxHashSet<ConnectionId>,
     reconciled_forward_budget: TokenBucket,
+    /// Channels that replaced an attribute in this digest interval. Their next replacement waits
+    /// for reconciliation, so all of a channel's attributes together cost one record a second.
+    attribute_writers: FxHashSet<PublicKey>,
 }
 
 #[derive(Debug)]
@@ -54,6 +57,7 @@ impl FloodState {
             recent: BTreeMap::new(),
             verification_budgets: FxHashMap::default(),
             muted: FxHashSet::default(),
+            attribute_writers: FxHashSet::default(),
             reconciled_forward_budget: TokenBucket::new(
                 RECONCILED_FORWARD_RATE,
                 RECONCILED_FORWARD_RATE,
@@ -64,6 +68,10 @@ impl FloodState {
     pub fn remove_connection(&mut self, connection: ConnectionId) {
         self.verification_budgets.remove(&connection);
         self.muted.remove(&connection);
+    }
+
+    pub fn reset_attribute_limits(&mut self) {
+        self.attribute_writers.clear();
     }
 
     fn acquire_verification(
@@ -182,6 +190,12 @@ impl ControlPlane {
             return Ok(false);
         }
         self.check_admission(record)?;
+        let key = record.key();
+        let is_attribute_replacement =
+            matches!(key.kind, RecordKind::ChannelAttribute(_)) && self.records.get(key).is_some();
+        if is_attribute_replacement && self.flood.attribute_writers.contains(&key.subject) {
+            return Err(SubmitRefusal::Overloaded);
+        }
         let is_neighbour = self.is_overlay_connection(connection);
         if is_neighbour
             && arrival == Arrival::Reconciled
@@ -189,7 +203,7 @@ impl ControlPlane {
         {
             return Ok(true);
         }
-        if !is_neighbour || self.flood.recent.contains_key(&record.key()) {
+        if !is_neighbour || self.flood.recent.contains_key(&key) {
             self.flood.acquire_verification(now.instant, connection)?;
         }
         if let Err(reason) = record.verify(&self.network.authorities) {
@@ -197,16 +211,25 @@ impl ControlPlane {
             self.reject_peer(now, outbox, connection, reason);
             return Err(SubmitRefusal::Invalid);
         }
+        if is_attribute_replacement {
+            self.flood.attribute_writers.insert(key.subject);
+        }
         self.accept_record(now, outbox, record.clone(), Some(connection), arrival);
         Ok(true)
     }
 
     /// Ignores the deny list, which changes over time: the set must not depend on arrival order.
     fn check_admission(&self, record: &ControlRecord) -> Result<(), SubmitRefusal> {
-        if record
-            .channel()
-            .is_none_or(|channel| self.records.is_granted(channel))
-        {
+        // A later version may be able to judge the proof, so its sender is not at fault.
+        if matches!(record, ControlRecord::Conflict(proof) if !proof.has_only_known_fields()) {
+            return Err(SubmitRefusal::NotAdmitted);
+        }
+        let RecordKey { subject, kind } = record.key();
+        let needs_grant = matches!(
+            kind,
+            RecordKind::Floor | RecordKind::Conflict | RecordKind::ChannelAttribute(_)
+        );
+        if !needs_grant || self.records.is_granted(subject.into()) {
             Ok(())
         } else if self.network.admission == Admission::Granted {
             Err(SubmitRefusal::NotAdmitted)

@@ -156,7 +156,7 @@ impl ControlPlane {
         &self.records
     }
 
-    /// Returns the floor record and proof of `channel`, as its subscribers receive them.
+    /// Returns the floor record, proof and attributes of `channel`, as its subscribers receive them.
     pub fn channel_records(&self, channel: ChannelId) -> Vec<ControlRecord> {
         self.collect_records(channel, &[RecordKind::Floor, RecordKind::Conflict])
     }
@@ -291,6 +291,7 @@ impl ControlPlane {
             self.publish_advertisement(now, outbox);
             self.send_digests(now.instant, outbox);
             self.persist.resume_writes();
+            self.flood.reset_attribute_limits();
         }
     }
 

@@ -37,7 +37,8 @@ pub(super) fn get_pulled_tree<'a>(
 }
 
 impl ControlPlane {
-    /// Returns the records of `channel` in the registers `kinds`, of which `Conflict` is the last.
+    /// Returns the records of `channel` in the registers `kinds`, of which `Conflict` is the last,
+    /// and then its attributes.
     pub(super) fn collect_records(
         &self,
         channel: ChannelId,
@@ -52,6 +53,7 @@ impl ControlPlane {
             records.retain(|record| record.key() != proof.key());
             records.push(proof.clone());
         }
+        records.extend(self.records.iter_channel_attributes(channel).cloned());
         records
     }
 

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use gust_log::{ChannelId, ControlRecord, PublicKey, RecordKey, RecordKind};
+use gust_log::{
+    AttributeValue, ChannelId, ControlRecord, NetworkAttribute, PublicKey, RecordKey, RecordKind,
+};
 use gust_wire::Digest;
 
 use super::Roster;
@@ -97,6 +99,28 @@ impl RecordSet {
     /// Returns whether a channel or relay is on the deny list.
     pub fn is_denied(&self, subject: impl Into<PublicKey>) -> bool {
         matches!(self.get_register(subject, RecordKind::Denial), Some(ControlRecord::Denial(denial)) if denial.is_denied)
+    }
+
+    /// Returns the attributes that `channel` has published, whatever their kinds.
+    pub fn iter_channel_attributes(
+        &self,
+        channel: ChannelId,
+    ) -> impl Iterator<Item = &ControlRecord> {
+        let entries = self.tree.get_subject(channel.into()).iter();
+        entries
+            .filter(|entry| matches!(entry.key.kind, RecordKind::ChannelAttribute(_)))
+            .map(|entry| &entry.record)
+    }
+
+    /// Returns the value that an authority has published for `subject`.
+    pub fn get_network_attribute<V: AttributeValue<Record = NetworkAttribute>>(
+        &self,
+        subject: PublicKey,
+    ) -> Option<V> {
+        match self.get_register(subject, RecordKind::NetworkAttribute(V::KIND))? {
+            ControlRecord::NetworkAttribute(attribute) => attribute.decode_value(),
+            _ => None,
+        }
     }
 
     pub(super) fn iter_relay_denials(&self) -> impl Iterator<Item = &ControlRecord> {

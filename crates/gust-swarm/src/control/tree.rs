@@ -42,6 +42,13 @@ impl RecordTree {
         Some(&entries[index].record)
     }
 
+    /// Returns the entries of `subject` in key order.
+    pub fn get_subject(&self, subject: PublicKey) -> &[Entry] {
+        let entries = self.get_bucket(get_bucket_index(subject));
+        let start = entries.partition_point(|entry| entry.key.subject < subject);
+        &entries[start..entries.partition_point(|entry| entry.key.subject <= subject)]
+    }
+
     /// Stores `record` in place of any with its key, and returns whether the key is new.
     pub fn insert(&mut self, record: ControlRecord) -> bool {
         let key = record.key();
@@ -92,7 +99,7 @@ impl RecordTree {
             hash_chunks(bucket.children.iter().map(|Entry { key, record }| {
                 [
                     &key.subject.0[..],
-                    &[key.kind as u8],
+                    &[key.kind.to_byte()],
                     &record.version().to_le_bytes(),
                 ]
                 .concat()

@@ -1,0 +1,111 @@
+//! Fields that later versions add to a signed record.
+//!
+//! A record without added fields has version 1, so its bytes and its hash never change. With
+//! them it has version 2, and every node can decode, hash and forward it.
+
+use std::collections::BTreeMap;
+
+use data_encoding::HEXLOWER_PERMISSIVE;
+use serde::de::{DeserializeOwned, Error as _};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::{Record, Rejection};
+
+/// Most bytes in the added fields of one record, at two more for each field.
+pub const MAX_ADDED_FIELDS_LENGTH: usize = 512;
+
+/// A value that extends one type of record.
+pub trait Field: Serialize + DeserializeOwned {
+    /// The extended record.
+    type Record: Record;
+    /// Identifies the field within that record. A number is never used again.
+    const NUMBER: u8;
+}
+
+/// The encoded values of a record's added fields, by field number.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct AddedFields(BTreeMap<u8, EncodedValue>);
+
+/// The postcard encoding of a value. Text formats write it in hexadecimal.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct EncodedValue(Box<[u8]>);
+
+impl AddedFields {
+    /// Adds or replaces `field`.
+    #[must_use]
+    pub fn with_field<F: Field>(mut self, field: &F) -> Self {
+        self.0.insert(F::NUMBER, EncodedValue::encode(field));
+        self
+    }
+
+    /// Returns whether there are no fields.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub(crate) fn get_field<F: Field>(&self) -> Result<Option<F>, Rejection> {
+        let decode = |value: &EncodedValue| postcard::from_bytes_exact(&value.0);
+        (self.0.get(&F::NUMBER).map(decode).transpose())
+            .map_err(|_| Rejection::Malformed("an added field does not decode"))
+    }
+
+    pub(crate) fn is_subset_of(&self, numbers: &[u8]) -> bool {
+        self.0.keys().all(|number| numbers.contains(number))
+    }
+}
+
+impl<'de> Deserialize<'de> for AddedFields {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let fields = BTreeMap::<u8, EncodedValue>::deserialize(deserializer)?;
+        let length: usize = fields.values().map(|value| 2 + value.length()).sum();
+        if length > MAX_ADDED_FIELDS_LENGTH {
+            return Err(D::Error::custom(format_args!(
+                "the added fields take {length} bytes; the limit is {MAX_ADDED_FIELDS_LENGTH}"
+            )));
+        }
+        Ok(Self(fields))
+    }
+}
+
+impl EncodedValue {
+    pub(crate) fn encode(value: &impl Serialize) -> Self {
+        let bytes = postcard::to_vec(value);
+        Self(
+            bytes
+                .expect("records contain only types that postcard encodes")
+                .into(),
+        )
+    }
+
+    /// Decodes the value, and ignores what a later version has appended to it.
+    pub(crate) fn decode_prefix<T: DeserializeOwned>(&self) -> Option<T> {
+        postcard::from_bytes(&self.0).ok()
+    }
+
+    pub(crate) fn length(&self) -> usize {
+        self.0.len()
+    }
+}
+
+impl Serialize for EncodedValue {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            serializer.serialize_str(&HEXLOWER_PERMISSIVE.encode(&self.0))
+        } else {
+            serializer.serialize_bytes(&self.0)
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for EncodedValue {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let bytes = if deserializer.is_human_readable() {
+            HEXLOWER_PERMISSIVE
+                .decode(String::deserialize(deserializer)?.trim().as_bytes())
+                .map_err(D::Error::custom)?
+        } else {
+            bytes::Bytes::deserialize(deserializer)?.into()
+        };
+        Ok(Self(bytes.into()))
+    }
+}
