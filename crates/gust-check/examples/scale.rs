@@ -161,6 +161,7 @@ fn build_setup() -> Setup {
             };
             CHANNEL_COUNT as usize
         ],
+        watched_channel_count: CHANNEL_COUNT as usize,
         link_mbit_s: vec![20.0],
     }
 }

@@ -25,11 +25,13 @@ pub enum Property {
     P8,
     /// No honest process exits unless an event tells it to. Always judged.
     Stability,
+    /// The bounds on recovery and overload that the scenario states. Always judged.
+    Resilience,
 }
 
 impl Property {
     /// Every property, in report order.
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::P1,
         Self::P2,
         Self::P3,
@@ -40,6 +42,7 @@ impl Property {
         Self::P7,
         Self::P8,
         Self::Stability,
+        Self::Resilience,
     ];
 }
 
@@ -71,6 +74,12 @@ pub struct Criteria {
     pub fetch_max_s: f64,
     /// The streamer's traffic per byte offered in a raid, relative to before it (P7).
     pub streamer_growth_max: f64,
+    /// From the end of the last timed event until 99% of viewers are live and stay so.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub recovery_max_s: Option<f64>,
+    /// The live share of viewers that have been live before in their session.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub established_live_share_min: Option<f64>,
 }
 
 impl Default for Criteria {
@@ -89,6 +98,8 @@ impl Default for Criteria {
             saved_share_min: 0.999,
             fetch_max_s: 10.0,
             streamer_growth_max: 1.5,
+            recovery_max_s: None,
+            established_live_share_min: None,
         }
     }
 }

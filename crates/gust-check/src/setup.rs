@@ -35,6 +35,8 @@ pub struct Setup {
     pub relays: Vec<RelayInfo>,
     /// Channels, in rank order.
     pub channels: Vec<ChannelInfo>,
+    /// The number of channels that can have viewers. Those after them belong to `go_live` events.
+    pub watched_channel_count: usize,
     /// The capacity of each class of last mile.
     pub link_mbit_s: Vec<f64>,
 }

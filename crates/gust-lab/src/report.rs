@@ -43,6 +43,7 @@ pub fn check_run(plan: &Plan, backend: &str, clock_uncertainty: Time, history: H
         sites: scenario.network.sites.clone(),
         relays: relays.collect(),
         channels: channels.collect(),
+        watched_channel_count: scenario.channels.count as usize,
         link_mbit_s: scenario.viewers.link_mbit_s.clone(),
     };
     gust_check::check_history(&setup, history)

@@ -1,6 +1,6 @@
 //! Deterministic keys, streams and rosters for tests and simulations. The keys are not secret.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::ops::RangeInclusive;
 
 use crate::{
@@ -11,6 +11,45 @@ use crate::{
 thread_local! {
     static IS_SIGNING_ELIDED: Cell<bool> = const { Cell::new(false) };
     static RANKING_WORK: Cell<[usize; 2]> = const { Cell::new([0; 2]) };
+}
+
+thread_local! {
+    static SIGNATURE_WORK: Cell<[u64; 2]> = const { Cell::new([0; 2]) };
+    /// The addresses of the records that the simulated node has verified for its current input.
+    static VERIFIED_COPIES: RefCell<Vec<usize>> = const { RefCell::new(Vec::new()) };
+}
+
+/// A node verifies the signatures of one record together, so older entries need no search.
+const SEARCHED_COPY_COUNT: usize = 16;
+
+/// Returns how many signatures this thread has checked and created. If signing is elided, these
+/// are the ones that a node with its own decoded copy of each received record would have computed.
+pub fn count_signature_work() -> [u64; 2] {
+    SIGNATURE_WORK.get()
+}
+
+/// Tells a simulation's signature count that the following records are newly received copies.
+pub fn forget_verified_copies() {
+    VERIFIED_COPIES.with_borrow_mut(Vec::clear);
+}
+
+pub(crate) fn record_signature_check() {
+    SIGNATURE_WORK.with(|work| work.update(|[checked, created]| [checked + 1, created]));
+}
+
+pub(crate) fn record_signing() {
+    SIGNATURE_WORK.with(|work| work.update(|[checked, created]| [checked, created + 1]));
+}
+
+pub(crate) fn is_copy_verified(address: usize) -> bool {
+    VERIFIED_COPIES.with_borrow(|copies| {
+        let mut recent = copies.iter().rev().take(SEARCHED_COPY_COUNT);
+        recent.any(|&copy| copy == address)
+    })
+}
+
+pub(crate) fn mark_copy_verified(address: usize) {
+    VERIFIED_COPIES.with_borrow_mut(|copies| copies.push(address));
 }
 
 /// Returns how many relays this thread has scanned and shortlisted for rank orders since the

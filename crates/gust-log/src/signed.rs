@@ -62,6 +62,8 @@ impl<T: Record> Signed<T> {
     pub fn sign_with_fields(content: T, fields: AddedFields, key: &SecretKey) -> Self {
         let hash = hash_record(&content, &fields);
         #[cfg(feature = "fixtures")]
+        crate::fixtures::record_signing();
+        #[cfg(feature = "fixtures")]
         if crate::fixtures::is_signing_elided() {
             let record = Self::new(content, fields, [0xff; 64], hash);
             record.0.verified_signer.get_or_init(|| key.public_key());
@@ -108,6 +110,11 @@ impl<T> Signed<T> {
     /// Checks that `signer` signed this record.
     pub fn verify_signature(&self, signer: impl Into<PublicKey>) -> Result<(), Rejection> {
         let signer = signer.into();
+        #[cfg(feature = "fixtures")]
+        if !self.is_verified() {
+            crate::fixtures::record_signature_check();
+            self.mark_simulated_copy();
+        }
         if self.0.verified_signer.get() != Some(&signer) {
             signer.verify_hash(&self.0.hash, &self.0.signature)?;
             self.0.verified_signer.get_or_init(|| signer);
@@ -135,12 +142,31 @@ impl<T> Signed<T> {
         &self.0.signature
     }
 
+    /// A simulation shares one allocation between nodes, each of which would verify its own copy.
+    #[cfg(feature = "fixtures")]
+    fn mark_simulated_copy(&self) {
+        if crate::fixtures::is_signing_elided() {
+            crate::fixtures::mark_copy_verified(Arc::as_ptr(&self.0).addr());
+        }
+    }
+
     pub(crate) fn is_verified(&self) -> bool {
+        #[cfg(feature = "fixtures")]
+        if crate::fixtures::is_signing_elided() {
+            return crate::fixtures::is_copy_verified(Arc::as_ptr(&self.0).addr());
+        }
         self.0.verified_signer.get().is_some()
     }
 
     /// Copies the verification result of `other` if both content and signature are identical.
     pub(crate) fn copy_verification(&self, other: &Self) {
+        #[cfg(feature = "fixtures")]
+        if crate::fixtures::is_signing_elided() {
+            if Arc::ptr_eq(&self.0, &other.0) {
+                self.mark_simulated_copy();
+            }
+            return;
+        }
         if self.0.hash == other.0.hash
             && self.0.signature == other.0.signature
             && let Some(signer) = other.0.verified_signer.get()

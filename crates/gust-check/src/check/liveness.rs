@@ -103,7 +103,7 @@ fn list_cohorts(context: &Context, session: &SessionLog) -> Vec<Cohort> {
         ),
         (
             Cohort::UnpopularChannels,
-            info.channel as usize > context.setup.channels.len() / 2,
+            info.channel as usize > context.setup.watched_channel_count / 2,
         ),
         (Cohort::Site(info.site), true),
         (Cohort::LinkClass(info.link_class), true),
@@ -199,13 +199,22 @@ impl SessionCheck<'_> {
     /// P5b.
     fn check_outages(&self, fresh: &IntervalSet, summary: &mut Summary) {
         let (setup, judged) = (self.context.setup, &self.judged);
-        let outages = judged.subtract(
-            &self
-                .playback
-                .live
-                .intersect(fresh)
-                .subtract(&self.playback.skipped),
-        );
+        let live = self
+            .playback
+            .live
+            .intersect(fresh)
+            .subtract(&self.playback.skipped);
+        let outages = judged.subtract(&live);
+        // Recovery gets no grace after the path returns, but a joiner gets its time to start.
+        let present = self
+            .path
+            .clip(self.period.start + self.max_lag..END_OF_TIME);
+        summary.audience.add_viewer(&present, &live);
+        if let Some(first) = live.iter().next() {
+            let established = first.start..END_OF_TIME;
+            summary.established.judged_time += judged.clip(established.clone()).sum_durations();
+            summary.established.outage_time += outages.clip(established).sum_durations();
+        }
         let advancing = self
             .playback
             .displayed

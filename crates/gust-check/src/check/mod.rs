@@ -4,6 +4,7 @@ mod conflict;
 mod liveness;
 mod playback;
 mod raid;
+pub(crate) mod recovery;
 mod revocation;
 mod spread;
 mod storage;
@@ -417,6 +418,7 @@ impl Grouper {
                 usage.distinct_payload_bytes += distinct_payload_bytes;
             }
             Record::RelayCpu { relay, cpu_time } => {
+                self.summary.get_bucket(time - 1).relay_cpu_time += cpu_time;
                 self.summary.relay_usage.entry(relay).or_default().cpu_time += cpu_time
             }
             Record::Lateness { delay } => self.summary.lateness.record(Some(delay)),

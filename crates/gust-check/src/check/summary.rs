@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use super::recovery::Audience;
 use crate::distribution::Distribution;
 use crate::interval::IntervalSet;
 use crate::report::{Violation, WorstCase};
@@ -46,6 +47,7 @@ pub struct Bucket {
     pub viewer_count: u64,
     pub sent_bytes: u64,
     pub played_bytes: u64,
+    pub relay_cpu_time: Time,
 }
 
 /// The longest durations of one kind, in descending order.
@@ -88,6 +90,9 @@ pub struct Summary {
     pub cohorts: BTreeMap<Cohort, Experience>,
     pub bucket_width: Time,
     pub buckets: Vec<Bucket>,
+    pub audience: Audience,
+    /// What viewers experienced after they were first live.
+    pub established: Experience,
     pub steady_latency: Distribution,
     pub save: Distribution,
     pub fetch: Distribution,
@@ -172,6 +177,7 @@ impl Summary {
             bucket.viewer_count += other.viewer_count;
             bucket.sent_bytes += other.sent_bytes;
             bucket.played_bytes += other.played_bytes;
+            bucket.relay_cpu_time += other.relay_cpu_time;
         }
         for (counter, amount) in other.counters {
             self.add_count(counter, amount);
@@ -179,6 +185,8 @@ impl Summary {
         self.worst_outages.merge(other.worst_outages);
         self.worst_joins.merge(other.worst_joins);
         self.worst_latencies.merge(other.worst_latencies);
+        self.audience.merge(other.audience);
+        self.established.merge(&other.established);
         self.steady_latency.merge(&other.steady_latency);
         self.save.merge(&other.save);
         self.fetch.merge(&other.fetch);

@@ -96,4 +96,8 @@ pub enum FaultKind {
     RevokeKey { channel: ChannelRank },
     /// Cold clients fetch saved segments.
     Audit,
+    /// `relays` get `share` of their CPU.
+    Starve { relays: Vec<RelayIndex>, share: f64 },
+    /// `count` more channels start, with no viewers.
+    GoLive { count: u32 },
 }

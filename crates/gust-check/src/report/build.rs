@@ -17,6 +17,7 @@ impl Report {
     pub(crate) fn new(setup: &Setup, faults: &[(Time, Fault)], mut summary: Summary) -> Self {
         let figures = build_figures(setup, faults, &summary);
         judge_live_shares(setup, &mut summary);
+        judge_resilience(setup, &figures, &mut summary);
         let join_count = summary.get_count(Counter::Checks(Property::P8));
         judge_misses(
             &mut summary,
@@ -42,7 +43,8 @@ impl Report {
         }
 
         let is_judged = |property| {
-            property == Property::Stability || setup.criteria.properties.contains(&property)
+            matches!(property, Property::Stability | Property::Resilience)
+                || setup.criteria.properties.contains(&property)
         };
         let properties = Property::ALL.map(|property| PropertyResult {
             property,
@@ -159,6 +161,8 @@ fn build_figures(setup: &Setup, faults: &[(Time, Fault)], summary: &Summary) -> 
         join_p50_ms,
         join_p99_ms,
         live_share,
+        established_live_share: ViewerFigures::from(&summary.established).live_share,
+        recovery_s: summary.audience.measure_recovery(setup, faults),
         frozen_share: compute_ratio(
             summary.get_count(Counter::FrozenTime),
             all.judged_time as u64,
@@ -238,6 +242,47 @@ fn judge_live_shares(setup: &Setup, summary: &mut Summary) {
     }
 }
 
+/// Judges the bounds that the scenario states. One whose figure does not apply voids the run.
+fn judge_resilience(setup: &Setup, figures: &Figures, summary: &mut Summary) {
+    let criteria = &setup.criteria;
+    let at_most = |limit: Option<f64>| limit.map(|limit| 0.0..=limit);
+    let at_least = |limit: Option<f64>| limit.map(|limit| limit..=1.0);
+    let bounds = [
+        (
+            "recovery_s",
+            figures.recovery_s,
+            at_most(criteria.recovery_max_s),
+        ),
+        (
+            "established_live_share",
+            figures.established_live_share,
+            at_least(criteria.established_live_share_min),
+        ),
+    ];
+    for (name, figure, range) in bounds {
+        let Some(range) = range else { continue };
+        let Some(figure) = figure else {
+            summary.void_reasons.push(format!(
+                "`pass` bounds {name}, which this run does not measure"
+            ));
+            continue;
+        };
+        summary.add_count(Counter::Checks(Property::Resilience), 1);
+        if !range.contains(&figure) {
+            let message = format!(
+                "{name} is {figure:.4}, expected {} to {}",
+                range.start(),
+                range.end()
+            );
+            summary.add_violation(Violation::new(
+                Property::Resilience,
+                setup.load_end_time,
+                message,
+            ));
+        }
+    }
+}
+
 /// Turns the misses under `counter` into violations if too few of `total` succeeded.
 fn judge_misses(summary: &mut Summary, counter: Counter, total: u64, minimum_share: f64) {
     let miss_count = summary.get_count(counter);
@@ -291,6 +336,7 @@ fn build_timeline(summary: &Summary) -> Vec<TimelinePoint> {
             viewer_count: bucket.viewer_count,
             sent_mbit_s: convert_to_mbit_s(bucket.sent_bytes),
             played_mbit_s: convert_to_mbit_s(bucket.played_bytes),
+            relay_cores: bucket.relay_cpu_time as f64 / summary.bucket_width as f64,
             save_p50_ms: bucket.save.get_quantile_ms(0.5),
             save_p99_ms: bucket.save.get_quantile_ms(0.99),
             figures: (&bucket.experience).into(),

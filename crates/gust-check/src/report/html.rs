@@ -219,5 +219,6 @@ fn get_title(property: Property) -> &'static str {
         Property::P7 => "P7 Raids do not reach the streamer",
         Property::P8 => "P8 Any honest relay is enough",
         Property::Stability => "No unexpected process exit",
+        Property::Resilience => "Recovery and overload",
     }
 }

@@ -68,6 +68,8 @@ pub struct Figures {
     pub join_p50_ms: Option<f64>,
     pub join_p99_ms: Option<f64>,
     pub live_share: Option<f64>,
+    pub established_live_share: Option<f64>,
+    pub recovery_s: Option<f64>,
     pub frozen_share: Option<f64>,
     pub gap_count: u64,
     pub revocation_max_ms: Option<f64>,
@@ -192,6 +194,8 @@ pub struct TimelinePoint {
     pub sent_mbit_s: f64,
     /// Payload bytes played by all viewers.
     pub played_mbit_s: f64,
+    /// The CPU time of all relays per second.
+    pub relay_cores: f64,
     /// The median time to save a segment that was completed in this step.
     pub save_p50_ms: Option<f64>,
     /// The same at p99.

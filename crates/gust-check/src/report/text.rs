@@ -56,6 +56,11 @@ impl Report {
             ("join p99", format_milliseconds(figures.join_p99_ms)),
             ("live share", format_share(figures.live_share)),
             (
+                "established live share",
+                format_share(figures.established_live_share),
+            ),
+            ("recovery", format_figure(figures.recovery_s, 1, " s")),
+            (
                 "revocation max",
                 format_milliseconds(figures.revocation_max_ms),
             ),
@@ -210,6 +215,10 @@ pub(super) fn describe_fault(setup: &Setup, kind: &FaultKind) -> String {
         ),
         FaultKind::RevokeKey { channel } => format!("revocation on channel {channel}"),
         FaultKind::Audit => "audit of saved segments".to_owned(),
+        FaultKind::Starve { relays, share } => {
+            format!("{share} of the CPU: {}", describe_relays(relays))
+        }
+        FaultKind::GoLive { count } => format!("{count} more channels"),
     }
 }
 

@@ -105,6 +105,7 @@ impl Run {
                 };
                 2
             ],
+            watched_channel_count: 2,
             link_mbit_s: vec![20.0],
         };
         let viewer_info = SessionInfo {

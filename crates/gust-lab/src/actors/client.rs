@@ -99,7 +99,7 @@ impl ClientActor {
         Self::start(role, environment, now)
     }
 
-    /// Starts a channel's streamer. Call it [`super::STREAMER_LEAD_TIME`] before the start of load.
+    /// Starts a channel's streamer. Call it at the channel's `start_time`.
     pub fn start_streamer(environment: Arc<Environment>, channel: ChannelRank, now: Now) -> Self {
         Self::start(
             Box::new(Streamer::new(&environment, channel, now)),

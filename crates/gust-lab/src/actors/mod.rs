@@ -29,7 +29,7 @@ pub use self::environment::{
     derive_key,
 };
 pub use self::relay::RelayActor;
-pub use self::streamer::STREAMER_LEAD_TIME;
+
 use crate::director::Observation;
 
 /// What an actor hands to the backend.

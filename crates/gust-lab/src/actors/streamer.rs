@@ -16,9 +16,6 @@ use super::{Environment, Recorder, convert_to_instant, convert_to_time, derive_k
 use crate::director::{ClientAction, Flow, Observation};
 use crate::workload::{Offer, Party};
 
-/// How long before the start of load a streamer starts, so that it is ready for its first offer.
-pub const STREAMER_LEAD_TIME: Time = 4 * SECOND;
-
 pub(super) struct Streamer {
     channel: ChannelRank,
     publisher: Option<Box<Publisher>>,

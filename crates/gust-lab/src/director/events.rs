@@ -26,7 +26,7 @@ impl Director {
                 announced,
                 ..
             } => {
-                duration_s = Some(*over_s);
+                duration_s = duration_s.or(Some(*over_s));
                 if let Some(from_channel) = from_channel.filter(|_| *announced) {
                     self.spawn_announcer(now, index, [from_channel, *channel]);
                 }
@@ -93,6 +93,16 @@ impl Director {
                 };
                 return self.instruct_client(Party::Streamer(*channel), action);
             }
+            FaultKind::GoLive { .. } if !is_starting => {
+                let channels = self.plan.channels.iter();
+                let actions = channels
+                    .filter(|channel| channel.go_live_event == Some(event))
+                    .map(|channel| Action::Client {
+                        party: Party::Streamer(channel.rank),
+                        action: ClientAction::EndStream,
+                    });
+                return self.actions.extend(actions);
+            }
             FaultKind::RotateKey { channel } if is_starting => {
                 return self.instruct_client(Party::Streamer(*channel), ClientAction::RotateKey);
             }
@@ -117,6 +127,7 @@ impl Director {
             FaultKind::Eclipse { .. }
             | FaultKind::Partition { .. }
             | FaultKind::Degrade { .. }
+            | FaultKind::Starve { .. }
             | FaultKind::DiskFull { .. }
             | FaultKind::ClockStep { .. } => {}
             _ => return,
@@ -189,6 +200,8 @@ impl Director {
                 mbit_s,
                 delay: convert_milliseconds(delay_ms),
             },
+            EventKind::Starve { share, .. } => FaultKind::Starve { relays, share },
+            EventKind::GoLive { count } => FaultKind::GoLive { count },
             EventKind::DiskFull { .. } => FaultKind::DiskFull { relays },
             EventKind::ClockStep { offset_ms, .. } => FaultKind::ClockStep {
                 targets,

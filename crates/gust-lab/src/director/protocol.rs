@@ -74,7 +74,8 @@ pub struct KeyExport {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant documents its fields")]
 pub enum Action {
-    /// Applies an eclipse, relay crash, pause, partition, degradation, full disk or clock step.
+    /// Applies an eclipse, relay crash, pause, partition, degradation, starvation, full disk or
+    /// clock step.
     StartFault { event: EventIndex, fault: FaultKind },
     /// Undoes the `StartFault` of `event`.
     EndFault { event: EventIndex, fault: FaultKind },

@@ -17,9 +17,9 @@ use super::hosts::Layout;
 use super::protocol::{
     Assignment, CoordinatorMessage, HostMessage, HostRole, PROTOCOL_VERSION, Receiver, Sender,
 };
-use crate::actors::{Output, STREAMER_LEAD_TIME};
+use crate::actors::Output;
 use crate::director::{Action, Director};
-use crate::workload::{Party, Plan};
+use crate::workload::{Party, Plan, STREAMER_LEAD_TIME};
 
 /// Relays get this long, plus [`STARTUP_TIME_PER_RELAY`], to find each other before streamers start.
 const RELAY_STARTUP_TIME: Time = 4 * SECOND;

@@ -16,7 +16,7 @@ use super::clock::{HarnessClock, PartyClock};
 use super::hosts::Layout;
 use super::link::Network;
 use super::protocol::{CoordinatorLink, HostMessage, HostRole, Sender, get_fault};
-use crate::actors::{ClientActor, Environment, Output, STREAMER_LEAD_TIME};
+use crate::actors::{ClientActor, Environment, Output};
 use crate::director::{Action, ClientAction};
 use crate::workload::Party;
 
@@ -86,11 +86,9 @@ impl LoadHost {
         for channel in &plan.channels {
             let (rank, party) = (channel.rank, Party::Streamer(channel.rank));
             if layout.select_load_host(party, channel.site) == index {
-                self.start_client(
-                    party,
-                    channel.phase % SECOND - STREAMER_LEAD_TIME,
-                    move |environment, now| ClientActor::start_streamer(environment, rank, now),
-                );
+                self.start_client(party, channel.start_time, move |environment, now| {
+                    ClientActor::start_streamer(environment, rank, now)
+                });
             }
         }
         for (client, session) in (0..)

@@ -12,6 +12,7 @@
 
 mod clock;
 mod coordinator;
+mod cpu;
 mod disk;
 mod hosts;
 mod link;
@@ -201,7 +202,7 @@ fn count_load_processes(plan: &Plan) -> u32 {
         EventKind::Raid { moved, new, .. } => moved + new,
         _ => 0,
     });
-    (plan.scenario.viewers.count + plan.scenario.channels.count + raider_counts.sum::<u32>())
+    (plan.scenario.viewers.count + plan.channels.len() as u32 + raider_counts.sum::<u32>())
         .div_ceil(VIEWERS_PER_LOAD_PROCESS)
 }
 

@@ -3,7 +3,7 @@
 
 use std::borrow::{Borrow, BorrowMut};
 use std::net::{Ipv4Addr, SocketAddr};
-use std::num::NonZeroU32;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,9 +15,9 @@ use gust_net::files::{RelayKeyFile, TomlFile};
 use gust_net::relay::{RelayConfig, RelayEnvironment, RunningRelay};
 use gust_swarm::Relay;
 use gust_wire::{Command, Input, Instant, Node, Now};
-use rustix::time::{ClockId, clock_gettime};
 
 use super::clock::{HarnessClock, PartyClock};
+use super::cpu::{CpuLimiter, read_cpu_time};
 use super::disk::{DATA_DIRECTORY_NAME, EmulatedDisk};
 use super::link::Network;
 use super::protocol::{Assignment, CoordinatorMessage, HostMessage, Receiver, Sender, get_fault};
@@ -72,11 +72,12 @@ async fn serve_relay(index: RelayIndex, directory: &Path) -> anyhow::Result<()> 
     }
 }
 
-/// The emulated clock, link and disk of one relay.
+/// The emulated clock, CPU, link and disk of one relay.
 struct Machine {
     index: RelayIndex,
     environment: Arc<Environment>,
     clock: Arc<PartyClock>,
+    cpu: Arc<CpuLimiter>,
     network: Arc<Network>,
     /// Present if an event needs it.
     disk: Option<EmulatedDisk>,
@@ -108,6 +109,9 @@ impl Machine {
                 clock,
                 environment.plan.draw_clock_offset(Party::Relay(index)),
             )),
+            cpu: Arc::new(CpuLimiter::new(
+                environment.plan.relays[index as usize].cores,
+            )),
             network: Network::new(&environment.plan, &assignment.layout, clock),
             disk: has_disk_fault
                 .then(|| EmulatedDisk::open(directory))
@@ -129,6 +133,11 @@ impl Machine {
                 if relays.contains(&self.index) =>
             {
                 disk.set_full(is_starting)
+            }
+            (Some((event, FaultKind::Starve { relays, share }, is_starting)), _)
+                if relays.contains(&self.index) =>
+            {
+                self.cpu.set_share(event, is_starting.then_some(*share))
             }
             _ => {}
         }
@@ -187,7 +196,11 @@ impl Machine {
             past_actions
                 .into_iter()
                 .for_each(|action| actor.handle_action(self.clock.now(), action));
-            ReportingRelay { actor, sender }
+            ReportingRelay {
+                actor,
+                sender,
+                cpu: self.cpu.clone(),
+            }
         };
         Ok(RunningRelay::start_with(
             &config,
@@ -216,6 +229,7 @@ impl Machine {
             ..defaults
         };
         config.limits.bandwidth_mbit = NonZeroU32::new(planned.mbit_s.ceil() as u32);
+        config.limits.cores = NonZeroUsize::new(planned.cores.ceil() as usize);
         config.limits.disk_mb =
             NonZeroU32::new((planned.disk_bytes / 1_000_000) as u32).unwrap_or(NonZeroU32::MIN);
         // All clients of a load host share its address.
@@ -260,13 +274,7 @@ async fn sample_usage(
     sent_bytes: gust_net::server::Counter,
     sender: Sender<HostMessage>,
 ) {
-    let read_usage = || {
-        let cpu_time = clock_gettime(ClockId::ProcessCPUTime);
-        (
-            sent_bytes.get(),
-            cpu_time.tv_sec * SECOND + cpu_time.tv_nsec / 1000,
-        )
-    };
+    let read_usage = || (sent_bytes.get(), read_cpu_time());
     clock.sleep_until(0).await;
     let mut previous = read_usage();
     loop {
@@ -295,6 +303,7 @@ async fn sample_usage(
 struct ReportingRelay {
     actor: RelayActor,
     sender: Sender<HostMessage>,
+    cpu: Arc<CpuLimiter>,
 }
 
 impl Node for ReportingRelay {
@@ -307,6 +316,8 @@ impl Node for ReportingRelay {
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
+        // The server asks in each iteration of its loop.
+        self.cpu.delay_thread();
         self.actor.poll_timeout()
     }
 

@@ -82,6 +82,14 @@ pub enum EventKind {
         #[serde(default)]
         delay_ms: f64,
     },
+    Starve {
+        #[serde(default)]
+        target: Target,
+        share: f64,
+    },
+    GoLive {
+        count: u32,
+    },
     DiskFull {
         #[serde(default)]
         target: Target,
@@ -229,6 +237,7 @@ impl EventKind {
             | Self::Crash { target, .. }
             | Self::Pause { target }
             | Self::Degrade { target, .. }
+            | Self::Starve { target, .. }
             | Self::DiskFull { target }
             | Self::ClockStep { target, .. }
             | Self::LeakKey { target, .. }

@@ -103,6 +103,9 @@ pub struct RelayGroup {
     pub domain: String,
     pub mbit_s: f64,
     pub disk_mib: u64,
+    /// `None` is one core per 2 Gbit/s, and at least one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cores: Option<f64>,
     #[serde(default)]
     pub start_s: f64,
 }

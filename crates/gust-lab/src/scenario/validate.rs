@@ -17,6 +17,7 @@ const SHARE: RangeInclusive<f64> = 0.0..=1.0;
 const MBIT_S: RangeInclusive<f64> = 0.001..=1e6;
 /// 100 bytes to 100 MB.
 const SIZE_KB: RangeInclusive<f64> = 0.1..=1e5;
+const CORES: RangeInclusive<f64> = 0.001..=1024.0;
 const SIGMA: RangeInclusive<f64> = 0.0..=5.0;
 /// The population limits are over ten times the design target.
 const VIEWER_COUNT: RangeInclusive<f64> = 0.0..=2e7;
@@ -83,6 +84,7 @@ impl Scenario {
                 0.0..=1e9,
             )?;
             check_range(&format!("relays[{index}].start_s"), group.start_s, SECONDS)?;
+            check_each(&format!("relays[{index}].cores"), &group.cores, CORES)?;
         }
         require(
             self.relays
@@ -243,6 +245,11 @@ impl Scenario {
             } => {
                 check_each("mbit_s", mbit_s, MBIT_S)?;
                 check_range("delay_ms", *delay_ms, MILLISECONDS)
+            }
+            EventKind::Starve { share, .. } => check_range("share", *share, 0.001..=1.0),
+            EventKind::GoLive { count } => {
+                require(event.trigger.is_none(), "when", "cannot delay `go_live`")?;
+                check_range("count", *count, CHANNEL_COUNT)
             }
             EventKind::ClockStep { offset_ms, .. } => {
                 check_range("offset_ms", *offset_ms, -1e12..=1e12)

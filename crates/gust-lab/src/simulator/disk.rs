@@ -78,9 +78,12 @@ impl Disk {
         self.is_busy = false;
     }
 
-    pub fn accept_requests(&mut self, scheduler: &mut Scheduler, relay: &mut Relay) {
+    /// Returns the number of requests.
+    pub fn accept_requests(&mut self, scheduler: &mut Scheduler, relay: &mut Relay) -> usize {
+        let mut request_count = 0;
         while let Some(request) = relay.poll_disk_request() {
             self.responses.extend(self.segments.submit(request));
+            request_count += 1;
             self.schedule_completion(scheduler);
         }
         while let Some(event) = relay.poll_event() {
@@ -89,6 +92,7 @@ impl Disk {
                 self.schedule_completion(scheduler);
             }
         }
+        request_count
     }
 
     pub fn complete_operations(&mut self, now: Now, relay: &mut Relay) {

@@ -16,7 +16,7 @@ use super::event::{EventKind, HostControl, Scheduler};
 use super::shard::Results;
 use super::topology::HostId;
 use super::trace::{describe_command, describe_input, list_connections};
-use super::transport::Transport;
+use super::transport::{Transport, TransportEvent};
 use crate::actors::{
     ClientActor, Output, RelayActor, convert_to_instant, convert_to_time, derive_key,
 };
@@ -28,6 +28,8 @@ use crate::workload::{Party, SeededRng, derive_rng};
 const LOAD_START_UNIX_TIME: Time = 1_800_000_000 * SECOND;
 /// Real timers have about this resolution. It also keeps a faulty node from stopping time.
 const MIN_TIMER_INTERVAL: Time = MILLISECOND;
+/// A timer runs on time if the processor is at most this far behind, which saves an event.
+const TIMER_HORIZON: Time = 4 * MILLISECOND;
 
 pub(super) struct Host {
     party: Party,
@@ -36,6 +38,8 @@ pub(super) struct Host {
     next_sequence: u32,
     /// The time of the one `Timeout` event that counts, or `Time::MAX`.
     timer_time: Time,
+    /// That event has already been postponed until the processor is free.
+    is_timer_postponed: bool,
     clock_offset: Time,
     is_traced: bool,
     /// The events that arrived during a pause, with their sources.
@@ -98,6 +102,9 @@ impl Host {
             }
         };
         scheduler.next_sequence = host.next_sequence;
+        host.transport
+            .cpu
+            .begin_event(world.topology.get_link(scheduler.host).cores);
         let mut context = Context {
             scheduler,
             world,
@@ -121,7 +128,7 @@ impl Host {
                 .record(context.scheduler.now, record);
             host.stop_actor(&mut context, CrashMode::Kill);
         }
-        host.transport.cpu.charge_ranking(scheduler.now);
+
         host.next_sequence = scheduler.next_sequence;
         if host.actor.is_none() && !matches!(host.party, Party::Relay(_)) {
             *slot = None;
@@ -155,13 +162,10 @@ impl Host {
         Self {
             party,
             actor: None,
-            transport: Transport::new(
-                world.topology.get_link(host),
-                matches!(party, Party::Relay(_)),
-                rng,
-            ),
+            transport: Transport::new(matches!(party, Party::Relay(_)), rng),
             next_sequence: 0,
             timer_time: Time::MAX,
+            is_timer_postponed: false,
             clock_offset: plan.draw_clock_offset(party),
             is_traced: world
                 .trace_filters
@@ -198,25 +202,28 @@ impl Host {
         let mut earliest_timeout = time;
         match (kind, &mut self.actor) {
             (EventKind::Transport(event), Some(_)) => {
-                let environment = &context.world.environment;
-                let Some(input) =
-                    self.transport
-                        .handle_event(context.scheduler, environment, source, event)
-                else {
-                    return;
-                };
-                self.handle_input(context, now, input);
+                return self.handle_transport_event(context, now, source, event);
             }
             (EventKind::Transport(event), None) if !link.is_offline => {
                 Transport::refuse_event(context.scheduler, source, event);
             }
             (EventKind::Timeout, Some(actor)) if self.timer_time <= time => {
+                let idle_time = self.transport.cpu.get_idle_time();
+                self.is_timer_postponed =
+                    !self.is_timer_postponed && idle_time > time + TIMER_HORIZON;
+                if self.is_timer_postponed {
+                    self.timer_time = idle_time;
+                    return context
+                        .scheduler
+                        .schedule_local(idle_time, EventKind::Timeout);
+                }
                 self.timer_time = Time::MAX;
                 let node = actor.get_node();
                 if node
                     .poll_timeout()
                     .is_some_and(|timeout| timeout <= now.instant)
                 {
+                    self.transport.cpu.charge_timer(time);
                     node.handle_timeout(now);
                     earliest_timeout += MIN_TIMER_INTERVAL;
                 }
@@ -231,6 +238,26 @@ impl Host {
             _ => return,
         }
         self.drain_actor(context, earliest_timeout);
+    }
+
+    fn handle_transport_event(
+        &mut self,
+        context: &mut Context,
+        now: Now,
+        source: HostId,
+        event: TransportEvent,
+    ) {
+        let environment = &context.world.environment;
+        let mut first = self
+            .transport
+            .handle_event(context.scheduler, environment, source, event);
+        while let Some(input) = first
+            .take()
+            .or_else(|| self.transport.poll_input(context.scheduler, environment))
+        {
+            self.handle_input(context, now, input);
+            self.drain_actor(context, context.scheduler.now);
+        }
     }
 
     fn handle_input(&mut self, context: &mut Context, now: Now, input: Input) {
@@ -340,6 +367,7 @@ impl Host {
     fn stop_actor(&mut self, context: &mut Context, mode: CrashMode) {
         self.actor = None;
         self.timer_time = Time::MAX;
+        self.is_timer_postponed = false;
         self.deferred_events.clear();
         self.transport
             .drop_connections(context.scheduler, mode == CrashMode::Kill);
@@ -350,8 +378,12 @@ impl Host {
 
     /// Executes what the actor has queued, and sets its timer.
     fn drain_actor(&mut self, context: &mut Context, earliest_timeout: Time) {
+        self.transport.cpu.charge_computation(context.scheduler.now);
         if let (Some(Actor::Relay(actor)), Some(disk)) = (&mut self.actor, &mut self.disk) {
-            disk.accept_requests(context.scheduler, (**actor).borrow_mut());
+            let request_count = disk.accept_requests(context.scheduler, (**actor).borrow_mut());
+            self.transport
+                .cpu
+                .charge_disk_requests(context.scheduler.now, request_count);
         }
         self.drain_outputs(
             context.scheduler.now,
@@ -381,6 +413,8 @@ impl Host {
             context.world,
             context.results,
         );
+        self.transport.cpu.charge_computation(context.scheduler.now);
+        gust_log::fixtures::forget_verified_copies();
         if matches!(&self.actor, Some(Actor::Client(actor)) if actor.is_finished()) {
             return self.stop_actor(context, CrashMode::Kill);
         }
@@ -391,7 +425,7 @@ impl Host {
         let timer_time = timeout
             .map_or(Time::MAX, convert_to_time)
             .max(earliest_timeout);
-        if timer_time < self.timer_time {
+        if timer_time < self.timer_time && !self.is_timer_postponed {
             self.timer_time = timer_time;
             context
                 .scheduler

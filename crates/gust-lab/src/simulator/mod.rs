@@ -31,10 +31,10 @@ use self::event::{Event, EventKey, EventKind, HostControl};
 use self::shard::{Inbox, Shard};
 use self::topology::{HostId, Topology, format_address};
 pub use self::trace::TraceFilter;
-use crate::actors::{Environment, STREAMER_LEAD_TIME};
+use crate::actors::Environment;
 use crate::director::{Action, Director, EventIndex, RelayAction};
 use crate::scenario::convert_seconds;
-use crate::workload::{Party, Plan, derive_rng};
+use crate::workload::{Party, Plan, STREAMER_LEAD_TIME, derive_rng};
 
 /// Relays start within one second from this long before the load, and are ready before streamers.
 const RELAY_LEAD_TIME: Time = STREAMER_LEAD_TIME + 4 * SECOND;
@@ -154,8 +154,11 @@ impl Simulation {
             self.control_party(Party::Relay(index), time, HostControl::Start);
         }
         for channel in &plan.channels {
-            let time = rng.random_range(0..SECOND) - STREAMER_LEAD_TIME;
-            self.control_party(Party::Streamer(channel.rank), time, HostControl::Start);
+            self.control_party(
+                Party::Streamer(channel.rank),
+                channel.start_time,
+                HostControl::Start,
+            );
         }
         for (_, session) in (0..)
             .zip(&plan.sessions)

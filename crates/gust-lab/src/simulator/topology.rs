@@ -20,11 +20,14 @@ const MIN_DELAY: Time = MILLISECOND / 2;
 const MAX_WINDOW: Time = 10 * MILLISECOND;
 /// The capacity of a link that the scenario does not limit.
 const UNLIMITED_MBIT_S: f64 = 10_000.0;
+const CLIENT_CORES: f32 = 1.0;
 
-/// A host's attachment to the network.
+/// A host's capacity and its attachment to the network.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Link {
     pub bytes_per_micro: f32,
+    /// The CPU capacity.
+    pub cores: f32,
     /// One-way delay of the last mile.
     delay: u32,
     pub site: SiteIndex,
@@ -79,6 +82,7 @@ impl Link {
     fn new(site: SiteIndex, mbit_s: f64, rtt_ms: f64) -> Self {
         Self {
             bytes_per_micro: (mbit_s / 8.0) as f32,
+            cores: CLIENT_CORES,
             delay: (convert_milliseconds(rtt_ms) / 2) as u32,
             site,
             is_offline: false,
@@ -96,10 +100,10 @@ pub(crate) fn format_address(host: HostId) -> String {
 impl Topology {
     pub fn new(plan: Arc<Plan>) -> Self {
         let (network, viewers) = (&plan.scenario.network, &plan.scenario.viewers);
-        let relays = plan
-            .relays
-            .iter()
-            .map(|relay| Link::new(relay.site, relay.mbit_s, 0.0));
+        let relays = plan.relays.iter().map(|relay| Link {
+            cores: relay.cores as f32,
+            ..Link::new(relay.site, relay.mbit_s, 0.0)
+        });
         let streamers = plan.channels.iter().map(|channel| {
             Link::new(
                 channel.site,
@@ -161,6 +165,11 @@ impl Topology {
             [Some(index), ..] => Party::Streamer(index + 1),
             _ => Party::Relay(host),
         }
+    }
+
+    /// Returns whether `host` claims priority in its handshakes, as all but viewers and fetchers do.
+    pub fn has_priority(&self, host: HostId) -> bool {
+        !matches!(self.get_party(host), Party::Viewer(_) | Party::Auditor(_))
     }
 
     fn get_first_hosts(&self) -> [HostId; 4] {
@@ -273,6 +282,9 @@ impl Topology {
                     link.bytes_per_micro = link.bytes_per_micro.min(cap);
                     link.delay += *delay as u32;
                 });
+            }
+            FaultKind::Starve { relays, share } => {
+                self.change_links(relays.iter().copied(), |link| link.cores *= *share as f32);
             }
             FaultKind::Partition { side, one_way } => {
                 for other in (0..self.delays.len() as SiteIndex).filter(|site| !side.contains(site))

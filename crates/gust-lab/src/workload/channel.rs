@@ -1,5 +1,7 @@
 //! Channels and the fixed schedule on which their media is offered.
 
+use std::iter::repeat_n;
+
 use gust_check::{ChannelRank, MILLISECOND, SECOND, SiteIndex, Time};
 use rand::distr::weighted::WeightedIndex;
 use rand::prelude::*;
@@ -8,6 +10,8 @@ use rand_distr::StandardNormal;
 use super::{Plan, derive_rng};
 use crate::scenario::{EventKind, Scenario, convert_seconds};
 
+/// How long before the start of load a streamer starts, so that it is ready for its first offer.
+pub const STREAMER_LEAD_TIME: Time = 4 * SECOND;
 /// A leaked key is issued this long before its leak.
 const KEY_AGE_AT_LEAK: Time = 5 * SECOND;
 /// Random payloads of at least this many bytes are distinct.
@@ -26,8 +30,12 @@ pub struct ChannelPlan {
     pub mbit_s: f64,
     /// The capacity of its streamer's link; `None` is unlimited.
     pub uplink_mbit_s: Option<f64>,
-    /// The capture time of its first segment, within the first period.
-    pub phase: Time,
+    /// The index of the `go_live` event that starts it, if it does not run from the start.
+    pub go_live_event: Option<u32>,
+    /// When its streamer starts.
+    pub start_time: Time,
+    /// The capture time of its first segment.
+    pub first_capture_time: Time,
     /// The first routine key renewal. Later ones follow every `key_lifetime_s`.
     pub first_renewal_time: Time,
     /// An event leaks or duplicates its key, so nodes must record `Got` for it.
@@ -68,7 +76,7 @@ impl Plan {
         let settings = &self.scenario.channels;
         let slice_count = settings.segment_ms.div_ceil(settings.part_ms);
         let (segment, slice) = (index / slice_count, index % slice_count);
-        let segment_time = self.get_channel(rank).phase
+        let segment_time = self.get_channel(rank).first_capture_time
             + Time::from(segment) * Time::from(settings.segment_ms) * MILLISECOND;
         let get_slice_time = |slice: u32| {
             segment_time
@@ -125,7 +133,7 @@ pub(super) fn plan_channels(scenario: &Scenario) -> Vec<ChannelPlan> {
     let sites = WeightedIndex::new(&settings.site_weights).expect("the scenario is validated");
     let sizes = WeightedIndex::new(&settings.size_weights).expect("the scenario is validated");
     let key_lifetime = convert_seconds(scenario.key_lifetime_s);
-    let plan_channel = |rank: ChannelRank| {
+    let plan_channel = |(rank, go_live_event): (ChannelRank, Option<u32>)| {
         let mut rng = derive_rng(scenario.seed, "channel", rank.into());
         let pinned = settings.pinned.iter().find(|pinned| pinned.rank == rank);
         let site = pinned
@@ -146,20 +154,33 @@ pub(super) fn plan_channels(scenario: &Scenario) -> Vec<ChannelPlan> {
             .map(|event| convert_seconds(event.at_s))
             .min();
         let random_renewal_time = rng.random_range(0..key_lifetime);
+        let phase = rng.random_range(0..Time::from(settings.segment_ms) * MILLISECOND);
+        let origin =
+            go_live_event.map(|event| convert_seconds(scenario.events[event as usize].at_s));
         ChannelPlan {
             rank,
             site,
             mean_segment_bytes: size_kb * 1000.0,
             mbit_s,
             uplink_mbit_s: settings.uplink_factor.map(|factor| factor * mbit_s),
-            phase: rng.random_range(0..Time::from(settings.segment_ms) * MILLISECOND),
-            first_renewal_time: leak_time.map_or(random_renewal_time, |time| {
-                (time - KEY_AGE_AT_LEAK).rem_euclid(key_lifetime)
-            }),
+            go_live_event,
+            start_time: origin.unwrap_or(-STREAMER_LEAD_TIME) + phase % SECOND,
+            first_capture_time: origin.unwrap_or(0) + phase,
+            first_renewal_time: leak_time
+                .map_or(origin.unwrap_or(0) + random_renewal_time, |time| {
+                    (time - KEY_AGE_AT_LEAK).rem_euclid(key_lifetime)
+                }),
             is_contested: leak_time.is_some()
                 || events().any(|event| matches!(event.kind, EventKind::Equivocate { .. })),
             is_raided: events().any(|event| matches!(event.kind, EventKind::Raid { .. })),
         }
     };
-    (1..=settings.count).map(plan_channel).collect()
+    let added = (0..)
+        .zip(&scenario.events)
+        .flat_map(|(index, event)| match event.kind {
+            EventKind::GoLive { count } => repeat_n(Some(index), count as usize),
+            _ => repeat_n(None, 0),
+        });
+    let origins = repeat_n(None, settings.count as usize).chain(added);
+    (1..).zip(origins).map(plan_channel).collect()
 }

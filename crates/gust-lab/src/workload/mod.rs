@@ -10,10 +10,13 @@ mod session;
 use gust_check::{ChannelRank, Digest, RelayIndex, SessionIndex, SessionInfo, SiteIndex, Time};
 use rand::prelude::*;
 
-pub use channel::{ChannelPlan, Offer};
+pub use channel::{ChannelPlan, Offer, STREAMER_LEAD_TIME};
 pub use session::SessionPlan;
 
 use crate::scenario::{Scenario, convert_milliseconds, convert_seconds};
+
+/// An operator provides one core for this much link capacity, unless the scenario says otherwise.
+const MBIT_S_PER_CORE: f64 = 2000.0;
 
 /// The generator behind every draw. Its output is the same on every platform.
 pub type SeededRng = rand_xoshiro::Xoshiro256PlusPlus;
@@ -66,6 +69,8 @@ pub struct RelayPlan {
     pub domain: String,
     /// Its link capacity, each way.
     pub mbit_s: f64,
+    /// Its CPU capacity.
+    pub cores: f64,
     /// Its disk quota.
     pub disk_bytes: u64,
     /// When it first starts. With 0 it is ready before the load starts.
@@ -79,7 +84,7 @@ pub struct Plan {
     pub scenario: Scenario,
     /// Relays, by [`RelayIndex`].
     pub relays: Vec<RelayPlan>,
-    /// Channels in rank order. See [`Plan::get_channel`].
+    /// Channels in rank order, then those of `go_live` events. See [`Plan::get_channel`].
     pub channels: Vec<ChannelPlan>,
     /// Viewer sessions, by [`SessionIndex`]; not in time order. Shard them by `client`.
     pub sessions: Vec<SessionPlan>,
@@ -225,6 +230,9 @@ fn plan_relays(scenario: &Scenario) -> Vec<RelayPlan> {
                     .expect("the scenario is validated"),
                 domain: group.domain.clone(),
                 mbit_s: group.mbit_s,
+                cores: group
+                    .cores
+                    .unwrap_or((group.mbit_s / MBIT_S_PER_CORE).ceil()),
                 disk_bytes: group.disk_mib << 20,
                 start_time: convert_seconds(group.start_s),
             };

@@ -8,7 +8,7 @@ use rand_distr::LogNormal;
 use super::{SeededRng, derive_rng};
 use crate::scenario::{Event, EventKind, Role, Scenario, Target, convert_seconds};
 
-/// A raider stays this long plus a drawn session.
+/// A raider stays this long plus a drawn session, unless the raid has `for_s`.
 const RAIDER_MIN_STAY: Time = 20 * SECOND;
 /// A targeted viewer stays this long after its event ends.
 const TARGET_EXTRA_STAY: Time = 15 * SECOND;
@@ -173,7 +173,10 @@ impl<'a> Planner<'a> {
                 continue;
             }
             let drawn = self.draw_session(join_time);
-            let leave_time = (drawn.leave_time + RAIDER_MIN_STAY).min(self.end_time);
+            let raid_end_time = event.for_s.map(|for_s| convert_seconds(event.at_s + for_s));
+            let leave_time = raid_end_time
+                .unwrap_or(drawn.leave_time + RAIDER_MIN_STAY)
+                .clamp(join_time + 1, self.end_time);
             let session = SessionPlan {
                 channel,
                 is_raider: true,

@@ -5,6 +5,7 @@ use gust_net::SendQueue;
 use gust_wire::ConnectionId;
 
 use super::Frame;
+use super::egress::PRIORITIES;
 use crate::simulator::topology::{HostId, Path, Reachability};
 
 /// Payload of one packet at an MTU of 1,500 bytes.
@@ -15,6 +16,8 @@ const INITIAL_WINDOW: u32 = 10 * PACKET_LENGTH;
 const MAX_WINDOW: u32 = 4 << 20;
 /// What socket buffers absorb while the receiver neither reads nor acknowledges.
 const UNACKNOWLEDGED_LIMIT: u32 = 256 * 1024;
+/// The real server puts this much of a connection's queue into one write call.
+const WRITE_BATCH_LENGTH: u32 = 64 * 1024;
 /// Linux's lowest retransmission timeout. It doubles with each attempt.
 const MIN_RETRANSMISSION_TIMEOUT: Time = 200 * MILLISECOND;
 /// The real sockets' `TCP_USER_TIMEOUT`.
@@ -46,6 +49,10 @@ pub(super) struct Connection {
     pub queue: Option<Box<SendQueue<Frame>>>,
     /// How long frames with a hop have waited for the uplink while this connection was ready.
     pub uplink_wait: Time,
+    /// When the newest write call began, the frames that waited for it, and the room left in it.
+    write_time: Time,
+    batched_frame_count: u32,
+    batch_room: u32,
     /// When the first failed transmission was attempted, or `Time::MAX`.
     blocked_since: Time,
     unacknowledged_bytes: u32,
@@ -74,6 +81,9 @@ impl Connection {
             waiting_packet_count: 0,
             queue: None,
             uplink_wait: 0,
+            write_time: Time::MIN,
+            batched_frame_count: 0,
+            batch_room: 0,
             blocked_since: Time::MAX,
             unacknowledged_bytes: 0,
             window: INITIAL_WINDOW,
@@ -108,6 +118,24 @@ impl Connection {
         } else {
             Readiness::Ready
         }
+    }
+
+    /// Returns whether a frame of `length` bytes needs a write call of its own. It shares one with
+    /// the frames of the same instant, and with those that it was queued with.
+    pub fn begin_write(&mut self, now: Time, length: u32) -> bool {
+        let is_batched =
+            self.batch_room > 0 && (self.write_time == now || self.batched_frame_count > 0);
+        self.batched_frame_count = self.batched_frame_count.saturating_sub(1);
+        if !is_batched {
+            let counts = self
+                .queue
+                .iter()
+                .flat_map(|queue| PRIORITIES.map(|priority| queue.count_frames(priority)));
+            self.batched_frame_count = counts.sum::<usize>() as u32;
+            (self.write_time, self.batch_room) = (now, WRITE_BATCH_LENGTH);
+        }
+        self.batch_room = self.batch_room.saturating_sub(length);
+        !is_batched
     }
 
     /// Returns when the last of `length` bytes leaves, if the first is available at `start`.

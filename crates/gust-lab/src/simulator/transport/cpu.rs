@@ -1,128 +1,146 @@
-//! The CPU cost of a host's work. Work delays what the host sends next.
+//! A host's processor. Its work delays the host's input, timers and output alike.
 
 use gust_check::{MILLISECOND, Time};
-use gust_wire::{CheckpointMessage, ControlMessage, LiveMessage, Message, is_checkpoint};
+use gust_log::fixtures::{count_signature_work, take_ranking_work};
 
-use super::Frame;
-
-/// Costs in microseconds, measured on one core of an AMD EPYC with rustls and ed25519-dalek.
-const WRITE_COST: f32 = 12.0;
-const READ_COST: f32 = 5.0;
-const SIGNATURE_COST: f32 = 48.0;
+// Costs in microseconds of one core, kernel included. `journal/simulated-cpu.md` has their source.
+/// Leaving `poll` and returning to it, when the processor was idle.
+const WAKEUP_COST: f32 = 10.0;
+pub(super) const WRITE_COST: f32 = 14.0;
+pub(super) const READ_COST: f32 = 4.0;
+/// Encoding a sent message, or decoding and handling a received one.
+pub(super) const SEND_COST: f32 = 1.0;
+const RECEIVE_COST: f32 = 4.0;
+const TIMER_COST: f32 = 10.0;
+const SIGNATURE_CHECK_COST: f32 = 48.0;
+const SIGNING_COST: f32 = 20.0;
 const HANDSHAKE_COST: f32 = 300.0;
-/// Copying and sealing a sent byte, or opening and hashing a received one.
-const BYTE_COST: f32 = 0.000_27;
+/// Copying and sealing a sent byte.
+pub(super) const SENT_BYTE_COST: f32 = 0.000_27;
+/// Copying, opening and hashing a received byte.
+pub(super) const RECEIVED_BYTE_COST: f32 = 0.000_8;
+/// A stored segment's share of the writes and fsyncs.
+const DISK_REQUEST_COST: f32 = 300.0;
 /// Scoring one roster entry for a channel's rank order, and sorting one that is shortlisted.
 const SCAN_COST: f32 = 0.0022;
 const SORT_COST: f32 = 0.045;
+
 /// The real server's sampling interval and time constant for the utilization that it reports.
 const LOAD_SAMPLE_INTERVAL: Time = 50 * MILLISECOND;
 const LOAD_TIME_CONSTANT: Time = 600 * MILLISECOND;
-/// An operator provides one core for each 2 Gbit/s of capacity, and at least one.
-const BYTES_PER_MICRO_PER_CORE: f32 = 250.0;
 
 pub(in crate::simulator) struct Cpu {
-    core_count: f32,
-    idle_time: Time,
-    /// The real server gives handshakes their own time slices, so they queue apart from media.
-    handshake_idle_time: Time,
-    used_time: Time,
+    cores: f32,
+    /// When all accepted work is done. Fractions of a microsecond add up.
+    idle_time: f64,
+    /// When the node's own work is done. It runs on one thread, whatever the number of cores.
+    node_idle_time: f64,
+    used_time: f32,
     /// The smoothed share of the time spent on work other than handshakes.
     load: f32,
     load_sample_time: Time,
-    /// The duration of that work since `load_sample_time`.
-    busy_time: Time,
+    /// The duration of that work that no sample has counted yet.
+    busy_time: f32,
+    signature_work: [u64; 2],
 }
 
 impl Cpu {
-    pub fn new(bytes_per_micro: f32) -> Self {
+    pub fn new() -> Self {
         Self {
-            core_count: (bytes_per_micro / BYTES_PER_MICRO_PER_CORE).ceil(),
-            idle_time: Time::MIN,
-            handshake_idle_time: Time::MIN,
-            used_time: 0,
+            cores: 1.0,
+            idle_time: f64::MIN,
+            node_idle_time: f64::MIN,
+            used_time: 0.0,
             load: 0.0,
             load_sample_time: Time::MIN,
-            busy_time: 0,
+            busy_time: 0.0,
+            signature_work: [0; 2],
         }
     }
 
+    /// Starts an event on a host that now has `cores`.
+    pub fn begin_event(&mut self, cores: f32) {
+        self.cores = cores;
+        self.signature_work = count_signature_work();
+    }
+
+    /// Returns when the host can next read, write or run a timer.
     pub fn get_idle_time(&self) -> Time {
-        self.idle_time
+        self.idle_time.max(self.node_idle_time) as Time
+    }
+
+    /// Returns the CPU time that all cores together provide in `duration`.
+    pub fn compute_capacity(&self, duration: Time) -> f32 {
+        duration as f32 * self.cores
     }
 
     pub fn take_used_time(&mut self) -> Time {
-        std::mem::take(&mut self.used_time)
+        std::mem::take(&mut self.used_time) as Time
     }
 
     pub fn measure_load_percent(&mut self, now: Time) -> u8 {
         let elapsed = now.saturating_sub(self.load_sample_time);
         if elapsed >= LOAD_SAMPLE_INTERVAL {
-            let share = (std::mem::take(&mut self.busy_time) as f32 / elapsed as f32).min(1.0);
-            self.load +=
-                (share - self.load) * (elapsed as f32 / LOAD_TIME_CONSTANT as f32).min(1.0);
+            let counted_time = self.busy_time.min(elapsed as f32);
+            self.busy_time -= counted_time;
+            let weight = 1.0 - (-elapsed as f32 / LOAD_TIME_CONSTANT as f32).exp();
+            self.load += (counted_time / elapsed as f32 - self.load) * weight;
             self.load_sample_time = now;
         }
         (self.load * 100.0) as u8
     }
 
-    /// Returns when the handshake's computation is finished.
-    pub fn charge_handshake(&mut self, now: Time) -> Time {
-        self.handshake_idle_time =
-            self.handshake_idle_time.max(now) + self.use_time(HANDSHAKE_COST);
-        self.handshake_idle_time
+    /// Returns the cost of a handshake. The real server does not count it as load.
+    pub fn charge_handshake(&mut self, now: Time) -> f32 {
+        self.use_time(now, HANDSHAKE_COST);
+        HANDSHAKE_COST
     }
 
-    pub fn charge_write(&mut self, now: Time, frame: &Frame) {
-        self.charge_work(now, WRITE_COST + frame.length as f32 * BYTE_COST);
+    pub fn charge_message(&mut self, now: Time) {
+        self.charge_node(now, RECEIVE_COST);
     }
 
-    pub fn charge_read(&mut self, now: Time, frame: &Frame) {
-        let cost = READ_COST
-            + frame.length as f32 * BYTE_COST
-            + count_signatures(&frame.message) as f32 * SIGNATURE_COST;
+    pub fn charge_timer(&mut self, now: Time) {
+        self.charge_node(now, TIMER_COST);
+    }
+
+    pub fn charge_disk_requests(&mut self, now: Time, request_count: usize) {
+        if request_count > 0 {
+            self.charge_work(now, request_count as f32 * DISK_REQUEST_COST);
+        }
+    }
+
+    /// Charges the signatures and rank orders that the node has computed since the previous call.
+    pub fn charge_computation(&mut self, now: Time) {
+        let [scanned_count, shortlisted_count] = take_ranking_work();
+        let before = std::mem::replace(&mut self.signature_work, count_signature_work());
+        let cost = (self.signature_work[0] - before[0]) as f32 * SIGNATURE_CHECK_COST
+            + (self.signature_work[1] - before[1]) as f32 * SIGNING_COST
+            + scanned_count as f32 * SCAN_COST
+            + shortlisted_count as f32 * SORT_COST;
+        if cost > 0.0 {
+            self.charge_node(now, cost);
+        }
+    }
+
+    /// Charges work that any core can do.
+    pub fn charge_work(&mut self, now: Time, cost: f32) {
+        self.busy_time += self.use_time(now, cost);
+    }
+
+    fn charge_node(&mut self, now: Time, cost: f32) {
         self.charge_work(now, cost);
+        self.node_idle_time = self.node_idle_time.max(now as f64) + f64::from(cost);
     }
 
-    /// Charges the rank orders that this thread has computed since the previous call.
-    pub fn charge_ranking(&mut self, now: Time) {
-        let [scanned_count, shortlisted_count] = gust_log::fixtures::take_ranking_work();
-        if scanned_count > 0 {
-            self.charge_work(
-                now,
-                scanned_count as f32 * SCAN_COST + shortlisted_count as f32 * SORT_COST,
-            );
+    /// Returns the time that the work takes.
+    fn use_time(&mut self, now: Time, mut cost: f32) -> f32 {
+        if self.idle_time < (now - 1) as f64 {
+            self.idle_time = now as f64;
+            cost += WAKEUP_COST;
         }
-    }
-
-    fn charge_work(&mut self, now: Time, cost: f32) {
-        let duration = self.use_time(cost);
-        self.idle_time = self.idle_time.max(now) + duration;
-        self.busy_time += duration;
-    }
-
-    fn use_time(&mut self, cost: f32) -> Time {
-        self.used_time += cost as Time;
-        (cost / self.core_count) as Time
-    }
-}
-
-/// An upper bound: a relay skips the signatures that it has already checked.
-fn count_signatures(message: &Message) -> usize {
-    match message {
-        // A relay verifies a sample of one in 16.
-        Message::Live(LiveMessage::Witness(header)) if is_checkpoint(header) => {
-            (header.hash().0[0] < 16).into()
-        }
-        Message::Live(
-            LiveMessage::Part(_)
-            | LiveMessage::Header(_)
-            | LiveMessage::Witness(_)
-            | LiveMessage::Freshness { .. },
-        )
-        | Message::Checkpoint(CheckpointMessage::Show { .. })
-        | Message::Control(ControlMessage::Submit(_)) => 1,
-        Message::Control(ControlMessage::Records(records)) => records.len(),
-        _ => 0,
+        self.used_time += cost;
+        self.idle_time += f64::from(cost / self.cores);
+        cost / self.cores
     }
 }

@@ -9,6 +9,7 @@ use gust_wire::{
 use rand::prelude::*;
 
 use super::connection::{Connection, PACKET_LENGTH, Readiness};
+use super::cpu::{SEND_COST, SENT_BYTE_COST, WRITE_COST};
 use super::{Frame, Packet, Transport, TransportEvent};
 use crate::actors::convert_to_instant;
 use crate::malicious::encode_invalid_frame;
@@ -219,11 +220,14 @@ impl Transport {
         path: &Path,
         mut frame: Frame,
     ) {
-        self.cpu.charge_write(scheduler.now, &frame);
-        let start = self.get_uplink_idle_time();
         let Some(connection) = self.connections.get_mut(&id) else {
             return;
         };
+        let call_count = u8::from(connection.begin_write(scheduler.now, frame.length));
+        let cost =
+            f32::from(call_count) * WRITE_COST + SEND_COST + frame.length as f32 * SENT_BYTE_COST;
+        self.cpu.charge_work(scheduler.now, cost);
+        let start = self.egress_idle_time.max(self.cpu.get_idle_time());
         let link = scheduler.topology.get_link(scheduler.host);
         self.egress_idle_time = start + (frame.length as f32 / link.bytes_per_micro) as Time;
         self.usage.sent_bytes += u64::from(frame.length);

@@ -31,7 +31,7 @@ impl Default for Downlink {
 }
 
 impl Packet {
-    fn get_length(&self) -> u64 {
+    pub(super) fn get_length(&self) -> u64 {
         match self {
             Self::Data(frame) => frame.length.into(),
             _ => 0,
@@ -58,8 +58,10 @@ impl Transport {
         let Some(connection) = self.connections.get_mut(&id).filter(|connection| {
             (connection.remote.host, connection.remote.token) == (remote.host, remote.token)
         }) else {
-            if !matches!(packet, Packet::Reset | Packet::Throttle(_)) {
-                Connection::new(now, remote).send_reset(scheduler, id);
+            match (packet, &mut self.receive_queue) {
+                (Packet::Reset, Some(queue)) => queue.abandon_handshake(remote),
+                (Packet::Reset | Packet::Throttle(_), _) => {}
+                _ => Connection::new(now, remote).send_reset(scheduler, id),
             }
             return None;
         };

@@ -4,6 +4,7 @@ mod connection;
 mod cpu;
 mod egress;
 mod ingress;
+mod receive;
 mod table;
 
 use std::collections::VecDeque;
@@ -17,10 +18,11 @@ use self::connection::{Connection, Remote};
 use self::cpu::Cpu;
 use self::egress::PRIORITIES;
 use self::ingress::Downlink;
+use self::receive::ReceiveQueue;
 use self::table::ConnectionTable;
 use super::diagnosis::Hop;
 use super::event::{EventKind, Scheduler};
-use super::topology::{HostId, Link, Reachability};
+use super::topology::{HostId, Reachability};
 use crate::actors::Environment;
 use crate::malicious::encode_invalid_frame;
 use crate::workload::SeededRng;
@@ -46,6 +48,8 @@ pub(super) enum TransportEvent {
         packet: Packet,
     },
     IngressReady,
+    /// The processor is free for input that waits.
+    ReadReady,
     Overflowed(ConnectionId),
     Failed(ConnectionId, CloseReason),
     ConnectionReady(ConnectionId),
@@ -101,6 +105,8 @@ pub(super) struct Transport {
     is_egress_scheduled: bool,
     egress_idle_time: Time,
     downlink: Downlink,
+    /// Allocated when input first has to wait.
+    receive_queue: Option<Box<ReceiveQueue>>,
     pub cpu: Cpu,
     rng: SeededRng,
     usage: Usage,
@@ -126,7 +132,7 @@ impl TransportEvent {
 }
 
 impl Transport {
-    pub fn new(link: &Link, is_relay: bool, rng: SeededRng) -> Self {
+    pub fn new(is_relay: bool, rng: SeededRng) -> Self {
         Self {
             connections: ConnectionTable::default(),
             next_accepted: 1,
@@ -136,7 +142,8 @@ impl Transport {
             is_egress_scheduled: false,
             egress_idle_time: Time::MIN,
             downlink: Downlink::default(),
-            cpu: Cpu::new(link.bytes_per_micro),
+            receive_queue: None,
+            cpu: Cpu::new(),
             rng,
             usage: Usage::default(),
             received_hop: None,
@@ -219,6 +226,7 @@ impl Transport {
         self.backlog = Default::default();
         self.dials.clear();
         self.downlink = Downlink::default();
+        self.receive_queue = None;
         self.is_egress_scheduled = false;
     }
 
@@ -232,7 +240,7 @@ impl Transport {
     ) -> Option<Input> {
         match event {
             TransportEvent::Open { connection, token } => {
-                self.accept(
+                self.receive_hello(
                     scheduler,
                     Remote {
                         host: source,
@@ -253,12 +261,15 @@ impl Transport {
                     token,
                 };
                 let packet = self.admit_packet(scheduler, connection, remote, packet)?;
+                let packet = self.receive_packet(scheduler, connection, packet)?;
                 return self.deliver_packet(scheduler, environment, connection, packet);
             }
             TransportEvent::IngressReady => {
                 let (connection, packet) = self.dequeue_packet(scheduler)?;
+                let packet = self.receive_packet(scheduler, connection, packet)?;
                 return self.deliver_packet(scheduler, environment, connection, packet);
             }
+            TransportEvent::ReadReady => self.read_connections(scheduler),
             TransportEvent::Overflowed(connection) => {
                 return Some(Input::Overflowed { connection });
             }
@@ -274,6 +285,23 @@ impl Transport {
             }
             TransportEvent::HandshakeTimer => self.retry_dials(scheduler),
         }
+        None
+    }
+
+    /// Returns the next input that a `ReadReady` event has read. Call it until it returns `None`.
+    pub fn poll_input(
+        &mut self,
+        scheduler: &mut Scheduler,
+        environment: &Environment,
+    ) -> Option<Input> {
+        while let Some((id, packet)) = self.receive_queue.as_mut()?.pop_packet() {
+            if self.connections.get(&id).is_some()
+                && let Some(input) = self.deliver_packet(scheduler, environment, id, packet)
+            {
+                return Some(input);
+            }
+        }
+        self.schedule_read(scheduler);
         None
     }
 
@@ -368,7 +396,8 @@ impl Transport {
         }
     }
 
-    fn accept(&mut self, scheduler: &mut Scheduler, remote: Remote) {
+    /// Answers a ClientHello, and returns the CPU cost.
+    fn accept(&mut self, scheduler: &mut Scheduler, remote: Remote) -> f32 {
         let id = ConnectionId(self.next_accepted);
         self.next_accepted += 2;
         let mut connection = Connection::new(scheduler.now, remote);
@@ -376,9 +405,11 @@ impl Transport {
             .topology
             .get_path(scheduler.host, remote.host)
             .delay;
-        let arrival_time = self.cpu.charge_handshake(scheduler.now) + delay;
+        let cost = self.cpu.charge_handshake(scheduler.now);
+        let arrival_time = self.cpu.get_idle_time() + delay;
         connection.send_packet(scheduler, id, arrival_time, Packet::ServerFinished(id));
         self.connections.insert(id, connection);
+        cost
     }
 
     fn deliver_packet(
@@ -391,7 +422,7 @@ impl Transport {
         match packet {
             Packet::Data(frame) => {
                 self.usage.received_bytes += u64::from(frame.length);
-                self.cpu.charge_read(scheduler.now, &frame);
+                self.cpu.charge_message(scheduler.now);
                 if frame.is_invalid
                     && let Err(error) = decode_frame(&encode_invalid_frame(&frame.message)?)
                 {
@@ -416,7 +447,8 @@ impl Transport {
                 connection.is_established = true;
                 let peer = connection.remote.host;
                 let delay = scheduler.topology.get_path(scheduler.host, peer).delay;
-                let arrival_time = self.cpu.charge_handshake(scheduler.now) + delay;
+                self.cpu.charge_handshake(scheduler.now);
+                let arrival_time = self.cpu.get_idle_time() + delay;
                 connection.send_packet(scheduler, id, arrival_time, Packet::ClientFinished);
                 self.resume_connection(scheduler, id);
                 Some(Input::Connected {
