@@ -273,12 +273,13 @@ fn list_fault_messages() -> Vec<Message> {
     let (key, header) = (&FIXTURE.session_key, FIXTURE.parts[0].header.clone());
     let delegation_hash = key.delegation.hash();
     let target = FIXTURE.relays[0].0.public_key().into();
-    let home = RelayTag::from_relay(&FIXTURE.relays[0].1);
-    let claim = Claim {
-        home,
-        digest: *header.hash().0.first_chunk().unwrap(),
-        return_path: Some(1),
+    let reference = OfferedHeader::Reference {
+        channel,
+        position: header.position,
+        digest: compute_digest(&header),
     };
+    let entries = [reference, OfferedHeader::Whole(header.clone())]
+        .map(|header| OfferEntry { rank: 0, header });
     vec![
         LiveMessage::Raid(key.sign_record(RaidNotice {
             channel,
@@ -294,16 +295,8 @@ fn list_fault_messages() -> Vec<Message> {
             last: header.link(),
         }))
         .into(),
-        CheckpointMessage::Claims(vec![
-            claim,
-            Claim {
-                return_path: None,
-                ..claim
-            },
-        ])
-        .into(),
-        CheckpointMessage::Unconfirmed(vec![claim]).into(),
-        CheckpointMessage::Show { home, header }.into(),
+        CheckpointMessage::Offer(entries.into()).into(),
+        CheckpointMessage::Want(vec![0, 1]).into(),
         SessionMessage::Draining.into(),
         SessionMessage::Load { percent: u8::MAX }.into(),
         ControlMessage::Query { session: 0, query }.into(),

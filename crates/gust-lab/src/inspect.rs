@@ -1,7 +1,9 @@
 //! Finds the media inside a message.
 
 use gust_log::{Part, SignedHeader};
-use gust_wire::{ArchiveMessage, CheckpointMessage, IngestMessage, LiveMessage, Message};
+use gust_wire::{
+    ArchiveMessage, CheckpointMessage, IngestMessage, LiveMessage, Message, OfferedHeader,
+};
 
 /// Expands to the same match for a shared and for a mutable reference.
 macro_rules! match_part {
@@ -27,7 +29,6 @@ macro_rules! match_header {
                     head: Some(header), ..
                 },
             )
-            | Message::Checkpoint(CheckpointMessage::Show { header, .. })
             | Message::Ingest(IngestMessage::Accepted {
                 head: Some(header), ..
             }) => Some(header),
@@ -46,6 +47,19 @@ pub(crate) fn get_part_mut(message: &mut Message) -> Option<&mut Part> {
 
 pub(crate) fn get_header(message: &Message) -> Option<&SignedHeader> {
     match_part!(message, part => Some(&part.header), other => match_header!(other))
+}
+
+/// Returns the header of `message`, or the whole headers of an offer.
+pub(crate) fn iter_headers(message: &Message) -> impl Iterator<Item = &SignedHeader> {
+    let entries = match message {
+        Message::Checkpoint(CheckpointMessage::Offer(entries)) => entries.as_slice(),
+        _ => &[],
+    };
+    let offered = entries.iter().filter_map(|entry| match &entry.header {
+        OfferedHeader::Whole(header) => Some(header),
+        OfferedHeader::Reference { .. } => None,
+    });
+    get_header(message).into_iter().chain(offered)
 }
 
 pub(crate) fn get_header_mut(message: &mut Message) -> Option<&mut SignedHeader> {

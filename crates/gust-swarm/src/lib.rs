@@ -11,6 +11,7 @@ mod dial_budget;
 mod live;
 mod recent_set;
 mod relay;
+mod witness;
 
 pub use budget::{Budgets, WorkClass};
 pub use relay::{ChannelPolicy, ChannelStats, Relay, RelayEvent, RelaySettings, RelayStats};

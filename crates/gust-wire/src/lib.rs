@@ -3,6 +3,7 @@
 //! Every role is a [`Node`], so the same state machine runs on sockets, in the simulator and in
 //! a browser. `docs/wire-protocol.md` specifies the encoding.
 
+mod chain_ends;
 mod discovery;
 mod frame;
 mod link;
@@ -14,6 +15,7 @@ mod retry;
 mod segment;
 mod time;
 
+pub use chain_ends::{CHECKPOINT_INTERVAL, ChainEnds, SUCCESSOR_TIMEOUT, is_checkpoint};
 pub use discovery::{
     MIN_SEARCH_WIDTH, SEARCH_STEP_DURATION, StorageOrder, compute_search_width, merge_relays,
 };

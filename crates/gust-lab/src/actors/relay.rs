@@ -16,7 +16,7 @@ use super::{
     digest_proof,
 };
 use crate::director::{Flow, Observation, RelayAction};
-use crate::inspect::{get_header, get_part};
+use crate::inspect::{get_part, iter_headers};
 use crate::malicious::{AttackSettings, MaliciousRelay};
 use crate::scenario::EventKind;
 use crate::workload::Party;
@@ -128,10 +128,11 @@ impl RelayActor {
         {
             self.observe_stored(part.header.channel, part.header.position.sequence);
         }
-        match get_header(message) {
-            Some(header) => self.observe_header(time, header).is_some(),
-            None => matches!(message, Message::Control(_)),
+        let mut is_relevant = matches!(message, Message::Control(_));
+        for header in iter_headers(message) {
+            is_relevant |= self.observe_header(time, header).is_some();
         }
+        is_relevant
     }
 
     /// A relay holds the segments that it acknowledges and those that it fetches for repair.

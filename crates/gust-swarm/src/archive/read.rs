@@ -1,9 +1,7 @@
 //! The read path: disk reads, what each is for, and comparison of late headers with stored ones.
 
 use gust_log::{ChannelId, ConflictProof, Part, Position, SignedHeader, is_conflict};
-use gust_wire::{
-    ArchiveMessage, Audit, ConnectionId, Digest, LiveMessage, ReplicaStatus, compute_digest,
-};
+use gust_wire::{ArchiveMessage, Audit, ConnectionId, Digest, ReplicaStatus, compute_digest};
 use rustc_hash::FxHashMap;
 
 use super::index::Entry;
@@ -13,7 +11,7 @@ use crate::recent_set::RecentSet;
 
 /// Pending reads above which the comparison of late headers waits.
 const MAX_READS_FOR_WITNESS: usize = 4096;
-/// Pending reads above which header requests and audits are not answered.
+/// Pending reads above which audits are not answered.
 const MAX_READS_FOR_QUERY: usize = 1024;
 /// Headers and queries that may share one read: a rival for each part, twice over.
 const MAX_PURPOSES_PER_READ: usize = 512;
@@ -46,10 +44,6 @@ pub(super) enum ReadPurpose {
         request: u32,
         token: u64,
     },
-    SendHeader {
-        connection: ConnectionId,
-        part: u16,
-    },
     CompareHeader(SignedHeader),
     CompareVariants,
     PrepareAudit(Audit),
@@ -65,48 +59,10 @@ impl Archive {
         self.reads.pending_head_count == 0
     }
 
-    /// Returns whether a segment with the channel and sequence of `header` is stored.
-    pub fn has_sequence(&self, header: &SignedHeader) -> bool {
-        let sequence = header.position.sequence;
-        !self.index.get_variants(header.channel, sequence).is_empty()
-    }
-
-    /// Returns whether a comparison has read the stored header with `digest`.
-    pub fn has_read_header(&self, digest: &Digest) -> bool {
-        self.reads.header_digests.contains(digest)
-    }
-
     /// Returns whether only a read can show that no stored header conflicts with `header`.
     pub fn needs_comparison(&self, header: &SignedHeader) -> bool {
         self.iter_possible_rivals(header).next().is_some()
-            && !self.has_read_header(&compute_digest(header))
-    }
-
-    /// Returns the highest stored position below that of `header`, unless its own is stored.
-    pub fn find_preceding_end(&self, header: &SignedHeader) -> Option<Position> {
-        let entries = self
-            .index
-            .get_range(header.channel, 0..=header.position.sequence);
-        Some(entries.last()?.id.link().position).filter(|&end| end < header.position)
-    }
-
-    /// Sends each stored header at `position` to `connection` as a `Witness`.
-    pub fn request_header(
-        &mut self,
-        connection: ConnectionId,
-        channel: ChannelId,
-        position: Position,
-    ) {
-        for entry in self.index.get_variants(channel, position.sequence).to_vec() {
-            self.try_read_segment(
-                channel,
-                entry,
-                ReadPurpose::SendHeader {
-                    connection,
-                    part: position.part,
-                },
-            );
-        }
+            && !self.reads.header_digests.contains(&compute_digest(header))
     }
 
     /// Compares `header` with the stored segments of its sequence. A rival yields
@@ -244,13 +200,6 @@ impl Archive {
                 request,
                 token,
             } => self.send_segment(context, connection, request, token, parts),
-            ReadPurpose::SendHeader { connection, part } => {
-                if let Some(part) = parts.get(usize::from(part)) {
-                    context
-                        .outbox
-                        .send_control(connection, LiveMessage::Witness(part.header.clone()));
-                }
-            }
             ReadPurpose::CompareHeader(second) => {
                 for part in parts {
                     self.reads

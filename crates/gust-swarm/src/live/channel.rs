@@ -44,11 +44,8 @@ impl Channel {
         if self
             .get_carrier(context)
             .is_some_and(|mut carrier| !carrier.handle_timeout())
-            && let Some(feed) = self.feed.take()
         {
-            context
-                .header_history
-                .insert_headers(context.now, feed.window.into_headers());
+            self.feed = None;
         }
         self.regroup_viewers(context);
     }

@@ -3,7 +3,6 @@
 use gust_log::{ControlRecord, Part, Rejection, SignedHeader, VerifiedHeader, VerifiedPart};
 use gust_wire::{ConnectionId, LiveMessage, Priority};
 
-use super::fair_queue::Source;
 use super::feed::Carrier;
 use super::ingest::Arrival;
 use super::repair::FAILOVER_TIMEOUT;
@@ -21,7 +20,7 @@ impl Carrier<'_> {
         header: SignedHeader,
     ) -> Result<(), Rejection> {
         if !self.is_supplier(sender) {
-            return self.handle_witness(sender, header);
+            return Ok(());
         }
         let header = self.feed.verifier.verify_header(header)?;
         if let Some(index) = self.accept_header(sender, &header)? {
@@ -65,7 +64,7 @@ impl Carrier<'_> {
     /// Handles a part from an upstream or a publisher.
     pub fn handle_part(&mut self, sender: ConnectionId, part: Part) -> Result<(), Rejection> {
         if !self.is_supplier(sender) {
-            return self.handle_witness(sender, part.header);
+            return Ok(());
         }
         let part = self.feed.verifier.verify_part(part)?;
         let header = part.to_verified_header();
@@ -138,16 +137,13 @@ impl Carrier<'_> {
         let position = header.position;
         let index = match self.feed.window.find_index(position) {
             Ok(index) if self.feed.window.slot(index).header == *header => index,
-            _ if self.detect_conflict(header) => return Ok(None),
+            _ if self.feed.window.find_rival(header).is_some() => return Ok(None),
             Err(index) if !self.feed.window.is_evicted(position) => {
-                self.insert_header(sender, index, header);
+                self.insert_header(index, header);
                 index
             }
             _ if self.feed.window.head() == Some(header) => return Ok(None),
-            _ => {
-                self.hold_witness(sender, header.clone());
-                return Err(Rejection::Replayed);
-            }
+            _ => return Err(Rejection::Replayed),
         };
         let seen_at = self.feed.window.slot(index).seen_at;
         if let Some(upstream) = self.feed.find_upstream(sender) {
@@ -156,10 +152,7 @@ impl Carrier<'_> {
         Ok(Some(index))
     }
 
-    fn insert_header(&mut self, sender: ConnectionId, index: usize, header: &VerifiedHeader) {
-        self.context
-            .compare_with_archive(Source::Connection(sender), header);
-        self.report_discontinuity(sender, header);
+    fn insert_header(&mut self, index: usize, header: &VerifiedHeader) {
         let head = self.feed.window.head();
         if head.is_none_or(|head| head.position < header.position) {
             self.feed.health.record_head(self.context.now, head, header);

@@ -102,15 +102,9 @@ impl Live {
                         .handle_publish(peer.connection)
                 });
             }
-            Message::Live(LiveMessage::Witness(header)) if self.has_room_for(id) => {
-                self.handle_witness(context, peer, header)
-            }
             Message::Live(LiveMessage::Subscribe(_)) => {
                 self.refuse_message(context, peer, id, &message, ReferralReason::Full)
             }
-            Message::Live(LiveMessage::GetHeader { position, .. }) if !has_feed => context
-                .archive
-                .request_header(peer.connection, id, position),
             Message::Live(message) if has_feed => {
                 let result = self.process_feed_message(context, peer, id, message);
                 context.record_result(peer.connection, result);
@@ -148,9 +142,6 @@ impl Live {
                     statement,
                 } => carrier.handle_freshness(sender, nonce, &path, &statement)?,
                 LiveMessage::Challenge { nonce, .. } => carrier.handle_challenge(sender, nonce),
-                LiveMessage::GetHeader { position, .. } => {
-                    carrier.handle_get_header(sender, position)
-                }
                 LiveMessage::Unavailable {
                     position, oldest, ..
                 } => carrier.handle_unavailable(sender, position, oldest),

@@ -19,7 +19,6 @@ use super::subscribers::{Group, Subscribers};
 use super::topology::Search;
 use super::upstream::Upstream;
 use super::window::Window;
-use super::witness::Witnessed;
 use crate::relay::Context;
 
 /// A feed outlives its last subscriber by this long, to bridge a viewer's change of mode or relay.
@@ -48,7 +47,6 @@ pub(super) struct Feed {
     pub health: Health,
     pub search: Search,
     pub challenges: Challenges,
-    pub witnessed: Witnessed,
     /// The revocation floor that the state above reflects.
     pub floor: u64,
     /// Sequence of the newest forwarded raid notice.
@@ -93,7 +91,6 @@ impl Feed {
             health: Health::default(),
             search: Search::default(),
             challenges: Challenges::default(),
-            witnessed: Witnessed::default(),
             floor,
             raid_sequence: None,
             expected_viewers: None,
@@ -212,12 +209,11 @@ impl Carrier<'_> {
             self.review_feed();
         }
         self.feed.wake_at = self.feed.reviewed_at + REVIEW_INTERVAL;
-        self.forward_due_witnesses();
         if self.is_needed() {
             self.feed.needed_at = now;
         } else if now - self.feed.needed_at >= LINGER_DURATION {
             self.leave_swarm();
-            return !self.feed.publishers.is_empty() || self.feed.witnessed.is_recent(now);
+            return !self.feed.publishers.is_empty();
         }
         self.repair_window();
         if is_review_due {
@@ -233,10 +229,7 @@ impl Carrier<'_> {
     /// Empties the window, whose head would be stale by the time that another subscriber arrives.
     fn leave_swarm(&mut self) {
         if self.feed.is_attached() {
-            let headers = std::mem::take(&mut self.feed.window).into_headers();
-            self.context
-                .header_history
-                .insert_headers(self.context.now, headers);
+            self.feed.window = Window::default();
             (self.feed.fetching_since, self.feed.announced) = (None, None);
         }
         self.detach_upstreams();
@@ -274,13 +267,6 @@ impl Carrier<'_> {
             .load
             .window_byte_limit(get_rate(Some(self.feed)));
         self.feed.window.evict_slots(self.now, byte_limit);
-        let excess = self.feed.window.drain_excess_headers();
-        // A home compares old headers with its archive.
-        if !self.placement.is_home() {
-            self.context
-                .header_history
-                .insert_headers(self.context.now, excess);
-        }
     }
 
     /// Applies the current revocation floor.
@@ -294,7 +280,6 @@ impl Carrier<'_> {
         }
         feed.floor = floor;
         feed.window.remove_revoked(floor);
-        feed.witnessed.remove_revoked(floor);
         feed.health.reset(self.now);
         feed.raid_sequence = None;
         feed.announced = feed.window.latest().map(|latest| latest.position);

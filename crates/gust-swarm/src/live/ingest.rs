@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gust_log::{Position, VerifiedHeader, VerifiedPart};
+use gust_log::{Position, SignedHeader, VerifiedHeader, VerifiedPart};
 use gust_wire::{ConnectionId, IngestMessage, Instant, ReferralReason};
 
 use super::feed::Carrier;
@@ -51,7 +51,7 @@ impl Publisher {
     }
 
     /// A rival within the publisher's own broadcast reaches it as a proof instead.
-    pub fn may_have_signed(&self, header: &VerifiedHeader) -> bool {
+    pub fn may_have_signed(&self, header: &SignedHeader) -> bool {
         self.can_supply(header.position)
             && self
                 .head
@@ -106,16 +106,10 @@ impl Carrier<'_> {
         self.attach_upstreams();
     }
 
-    /// The last header goes to the homes, since no later backlink will expose a fork that ends here.
     pub fn remove_publisher(&mut self, connection: ConnectionId) {
-        let removed = self
-            .feed
+        self.feed
             .publishers
-            .extract_if(.., |publisher| publisher.connection == connection)
-            .next();
-        if let Some(head) = removed.and_then(|publisher| publisher.head) {
-            self.report_to_homes(&head);
-        }
+            .retain(|publisher| publisher.connection != connection);
     }
 
     /// Records an accepted header, if `sender` is a publisher.

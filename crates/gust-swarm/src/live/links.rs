@@ -50,8 +50,6 @@ struct Link {
     probed_at: Option<Instant>,
     /// Applies to the handshake and to each `Pong`.
     reply_timeout: Duration,
-    ping_count: u64,
-    pong_count: u64,
 }
 
 /// A first-hand record of a relay's failure.
@@ -68,13 +66,6 @@ struct Suspicion {
 pub(crate) enum LinkFailure {
     Unreachable,
     Misbehaviour,
-}
-
-/// Marks a point in a link's outgoing messages. See [`Links::is_acknowledged`].
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Barrier {
-    connection: ConnectionId,
-    ping_count: u64,
 }
 
 #[derive(Debug, Default)]
@@ -131,12 +122,6 @@ impl Links {
         self.suspicions.contains_key(&relay)
     }
 
-    /// Returns whether `relay` may not be dialled because it misbehaved.
-    pub(super) fn is_banned(&self, now: Instant, relay: RelayId) -> bool {
-        let suspicion = self.suspicions.get(&relay);
-        suspicion.is_some_and(|suspicion| suspicion.outlasts_dial && now < suspicion.redial_at)
-    }
-
     /// Records that `relay` left a feed without the parts that other upstreams delivered.
     pub(super) fn suspect_relay(&mut self, now: Instant, relay: RelayId) {
         self.suspicions.entry(relay).or_insert(Suspicion {
@@ -146,7 +131,7 @@ impl Links {
         });
     }
 
-    pub(super) fn can_dial(&self, now: Instant, relay: RelayId) -> bool {
+    pub fn can_dial(&self, now: Instant, relay: RelayId) -> bool {
         self.suspicions
             .get(&relay)
             .is_none_or(|suspicion| now >= suspicion.redial_at)
@@ -174,8 +159,6 @@ impl Links {
                 used_at: now,
                 probed_at: Some(now),
                 reply_timeout: self.dial_budget.start_dial(now, relay.id()),
-                ping_count: 0,
-                pong_count: 0,
             };
             self.links.insert(connection, link);
             connection
@@ -203,63 +186,27 @@ impl Links {
     }
 
     /// Records that a link without channels is in use.
-    pub(super) fn keep_open(&mut self, now: Instant, connection: ConnectionId) {
+    pub fn keep_open(&mut self, now: Instant, connection: ConnectionId) {
         if let Some(link) = self.links.get_mut(&connection) {
             link.used_at = now;
         }
     }
 
-    /// Probes a link that has been silent for `interval`. Returns how long its dial or probe has gone
-    /// unanswered, or `None` if the link has ended.
-    pub(super) fn probe_link(
+    /// Keeps a link open and probed while an answer is expected. Returns false if it has ended.
+    pub fn await_answer(
         &mut self,
         now: Instant,
         outbox: &mut Outbox,
         connection: ConnectionId,
-        interval: Duration,
-    ) -> Option<Duration> {
-        let link = self.links.get_mut(&connection)?;
-        if link.probed_at.is_none() && now - link.heard_at >= interval {
+    ) -> bool {
+        let Some(link) = self.links.get_mut(&connection) else {
+            return false;
+        };
+        link.used_at = now;
+        if link.probed_at.is_none() && now - link.heard_at >= PING_INTERVAL {
             link.send_ping(now, outbox, connection);
         }
-        Some(now - link.probed_at.unwrap_or(now))
-    }
-
-    /// Returns how long a dial or probe of `relay` has gone unanswered.
-    pub(super) fn get_answer_wait(&self, now: Instant, relay: RelayId) -> Duration {
-        let probed_at = self.find_link(relay).and_then(|link| link.probed_at);
-        now - probed_at.unwrap_or(now)
-    }
-
-    /// Returns whether the link to `relay` has received anything after `instant`.
-    pub(super) fn has_answered_since(&self, relay: RelayId, instant: Instant) -> bool {
-        self.find_link(relay)
-            .is_some_and(|link| link.round_trip.is_some() && link.heard_at > instant)
-    }
-
-    fn find_link(&self, relay: RelayId) -> Option<&Link> {
-        self.links.get(self.connections.get(&relay)?)
-    }
-
-    /// Sends a `Ping`, whose `Pong` acknowledges every earlier control message.
-    pub(super) fn send_barrier(
-        &mut self,
-        now: Instant,
-        outbox: &mut Outbox,
-        connection: ConnectionId,
-    ) -> Option<Barrier> {
-        let link = self.links.get_mut(&connection)?;
-        link.used_at = now;
-        link.send_ping(now, outbox, connection);
-        Some(Barrier {
-            connection,
-            ping_count: link.ping_count,
-        })
-    }
-
-    /// Returns whether the peer has read up to `barrier`, or `None` if the link has ended.
-    pub(super) fn is_acknowledged(&self, barrier: Barrier) -> Option<bool> {
-        Some(self.links.get(&barrier.connection)?.pong_count >= barrier.ping_count)
+        true
     }
 
     /// Records the end of a handshake, and returns the channels that waited for it.
@@ -310,11 +257,10 @@ impl Links {
     }
 
     pub fn handle_pong(&mut self, now: Instant, connection: ConnectionId) {
-        if let Some(link) = self.links.get_mut(&connection) {
-            link.pong_count += 1;
-            if let Some(sent_at) = link.timed_ping_at.take() {
-                link.round_trip = Some((now - sent_at).min(MAX_ROUND_TRIP));
-            }
+        if let Some(link) = self.links.get_mut(&connection)
+            && let Some(sent_at) = link.timed_ping_at.take()
+        {
+            link.round_trip = Some((now - sent_at).min(MAX_ROUND_TRIP));
         }
     }
 
@@ -381,7 +327,6 @@ impl Links {
 
 impl Link {
     fn send_ping(&mut self, now: Instant, outbox: &mut Outbox, connection: ConnectionId) {
-        self.ping_count += 1;
         self.probed_at.get_or_insert(now);
         outbox.send_control(connection, SessionMessage::Ping);
     }

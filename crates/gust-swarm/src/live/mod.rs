@@ -1,23 +1,16 @@
-//! Live delivery: subscriptions, the tiers of each channel's swarm, ingest and fork detection.
+//! Live delivery: subscriptions, the tiers of each channel's swarm and ingest.
 
 mod admission;
 mod backlog;
 mod balance;
-mod chain_end;
 mod channel;
-mod claim_budget;
-mod claim_routes;
-mod claims;
-mod comparison;
 mod congestion;
 mod cpu_load;
 mod deferred;
 mod delivery;
 mod dispatch;
-mod fair_queue;
 mod feed;
 mod freshness;
-mod header_history;
 mod health;
 mod ingest;
 mod links;
@@ -27,23 +20,17 @@ mod placement;
 mod raid;
 mod referral;
 mod repair;
-mod reports;
-mod shown_headers;
 mod source;
 mod subscribers;
-mod substitutes;
 mod topology;
-mod unclaimed_ends;
-mod unconfirmed_headers;
 mod upstream;
 mod window;
-mod witness;
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::time::Duration;
 
-use gust_log::{ChannelId, ControlRecord};
+use gust_log::{ChannelId, ControlRecord, SignedHeader};
 use gust_wire::{
     ConnectionId, ControlMessage, IngestMessage, Instant, LiveMessage, Priority, ReferralReason,
 };
@@ -52,30 +39,20 @@ use smallvec::SmallVec;
 
 use crate::ChannelStats;
 use crate::relay::Context;
-pub(crate) use chain_end::ChainEndRequests;
 use channel::Channel;
-pub(crate) use claim_budget::ClaimBudget;
-pub(crate) use claim_routes::ClaimRoutes;
-pub(crate) use claims::Claims;
-pub(crate) use comparison::{ArchiveComparisons, ReceivedHeader};
 pub(crate) use congestion::RepairBudget;
 use deferred::Deferred;
 use feed::{Carrier, Feed};
-pub(crate) use header_history::HeaderHistory;
 pub(crate) use links::{LinkFailure, Links};
 pub(crate) use load::Load;
 pub(crate) use peer_loads::PeerLoads;
-pub(crate) use reports::Reports;
 pub(crate) use subscribers::Peer;
-pub(crate) use substitutes::Substitutes;
-pub(crate) use unconfirmed_headers::UnconfirmedHeaders;
 
 /// Timers of one channel run at most this often.
 const TIMER_GRANULARITY: Duration = Duration::from_millis(1);
 
 #[derive(Debug, Default)]
 pub(crate) struct Live {
-    witness_budget: shown_headers::WitnessBudget,
     channels: FxHashMap<ChannelId, Channel>,
     /// The channels that each accepted connection subscribes or publishes to.
     memberships: FxHashMap<ConnectionId, SmallVec<[ChannelId; 1]>>,
@@ -147,11 +124,6 @@ impl Live {
             .archive
             .grant_reader_allowance(context.load.compute_reader_allowance(interval));
         self.shed_load(context);
-        context.retry_reports();
-        context.serve_archive_comparisons();
-        self.maintain_claims(context);
-        self.serve_chain_end_requests(context);
-        self.send_unconfirmed_headers(context);
         self.expire_deferred(context);
     }
 
@@ -189,9 +161,6 @@ impl Live {
     /// Discards the state of an accepted connection.
     pub fn remove_connection(&mut self, context: &mut Context, connection: ConnectionId) {
         self.deferred.remove_connection(connection);
-        context.claim_budget.waiting.remove_connection(connection);
-        context.substitutes.remove_connection(connection);
-        context.archive_comparisons.remove_connection(connection);
         for id in self.memberships.remove(&connection).unwrap_or_default() {
             self.update_channel(context, id, |channel, context| {
                 channel.subscribers.remove(connection);
@@ -222,6 +191,21 @@ impl Live {
                     .send_control(connection, LiveMessage::Header(latest.to_signed()));
             }
         }
+    }
+
+    /// Shows `header` to the publishers of its channel that cannot have signed it.
+    pub fn notify_publishers(&self, context: &mut Context, header: SignedHeader) {
+        let publishers = self
+            .get_feed(header.channel)
+            .into_iter()
+            .flat_map(|feed| &feed.publishers);
+        let connections = publishers
+            .filter(|publisher| !publisher.may_have_signed(&header))
+            .map(|publisher| publisher.connection)
+            .collect();
+        context
+            .outbox
+            .broadcast(connections, LiveMessage::Witness(header), Priority::Control);
     }
 
     /// Applies a record that improved the record set.

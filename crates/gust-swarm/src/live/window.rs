@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use gust_log::{Continuity, Position, SignedHeader, VerifiedHeader, VerifiedPart, is_conflict};
+use gust_log::{Position, SignedHeader, VerifiedHeader, VerifiedPart, is_conflict};
 use gust_wire::{ConnectionId, Instant};
 
 use super::repair::REQUEST_LIFETIME;
@@ -15,8 +15,6 @@ const MIN_RETENTION: Duration = Duration::from_secs(10);
 const MAX_RETENTION: Duration = Duration::from_secs(30);
 /// Ten seconds at the highest part rate.
 const MAX_SLOT_COUNT: usize = 2560;
-/// 50 s of headers, about 200 KB. Older ones move to the relay's header history.
-const MAX_EVICTED_COUNT: usize = 256;
 /// Parts this many sequences behind the head are no longer live, and are left to the archive.
 const REPAIR_SEQUENCES: u64 = 5;
 /// Shortest span of media from which a rate is computed.
@@ -46,8 +44,8 @@ pub(super) struct Request {
 #[derive(Debug, Default)]
 pub(super) struct Window {
     slots: VecDeque<Slot>,
-    /// Headers of evicted parts, for comparison. Nothing at or below the last is accepted again.
-    evicted: VecDeque<VerifiedHeader>,
+    /// The last evicted header. Nothing at or below it is accepted again.
+    evicted: Option<VerifiedHeader>,
     /// The highest header whose part has been held.
     latest: Option<VerifiedHeader>,
     /// The lowest position that a subscriber has asked for.
@@ -65,7 +63,7 @@ impl Window {
         self.slots
             .back()
             .map(|slot| &slot.header)
-            .or(self.evicted.back())
+            .or(self.evicted.as_ref())
     }
 
     /// Returns the highest header whose part has been held.
@@ -106,7 +104,7 @@ impl Window {
 
     pub fn is_evicted(&self, position: Position) -> bool {
         self.evicted
-            .back()
+            .as_ref()
             .is_some_and(|evicted| position <= evicted.position)
     }
 
@@ -146,34 +144,7 @@ impl Window {
         self.header_before(index)
             .into_iter()
             .chain(next)
-            .chain(self.get_evicted_around(header.position))
             .find(|held| is_conflict(held, header))
-    }
-
-    /// Returns the evicted headers just before and at or just after `position`.
-    pub fn get_evicted_around(&self, position: Position) -> impl Iterator<Item = &VerifiedHeader> {
-        let index = if self.is_evicted(position) {
-            self.evicted
-                .partition_point(|header| header.position < position)
-        } else {
-            self.evicted.len()
-        };
-        self.evicted.range(index.saturating_sub(1)..).take(2)
-    }
-
-    /// Returns the position whose header differs from the one that an adjacent backlink names.
-    pub fn find_broken_link(&self, header: &VerifiedHeader) -> Option<Position> {
-        let index = self.find_index(header.position).err()?;
-        let next = self.slots.get(index).map(|slot| &slot.header);
-        let pairs = [
-            self.header_before(index).zip(Some(header)),
-            Some(header).zip(next),
-        ];
-        pairs
-            .into_iter()
-            .flatten()
-            .find(|(earlier, later)| earlier.check_continuity(later) == Continuity::Broken)
-            .map(|(earlier, _)| earlier.position)
     }
 
     /// Inserts `header` at the `index` that [`Self::find_index`] returned.
@@ -319,28 +290,15 @@ impl Window {
             }
             self.payload_bytes -= slot.payload_length();
             self.settled_count = self.settled_count.saturating_sub(1);
-            self.evicted
-                .extend(self.slots.pop_front().map(|slot| slot.header));
+            self.evicted = self.slots.pop_front().map(|slot| slot.header);
         }
-    }
-
-    /// Removes and returns the oldest evicted headers beyond [`MAX_EVICTED_COUNT`].
-    pub fn drain_excess_headers(&mut self) -> impl Iterator<Item = VerifiedHeader> {
-        self.evicted
-            .drain(..self.evicted.len().saturating_sub(MAX_EVICTED_COUNT))
-    }
-
-    pub fn into_headers(self) -> impl Iterator<Item = VerifiedHeader> {
-        self.evicted
-            .into_iter()
-            .chain(self.slots.into_iter().map(|slot| slot.header))
     }
 
     /// Removes every trace of the keys below `floor`, so that a thief's positions do not shadow
     /// those of the new key.
     pub fn remove_revoked(&mut self, floor: u64) {
         self.slots.retain(|slot| slot.header.serial() >= floor);
-        self.evicted.retain(|header| header.serial() >= floor);
+        self.evicted.take_if(|header| header.serial() < floor);
         if self
             .latest
             .take_if(|header| header.serial() < floor)
@@ -385,7 +343,7 @@ impl Window {
     fn header_before(&self, index: usize) -> Option<&VerifiedHeader> {
         match index.checked_sub(1) {
             Some(index) => Some(&self.slots[index].header),
-            None => self.evicted.back(),
+            None => self.evicted.as_ref(),
         }
     }
 }

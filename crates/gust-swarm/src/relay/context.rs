@@ -5,12 +5,11 @@ use gust_wire::{ConnectionId, ControlMessage, Input, Instant, Now, Outbox};
 use rustc_hash::FxHashMap;
 
 use super::{ChannelPolicy, RelaySettings, RelayStats};
+use crate::Budgets;
 use crate::archive::{Archive, ArchiveContext, ArchiveSettings, Recovered};
 use crate::control::{ControlConfig, ControlPlane, RecordSet};
-use crate::live::{
-    ArchiveComparisons, ChainEndRequests, ClaimBudget, ClaimRoutes, Claims, HeaderHistory, Links,
-    Load, PeerLoads, RepairBudget, Reports, Substitutes, UnconfirmedHeaders,
-};
+use crate::live::{Links, Load, PeerLoads, RepairBudget};
+use crate::witness::Environment;
 
 #[derive(Debug)]
 pub(crate) struct Context {
@@ -20,15 +19,7 @@ pub(crate) struct Context {
     pub control: ControlPlane,
     pub archive: Archive,
     pub links: Links,
-    pub header_history: HeaderHistory,
-    pub reports: Reports,
-    pub archive_comparisons: ArchiveComparisons,
-    pub chain_end_requests: ChainEndRequests,
-    pub claims: Claims,
-    pub claim_budget: ClaimBudget,
-    pub claim_routes: ClaimRoutes,
-    pub substitutes: Substitutes,
-    pub unconfirmed_headers: UnconfirmedHeaders,
+    pub budgets: Budgets,
     pub repair_budget: RepairBudget,
     pub load: Load,
     /// When the unanswered `Ping` behind the backlog on each relay's connection was queued.
@@ -84,15 +75,7 @@ impl Context {
             ),
             archive,
             links: Links::default(),
-            header_history: HeaderHistory::default(),
-            reports: Reports::default(),
-            archive_comparisons: ArchiveComparisons::default(),
-            chain_end_requests: ChainEndRequests::default(),
-            claims: Claims::default(),
-            claim_budget: ClaimBudget::default(),
-            claim_routes: ClaimRoutes::default(),
-            substitutes: Substitutes::new(bandwidth_mbit),
-            unconfirmed_headers: UnconfirmedHeaders::default(),
+            budgets: Budgets::default(),
             repair_budget: RepairBudget::default(),
             load: Load::new(bandwidth_mbit, cache_bytes),
             queue_probes: FxHashMap::default(),
@@ -115,6 +98,18 @@ impl Context {
                 control: &self.control,
             },
         )
+    }
+
+    /// Returns what fork detection borrows during a call.
+    pub fn borrow_for_witness(&mut self) -> Environment<'_> {
+        Environment {
+            now: self.now,
+            outbox: &mut self.outbox,
+            control: &mut self.control,
+            archive: &mut self.archive,
+            links: &mut self.links,
+            budgets: &mut self.budgets,
+        }
     }
 
     /// Offers `input` to the control plane and the archive, and returns it unless one consumed it.
@@ -165,10 +160,6 @@ impl Context {
 
     pub fn submit_proof(&mut self, proof: ConflictProof) {
         self.stats.conflicts_total += u64::from(self.submit_record(ControlRecord::Conflict(proof)));
-    }
-
-    pub fn submit_rivals(&mut self, first: SignedHeader, second: SignedHeader) {
-        self.submit_proof(ConflictProof { first, second });
     }
 
     /// Counts a rejected message, and marks its sender if the message proves misbehaviour.

@@ -10,13 +10,14 @@ use std::time::Duration;
 
 use gust_log::{Advertisement, ControlRecord, Rejection, RelayId};
 use gust_wire::{
-    CloseReason, Command, ConnectionId, Input, Instant, LiveMessage, Message, Node, Now, Priority,
-    SessionMessage, Welcome,
+    CheckpointMessage, CloseReason, Command, ConnectionId, Input, Instant, LiveMessage, Message,
+    Node, Now, Priority, SessionMessage, Welcome,
 };
 
 use crate::archive::{ArchiveEvent, ArchiveStats, DiskRequest, DiskResponse, Recovered};
 use crate::control::{ControlEvent, RecordSet};
-use crate::live::{LinkFailure, Live, Peer, ReceivedHeader};
+use crate::live::{LinkFailure, Live, Peer};
+use crate::witness::{Witness, WitnessEvent};
 pub(crate) use context::Context;
 use sessions::Sessions;
 pub use settings::{ChannelPolicy, RelaySettings};
@@ -47,6 +48,7 @@ pub struct Relay {
     context: Context,
     sessions: Sessions,
     live: Live,
+    witness: Witness,
     events: VecDeque<RelayEvent>,
     next_tick_at: Instant,
     drain_deadline: Option<Instant>,
@@ -60,8 +62,10 @@ impl Relay {
         recovered: Recovered,
         now: Now,
     ) -> Self {
+        let mut context = Context::new(settings, records, recovered, now);
         let mut relay = Self {
-            context: Context::new(settings, records, recovered, now),
+            witness: Witness::new(context.rng.u64(..)),
+            context,
             sessions: Sessions::default(),
             live: Live::default(),
             events: VecDeque::new(),
@@ -177,41 +181,23 @@ impl Relay {
         self.live.channel_stats()
     }
 
+    /// Passes every header to fork detection, since no other handler has to accept it.
     fn handle_message(&mut self, connection: ConnectionId, message: Message) {
-        let received = ReceivedHeader::from_message(&message);
-        let shown = match &message {
-            Message::Live(LiveMessage::Witness(header)) if self.is_client(connection) => {
-                Some(header.clone())
+        let header = message.header().cloned();
+        let handle_header = match &message {
+            Message::Live(LiveMessage::Witness(_)) if self.context.links.contains(connection) => {
+                Witness::handle_tip
             }
-            _ => None,
+            Message::Live(LiveMessage::Witness(_)) => Witness::handle_shown,
+            _ => Witness::handle_delivery,
         };
         self.dispatch_message(connection, message);
-        if let Some(received) = received {
-            self.compare_header(connection, received);
-        }
-        if let Some(header) = shown {
-            self.context
-                .header_history
-                .add_witness(&header, connection, false);
-        }
-    }
-
-    fn is_client(&self, connection: ConnectionId) -> bool {
-        self.sessions.contains(connection) && self.sessions.get_key(connection).is_none()
-    }
-
-    /// Compares the header of every message, since no handler has to accept it.
-    fn compare_header(&mut self, connection: ConnectionId, received: ReceivedHeader) {
-        while let Some(event) = self.context.archive.poll_event() {
-            self.handle_archive_event(event);
-        }
-        let context = &mut self.context;
-        let is_rejected = context.offenders.contains(&connection);
-        let result = self
-            .live
-            .compare_header(context, connection, received, !is_rejected);
-        if !is_rejected {
-            context.record_result(connection, result);
+        if let Some(header) = header {
+            let environment = &mut self.context.borrow_for_witness();
+            let result = handle_header(&mut self.witness, environment, connection, &header);
+            if !self.context.offenders.contains(&connection) {
+                self.context.record_result(connection, result);
+            }
         }
     }
 
@@ -238,10 +224,16 @@ impl Relay {
         }
         match message {
             Message::Session(message) => self.handle_session_message(peer, message),
-            Message::Checkpoint(message) => {
-                self.live
-                    .handle_checkpoint_message(&mut self.context, peer, message)
+            Message::Checkpoint(CheckpointMessage::Offer(entries)) if peer.relay.is_some() => {
+                let environment = &mut self.context.borrow_for_witness();
+                let result = self.witness.handle_offer(environment, connection, &entries);
+                self.context.record_result(connection, result);
             }
+            Message::Checkpoint(CheckpointMessage::Want(indices)) => {
+                self.witness
+                    .handle_want(self.context.now.instant, connection, &indices)
+            }
+            Message::Live(LiveMessage::Witness(_)) => {}
             message => self.live.handle_message(&mut self.context, peer, message),
         }
     }
@@ -348,6 +340,8 @@ impl Relay {
     fn handle_tick(&mut self) {
         let now = self.context.now.instant;
         self.live.handle_tick(&mut self.context, TICK_INTERVAL);
+        self.witness
+            .handle_tick(&mut self.context.borrow_for_witness());
         if let Some(percent) = self.context.peer_loads.poll_report(now, &self.context.load) {
             self.context.outbox.broadcast(
                 self.sessions.relay_connections().collect(),
@@ -389,6 +383,7 @@ impl Relay {
 
     fn remove_connection(&mut self, connection: ConnectionId, failure: LinkFailure) {
         self.sessions.remove(connection);
+        self.witness.remove_connection(connection);
         self.context.queue_probes.remove(&connection);
         self.context.archive.remove_connection(connection);
         self.live.close_link(&mut self.context, connection, failure);
@@ -402,6 +397,13 @@ impl Relay {
                 self.handle_control_event(event);
             } else if let Some(event) = self.context.archive.poll_event() {
                 self.handle_archive_event(event);
+            } else if let Some(event) = self.witness.poll_event() {
+                match event {
+                    WitnessEvent::Conflict => self.context.stats.conflicts_total += 1,
+                    WitnessEvent::Witnessed(header) => {
+                        self.live.notify_publishers(&mut self.context, header)
+                    }
+                }
             } else if let Some(connection) = self.context.offenders.pop() {
                 self.close_connection(connection, LinkFailure::Misbehaviour);
             } else {

@@ -22,8 +22,8 @@ const BURST_SECONDS: u64 = 2;
 const REQUEST_COST: u64 = 20;
 /// A request that can make the relay queue a whole window of parts.
 const BACKLOG_REQUEST_COST: u64 = 50;
-/// A relay may send 4,000 claims a second on one connection.
-const CLAIM_COST: u64 = 100;
+/// A relay may offer 4,000 headers a second on one connection: four times what an honest one can.
+const OFFER_ENTRY_COST: u64 = 100;
 /// Shortest interval between repeated announcements to a connection whose queue overflows. They
 /// are never dropped, so they must not pile up behind a peer that has stopped reading.
 const OVERFLOW_NOTICE_INTERVAL: Duration = Duration::from_secs(1);
@@ -181,8 +181,8 @@ fn compute_cost(message: &Message) -> u64 {
         {
             BACKLOG_REQUEST_COST
         }
-        Message::Checkpoint(CheckpointMessage::Claims(claims)) => {
-            CLAIM_COST * claims.len().max(1) as u64
+        Message::Checkpoint(CheckpointMessage::Offer(entries)) => {
+            OFFER_ENTRY_COST * entries.len().max(1) as u64
         }
         _ => REQUEST_COST,
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gust_log::{ConflictProof, ControlRecord, VerifiedHeader};
+use gust_log::{ConflictProof, ControlRecord, SignedHeader, VerifiedHeader};
 use gust_wire::{Instant, LiveMessage, Now, is_checkpoint};
 
 use super::chain_ends::Relevance;
@@ -105,7 +105,7 @@ impl Session {
     }
 }
 
-fn show_header(pool: &mut Pool, header: &VerifiedHeader, predicate: impl Fn(&Link) -> bool) {
+fn show_header(pool: &mut Pool, header: &SignedHeader, predicate: impl Fn(&Link) -> bool) {
     for link in pool
         .links
         .iter_mut()
@@ -113,7 +113,7 @@ fn show_header(pool: &mut Pool, header: &VerifiedHeader, predicate: impl Fn(&Lin
     {
         if predicate(link) {
             pool.outbox
-                .send_control(link.connection, LiveMessage::Witness(header.to_signed()));
+                .send_control(link.connection, LiveMessage::Witness(header.clone()));
         }
         link.feed.has_witnessed = true;
     }

@@ -44,15 +44,14 @@ impl Message {
         self.into()
     }
 
-    /// Returns the part header that the message carries. Those in conflict proofs are left out.
+    /// Returns the part header that the message carries. Those in proofs and offers are left out.
     pub fn header(&self) -> Option<&SignedHeader> {
         match self {
             Self::Live(LiveMessage::Part(part))
             | Self::Archive(
                 ArchiveMessage::Store { part, .. } | ArchiveMessage::Data { part, .. },
             ) => Some(&part.header),
-            Self::Live(LiveMessage::Header(header) | LiveMessage::Witness(header))
-            | Self::Checkpoint(CheckpointMessage::Show { header, .. }) => Some(header),
+            Self::Live(LiveMessage::Header(header) | LiveMessage::Witness(header)) => Some(header),
             Self::Live(LiveMessage::Subscribed { head, .. })
             | Self::Ingest(IngestMessage::Accepted { head, .. }) => head.as_ref(),
             Self::Archive(ArchiveMessage::Proxied { message, .. }) => match &**message {

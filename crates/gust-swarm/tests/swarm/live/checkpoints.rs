@@ -6,8 +6,8 @@ use std::time::Duration;
 use gust_log::fixtures::{create_session_key, create_stream, derive_key};
 use gust_log::{Signed, SignedHeader};
 use gust_wire::{
-    CHECKPOINT_INTERVAL, CheckpointMessage, Claim, Command, ConnectionId, Input, LiveMessage,
-    Message, Node, RelayTag, SessionMessage, is_checkpoint,
+    CHECKPOINT_INTERVAL, CheckpointMessage, Command, ConnectionId, Input, LiveMessage, Message,
+    Node, OfferEntry, OfferedHeader, SessionMessage, is_checkpoint,
 };
 
 use super::network::{Encoder, FIRST_SEQUENCE, TestNetwork};
@@ -125,32 +125,32 @@ fn count_reactions(
     std::iter::from_fn(|| relay.poll_command()).count()
 }
 
-/// Runs the relay at rank 11 alone for a second, and returns its claims with their links.
-fn collect_claims(network: &mut TestNetwork) -> Vec<(ConnectionId, Claim)> {
-    let mut sent = Vec::new();
+/// Runs the relay at rank 11 alone for a second, and returns its offers with their links.
+fn collect_offers(
+    network: &mut TestNetwork,
+    answers: bool,
+) -> Vec<(ConnectionId, Vec<OfferEntry>)> {
+    let mut offers = Vec::new();
     for _ in 0..10 {
         network.now = network.now + Duration::from_millis(100);
         network.relays[11].handle_timeout(network.now);
+        let first = offers.len();
         while let Some(command) = network.relays[11].poll_command() {
-            let (connection, message) = match command {
-                Command::Send {
-                    connection,
-                    message,
-                    ..
-                } => (connection, message),
-                Command::Broadcast {
-                    connections,
-                    message,
-                    ..
-                } => (connections[0], message),
-                _ => continue,
-            };
-            if let Message::Checkpoint(CheckpointMessage::Claims(claims)) = message {
-                sent.extend(claims.into_iter().map(|claim| (connection, claim)));
+            if let Command::Send {
+                connection,
+                message,
+                ..
+            } = command
+                && let Message::Checkpoint(CheckpointMessage::Offer(entries)) = message
+            {
+                offers.push((connection, entries));
             }
         }
+        for (link, _) in offers[first..].iter().filter(|_| answers) {
+            count_reactions(network, *link, CheckpointMessage::Want(Vec::new()));
+        }
     }
-    sent
+    offers
 }
 
 /// Opens a connection to the relay at rank 11, as the relay at `rank` or else as a client.
@@ -174,29 +174,30 @@ pub fn sign_old_headers(network: &TestNetwork) -> Vec<SignedHeader> {
 }
 
 #[test]
-fn replayed_old_headers_cause_a_bounded_number_of_claims() {
+fn replayed_old_headers_are_offered_at_a_bounded_rate() {
     let mut network = TestNetwork::new(12);
     for header in sign_old_headers(&network) {
         let client = open_connection(&mut network, None);
         count_reactions(&mut network, client, LiveMessage::Witness(header));
     }
-    let mut digests = BTreeSet::new();
+    let mut positions = BTreeSet::new();
     for seconds in 1..=2 {
-        digests.extend(
-            collect_claims(&mut network)
-                .iter()
-                .map(|(_, claim)| claim.digest),
-        );
+        for (_, entries) in collect_offers(&mut network, true) {
+            positions.extend(entries.into_iter().map(|entry| match entry.header {
+                OfferedHeader::Reference { position, .. } => position,
+                OfferedHeader::Whole(header) => header.position,
+            }));
+        }
+        let count = positions.len();
         assert!(
-            (200..=200 + 50 * seconds).contains(&digests.len()),
-            "{} headers claimed in {seconds} s",
-            digests.len()
+            (40..=200 + 50 * seconds).contains(&count),
+            "{count} headers offered in {seconds} s"
         );
     }
 }
 
 #[test]
-fn repeated_unconfirmed_claim_is_answered_once() {
+fn repeated_want_is_answered_once() {
     let mut network = TestNetwork::new(12);
     let (_, rivals) = start_fork(&mut network);
     let client = open_connection(&mut network, None);
@@ -205,61 +206,53 @@ fn repeated_unconfirmed_claim_is_answered_once() {
         client,
         LiveMessage::Witness(rivals[0].clone()),
     );
-    let (link, claim) = collect_claims(&mut network)[0];
-    let flood = CheckpointMessage::Unconfirmed(vec![claim; 1000]);
-    assert_eq!(count_reactions(&mut network, link, flood), 1);
+    let mut offers = collect_offers(&mut network, false);
+    let link = offers[0].0;
+    let mut whole_counts = Vec::new();
+    for _ in 0..3 {
+        for _ in 0..100 {
+            let flood = CheckpointMessage::Want(vec![0; 1000]);
+            assert_eq!(count_reactions(&mut network, link, flood), 0);
+        }
+        offers = collect_offers(&mut network, false);
+        offers.retain(|offer| offer.0 == link);
+        whole_counts.push(offers.iter().map(|offer| offer.1.len()).sum::<usize>());
+    }
+    assert_eq!(whole_counts, [1, 0, 0]);
 }
 
 #[test]
-fn intermediate_relay_passes_on_a_bounded_number_of_answers() {
+fn intermediate_relay_sends_a_silent_witness_one_offer() {
     let mut network = TestNetwork::new(12);
-    let claimant = open_connection(&mut network, Some(10));
-    let claims = [0, 1].map(|rank| Claim {
-        home: RelayTag::from_relay(network.relays[rank].advertisement()),
-        digest: [7; 16],
-        return_path: None,
-    });
-    count_reactions(
-        &mut network,
-        claimant,
-        CheckpointMessage::Claims(claims.into()),
-    );
-    let [(link, claim), (other_link, _)] = collect_claims(&mut network)[..] else {
-        panic!("expected one claim for each of two homes");
-    };
-    let counts = [other_link, link].map(|link| {
-        count_reactions(
-            &mut network,
-            link,
-            CheckpointMessage::Unconfirmed(vec![claim; 1000]),
-        )
-    });
-    assert_eq!(counts, [0, 64]);
-    let home = claim.home;
-    let counts = sign_old_headers(&network).into_iter().map(|header| {
-        count_reactions(
-            &mut network,
-            claimant,
-            CheckpointMessage::Show { home, header },
-        )
-    });
-    assert_eq!(counts.sum::<usize>(), 64);
+    let sender = open_connection(&mut network, Some(10));
+    let mut offers = Vec::new();
+    for headers in sign_old_headers(&network).chunks(250) {
+        let entries = headers.iter().map(|header| OfferEntry {
+            rank: 0,
+            header: OfferedHeader::Whole(header.clone()),
+        });
+        let offer = CheckpointMessage::Offer(entries.collect());
+        assert_eq!(count_reactions(&mut network, sender, offer), 1);
+        offers.extend(collect_offers(&mut network, false));
+    }
+    let links: BTreeSet<_> = offers.iter().map(|offer| offer.0).collect();
+    assert!(!offers.is_empty() && links.len() == offers.len());
 }
 
 #[test]
-fn answer_of_a_home_is_passed_on_to_a_viewer_and_not_to_a_reporting_relay() {
+fn tip_is_passed_on_only_to_peers_that_hold_later_headers() {
     let mut network = TestNetwork::new(12);
     let headers = sign_old_headers(&network);
-    let [viewer, relay] = [None, Some(10)].map(|rank| {
-        let connection = open_connection(&mut network, rank);
+    let [later, earlier] = [9, 0].map(|index| {
+        let connection = open_connection(&mut network, None);
         count_reactions(
             &mut network,
             connection,
-            LiveMessage::Witness(headers[9].clone()),
+            LiveMessage::Witness(headers[index].clone()),
         );
         connection
     });
-    let (connection, _) = collect_claims(&mut network)[0];
+    let connection = collect_offers(&mut network, false)[0].0;
     let message = LiveMessage::Witness(headers[1].clone()).into();
     network.relays[11].handle_input(
         network.now,
@@ -274,5 +267,5 @@ fn answer_of_a_home_is_passed_on_to_a_viewer_and_not_to_a_reporting_relay() {
             recipients.extend_from_slice(&connections);
         }
     }
-    assert!(recipients.contains(&viewer) && !recipients.contains(&relay));
+    assert!(recipients.contains(&later) && !recipients.contains(&earlier));
 }

@@ -5,8 +5,8 @@ use std::time::Duration;
 use gust_log::fixtures::{create_session_key, create_stream, derive_key};
 use gust_log::{Hash, Link, Part, PartHeader, Position, Signed};
 use gust_wire::{
-    ArchiveMessage, CheckpointMessage, FetchMessage, IngestMessage, LiveMessage, Message, RelayTag,
-    SessionMessage, SubscriptionMode, is_checkpoint,
+    ArchiveMessage, FetchMessage, IngestMessage, LiveMessage, Message, SessionMessage,
+    SubscriptionMode, is_checkpoint,
 };
 
 use super::checkpoints::show_header;
@@ -15,7 +15,7 @@ use super::forks::revoke_first_key;
 use super::network::{FIRST_SEQUENCE, TestNetwork};
 
 const SECOND: Duration = Duration::from_secs(1);
-const MESSAGE_KIND_COUNT: usize = 9;
+const MESSAGE_KIND_COUNT: usize = 8;
 
 /// Returns `part`, or its header, in each kind of message that can carry one.
 fn wrap_part(network: &TestNetwork, part: &Part) -> [Message; MESSAGE_KIND_COUNT] {
@@ -57,11 +57,6 @@ fn wrap_part(network: &TestNetwork, part: &Part) -> [Message; MESSAGE_KIND_COUNT
             }),
         }
         .into(),
-        CheckpointMessage::Show {
-            home: RelayTag::from_relay(relay),
-            header: header.clone(),
-        }
-        .into(),
     ]
 }
 
@@ -101,8 +96,7 @@ fn rivals_in_any_two_kinds_of_message_yield_a_proof_without_another_relay() {
 
 #[test]
 fn rival_in_a_message_that_the_relay_ignores_reaches_the_homes() {
-    // A `Show` is already on its way to a home.
-    for kind in 0..MESSAGE_KIND_COUNT - 1 {
+    for kind in 0..MESSAGE_KIND_COUNT {
         let mut network = TestNetwork::new(12);
         let mut encoder = network.add_encoder(0..5, 0);
         network.stream_for(&mut encoder, 1);

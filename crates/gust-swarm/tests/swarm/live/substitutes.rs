@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use gust_log::SignedHeader;
-use gust_wire::{CheckpointMessage, LiveMessage, RelayTag, Start, SubscriptionMode, is_checkpoint};
+use gust_wire::{LiveMessage, Start, SubscriptionMode, is_checkpoint};
 
 use super::checkpoints::{show_header, sign_old_headers};
 use super::network::TestNetwork;
@@ -216,7 +216,7 @@ fn flood_during_an_outage_sends_a_viewer_at_most_four_headers_a_second() {
 #[test]
 fn branches_meet_on_a_side_without_any_relay_of_the_groups_of_the_homes() {
     let mut network = TestNetwork::new(70);
-    let get_group = |rank: usize| RelayTag::from_relay(network.relays[rank].advertisement()).0 % 8;
+    let get_group = |rank: usize| network.relays[rank].advertisement().certificate.rank_salt % 8;
     let (cut_off, side): (Vec<_>, Vec<_>) = (0..70)
         .partition(|&rank| rank < 50 || (0..5).any(|home| get_group(home) == get_group(rank)));
     let rivals = sign_rivals(&mut network);
@@ -232,9 +232,7 @@ fn branches_meet_on_a_side_without_any_relay_of_the_groups_of_the_homes() {
 fn rival_of_a_sequence_that_the_homes_lack_reaches_the_relay_that_holds_it() {
     let mut network = TestNetwork::new(12);
     let [held, rival] = [0, 1].map(|variant| sign_branch(&mut network, variant).remove(2));
-    // A relay keeps the header of a `Show` without claiming it.
-    let (client, home) = (network.connect_client(11), RelayTag(0));
-    network.send_message(client, CheckpointMessage::Show { home, header: held });
+    show_header(&mut network, 11, &held);
     network.run_for(MEETING_DEADLINE);
     show_header(&mut network, 10, &rival);
     network.run_for(CHECKPOINT_DEADLINE);
@@ -249,14 +247,7 @@ fn end_that_only_the_homes_were_shown_is_shared_when_a_later_header_is() {
     show_header(&mut network, 11, &end);
     network.run_for(MEETING_DEADLINE);
     isolate_homes(&mut network);
-    let (client, home) = (network.connect_client(10), RelayTag(0));
-    network.send_message(
-        client,
-        CheckpointMessage::Show {
-            home,
-            header: rival,
-        },
-    );
+    show_header(&mut network, 10, &rival);
     show_header(&mut network, 10, &later);
     network.run_for(CHECKPOINT_DEADLINE);
     assert_eq!(network.count_compromised(), 7);

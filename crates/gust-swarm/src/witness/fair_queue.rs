@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 
-use gust_log::ChannelId;
 use gust_wire::ConnectionId;
 use rustc_hash::FxHashMap;
 
@@ -13,10 +12,8 @@ const MAX_SHARED_LENGTH: usize = 16_384;
 
 /// The party that an item is charged to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(super) enum Source {
+enum Source {
     Connection(ConnectionId),
-    /// This relay's own work for a channel.
-    Channel(ChannelId),
     /// The excess of every source, and the items of closed connections.
     Shared,
 }
@@ -51,8 +48,12 @@ impl<T: PartialEq> FairQueue<T> {
         self.queues.is_empty()
     }
 
-    /// Queues `item`, unless an equal one waits in the queue of `source`.
-    pub fn push_item(&mut self, source: Source, item: T) {
+    /// Queues `item`, unless an equal one waits in the queue of `connection`.
+    pub fn push_item(&mut self, connection: ConnectionId, item: T) {
+        self.push_from(Source::Connection(connection), item);
+    }
+
+    fn push_from(&mut self, source: Source, item: T) {
         self.turn_count += 1;
         let queue = self.queues.entry(source).or_insert(SourceQueue {
             items: VecDeque::new(),
@@ -66,7 +67,7 @@ impl<T: PartialEq> FairQueue<T> {
         } else if items.contains(&item) {
             return;
         } else if items.len() == MAX_SOURCE_LENGTH {
-            return self.push_item(Source::Shared, item);
+            return self.push_from(Source::Shared, item);
         }
         items.push_back(item);
     }
@@ -98,7 +99,7 @@ impl<T: PartialEq> FairQueue<T> {
         for connection in std::mem::take(&mut self.closed_connections) {
             let queue = self.queues.remove(&Source::Connection(connection));
             for item in queue.into_iter().flat_map(|queue| queue.items) {
-                self.push_item(Source::Shared, item);
+                self.push_from(Source::Shared, item);
             }
         }
     }
@@ -123,10 +124,7 @@ mod tests {
 
     fn push_items(queue: &mut FairQueue<(u64, usize)>, connection: u64, count: usize) {
         for index in 0..count {
-            queue.push_item(
-                Source::Connection(ConnectionId(connection)),
-                (connection, index),
-            );
+            queue.push_item(ConnectionId(connection), (connection, index));
         }
     }
 

@@ -1,0 +1,361 @@
+//! Fork detection. See `docs/forks.md`.
+//!
+//! Every received header is compared with those in memory and on disk. Checkpoints and chain ends
+//! also join a grow-only set, which each channel's witnesses merge: a header stays queued until the
+//! next hop acknowledges it, so a partition, an outage and a restart are one case.
+
+mod environment;
+mod fair_queue;
+mod history;
+mod offers;
+mod routes;
+mod tips;
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use gust_log::{ChannelId, ConflictProof, ControlRecord, HOME_COUNT, Rejection, SignedHeader};
+use gust_wire::{
+    ChainEnds, CheckpointMessage, ConnectionId, Instant, LiveMessage, MAX_OFFER_LENGTH, OfferEntry,
+    OfferedHeader, Priority, SUCCESSOR_TIMEOUT, compute_digest, is_checkpoint,
+};
+use rustc_hash::FxHashMap;
+
+pub(crate) use environment::Environment;
+use fair_queue::FairQueue;
+use history::{History, Ranks, is_valid};
+use routes::{RANK_COUNT, Routes};
+use tips::Tips;
+
+/// The witnesses to which a relay offers the headers that it receives itself.
+const HOME_RANKS: Ranks = (1 << HOME_COUNT) - 1;
+/// One in this many new headers is verified on arrival, which disconnects a peer that forges them.
+const VERIFICATION_SAMPLE_PERIOD: u32 = 16;
+/// Operations charged for reading a stored segment of 250 KB and checking it.
+const READ_COST: u64 = 10;
+/// An older header has left its witnesses' memory, so offering it costs each of them a read.
+const MAX_CURRENT_AGE_SECONDS: u64 = 30;
+/// Tips, and the peers that may need them, are remembered for one to two such periods.
+const TIP_LIFETIME: Duration = Duration::from_secs(60);
+
+/// What fork detection reports to the relay.
+#[derive(Debug)]
+pub(crate) enum WitnessEvent {
+    /// It found a conflict, and submitted the proof.
+    Conflict,
+    /// A header reached this relay as a witness. The channel's publishers may not know it.
+    Witnessed(SignedHeader),
+}
+
+#[derive(Debug)]
+pub(crate) struct Witness {
+    history: History,
+    /// The chains that this relay has received itself.
+    chain_ends: FxHashMap<ChannelId, ChainEnds>,
+    waiting: FairQueue<Task>,
+    routes: Routes,
+    tips: Tips,
+    next_sweep_at: Instant,
+    events: VecDeque<WitnessEvent>,
+    rng: fastrand::Rng,
+}
+
+/// Work that waits for the background budget.
+#[derive(Debug, PartialEq, Eq)]
+enum Task {
+    CompareWithArchive(SignedHeader),
+    Offer(SignedHeader, Ranks),
+}
+
+impl Witness {
+    pub fn new(seed: u64) -> Self {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        Self {
+            history: History::default(),
+            chain_ends: FxHashMap::default(),
+            waiting: FairQueue::default(),
+            routes: Routes::new(rng.u64(..)),
+            tips: Tips::default(),
+            next_sweep_at: Instant::default(),
+            events: VecDeque::new(),
+            rng,
+        }
+    }
+
+    pub fn poll_event(&mut self) -> Option<WitnessEvent> {
+        self.events.pop_front()
+    }
+
+    /// Handles the header of any media or storage message, whatever became of that message.
+    pub fn handle_delivery(
+        &mut self,
+        environment: &mut Environment,
+        sender: ConnectionId,
+        header: &SignedHeader,
+    ) -> Result<(), Rejection> {
+        if self.compare_header(environment, sender, header)? {
+            let has_successor = self.history.has_successor(header);
+            let ends = self.chain_ends.entry(header.channel).or_default();
+            ends.insert_header(environment.now.instant, header, (), has_successor);
+        }
+        Ok(())
+    }
+
+    /// Handles a checkpoint or chain end from a viewer.
+    pub fn handle_shown(
+        &mut self,
+        environment: &mut Environment,
+        sender: ConnectionId,
+        header: &SignedHeader,
+    ) -> Result<(), Rejection> {
+        self.compare_header(environment, sender, header)?;
+        self.accept_entry(environment, sender, header, HOME_RANKS);
+        Ok(())
+    }
+
+    /// Handles a chain end from the direction of the witnesses.
+    pub fn handle_tip(
+        &mut self,
+        environment: &mut Environment,
+        sender: ConnectionId,
+        header: &SignedHeader,
+    ) -> Result<(), Rejection> {
+        self.compare_header(environment, sender, header)?;
+        if environment.try_acquire(1) {
+            header.verify(header.channel)?;
+            self.spread_tip(environment, Some(sender), header);
+        }
+        Ok(())
+    }
+
+    pub fn handle_offer(
+        &mut self,
+        environment: &mut Environment,
+        sender: ConnectionId,
+        entries: &[OfferEntry],
+    ) -> Result<(), Rejection> {
+        if entries.len() > MAX_OFFER_LENGTH {
+            return Err(Rejection::Oversized);
+        }
+        let mut wanted_indices = Vec::new();
+        for (index, OfferEntry { rank, header }) in (0..).zip(entries) {
+            let header = match header {
+                OfferedHeader::Whole(header) => {
+                    self.compare_header(environment, sender, header)?;
+                    Some(header.clone())
+                }
+                OfferedHeader::Reference {
+                    channel,
+                    position,
+                    digest,
+                } => self
+                    .history
+                    .get_header(*channel, *position)
+                    .filter(|held| compute_digest(held) == *digest && is_valid(held))
+                    .cloned(),
+            };
+            match header {
+                Some(header) if usize::from(*rank) < RANK_COUNT => {
+                    self.accept_entry(environment, sender, &header, 1 << rank);
+                }
+                Some(_) => {}
+                None => wanted_indices.push(index),
+            }
+        }
+        let answer = CheckpointMessage::Want(wanted_indices);
+        environment.outbox.send_control(sender, answer);
+        Ok(())
+    }
+
+    pub fn handle_want(&mut self, now: Instant, sender: ConnectionId, indices: &[u16]) {
+        self.routes.handle_want(now, sender, indices);
+    }
+
+    pub fn remove_connection(&mut self, connection: ConnectionId) {
+        self.waiting.remove_connection(connection);
+    }
+
+    pub fn handle_tick(&mut self, environment: &mut Environment) {
+        let now = environment.now.instant;
+        // After a pause, the successors of the chain ends are still unread.
+        if !environment.budgets.is_late(now) {
+            self.offer_chain_ends(environment);
+        }
+        if !self.waiting.is_empty() {
+            let mut waiting = std::mem::take(&mut self.waiting);
+            waiting.serve_items(|task| self.try_run_task(environment, task));
+            self.waiting = waiting;
+        }
+        self.routes.send_offers(environment);
+        if now >= self.next_sweep_at {
+            self.next_sweep_at = now + TIP_LIFETIME;
+            self.tips.remove_older(now - TIP_LIFETIME);
+            self.chain_ends.retain(|_, ends| !ends.is_empty());
+        }
+    }
+
+    /// Compares `header` with memory and disk, holds it, and returns whether it was new.
+    fn compare_header(
+        &mut self,
+        environment: &mut Environment,
+        sender: ConnectionId,
+        header: &SignedHeader,
+    ) -> Result<bool, Rejection> {
+        if self.history.find_identical(header).is_some() || !environment.can_improve_proof(header) {
+            return Ok(false);
+        }
+        if self.rng.u32(..VERIFICATION_SAMPLE_PERIOD) == 0 {
+            header.verify(header.channel)?;
+        }
+        for first in self.history.insert_header(environment.now, header)? {
+            let second = header.clone();
+            if environment.submit_record(ControlRecord::Conflict(ConflictProof { first, second })) {
+                self.events.push_back(WitnessEvent::Conflict);
+            }
+        }
+        if environment.archive.needs_comparison(header) {
+            self.start_task(
+                environment,
+                sender,
+                Task::CompareWithArchive(header.clone()),
+            );
+        }
+        Ok(true)
+    }
+
+    /// Takes over a member of the set from `sender`, for the witnesses of `ranks`.
+    fn accept_entry(
+        &mut self,
+        environment: &mut Environment,
+        sender: ConnectionId,
+        header: &SignedHeader,
+        ranks: Ranks,
+    ) {
+        let Some(held) = self.history.get_header(header.channel, header.position) else {
+            return;
+        };
+        let header = if held == header { held } else { header }.clone();
+        let (now, channel) = (environment.now.instant, header.channel);
+        for tip in self
+            .tips
+            .advance_holder(now, sender, channel, header.position)
+        {
+            let message = LiveMessage::Witness(tip.clone());
+            environment.outbox.send_control(sender, message);
+        }
+        if ranks & !self.history.get_offered_ranks(&header) != 0 {
+            self.start_task(environment, sender, Task::Offer(header, ranks));
+        }
+    }
+
+    fn start_task(&mut self, environment: &mut Environment, sender: ConnectionId, task: Task) {
+        if !(self.waiting.is_empty() && self.try_run_task(environment, &task)) {
+            self.waiting.push_item(sender, task);
+        }
+    }
+
+    /// Returns false if `task` must wait.
+    fn try_run_task(&mut self, environment: &mut Environment, task: &Task) -> bool {
+        match task {
+            Task::CompareWithArchive(header) => {
+                !(environment.archive.needs_comparison(header)
+                    && environment.can_improve_proof(header))
+                    || environment.try_acquire(READ_COST)
+                        && (!is_valid(header) || environment.archive.compare_header(header))
+            }
+            Task::Offer(header, ranks) => {
+                let ranks = ranks & !self.history.get_offered_ranks(header);
+                let age = (environment.now.unix_ms / 1000).abs_diff(header.position.sequence);
+                let cost = match age {
+                    ..=MAX_CURRENT_AGE_SECONDS => 1,
+                    _ => READ_COST * u64::from(ranks.count_ones()),
+                };
+                let is_done = ranks == 0 || environment.try_acquire(cost);
+                if is_done && ranks != 0 && is_valid(header) {
+                    self.offer_header(environment, header, ranks);
+                }
+                is_done
+            }
+        }
+    }
+
+    fn offer_chain_ends(&mut self, environment: &mut Environment) {
+        let mut due = Vec::new();
+        for ends in self.chain_ends.values_mut() {
+            due.extend(std::iter::from_fn(|| {
+                ends.poll_due(environment.now.instant)
+            }));
+        }
+        for mut header in due {
+            // A forged successor must not hide the true end.
+            while !is_valid(&header)
+                && let Some(link) = header.previous
+                && let Some(previous) = self.history.get_header(header.channel, link.position)
+            {
+                header = previous.clone();
+            }
+            if is_valid(&header) {
+                let ranks = HOME_RANKS & !self.history.get_offered_ranks(&header);
+                self.offer_header(environment, &header, ranks);
+                if self.history.get_head(header.channel) == Some(header.position) {
+                    self.spread_tip(environment, None, &header);
+                }
+            }
+        }
+    }
+
+    /// Queues a verified `header` for the witnesses of `ranks`, unless a successor stands for it.
+    fn offer_header(&mut self, environment: &mut Environment, header: &SignedHeader, ranks: Ranks) {
+        self.history.add_offered_ranks(header, ranks);
+        let floor = environment.control.records().floor(header.channel);
+        if header.delegation.revocation_floor > floor {
+            environment.submit_record(ControlRecord::Delegation(header.delegation.clone()));
+        }
+        if !environment.can_mark_channel(header)
+            || !is_checkpoint(header) && self.history.has_successor(header)
+        {
+            return;
+        }
+        let mut is_witness = false;
+        for rank in (0..RANK_COUNT).filter(|rank| ranks >> rank & 1 == 1) {
+            is_witness |= self.routes.queue_header(environment, header, rank);
+        }
+        if !is_witness {
+            return;
+        }
+        self.events
+            .push_back(WitnessEvent::Witnessed(header.clone()));
+        // After a restart, only the disk holds the end of a chain.
+        let ended_sequence =
+            (environment.now.unix_ms / 1000).saturating_sub(SUCCESSOR_TIMEOUT.as_secs());
+        let stored_end = environment.archive.head(header.channel, floor).cloned();
+        let stored_end = stored_end.filter(|end| end.position.sequence < ended_sequence);
+        for tip in stored_end.iter().chain([header]) {
+            self.spread_tip(environment, None, tip);
+        }
+    }
+
+    /// Passes the verified end of a chain to the peers that hold later headers.
+    fn spread_tip(
+        &mut self,
+        environment: &mut Environment,
+        source: Option<ConnectionId>,
+        header: &SignedHeader,
+    ) {
+        if is_checkpoint(header)
+            || self.history.has_successor(header)
+            || !environment.can_mark_channel(header)
+        {
+            return;
+        }
+        let holders = self
+            .tips
+            .insert_tip(environment.now.instant, source, header);
+        if environment.try_acquire(holders.len() as u64) {
+            let message = LiveMessage::Witness(header.clone());
+            environment
+                .outbox
+                .broadcast(holders, message, Priority::Control);
+        }
+    }
+}

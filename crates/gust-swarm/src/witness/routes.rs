@@ -1,0 +1,236 @@
+//! Delivers headers to witnesses, in batches and over few links.
+//!
+//! The witness of rank `r` is that relay of the channel's storage order. While it is silent, rank
+//! `r + 5` is offered its headers too. In a large network the certified salts divide the relays
+//! into groups, and a witness in another group is reached through a contact in that group.
+
+use std::time::Duration;
+
+use gust_log::{Advertisement, ChannelId, HOME_COUNT, RelayId, SignedHeader};
+use gust_wire::{Backoff, CheckpointMessage, ConnectionId, Instant};
+use rustc_hash::FxHashMap;
+
+use super::environment::Environment;
+use super::offers::{Item, OfferQueue};
+
+/// Ranks that can be witnesses: the homes, and three substitutes for each.
+pub(super) const RANK_COUNT: usize = 4 * HOME_COUNT;
+/// Up to this size a network is one group.
+const MAX_GROUP_SIZE: usize = 64;
+/// Shortest interval between offers to one hop, apart from those that complete or continue one.
+const OFFER_INTERVAL: Duration = Duration::from_millis(750);
+/// Covers a dial and an answer on the longest path.
+const ANSWER_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A contact is chosen again after this many offers on average, since it may drop them.
+const MEAN_OFFERS_PER_CONTACT: u32 = 128;
+/// Cached storage orders. A relay serves about 1,400 channels at the target scale.
+const MAX_ORDER_COUNT: usize = 8192;
+
+#[derive(Debug)]
+pub(super) struct Routes {
+    roster_generation: u64,
+    /// The bits of a salt that name its group.
+    group_mask: u32,
+    orders: FxHashMap<ChannelId, Vec<Advertisement>>,
+    hops: FxHashMap<HopId, Hop>,
+    /// The hop of each connection with an unanswered offer.
+    pending: FxHashMap<ConnectionId, HopId>,
+    rng: fastrand::Rng,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum HopId {
+    Witness(RelayId),
+    Group(u32),
+}
+
+#[derive(Debug)]
+struct Hop {
+    queue: OfferQueue,
+    /// The witness, or the current contact.
+    relay: Option<RelayId>,
+    /// The link of the unanswered offer.
+    connection: Option<ConnectionId>,
+    /// When the offer times out, or the next one may be sent.
+    due_at: Instant,
+    /// Its last offer was not answered in time.
+    is_silent: bool,
+    backoff: Backoff,
+}
+
+impl Routes {
+    pub fn new(seed: u64) -> Self {
+        Self {
+            roster_generation: 0,
+            group_mask: 0,
+            orders: FxHashMap::default(),
+            hops: FxHashMap::default(),
+            pending: FxHashMap::default(),
+            rng: fastrand::Rng::with_seed(seed),
+        }
+    }
+
+    /// Queues `header` for the witness of `rank`, and returns whether that is this relay.
+    pub fn queue_header(
+        &mut self,
+        environment: &Environment,
+        header: &SignedHeader,
+        rank: usize,
+    ) -> bool {
+        let own = environment.control.advertisement();
+        for rank in (rank..RANK_COUNT).step_by(HOME_COUNT) {
+            let Some(witness) = self.find_witness(environment, header.channel, rank) else {
+                break;
+            };
+            if witness.id() == own.id() {
+                return true;
+            }
+            let id = match get_salt(&witness) & self.group_mask {
+                group if group == get_salt(own) & self.group_mask => HopId::Witness(witness.id()),
+                group => HopId::Group(group),
+            };
+            let hop = self.hops.entry(id).or_insert_with(Hop::new);
+            hop.queue.push_item(Item {
+                header: header.clone(),
+                rank: rank as u8,
+                queued_at: environment.now.instant,
+            });
+            if !hop.is_silent {
+                break;
+            }
+        }
+        false
+    }
+
+    pub fn handle_want(&mut self, now: Instant, connection: ConnectionId, indices: &[u16]) {
+        if let Some(id) = self.pending.remove(&connection)
+            && let Some(hop) = self.hops.get_mut(&id)
+        {
+            hop.queue.handle_want(indices);
+            hop.due_at = if hop.queue.is_urgent() {
+                now
+            } else {
+                hop.due_at - ANSWER_TIMEOUT + OFFER_INTERVAL
+            };
+            (hop.connection, hop.is_silent) = (None, false);
+            hop.backoff.reset();
+        }
+    }
+
+    /// Sends the offers that are due, and passes those of newly silent hops to the next ranks.
+    pub fn send_offers(&mut self, environment: &mut Environment) {
+        let now = environment.now.instant;
+        let mut undelivered = Vec::new();
+        self.hops.retain(|&id, hop| {
+            if hop.has_failed(environment) {
+                if !std::mem::replace(&mut hop.is_silent, true) {
+                    undelivered.extend(hop.queue.iter_items().cloned());
+                }
+                // A witness answers once it runs again, so its offer stands as long as its link.
+                if let Some(connection) = hop.connection.take_if(|connection| {
+                    matches!(id, HopId::Group(_)) || !environment.is_link_open(*connection)
+                }) {
+                    self.pending.remove(&connection);
+                    hop.relay = None;
+                    hop.due_at = now + hop.backoff.draw_delay(&mut self.rng);
+                }
+            }
+            if hop.is_silent {
+                hop.queue.thin_backlog(now);
+            }
+            if hop.connection.is_some() || hop.queue.is_empty() || now < hop.due_at {
+                return true;
+            }
+            if hop.relay.is_none() || self.rng.u32(..MEAN_OFFERS_PER_CONTACT) == 0 {
+                hop.relay = choose_relay(environment, id, self.group_mask, &mut self.rng);
+            }
+            let link = hop
+                .relay
+                .and_then(|relay| environment.open_link(relay, hop.is_silent));
+            if let Some(connection) = link.filter(|link| !self.pending.contains_key(link)) {
+                let offer = CheckpointMessage::Offer(hop.queue.build_offer());
+                environment.outbox.send_control(connection, offer);
+                self.pending.insert(connection, id);
+                (hop.connection, hop.due_at) = (link, now + ANSWER_TIMEOUT);
+                return true;
+            }
+            if !std::mem::replace(&mut hop.is_silent, true) {
+                undelivered.extend(hop.queue.iter_items().cloned());
+            }
+            hop.due_at = now + hop.backoff.draw_delay(&mut self.rng);
+            hop.relay.take().is_some()
+        });
+        for Item { header, rank, .. } in undelivered {
+            self.queue_header(environment, &header, usize::from(rank) + HOME_COUNT);
+        }
+    }
+
+    fn find_witness(
+        &mut self,
+        environment: &Environment,
+        channel: ChannelId,
+        rank: usize,
+    ) -> Option<Advertisement> {
+        let roster = environment.control.records().roster();
+        if self.roster_generation != roster.generation() || self.orders.len() > MAX_ORDER_COUNT {
+            self.roster_generation = roster.generation();
+            self.group_mask = count_groups(roster.len()) - 1;
+            self.orders.clear();
+        }
+        let order = self.orders.entry(channel).or_default();
+        if order.len() <= rank && rank < roster.len() {
+            *order = roster.storage_order(channel, (rank + 1).next_multiple_of(HOME_COUNT));
+        }
+        order.get(rank).cloned()
+    }
+}
+
+impl Hop {
+    fn new() -> Self {
+        Self {
+            queue: OfferQueue::default(),
+            relay: None,
+            connection: None,
+            due_at: Instant::default(),
+            is_silent: false,
+            backoff: Backoff::new(OFFER_INTERVAL, OFFER_INTERVAL * 8),
+        }
+    }
+
+    /// Returns whether the unanswered offer has timed out or lost its link.
+    fn has_failed(&self, environment: &mut Environment) -> bool {
+        let now = environment.now.instant;
+        self.connection.is_some_and(|connection| {
+            !environment.is_link_open(connection)
+                || now >= self.due_at && !environment.budgets.is_late(now)
+        })
+    }
+}
+
+/// Returns the hop's witness or a random member of its group, unless it has left the roster.
+fn choose_relay(
+    environment: &Environment,
+    id: HopId,
+    group_mask: u32,
+    rng: &mut fastrand::Rng,
+) -> Option<RelayId> {
+    let roster = environment.control.records().roster();
+    let relay = match id {
+        HopId::Witness(relay) => roster.get(relay),
+        HopId::Group(group) => rng.choice(roster.iter_group(group_mask, group).collect::<Vec<_>>()),
+    };
+    relay.map(|relay| relay.id())
+}
+
+/// Returns a power of two near the square root, which minimizes the links of a relay.
+fn count_groups(relay_count: usize) -> u32 {
+    if relay_count <= MAX_GROUP_SIZE {
+        return 1;
+    }
+    (relay_count as u32 / 2).isqrt().next_power_of_two()
+}
+
+/// The authority chooses it, so a relay cannot choose its group.
+fn get_salt(relay: &Advertisement) -> u32 {
+    relay.certificate.rank_salt as u32
+}

@@ -1,0 +1,87 @@
+//! Passes the end of a chain back to the peers that hold later headers. If a branch ends before
+//! its next checkpoint, only they can hold its rival.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use gust_log::{ChannelId, Position, SignedHeader};
+use gust_wire::{CHECKPOINT_INTERVAL, ConnectionId, Instant};
+use rustc_hash::FxHashMap;
+
+/// Tips kept for one channel.
+const MAX_TIP_COUNT: usize = 8;
+/// Tips accepted from one source in a checkpoint interval, so that no source displaces another's.
+const MAX_SOURCE_TIP_COUNT: usize = 2;
+const SOURCE_PERIOD: Duration = Duration::from_secs(CHECKPOINT_INTERVAL);
+
+#[derive(Debug, Default)]
+pub(super) struct Tips(FxHashMap<ChannelId, ChannelTips>);
+
+#[derive(Debug, Default)]
+struct ChannelTips {
+    /// The oldest first.
+    tips: Vec<Tip>,
+    /// The last position that each peer has shown or offered, and when.
+    holders: FxHashMap<ConnectionId, (Position, Instant)>,
+}
+
+#[derive(Debug)]
+struct Tip {
+    header: SignedHeader,
+    /// `None` for this relay.
+    source: Option<ConnectionId>,
+    added_at: Instant,
+}
+
+impl Tips {
+    /// Records that `holder` has a header at `position`, and returns the tips that it has just passed.
+    pub fn advance_holder(
+        &mut self,
+        now: Instant,
+        holder: ConnectionId,
+        channel: ChannelId,
+        position: Position,
+    ) -> impl Iterator<Item = &SignedHeader> {
+        let ChannelTips { tips, holders } = self.0.entry(channel).or_default();
+        let earliest = Position::new(position.sequence.saturating_sub(2 * CHECKPOINT_INTERVAL), 0);
+        let previous = holders.insert(holder, (position, now));
+        let passed = previous.map_or(earliest, |previous| previous.0.max(earliest))..position;
+        let headers = tips.iter().map(|tip| &tip.header);
+        headers.filter(move |header| passed.contains(&header.position))
+    }
+
+    /// Keeps a verified `header`, and returns the peers that have already passed it.
+    pub fn insert_tip(
+        &mut self,
+        now: Instant,
+        source: Option<ConnectionId>,
+        header: &SignedHeader,
+    ) -> Arc<[ConnectionId]> {
+        let ChannelTips { tips, holders } = self.0.entry(header.channel).or_default();
+        let is_recent = |tip: &&Tip| tip.source == source && now - tip.added_at < SOURCE_PERIOD;
+        if tips.iter().any(|tip| tip.header == *header)
+            || tips.iter().filter(is_recent).count() >= MAX_SOURCE_TIP_COUNT
+        {
+            return Arc::default();
+        }
+        if tips.len() == MAX_TIP_COUNT {
+            tips.remove(0);
+        }
+        tips.push(Tip {
+            header: header.clone(),
+            source,
+            added_at: now,
+        });
+        let passed = holders.iter().filter(|entry| entry.1.0 > header.position);
+        passed.map(|(&holder, _)| holder).collect()
+    }
+
+    /// Forgets the peers that have been silent, and the tips that were added, before `cutoff`.
+    pub fn remove_older(&mut self, cutoff: Instant) {
+        self.0.retain(|_, ChannelTips { tips, holders }| {
+            holders.retain(|_, (_, shown_at)| *shown_at >= cutoff);
+            tips.retain(|tip| tip.added_at >= cutoff);
+            !(holders.is_empty() && tips.is_empty())
+        });
+    }
+}
