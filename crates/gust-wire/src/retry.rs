@@ -34,6 +34,11 @@ impl RetryBudget {
         is_allowed
     }
 
+    /// Returns whether `count` retries are allowed now. Optional work can so leave a reserve.
+    pub fn has_capacity(&self, now: Instant, count: u64) -> bool {
+        self.bucket.available_at(count) <= now
+    }
+
     /// Returns when the next retry is allowed.
     pub fn available_at(&self) -> Instant {
         self.bucket.available_at(1)

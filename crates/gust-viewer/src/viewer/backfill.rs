@@ -109,7 +109,11 @@ impl Session {
             } else {
                 self.needs_archive(now)
             };
-            if is_needed && missing.sequence <= last_sequence && !events.is_paused {
+            if is_needed
+                && missing.sequence <= last_sequence
+                && !events.is_paused
+                && !pool.is_isolated(now.instant)
+            {
                 self.start_backfill(now, missing.sequence, last_sequence, pool);
             }
             return;

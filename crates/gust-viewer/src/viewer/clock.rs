@@ -144,6 +144,11 @@ impl PublisherClock {
             .is_none_or(|proof| now - proof.challenged_at >= RENEWAL_INTERVAL)
     }
 
+    /// Returns the most by which another proof could tighten the bound on `broadcast`.
+    pub fn get_uncertainty_ms(&self, broadcast: BroadcastId) -> Option<i64> {
+        Some(self.find_valid_proof(broadcast)?.round_trip_ms)
+    }
+
     /// Returns whether the identity key has proven that `broadcast` is running.
     pub fn has_identity_proof(&self, broadcast: BroadcastId) -> bool {
         self.find_valid_proof(broadcast)

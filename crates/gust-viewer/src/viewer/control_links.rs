@@ -10,8 +10,8 @@ use gust_wire::{
     CHECKPOINT_INTERVAL, ConnectionId, Contact, Instant, Now, RelayQuery, SessionMessage, Transport,
 };
 
-use super::link::Link;
-use super::pool::Pool;
+use super::link::{AddressKey, Link};
+use super::pool::{Pool, REDIAL_DELAY};
 
 /// An idle link is pinged with every third checkpoint. The two in between reveal a restarted relay.
 const PING_INTERVAL: Duration = Duration::from_secs(3 * CHECKPOINT_INTERVAL - 2);
@@ -19,9 +19,11 @@ const PING_INTERVAL: Duration = Duration::from_secs(3 * CHECKPOINT_INTERVAL - 2)
 const QUIET_PING_INTERVAL: Duration = Duration::from_secs(CHECKPOINT_INTERVAL + 1);
 /// The same on a compromised channel, where no missing media reveals that the links are dead.
 const URGENT_PING_INTERVAL: Duration = Duration::from_secs(2);
-/// Interval between dials of lost bootstrap relays and sources. It leaves 7 s of the 10 s in which
-/// a relay that returns must be heard.
-const RECONNECT_INTERVAL: Duration = Duration::from_secs(3);
+/// Each lost bootstrap relay or source is dialled about this often, which leaves time to hear it within
+/// 10 s of its return. They take turns, within the retry budget.
+const RECONNECT_PERIOD: Duration = Duration::from_secs(5);
+/// Mean interval between those dials while the viewer is starved.
+const URGENT_RECONNECT_INTERVAL: Duration = Duration::from_millis(1600);
 /// Links to earlier sources beyond the target. Further ones take the slots of lost bootstrap relays.
 const EXTRA_SOURCE_LINK_COUNT: usize = 2;
 /// Shortest interval between requests for more relays.
@@ -45,6 +47,7 @@ pub(super) struct ControlLinks {
     /// The first disconnected relays that delivered parts of this session, bootstrap relays aside.
     past_sources: Vec<Advertisement>,
     next_reconnect_at: Instant,
+    reconnect_count: usize,
     /// When the idle links were last shown a header.
     shown_at: Instant,
 }
@@ -98,6 +101,7 @@ impl ControlLinks {
     pub fn restart(&mut self) {
         self.discovery = None;
         self.bootstrap_dial_count = 0;
+        self.next_reconnect_at = Instant::default();
     }
 }
 
@@ -118,38 +122,41 @@ impl Pool {
 
     /// Records that `relay` supplied a saved segment. The connections of a fetch carry no later records.
     pub fn add_archive_source(&mut self, relay: &Advertisement) {
-        let contact = Contact::from_advertisement(relay, self.config.transport);
-        let is_bootstrap = |contact: Contact| {
-            self.config
-                .bootstrap
-                .iter()
-                .any(|known| known.address == contact.address)
-        };
-        if !contact.is_none_or(is_bootstrap) {
+        if !self.is_bootstrap(relay) {
             let target = self.control_link_target();
             self.control_links.add_past_source(relay, target);
         }
     }
 
+    fn is_bootstrap(&self, relay: &Advertisement) -> bool {
+        Contact::from_advertisement(relay, self.config.transport).is_some_and(|contact| {
+            let mut bootstrap = self.config.bootstrap.iter();
+            bootstrap.any(|known| known.address == contact.address)
+        })
+    }
+
     /// Closes unresponsive links, pings idle ones and replaces lost control links.
-    pub fn maintain_links(&mut self, now: Now, is_awaiting_record: bool) {
+    pub fn maintain_links(&mut self, now: Now, is_awaiting_record: bool, is_starved: bool) {
         self.close_overdue_links(now.instant);
         if is_awaiting_record {
             self.ping_idle_links(now.instant, URGENT_PING_INTERVAL);
         } else if now.instant - self.control_links.shown_at >= QUIET_PING_INTERVAL {
             self.ping_idle_links(now.instant, QUIET_PING_INTERVAL);
         }
-        if is_awaiting_record
-            && self.count_links(|link| link.is_connected) < self.control_link_target()
-        {
-            self.dial_former_sources(now);
-        }
-        while self.count_links(Link::is_control) < self.control_link_target()
+        // While no relay answers, one dial at a time tests whether the network is back.
+        let has_untried = self.control_links.bootstrap_dial_count < self.config.bootstrap.len();
+        let is_usable = |link: &Link| {
+            link.is_control()
+                && !link.is_replaceable(now.instant)
+                && !(is_starved && link.is_unresponsive(now.instant))
+        };
+        while (has_untried || !self.is_isolated(now.instant))
+            && self.count_links(is_usable) < self.control_link_target()
+            && self.has_spare_retry(now.instant)
             && self.add_control_link(now)
         {}
         if now.instant >= self.control_links.next_reconnect_at {
-            self.control_links.next_reconnect_at = now.instant + RECONNECT_INTERVAL;
-            self.reconnect_known_relays(now);
+            self.reconnect_known_relay(now, is_starved || is_awaiting_record);
         }
     }
 
@@ -159,7 +166,7 @@ impl Pool {
         self.ping_idle_links(now, PING_INTERVAL);
     }
 
-    pub fn ping_idle_links(&mut self, now: Instant, ping_interval: Duration) {
+    fn ping_idle_links(&mut self, now: Instant, ping_interval: Duration) {
         for index in 0..self.links.len() {
             if now - self.links[index].active_at >= ping_interval {
                 self.ping_link(now, index);
@@ -170,48 +177,88 @@ impl Pool {
     /// Pings the link at `index`, unless it already owes a reply.
     pub fn ping_link(&mut self, now: Instant, index: usize) {
         let link = &self.links[index];
-        if link.deadline.is_none() {
+        if link.asked_at.is_none() {
             self.outbox
                 .send_control(link.connection, SessionMessage::Ping);
             self.expect_reply(now, index);
         }
     }
 
-    fn reconnect_known_relays(&mut self, now: Now) {
-        let target = self.control_link_target();
-        while self.count_links(|link| link.is_bootstrap) < target.min(self.config.bootstrap.len())
-            && self.dial_bootstrap(now.instant)
-        {}
-        let bootstrap_count = self.count_links(|link| link.is_bootstrap && link.is_connected);
-        let source_count = target.saturating_sub(bootstrap_count) + EXTRA_SOURCE_LINK_COUNT;
-        for relay in self
-            .control_links
-            .past_sources
-            .clone()
-            .iter()
-            .take(source_count)
-        {
-            self.dial_relay(now, relay, None);
+    /// Dials the next of the known relays that have no responsive link.
+    fn reconnect_known_relay(&mut self, now: Now, is_urgent: bool) {
+        let contacts = self.list_lost_relays(now.instant, is_urgent);
+        let first = self.control_links.reconnect_count;
+        let chosen = (first..first + contacts.len())
+            .find(|index| self.is_available(now.instant, &contacts[index % contacts.len()]));
+        let mut interval = REDIAL_DELAY;
+        if let Some(index) = chosen {
+            let contact = contacts[index % contacts.len()].clone();
+            let is_bootstrap = self.config.bootstrap.contains(&contact);
+            let link = self.open_link(now.instant, contact, None);
+            (link.is_bootstrap, link.has_served) = (is_bootstrap, !is_bootstrap);
+            self.control_links.reconnect_count = index + 1;
+            interval = if is_urgent {
+                URGENT_RECONNECT_INTERVAL
+            } else {
+                (RECONNECT_PERIOD / contacts.len() as u32).max(URGENT_RECONNECT_INTERVAL)
+            };
         }
+        self.control_links.next_reconnect_at =
+            now.instant + interval.mul_f64(0.6 + 0.8 * self.rng.f64());
+    }
+
+    /// Returns the bootstrap relays and earlier sources to reconnect to. If `is_urgent`, they include
+    /// every relay that is known to have worked.
+    fn list_lost_relays(&self, now: Instant, is_urgent: bool) -> Vec<Contact> {
+        let target = self.control_link_target();
+        let bootstrap_count = self.count_links(|link| link.is_bootstrap && link.is_responsive(now));
+        let bootstrap = (self.config.bootstrap.iter())
+            .filter(|_| bootstrap_count < target * (1 + usize::from(is_urgent)));
+        let source_count = target.saturating_sub(bootstrap_count) + EXTRA_SOURCE_LINK_COUNT;
+        let linked = self
+            .links
+            .iter()
+            .filter_map(|link| link.advertisement.as_ref());
+        let others = self
+            .former_sources()
+            .iter()
+            .chain(linked)
+            .filter(|_| is_urgent);
+        let relays = (self.control_links.past_sources.iter().take(source_count))
+            .chain(others)
+            .filter(|_| !self.config.is_pinned)
+            .filter_map(|relay| Contact::from_advertisement(relay, self.config.transport));
+        let mut contacts: Vec<Contact> = Vec::new();
+        for contact in bootstrap.cloned().chain(relays) {
+            let address = AddressKey::new(&contact.address);
+            if self.count_links(|link| link.address == address && link.is_responsive(now)) == 0
+                && contacts
+                    .iter()
+                    .all(|known| known.address != contact.address)
+            {
+                contacts.push(contact);
+            }
+        }
+        contacts
     }
 
     /// Dials an independently chosen relay, and returns whether one was available.
-    pub fn add_control_link(&mut self, now: Now) -> bool {
+    fn add_control_link(&mut self, now: Now) -> bool {
         let has_untried = self.control_links.bootstrap_dial_count < self.config.bootstrap.len();
         if has_untried && self.dial_bootstrap(now.instant) {
             return true;
         }
         while let Some(relay) = self.control_links.discovered.pop() {
-            if self.dial_relay(now, &relay, None) {
+            if !self.is_bootstrap(&relay) && self.dial_relay(now, &relay, None) {
                 return true;
             }
         }
-        // While a sample is on its way, a failed bootstrap relay must not take the free slot.
-        !self.request_relays(now.instant) && self.dial_bootstrap(now.instant)
+        self.request_relays(now.instant);
+        false
     }
 
     /// Dials the next bootstrap relay that is neither connected nor backed off.
-    pub fn dial_bootstrap(&mut self, now: Instant) -> bool {
+    fn dial_bootstrap(&mut self, now: Instant) -> bool {
         (0..self.config.bootstrap.len()).any(|_| {
             let index = self.control_links.bootstrap_dial_count % self.config.bootstrap.len();
             self.control_links.bootstrap_dial_count += 1;
@@ -225,25 +272,25 @@ impl Pool {
     }
 
     /// Asks the bootstrap relays in turn for a sample, or the other control links if none
-    /// responds. Returns whether an answer is expected soon.
-    fn request_relays(&mut self, now: Instant) -> bool {
+    /// responds.
+    fn request_relays(&mut self, now: Instant) {
         if now < self.control_links.next_discovery_at {
-            return self.is_discovering();
+            return;
         }
         self.control_links.discovery = None;
-        let is_responsive = |link: &Link| link.is_connected && !link.is_unresponsive(now);
+        let is_responsive = |link: &Link| link.is_responsive(now);
         let has_bootstrap = self.count_links(|link| link.is_bootstrap && is_responsive(link)) > 0;
         let is_askable = |link: &Link| {
             link.is_control() && is_responsive(link) && link.is_bootstrap == has_bootstrap
         };
         let askable_count = self.count_links(is_askable);
         if self.config.is_pinned || askable_count == 0 {
-            return false;
+            return;
         }
         self.control_links.discovery_count += 1;
         let choice = self.control_links.discovery_count % askable_count;
         let Some((_, link)) = self.filter_links(is_askable).nth(choice) else {
-            return false;
+            return;
         };
         // One relay supplies few entries if others can be asked, since it may name only colluders.
         let count = if askable_count > 2 {
@@ -265,7 +312,6 @@ impl Pool {
         self.control_links.next_discovery_at = now
             + DISCOVERY_INTERVAL
                 * (askable_count as u32).max(1 << self.control_links.discovery_doublings);
-        true
     }
 
     /// Stores a requested sample. Entries are verified only when they are dialled.
@@ -294,7 +340,7 @@ impl Pool {
     /// enough others.
     pub fn drop_surplus_control_link(&mut self, now: Instant) {
         let is_working =
-            |link: &Link| link.is_control() && link.feed.has_answered && link.deadline.is_none();
+            |link: &Link| link.is_control() && link.feed.has_answered && link.asked_at.is_none();
         let target = self.control_link_target();
         if self.count_links(is_working) <= target {
             return;

@@ -59,8 +59,8 @@ pub(super) struct Link {
     pub dialled_at: Instant,
     /// When the relay was dialled, or last sent a message.
     pub active_at: Instant,
-    /// When the link is closed unless the relay connects or sends a message.
-    pub deadline: Option<Instant>,
+    /// When the oldest request was sent that no message has followed.
+    pub asked_at: Option<Instant>,
     round_trip_ms: u16,
     pub feed: Feed,
 }
@@ -74,8 +74,6 @@ pub(super) struct Feed {
     pub requested_at: Instant,
     /// The newest subscription insisted.
     pub is_insisting: bool,
-    /// It replaced an unanswered one, whose referral therefore ends nothing.
-    pub has_superseded_request: bool,
     /// Where the relay was asked to start pushing, or the default for its newest keyframe.
     pub push_start: Position,
     /// The relay has sent the channel's control records.
@@ -88,6 +86,8 @@ pub(super) struct Feed {
     pub is_warm: bool,
     /// Why the relay declined the newest request for media.
     pub refusal: Option<ReferralReason>,
+    /// When the relay may be asked again after it declined.
+    pub retry_at: Instant,
     /// The highest position that the relay has announced, or the default if none.
     pub head: Position,
     pub head_at: Instant,
@@ -129,7 +129,8 @@ pub(super) struct Feed {
     pub shared_records: SharedRecords,
     /// The relay has been shown a header of this session.
     pub has_witnessed: bool,
-    pub next_challenge_at: Instant,
+    /// When the relay was last challenged for the proof that is needed now.
+    pub challenged_at: Option<Instant>,
 }
 
 impl AddressKey {
@@ -145,7 +146,6 @@ impl Link {
         connection: ConnectionId,
         address: AddressKey,
         origin: ConnectionId,
-        timeout: Duration,
     ) -> Self {
         Self {
             connection,
@@ -160,7 +160,7 @@ impl Link {
             has_sent_part: false,
             dialled_at: now,
             active_at: now,
-            deadline: Some(now + timeout),
+            asked_at: Some(now),
             round_trip_ms: 0,
             feed: Feed::default(),
         }
@@ -170,7 +170,7 @@ impl Link {
     pub fn handle_connected(&mut self, now: Instant, peer: Option<RelayId>) {
         self.round_trip_ms = ((now - self.active_at) / 2).min(MAX_ROUND_TRIP).as_millis() as u16;
         self.is_connected = true;
-        self.deadline = None;
+        self.asked_at = None;
         self.active_at = now;
         self.peer = peer.map(Box::new);
     }
@@ -186,7 +186,6 @@ impl Link {
         let feed = &mut self.feed;
         feed.has_answered = true;
         feed.answered_at = now;
-        feed.has_superseded_request = false;
         feed.is_warm = has_head;
         feed.is_carrier |= mode > SubscriptionMode::Control;
     }
@@ -214,12 +213,25 @@ impl Link {
 
     /// Returns when the path counts as cut, unless the relay answers its ping or subscription.
     pub fn get_unresponsive_time(&self) -> Option<Instant> {
-        let asked_at = self.deadline.filter(|_| self.is_connected)? - REPLY_TIMEOUT;
+        let asked_at = self.asked_at.filter(|_| self.is_connected)?;
         Some(asked_at.max(self.active_at + SILENCE_TIMEOUT) + self.round_trip() + REPLY_SLACK)
     }
 
     pub fn is_unresponsive(&self, now: Instant) -> bool {
         self.get_unresponsive_time().is_some_and(|time| time <= now)
+    }
+
+    /// Returns whether the relay is connected and has not missed a reply.
+    pub fn is_responsive(&self, now: Instant) -> bool {
+        self.is_connected && !self.is_unresponsive(now)
+    }
+
+    /// Returns whether a second dial may overtake this connection. TCP's backoff can hold it for many
+    /// seconds after a partition has healed.
+    pub fn is_replaceable(&self, now: Instant) -> bool {
+        let timeout = REPLY_TIMEOUT / if self.is_connected { 1 } else { 2 };
+        self.asked_at
+            .is_some_and(|asked_at| now - asked_at >= timeout)
     }
 
     /// Returns whether the relay was chosen independently and is kept for control records.
@@ -285,8 +297,6 @@ impl Link {
     }
 
     pub fn record_subscription(&mut self, now: Instant, subscription: &Subscription) {
-        self.feed.has_superseded_request =
-            self.is_standby() && self.feed.may_be_referred() && subscription.is_insisting;
         let feed = &mut self.feed;
         if feed.mode.replace(subscription.mode).is_none() {
             feed.first_request_at = now;
@@ -336,9 +346,9 @@ impl Feed {
         self.head != Position::default()
     }
 
-    /// Returns whether the newest request is unanswered and did not insist.
-    pub fn may_be_referred(&self) -> bool {
-        !self.is_insisting && self.answered_at < self.requested_at
+    /// Returns whether the relay declined only because the viewer did not insist.
+    pub fn would_accept_insisting(&self) -> bool {
+        !self.is_insisting && self.refusal == Some(ReferralReason::NotCarried)
     }
 
     /// Returns when the relay last sent a new header or part. A reply to a ping shows neither.

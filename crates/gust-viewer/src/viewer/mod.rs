@@ -7,9 +7,9 @@
 mod arrivals;
 mod backfill;
 mod chain_ends;
+mod challenge;
 mod clock;
 mod control_links;
-mod dial_budget;
 mod display;
 mod downlink;
 mod events;
@@ -42,9 +42,8 @@ use gust_wire::{
 
 use self::clock::PublisherClock;
 use self::events::EventQueue;
-use self::pool::{Pool, REDIAL_DELAY};
+use self::pool::{Pool, REDIAL_DELAY, REJECTION_BACKOFF};
 use self::raid::Raid;
-use self::search::REJECTION_BACKOFF;
 use self::session::{Session, Urgency};
 pub use self::status::{ChannelState, ChannelStatus, StatusQuery};
 use self::timeline::Timeline;
@@ -97,9 +96,9 @@ impl Viewer {
         for record in control.to_records() {
             self.events.push_record(record);
         }
-        let session = self
-            .session
-            .insert(Session::new(now, control, timeline, start));
+        self.pool.begin_session();
+        let session = Session::new(now, control, timeline, start, &mut self.pool.rng);
+        let session = self.session.insert(session);
         (session.has_records, session.may_play) = (has_records, has_records);
         session.subscribe_open_links(now, &mut self.pool, previous_source.filter(|_| is_raid));
         self.advance_session(now, Urgency::Maintain);
@@ -227,6 +226,13 @@ impl Viewer {
                 reason: CloseReason::InvalidFrame(rejection),
                 ..
             } => return Err(rejection),
+            Input::Closed {
+                reason: CloseReason::Busy { retry_after },
+                ..
+            } => {
+                let backoff = pool.draw_retry_delay(retry_after);
+                pool.close_link(now.instant, index, backoff);
+            }
             Input::Closed { .. } => pool.close_link(now.instant, index, REDIAL_DELAY),
             Input::Accepted { .. } | Input::Overflowed { .. } => {}
         }
@@ -242,6 +248,9 @@ fn handle_message(
     pool: &mut Pool,
     events: &mut EventQueue,
 ) -> Result<Urgency, Rejection> {
+    if matches!(message, Message::Unknown) {
+        return Ok(Urgency::Release);
+    }
     let link = &mut pool.links[index];
     // A relay sends witnesses unasked, so they do not show that requests reach it.
     let is_activity = !matches!(message, Message::Live(LiveMessage::Witness(_)));
@@ -255,7 +264,7 @@ fn handle_message(
     if link.advertisement.is_none() {
         return Err(Rejection::Malformed("the first message is not Welcome"));
     }
-    link.deadline.take_if(|_| is_activity);
+    link.asked_at.take_if(|_| is_activity);
     if let Some(raid) = &mut session.raid {
         raid.observe_message(link.connection, &message)?;
     }

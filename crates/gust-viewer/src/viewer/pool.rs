@@ -1,28 +1,28 @@
-//! The viewer's connections: dialling, discovery, timeouts and bans.
+//! The viewer's connections: dialling, timeouts, bans and the retry budget.
 
 use std::time::Duration;
 
 use gust_log::{Advertisement, Rejection, RelayId};
-use gust_wire::{ConnectionId, Contact, Instant, Message, Now, Outbox, Welcome};
+use gust_wire::{
+    ConnectionId, Contact, Instant, LocalHealth, Message, Now, Outbox, RetryBudget, Welcome,
+};
 
 use super::control_links::ControlLinks;
-use super::dial_budget::DialBudget;
 use super::link::{AddressKey, Link, REPLY_TIMEOUT};
 use crate::ViewerConfig;
 
 /// Most connections beyond the control links, reached only while delivery is failing.
 const MAX_EXTRA_LINK_COUNT: usize = 11;
-/// TCP may repeat a SYN only after 1 s and 3 s. A new dial in between notices sooner that a partition has
-/// healed, and still leaves a handshake two round trips of nearly 1 s.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
-/// The timeout for one dial in four, so that very slow paths connect too. A longer one would send
-/// nothing from 3 s to 7 s. Dials last longer still once their budget is spent.
-const LONG_CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
-/// Sustained intervals between dials that time out: to known relays, and to all others.
-const KNOWN_DIAL_INTERVAL: Duration = CONNECT_TIMEOUT;
-const LEARNED_DIAL_INTERVAL: Duration = Duration::from_secs(3);
+/// Sustained dials, repeated subscriptions, challenges and hedges a second: about what a live viewer
+/// sends. The burst covers one join.
+const RETRY_RATE: u64 = 1;
+const RETRY_BURST: u64 = 32;
+/// Retries that a search leaves for hedges, challenges and known relays.
+const RETRY_RESERVE: u64 = 4;
 /// Delay before a relay whose connection failed is dialled again.
 pub(super) const REDIAL_DELAY: Duration = Duration::from_millis(500);
+/// How long a referred relay is not dialled after it declined or performed badly.
+pub(super) const REJECTION_BACKOFF: Duration = Duration::from_secs(3);
 /// How long a relay is avoided after it sent an invalid message.
 const BAN_DURATION: Duration = Duration::from_secs(600);
 /// How long a second address of a connected relay is not dialled.
@@ -38,14 +38,15 @@ pub(super) struct Pool {
     pub outbox: Outbox,
     pub links: Vec<Link>,
     pub rng: fastrand::Rng,
-    bootstrap_addresses: Box<[AddressKey]>,
     pub control_links: Box<ControlLinks>,
     /// Disconnected relays that once delivered parts, the oldest first.
     former_sources: Vec<Advertisement>,
-    /// For bootstrap relays and former sources. Colluders can name any number of unreachable relays,
-    /// and must not be able to spend it.
-    known_budget: DialBudget,
-    learned_budget: DialBudget,
+    budget: RetryBudget,
+    local_health: LocalHealth,
+    /// Since when no relay has been responsive.
+    isolated_since: Option<Instant>,
+    /// When the latest outage of every relay ended.
+    resumed_at: Instant,
     /// Duration of the latest successful handshake. A dial gets at least twice as long.
     handshake_duration: Duration,
     /// Relays that are not dialled before the given instant.
@@ -60,19 +61,16 @@ impl Pool {
             .retain(|contact| contact.transport() == transport);
         rng.shuffle(&mut config.bootstrap);
         Self {
-            bootstrap_addresses: config
-                .bootstrap
-                .iter()
-                .map(|contact| AddressKey::new(&contact.address))
-                .collect(),
             config,
             outbox: Outbox::default(),
             links: Vec::new(),
             rng,
             control_links: Box::default(),
             former_sources: Vec::new(),
-            known_budget: DialBudget::new(KNOWN_DIAL_INTERVAL),
-            learned_budget: DialBudget::new(LEARNED_DIAL_INTERVAL),
+            budget: RetryBudget::new(RETRY_RATE, RETRY_BURST),
+            local_health: LocalHealth::default(),
+            isolated_since: None,
+            resumed_at: Instant::default(),
             handshake_duration: Duration::ZERO,
             backoffs: Vec::new(),
         }
@@ -132,80 +130,93 @@ impl Pool {
         }
     }
 
-    /// Closes the link at `index` unless some message arrives soon.
+    /// Records a request on the link at `index`, which any message answers.
     pub fn expect_reply(&mut self, now: Instant, index: usize) {
-        self.links[index]
-            .deadline
-            .get_or_insert(now + REPLY_TIMEOUT);
+        self.links[index].asked_at.get_or_insert(now);
     }
 
-    /// Closes links that have timed out, the oldest first, as far as dials can replace them.
+    /// Restores the budget for a join that the application asked for.
+    pub fn begin_session(&mut self) {
+        self.budget = RetryBudget::new(RETRY_RATE, RETRY_BURST);
+    }
+
+    /// Charges one retry if the budget allows it, and returns whether it did.
+    pub fn try_retry(&mut self, now: Instant) -> bool {
+        self.budget.try_acquire(now)
+    }
+
+    /// Returns whether a retry would leave the reserve untouched.
+    pub fn has_spare_retry(&self, now: Instant) -> bool {
+        self.budget.has_capacity(now, RETRY_RESERVE + 1)
+    }
+
+    /// Returns the jittered delay before a relay is asked again. Its advice is capped, since it may lie.
+    pub fn draw_retry_delay(&mut self, retry_after: Duration) -> Duration {
+        let delay = retry_after.clamp(REDIAL_DELAY, REJECTION_BACKOFF);
+        delay.mul_f64(1.0 + self.rng.f64())
+    }
+
+    /// Records that the viewer ran at `now`, with its timer set to `due_at`.
+    pub fn record_wakeup(&mut self, now: Instant, due_at: Instant) {
+        self.local_health.record_wakeup(now, due_at);
+    }
+
+    /// Returns whether no relay is responsive. The fault is then probably not any one relay's.
+    pub fn is_isolated(&self, now: Instant) -> bool {
+        !self.links.iter().any(|link| link.is_responsive(now))
+    }
+
+    /// Returns when a lasting outage of every relay ended, if that was recently. It is `now` during one.
+    pub fn get_resumption_time(&self, now: Instant) -> Option<Instant> {
+        (now - self.resumed_at < REPLY_TIMEOUT && self.resumed_at > Instant::default())
+            .then_some(self.resumed_at)
+    }
+
+    /// Closes the links that are silent while others reply. During an outage of every relay, or of the
+    /// viewer itself, only dials time out: the connections may all resume.
     pub fn close_overdue_links(&mut self, now: Instant) {
-        for dial_count in 1.. {
-            let overdue = self.filter_links(|link| {
-                link.deadline.is_some_and(|deadline| deadline <= now)
-                    && self.get_budget(link.address).has_room(now, dial_count)
-            });
-            let Some((index, _)) = overdue.min_by_key(|(_, link)| link.active_at) else {
-                break;
-            };
+        let is_isolated = self.is_isolated(now);
+        if !is_isolated {
+            self.isolated_since = None;
+        } else if now - *self.isolated_since.get_or_insert(now) >= REPLY_TIMEOUT / 4
+            && self.handshake_duration > Duration::ZERO
+        {
+            self.resumed_at = now;
+        }
+        let is_excused = is_isolated || self.local_health.is_late(now);
+        let timeout =
+            (REPLY_TIMEOUT * (1 + u32::from(is_excused))).max(self.handshake_duration * 2);
+        let is_overdue = |link: &Link| {
+            link.asked_at
+                .is_some_and(|asked_at| now - asked_at >= timeout)
+                && (!link.is_connected
+                    || !is_isolated && now - self.resumed_at >= REPLY_TIMEOUT / 2)
+        };
+        // A second dial is redundant once the connection that it was to overtake has answered.
+        let is_redundant = |link: &Link| {
+            self.links.iter().any(|other| {
+                other.address == link.address
+                    && other.asked_at.is_none()
+                    && (!other.is_source(), other.dialled_at) < (!link.is_source(), link.dialled_at)
+            })
+        };
+        let overdue: Vec<_> = self
+            .filter_links(|link| is_overdue(link) || is_redundant(link))
+            .map(|(index, _)| index)
+            .collect();
+        for index in overdue.into_iter().rev() {
             self.close_link(now, index, Duration::ZERO);
         }
     }
 
-    fn refund_prompt_dial(&mut self, now: Instant, index: usize) {
-        let link = &self.links[index];
-        if now - link.dialled_at < CONNECT_TIMEOUT {
-            self.get_budget_mut(link.address).refund_dial();
-        }
-    }
-
-    fn get_budget(&self, address: AddressKey) -> &DialBudget {
-        if self.is_known(address) {
-            &self.known_budget
-        } else {
-            &self.learned_budget
-        }
-    }
-
-    fn get_budget_mut(&mut self, address: AddressKey) -> &mut DialBudget {
-        if self.is_known(address) {
-            &mut self.known_budget
-        } else {
-            &mut self.learned_budget
-        }
-    }
-
-    fn is_known(&self, address: AddressKey) -> bool {
-        let former = self
-            .former_sources
-            .iter()
-            .filter_map(|relay| Contact::from_advertisement(relay, self.config.transport));
-        self.bootstrap_addresses.contains(&address)
-            || former
-                .map(|contact| AddressKey::new(&contact.address))
-                .any(|former| former == address)
-    }
-
-    pub fn has_referral_budget(&self, now: Instant) -> bool {
-        self.learned_budget.has_room(now, 1)
-    }
-
-    pub fn can_dial_referral(&self, now: Instant) -> bool {
-        !self.is_full() && self.has_referral_budget(now)
-    }
-
     pub fn handle_connected(&mut self, now: Instant, index: usize, peer: Option<RelayId>) {
-        self.handshake_duration = (now - self.links[index].dialled_at).min(LONG_CONNECT_TIMEOUT);
-        self.refund_prompt_dial(now, index);
+        self.handshake_duration = (now - self.links[index].dialled_at).min(REPLY_TIMEOUT);
         self.links[index].handle_connected(now, peer);
     }
 
-    /// Dials the relays that once delivered parts: the bootstrap relays may all be malicious.
-    pub fn dial_former_sources(&mut self, now: Now) {
-        for relay in self.former_sources.clone() {
-            self.dial_relay(now, &relay, None);
-        }
+    /// Returns the disconnected relays that once delivered parts.
+    pub fn former_sources(&self) -> &[Advertisement] {
+        &self.former_sources
     }
 
     /// Verifies and dials `relay`: as a control link, or for media if it has an `origin`.
@@ -222,7 +233,7 @@ impl Pool {
             && self
                 .links
                 .iter()
-                .all(|link| link.relay() != Some(relay.id()))
+                .all(|link| link.relay() != Some(relay.id()) || link.is_replaceable(now.instant))
             && self.is_available(now.instant, &contact)
             && !relay.certificate.is_expired(now.unix_ms)
             && relay.verify(&self.config.authorities).is_ok();
@@ -233,11 +244,15 @@ impl Pool {
         is_usable
     }
 
+    /// Returns whether `contact` may be dialled. A silent link to it stays open meanwhile.
     pub fn is_available(&self, now: Instant, contact: &Contact) -> bool {
         let address = AddressKey::new(&contact.address);
-        self.links.iter().all(|link| link.address != address)
-            && (!self.is_full() || self.is_known(address))
-            && self.get_budget(address).has_room(now, 1)
+        let is_blocking = |link: &Link| {
+            link.address == address
+                && !(link.is_replaceable(now) && (link.is_connected || self.is_isolated(now)))
+        };
+        !self.links.iter().any(is_blocking)
+            && self.budget.has_capacity(now, 1)
             && self
                 .backoffs
                 .iter()
@@ -251,22 +266,15 @@ impl Pool {
         origin: Option<ConnectionId>,
     ) -> &mut Link {
         let address = AddressKey::new(&contact.address);
-        self.get_budget_mut(address).charge_dial(now);
+        self.try_retry(now);
         let connection = self.outbox.connect(contact);
-        let is_long = self.rng.u8(..4) == 0;
-        let timeout = if is_long {
-            LONG_CONNECT_TIMEOUT
-        } else {
-            CONNECT_TIMEOUT
-        };
-        let timeout = timeout.max(self.handshake_duration * 2);
         let origin = origin.unwrap_or(connection);
         self.links.reserve_exact(1);
         self.links
-            .push_mut(Link::new(now, connection, address, origin, timeout))
+            .push_mut(Link::new(now, connection, address, origin))
     }
 
-    /// Checks the relay's certificate. A second link to one relay is closed.
+    /// Checks the relay's certificate. A link to a second address of one relay is closed.
     pub fn handle_welcome(
         &mut self,
         now: Instant,
@@ -278,8 +286,9 @@ impl Pool {
             return Err(Rejection::Malformed("the relay sent a second Welcome"));
         }
         welcome.verify(&self.config.authorities, link.peer.take().map(|peer| *peer))?;
-        let relay = Some(welcome.advertisement.id());
-        if self.links.iter().any(|link| link.relay() == relay) {
+        let (relay, address) = (Some(welcome.advertisement.id()), link.address);
+        let is_alias = |link: &Link| link.relay() == relay && link.address != address;
+        if self.links.iter().any(is_alias) {
             self.close_link(now, index, DUPLICATE_BACKOFF);
         } else {
             self.links[index].advertisement = Some(welcome.advertisement);
@@ -302,9 +311,6 @@ impl Pool {
 
     /// Closes the link at `index`, and does not dial its relay for `backoff`.
     pub fn close_link(&mut self, now: Instant, index: usize, backoff: Duration) {
-        if !self.links[index].is_connected {
-            self.refund_prompt_dial(now, index);
-        }
         let link = self.links.remove(index);
         self.outbox.close(link.connection);
         let target = self.control_link_target();

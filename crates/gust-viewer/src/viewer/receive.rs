@@ -1,5 +1,7 @@
 //! Verifies the messages of a session's relays.
 
+use std::time::Duration;
+
 use gust_log::{
     Advertisement, ControlRecord, Delegated, FreshnessStatement, Hash, Part, PathStep, Position,
     Rejection, SignedHeader, VerifiedHeader,
@@ -8,8 +10,7 @@ use gust_wire::{ControlMessage, LiveMessage, Now, ReferralReason, SubscriptionMo
 
 use super::chain_ends::Relevance;
 use super::events::EventQueue;
-use super::pool::Pool;
-use super::search::REJECTION_BACKOFF;
+use super::pool::{Pool, REJECTION_BACKOFF};
 use super::session::{Session, Urgency};
 use super::window::Delivery;
 
@@ -66,8 +67,14 @@ impl Session {
                     })?;
                 }
             }
-            LiveMessage::Referral { reason, relays, .. } => {
-                self.handle_referral(now, index, reason, relays, pool);
+            LiveMessage::Referral {
+                reason,
+                relays,
+                retry_after_ms,
+                ..
+            } => {
+                let retry_after = Duration::from_millis(retry_after_ms.into());
+                self.handle_referral(now, index, reason, relays, retry_after, pool);
                 return Ok(Urgency::Maintain);
             }
 
@@ -320,18 +327,16 @@ impl Session {
         index: usize,
         reason: ReferralReason,
         relays: Vec<Advertisement>,
+        retry_after: Duration,
         pool: &mut Pool,
     ) {
+        let retry_after = pool.draw_retry_delay(retry_after);
         let link = &mut pool.links[index];
         if link.is_media() {
             self.search.referrals.insert_relays(link, relays);
         }
         link.feed.has_answered |= reason != ReferralReason::Unsynchronized;
-        if reason == ReferralReason::NotCarried
-            && std::mem::take(&mut link.feed.has_superseded_request)
-        {
-            return;
-        }
+        link.feed.retry_at = now.instant + retry_after;
         link.feed.mode = Some(SubscriptionMode::Control);
         link.feed.is_carrier = false;
         link.feed.refusal = Some(reason);

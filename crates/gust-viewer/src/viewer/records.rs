@@ -6,7 +6,6 @@ use std::time::Duration;
 use gust_log::{ChannelControl, ConflictProof, ControlRecord};
 use gust_wire::{ControlMessage, Instant};
 
-use super::link::Link;
 use super::pool::Pool;
 use super::session::Session;
 
@@ -48,9 +47,9 @@ impl SharedRecords {
 
 impl Session {
     /// Delays the first part while a control link that has not answered may be the only one to know
-    /// of a revocation, and keeps its dial open. A publisher with the identity key ends its broadcast
+    /// of a revocation. A publisher with the identity key ends its broadcast
     /// at a revocation, so that key's freshness proof ends the wait.
-    pub fn await_slow_links(&mut self, now: Instant, pool: &mut Pool) {
+    pub fn await_slow_links(&mut self, now: Instant, pool: &Pool) {
         let answered = pool.filter_links(|link| link.feed.has_answered);
         let requested_at = answered.map(|(_, link)| link.feed.first_request_at).min();
         let deadline = requested_at.unwrap_or(self.timeline.started_at()) + SLOW_LINK_TIMEOUT;
@@ -61,17 +60,11 @@ impl Session {
         if is_proven || now >= deadline {
             return;
         }
-        let is_awaited = |link: &&mut Link| {
+        self.may_play &= !pool.links.iter().any(|link| {
             link.is_control()
                 && !link.feed.has_answered
                 && (link.is_connected || !link.has_switched)
-        };
-        for link in pool.links.iter_mut().filter(is_awaited) {
-            self.may_play = false;
-            if edge.is_some() && link.is_bootstrap && !link.is_connected {
-                link.deadline = link.deadline.max(Some(deadline));
-            }
-        }
+        });
     }
 
     pub fn send_missing_records(&self, now: Instant, pool: &mut Pool) {

@@ -212,7 +212,7 @@ impl Repair {
     fn assign_ranges(
         &mut self,
         now: Instant,
-        pool: &Pool,
+        pool: &mut Pool,
         ranges: &[Missing],
         timeline: &Timeline,
     ) {
@@ -245,7 +245,11 @@ impl Repair {
             if self.requests.len() >= MAX_REQUEST_COUNT || is_new_probe && !may_probe {
                 break;
             }
-            self.add_request(now, link, missing, sent_count);
+            let connection = link.connection;
+            if is_new_probe && !pool.try_retry(now) {
+                break;
+            }
+            self.add_request(now, connection, missing, sent_count);
         }
     }
 
@@ -406,8 +410,13 @@ impl Repair {
     }
 
     /// Assigns `missing` to `link`. Requests from index `sent_count` on can still be extended.
-    fn add_request(&mut self, now: Instant, link: &Link, missing: &Missing, sent_count: usize) {
-        let connection = link.connection;
+    fn add_request(
+        &mut self,
+        now: Instant,
+        connection: ConnectionId,
+        missing: &Missing,
+        sent_count: usize,
+    ) {
         let adjacent = self.requests[sent_count..].iter_mut().find(|request| {
             request.connection == connection && Some(*request.positions.end()) == missing.preceding
         });
@@ -443,6 +452,7 @@ impl Repair {
         };
         pool.filter_links(|link| {
             link.feed.head >= first
+                && !link.is_unresponsive(now)
                 && (!link.is_pushing(first) || link.feed.highest_part > first)
                 && !self
                     .iter_requests(link)

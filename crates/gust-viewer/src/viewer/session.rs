@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use gust_log::{ChannelControl, ChannelId, ChannelVerifier};
-use gust_wire::{Instant, LiveMessage, Now, ReferralReason};
+use gust_wire::{Instant, Now, ReferralReason};
 
 use super::backfill::{Backfill, Outage};
 use super::chain_ends::ChainEnds;
+use super::challenge::Challenger;
 use super::events::EventQueue;
 use super::handover::Handover;
 use super::header_history::HeaderHistory;
@@ -34,12 +35,6 @@ const STARVED_WAIT: Duration = Duration::from_millis(450);
 /// Delay of the next header beyond its capture at which the media links are degraded, or starved.
 const DEGRADED_DELAY_MS: i64 = 700;
 const STARVED_DELAY_MS: i64 = 1300;
-/// Interval between challenges on one link while a proof is needed.
-const CHALLENGE_INTERVAL: Duration = Duration::from_secs(1);
-/// A broadcast that is unproven for this long needs other relays.
-const PROOF_TIMEOUT: Duration = Duration::from_millis(1500);
-/// A proof that puts the newest header this far behind may have been delayed, and is retried.
-const LOOSE_PROOF_MS: i64 = 1500;
 /// A paused session stops its source once it holds this much.
 const MAX_PAUSED_BYTES: usize = 4 << 20;
 
@@ -59,7 +54,7 @@ pub(super) struct Session {
     pub timeline: Timeline,
     pub supply: Supply,
     pub repair: Repair,
-    pub search: Search,
+    pub search: Box<Search>,
     pub backfill: Option<Box<Backfill>>,
     /// Fetches that found the next segment missing.
     pub archive_miss_count: u8,
@@ -92,22 +87,27 @@ pub(super) struct Session {
     pub released_at: Instant,
     /// When a certified relay was last connected.
     pub connected_at: Instant,
-    /// When the newest broadcast last had a tight proof, or needed none.
-    proven_at: Instant,
+    challenger: Challenger,
     pub chain_ends: ChainEnds,
     /// When the floor or the proof last improved.
     pub record_applied_at: Instant,
 }
 
 impl Session {
-    pub fn new(now: Now, control: ChannelControl, timeline: Timeline, start: StartAt) -> Self {
+    pub fn new(
+        now: Now,
+        control: ChannelControl,
+        timeline: Timeline,
+        start: StartAt,
+        rng: &mut fastrand::Rng,
+    ) -> Self {
         Self {
             verifier: ChannelVerifier::new(control.channel()),
             supply: Supply::new(control.channel()),
             control,
             timeline,
             repair: Repair::default(),
-            search: Search::default(),
+            search: Box::new(Search::new(rng)),
             backfill: None,
             archive_miss_count: 0,
             next_backfill_at: now.instant,
@@ -128,7 +128,7 @@ impl Session {
             warning: None,
             released_at: now.instant,
             connected_at: now.instant,
-            proven_at: now.instant,
+            challenger: Challenger::new(now.instant),
             chain_ends: ChainEnds::default(),
             record_applied_at: now.instant,
         }
@@ -189,10 +189,15 @@ impl Session {
         let is_maintenance_due = urgency == Urgency::Maintain || now.instant >= self.get_timeout();
         self.timeline.clock.observe_time(now);
         self.timer_lag.record_wakeup(now.instant, self.timer_due_at);
+        pool.record_wakeup(now.instant, self.timer_due_at);
         self.timeline.margin_ms = self.timer_lag.get_margin(now.instant).as_millis() as u16;
         events.now = now.instant;
         if is_maintenance_due {
-            pool.maintain_links(now, self.control.is_compromised());
+            pool.maintain_links(
+                now,
+                self.control.is_compromised(),
+                self.judge_health(now) == Health::Starved,
+            );
             self.has_records = self.has_records || self.have_records_arrived(now.instant, pool);
             self.update_state(now, events);
         }
@@ -281,7 +286,10 @@ impl Session {
     fn maintain_delivery(&mut self, now: Now, pool: &mut Pool, events: &mut EventQueue) {
         self.timeline.discard_stale(now.instant);
         self.maintain_backfill(now, pool, events);
-        self.send_challenges(now, pool);
+        let edge = self.timeline.find_edge(now.instant);
+        let edge = edge.filter(|edge| !edge.header.flags.is_end && !self.is_far_behind(now));
+        self.challenger
+            .send_challenges(now.instant, edge, &self.timeline, pool);
         let mut repair_at = None;
         for link in &mut pool.links {
             link.feed.forget_old_failures(now.instant);
@@ -376,7 +384,7 @@ impl Session {
                 (_, Some(handover)) if handover.is_awaiting_broadcast(now.instant) => {
                     Health::Degraded
                 }
-                _ => Health::Starved(now.instant - timeline.started_at()),
+                _ => Health::Starved,
             };
         };
         let awaited = timeline
@@ -386,7 +394,7 @@ impl Session {
             return Health::Healthy;
         }
         if awaited.is_some() && timeline.last_header().is_none() {
-            return Health::Starved(now.instant - self.released_at);
+            return Health::Starved;
         }
         let part_duration = timeline.pace.part_duration();
         let header_delay_ms = timeline.get_header_delay_ms(now, &edge.header);
@@ -402,48 +410,13 @@ impl Session {
             }),
             (convert_millis(header_delay_ms) + STARVED_WAIT)
                 .saturating_sub(convert_millis(STARVED_DELAY_MS)),
-            now.instant + STARVED_WAIT - (self.proven_at + PROOF_TIMEOUT),
         ];
         match waits.into_iter().fold(Duration::ZERO, Duration::max) {
-            wait if wait >= STARVED_WAIT => Health::Starved(wait),
+            wait if wait >= STARVED_WAIT || self.challenger.is_overdue(now.instant) => {
+                Health::Starved
+            }
             _ if header_delay_ms >= DEGRADED_DELAY_MS => Health::Degraded,
             _ => Health::Healthy,
-        }
-    }
-
-    /// Challenges every link that delivers headers, since any one of them may drop challenges.
-    fn send_challenges(&mut self, now: Now, pool: &mut Pool) {
-        let clock = &self.timeline.clock;
-        let head = self
-            .timeline
-            .find_edge(now.instant)
-            .filter(|head| !head.header.flags.is_end && !self.is_far_behind(now));
-        let Some(head) = head else {
-            self.proven_at = now.instant;
-            return;
-        };
-        let broadcast = head.header.broadcast;
-        let is_tight = clock
-            .get_upper_bound_ms(head.seen_at, broadcast)
-            .is_some_and(|bound_ms| {
-                bound_ms - (head.header.capture_time_ms as i64)
-                    < LOOSE_PROOF_MS + self.timeline.pace.part_ms()
-            });
-        if is_tight {
-            self.proven_at = now.instant;
-            if !clock.needs_proof(now.instant, broadcast) {
-                return;
-            }
-        }
-        let (channel, nonce) = (self.channel(), clock.create_nonce(now.instant));
-        for link in &mut pool.links {
-            let is_delivering =
-                link.feed.has_head() && now.instant - link.feed.head_at < CHALLENGE_INTERVAL * 2;
-            if is_delivering && link.feed.next_challenge_at <= now.instant {
-                link.feed.next_challenge_at = now.instant + CHALLENGE_INTERVAL;
-                pool.outbox
-                    .send_control(link.connection, LiveMessage::Challenge { channel, nonce });
-            }
         }
     }
 }

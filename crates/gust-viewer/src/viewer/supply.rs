@@ -187,6 +187,8 @@ impl Supply {
             self.end_lost_trial(now, pool, index, timeline);
         } else if now.instant - self.behind_at >= MIN_TRIAL_INTERVAL
             && let Some(index) = self.find_challenger(now.instant, pool, &pool.links[source])
+            && pool.has_spare_retry(now.instant)
+            && pool.try_retry(now.instant)
         {
             let is_recommended = pool.links[source].feed.is_leaving(now.instant);
             self.trial_count = (self.trial_count + u8::from(!is_recommended)).min(MAX_TRIAL_COUNT);
@@ -290,6 +292,14 @@ impl Request {
             mode,
             is_insisting: false,
         }
+    }
+
+    pub fn is_insisting(self) -> bool {
+        self.is_insisting
+    }
+
+    pub fn is_push(self) -> bool {
+        self.mode == SubscriptionMode::Push
     }
 
     pub fn with_insisting(self, is_insisting: bool) -> Self {

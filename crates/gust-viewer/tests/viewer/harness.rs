@@ -12,7 +12,7 @@ use gust_log::{
 use gust_viewer::{Gap, Play, StartAt, Viewer, ViewerConfig, ViewerEvent, ViewerState};
 use gust_wire::{
     CloseReason, Command, ConnectionId, Contact, ControlMessage, Input, Instant, LiveMessage,
-    Message, Network, Node, Now, SessionMessage, SubscriptionMode, Welcome,
+    Message, Network, Node, Now, SessionMessage, Subscription, SubscriptionMode, Welcome,
 };
 
 use crate::relay::{Relay, Subscriber};
@@ -107,6 +107,7 @@ impl Harness {
                 referrals: None,
                 sample: roster.iter().rev().cloned().collect(),
                 is_frozen: false,
+                is_paused: false,
                 filter: None,
             });
         let mut config = ViewerConfig::new(&Network {
@@ -316,7 +317,10 @@ impl Harness {
         let time_ms = self.get_true_time_ms();
         let mut batches = Vec::new();
         for (connection, (index, subscriber)) in &mut self.connections {
-            if let Some(subscriber) = subscriber {
+            if let Some(subscriber) = subscriber
+                .as_mut()
+                .filter(|_| !self.relays[*index].is_paused)
+            {
                 batches.push((
                     *connection,
                     *index,
@@ -340,6 +344,9 @@ impl Harness {
         let (index, relay) = (*index, &self.relays[*index]);
         match packet {
             _ if relay.is_frozen => {}
+            Packet::Handshake(_) | Packet::ToRelay(..) if relay.is_paused => {
+                self.send_packet(index, 0, packet)
+            }
             Packet::Handshake(_) => {
                 let advertisement = relay.advertisement.clone();
                 self.viewer.handle_input(
@@ -402,7 +409,41 @@ impl Harness {
         }
     }
 
+    /// Prints `command`, which the test runner shows after a failure.
+    fn print_command(&self, command: &Command) {
+        let (connection, text) = match command {
+            Command::Connect { contact, .. } => {
+                return println!("{} dial {}", self.elapsed_ms, contact.address);
+            }
+            Command::Send {
+                connection,
+                message,
+                ..
+            } => (
+                connection,
+                match message {
+                    Message::Live(LiveMessage::Subscribe(Subscription {
+                        mode,
+                        start,
+                        is_insisting,
+                        ..
+                    })) => format!("{mode:?} {start:?}, insisting: {is_insisting}"),
+                    Message::Live(LiveMessage::GetParts { first, last, .. }) => {
+                        format!("GetParts {first} to {last}")
+                    }
+                    message => message.message_type().to_string(),
+                },
+            ),
+            Command::Close { connection } => (connection, "close".into()),
+            Command::Broadcast { .. } => return,
+        };
+        if let Some((index, _)) = self.connections.get(connection) {
+            println!("{} relay {index}: {text}", self.elapsed_ms);
+        }
+    }
+
     fn execute_command(&mut self, command: Command) {
+        self.print_command(&command);
         match command {
             Command::Connect {
                 connection,

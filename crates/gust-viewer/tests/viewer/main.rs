@@ -12,6 +12,7 @@ mod harness;
 mod integrity;
 mod join;
 mod long_parts;
+mod outage;
 mod raid;
 mod recovery;
 mod relay;

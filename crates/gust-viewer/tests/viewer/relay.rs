@@ -36,6 +36,8 @@ pub struct Relay {
     pub sample: Vec<Advertisement>,
     /// Accepts no connection and sends nothing.
     pub is_frozen: bool,
+    /// Sends nothing, and keeps its input until it resumes.
+    pub is_paused: bool,
     pub filter: Option<Filter>,
 }
 

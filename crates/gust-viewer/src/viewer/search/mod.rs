@@ -1,77 +1,33 @@
 //! Finds relays that carry the channel, and drops those that are no longer needed.
 //!
-//! The search keeps a number of **promising** links: those that announce what the viewer needs and
-//! have not failed to deliver it, and those that have not had time to. The number grows with the
-//! length of an outage, so a run of malicious or full relays costs few rounds.
+//! The search keeps a number of **viable** links: media links that answer, have not failed to
+//! deliver, and do not lag the others. A stall affects many viewers at once, so the search is paced
+//! by replies. It asks nothing of a relay that owes one, and stands still while no relay answers.
 
 mod referrals;
 mod round;
 
+use std::ops::Range;
 use std::time::Duration;
 
-use gust_wire::{Instant, ReferralReason};
+use gust_wire::{Backoff, Instant};
 
 use self::referrals::Referrals;
 pub(super) use self::round::Round;
-use super::link::Link;
+use super::link::{Link, REPLY_TIMEOUT, SILENCE_TIMEOUT};
 
 /// One source and one standby.
 const MEDIA_LINK_TARGET: usize = 2;
-/// The stages of a search, each from the given wait on.
-const STAGES: [(Duration, Stage); 3] = [
-    (
-        Duration::ZERO,
-        Stage {
-            link_count: 3,
-            insisting_count: 0,
-        },
-    ),
-    (
-        Duration::from_millis(900),
-        Stage {
-            link_count: 4,
-            insisting_count: 2,
-        },
-    ),
-    (
-        Duration::from_millis(1400),
-        Stage {
-            link_count: 7,
-            insisting_count: usize::MAX,
-        },
-    ),
-];
-/// Promising links should stem from this many control links, since those from one may collude.
-const MIN_ORIGIN_COUNT: usize = 3;
-/// For this long, one referrer supplies at most two links, so that the others can answer.
-const REFERRAL_WAIT: Duration = Duration::from_millis(200);
-/// After this long, the channel is probably offline or the network overloaded. The search then
-/// narrows, and each relay gets half of the further time to answer, up to the maximum.
-const URGENT_DURATION: Duration = Duration::from_secs(8);
-const SLOW_STAGE: Stage = Stage {
-    link_count: 2,
-    insisting_count: usize::MAX,
-};
-const MAX_EXTRA_ANSWER_TIME: Duration = Duration::from_secs(20);
-/// Referred links that a narrowed search holds.
-const SLOW_REFERRED_LINK_LIMIT: usize = 4;
-/// A search that resumes within this time is the same search.
-const RECOVERY_DURATION: Duration = Duration::from_secs(1);
-/// A link counts as promising for this long after the dial, and for a round trip and this long after
-/// its subscription.
-const ANSWER_TIMEOUT: Duration = Duration::from_millis(450);
-/// Interval between attempts while headers are merely late. It doubles after every second
-/// attempt, since the viewer may simply be far from the publisher.
-const DEGRADED_INTERVAL: Duration = Duration::from_millis(600);
-const MAX_INTERVAL_DOUBLINGS: u8 = 5;
-/// Shortest interval between requests to a relay that declined.
-const RETRY_INTERVAL: Duration = Duration::from_millis(500);
-/// The same while only a standby is missing, and in a narrowed search.
-const SLOW_RETRY_INTERVAL: Duration = Duration::from_secs(3);
-/// Time for a new subscription to show how early its headers arrive.
-const SAMPLING_DURATION: Duration = Duration::from_millis(1200);
-/// How long a referred relay is not dialled after it declined or performed badly.
-pub(super) const REJECTION_BACKOFF: Duration = Duration::from_secs(3);
+/// Viable links of a starved viewer: one more for each `SILENCE_TIMEOUT` of the search.
+const STARVED_LINK_COUNT: Range<usize> = 3..6;
+/// After this long the channel is probably offline, or the network full. The search then takes one
+/// step in each `SLOW_STEP_WINDOW`.
+const URGENT_DURATION: Duration = Duration::from_secs(5);
+const SLOW_STEP_WINDOW: Duration = Duration::from_secs(3);
+/// Longest time for which a slow search keeps a link that delivers nothing.
+const MAX_IDLE_DURATION: Duration = Duration::from_secs(30);
+/// Time for the relays to restore a feed, before the viewer asks others to fetch the channel.
+const RESTORE_TIMEOUT_MS: Range<u64> = 1500..3000;
 
 /// How well the media links follow the live edge.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -79,151 +35,166 @@ pub(super) enum Health {
     Healthy,
     /// Headers arrive steadily but late. One more relay is tried at a time.
     Degraded,
-    /// The viewer has waited this long for a part, a header or a proof. A join starts so.
-    Starved(Duration),
+    /// A part, a header or a proof is overdue. A join starts so.
+    Starved,
 }
 
-#[derive(Clone, Copy, Debug)]
-struct Stage {
-    /// Promising links to keep.
-    link_count: usize,
-    /// Control links on which to insist. That costs the network a feed for one viewer.
-    insisting_count: usize,
-}
-
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(super) struct Search {
     pub referrals: Referrals,
     /// The first and the latest time at which the current or last search was starved.
-    starved_period: Option<(Instant, Instant)>,
-    /// Attempts while degraded, and the time of the latest.
-    attempt_count: u8,
-    attempted_at: Instant,
+    starved_period: Option<Range<Instant>>,
+    restore_timeout: Duration,
+    next_step_at: Instant,
+    /// Paces the attempts while degraded, since the viewer may simply be far from the publisher.
+    degraded_backoff: Backoff,
+    next_degraded_at: Instant,
 }
 
 impl Search {
+    pub fn new(rng: &mut fastrand::Rng) -> Self {
+        Self {
+            referrals: Referrals::default(),
+            starved_period: None,
+            restore_timeout: Duration::from_millis(rng.u64(RESTORE_TIMEOUT_MS)),
+            next_step_at: Instant::default(),
+            degraded_backoff: Backoff::new(SILENCE_TIMEOUT * 2, MAX_IDLE_DURATION),
+            next_degraded_at: Instant::default(),
+        }
+    }
+
     /// Adds or drops media links as `health` requires.
     pub fn maintain_links(&mut self, health: Health, mut round: Round) {
         let now = round.now.instant;
         round.close_refused_links();
+        // A relay that delivers one part and then fails must not restart the search.
         self.starved_period
-            .take_if(|(_, latest)| now - *latest > RECOVERY_DURATION);
-        if let Health::Starved(wait) = health {
-            round.ping_silent_links();
-            let started_at = self.starved_period.map_or(now, |(first, _)| first);
-            self.starved_period = Some((started_at, now));
-            // A relay that delivers one part and then fails must not restart the stages.
-            return self.widen_search(
-                wait.max(now - started_at),
-                (now - started_at).saturating_sub(URGENT_DURATION),
-                &mut round,
-            );
+            .take_if(|period| now - period.end > SILENCE_TIMEOUT * 2);
+        if health == Health::Starved {
+            return self.widen_search(&mut round);
         }
         let is_degraded = health == Health::Degraded;
         // The relay that revealed a backlog may be the only one that holds it.
         if !round.timeline.has_backlog(round.now) {
             round.drop_surplus_links(MEDIA_LINK_TARGET + usize::from(is_degraded));
         }
-        if is_degraded && self.begin_attempt(now) {
-            let _ = self.add_carrier(usize::MAX, &mut round)
-                || round.ask_control_link(RETRY_INTERVAL, false, |_| true);
-        }
-        self.restore_standby(&mut round);
-    }
-
-    /// `overtime` is the duration of the search beyond `URGENT_DURATION`.
-    fn widen_search(&mut self, wait: Duration, overtime: Duration, round: &mut Round) {
-        let wait = if round.is_cut_off() {
-            Duration::MAX
-        } else {
-            wait.saturating_sub(round.get_grace_period())
-        };
-        let stage = STAGES
-            .iter()
-            .rfind(|(start, _)| wait >= *start && overtime.is_zero());
-        let stage = stage.map_or(SLOW_STAGE, |&(_, stage)| stage);
-        let answer_timeout = ANSWER_TIMEOUT + (overtime / 2).min(MAX_EXTRA_ANSWER_TIME);
-        let retry_interval = (RETRY_INTERVAL + overtime).min(SLOW_RETRY_INTERVAL);
-        round.insist_on_control_links(stage.insisting_count, retry_interval, answer_timeout);
-        if stage.insisting_count == usize::MAX {
-            // A relay that lost power closes no connection.
-            round
-                .pool
-                .ping_idle_links(round.now.instant, answer_timeout + SAMPLING_DURATION);
-            round.add_control_links(answer_timeout + SAMPLING_DURATION);
-        }
-        let is_early = wait < REFERRAL_WAIT;
-        let origin_limit = if is_early {
-            MEDIA_LINK_TARGET
-        } else {
-            usize::MAX
-        };
-        let (link_count, origin_count) = round.count_promising_links(answer_timeout);
-        let missing_count = stage.link_count.saturating_sub(link_count);
-        if !is_early && overtime.is_zero() {
-            for _ in origin_count + missing_count..MIN_ORIGIN_COUNT {
-                self.referrals.dial_relay(round.now, round.pool, 1);
+        if is_degraded && now >= self.next_degraded_at {
+            if now - self.next_degraded_at >= MAX_IDLE_DURATION {
+                self.degraded_backoff.reset();
             }
+            self.next_degraded_at = now + self.degraded_backoff.draw_delay(&mut round.pool.rng);
+            let _ = self.add_carrier(&mut round, usize::MAX) || round.ask_control_link(|_| true);
         }
-        for _ in 0..missing_count {
-            // Otherwise only colluders would still be naming relays.
-            round.ask_control_link(retry_interval, false, |link| {
-                link.is_bootstrap && link.feed.refusal.is_some() && !self.referrals.has_relays(link)
-            });
-            let referred_count = round.pool.count_links(|link| !link.is_control());
-            if round.pool.is_full()
-                || !overtime.is_zero() && referred_count >= SLOW_REFERRED_LINK_LIMIT
-            {
-                round.evict_link(answer_timeout, |link| !link.is_control());
-            }
-            let has_no_link = round.pool.count_links(Link::is_media) == 0;
-            // A control link that declines again names other relays.
-            let _ = self.add_carrier(origin_limit, round)
-                || has_no_link && round.ask_control_link(retry_interval, true, is_not_carrying)
-                || !round.has_supplier() && round.ask_control_link(retry_interval, false, |_| true);
-        }
-    }
-
-    fn begin_attempt(&mut self, now: Instant) -> bool {
-        let interval =
-            DEGRADED_INTERVAL * (1 << (self.attempt_count / 2).min(MAX_INTERVAL_DOUBLINGS));
-        let elapsed = now - self.attempted_at;
-        if elapsed < interval {
-            return false;
-        }
-        // A path at the threshold is degraded only now and then, and must keep its backoff.
-        self.attempt_count = if elapsed > interval * 4 {
-            1
-        } else {
-            self.attempt_count.saturating_add(1)
-        };
-        self.attempted_at = now;
-        true
-    }
-
-    fn restore_standby(&mut self, round: &mut Round) {
-        let usable_count = round
-            .pool
-            .count_links(|link| link.is_media() && !round.is_poor(link));
+        let usable_count = round.count_links(|link| link.is_media() && !round.is_poor(link));
         if usable_count < MEDIA_LINK_TARGET
-            && round.pool.count_links(Link::is_media) <= MEDIA_LINK_TARGET + 1
+            && round.count_links(Link::is_media) <= MEDIA_LINK_TARGET + 1
+            && self.begin_slow_step(&mut round)
         {
-            let _ = self.add_carrier(usize::MAX, round)
-                || round.ask_control_link(SLOW_RETRY_INTERVAL, false, |link| !link.feed.is_carrier);
+            let _ = self.add_carrier(&mut round, usize::MAX)
+                || round.ask_control_link(|link| !link.feed.is_carrier);
         }
+    }
+
+    fn widen_search(&mut self, round: &mut Round) {
+        let now = round.now.instant;
+        let period = self.starved_period.get_or_insert(now..now);
+        period.end = now;
+        // A relay that has just become reachable may be the viewer's only honest one.
+        if now - period.start >= URGENT_DURATION && round.has_new_known_relay() {
+            period.start = now - SILENCE_TIMEOUT;
+        }
+        round.ping_silent_links();
+        if let Some(resumed_at) = round.pool.get_resumption_time(now) {
+            period.start = period
+                .start
+                .max(resumed_at + round.get_resumption_delay(self.restore_timeout));
+        }
+        if now < period.start {
+            return;
+        }
+        let elapsed = now - period.start;
+        if elapsed >= URGENT_DURATION {
+            if self.begin_slow_step(round) && !self.cover_origin(round) {
+                if round.count_links(Link::is_media) >= STARVED_LINK_COUNT.end {
+                    round.evict_link((elapsed / 2).min(MAX_IDLE_DURATION));
+                }
+                if round.count_links(Link::is_media) < STARVED_LINK_COUNT.end {
+                    self.add_link(round, elapsed);
+                }
+            }
+            return;
+        }
+        let is_cut_off = round.is_cut_off();
+        let overdue = elapsed.saturating_sub(round.get_grace_period());
+        while (is_cut_off || overdue >= SILENCE_TIMEOUT) && self.cover_origin(round) {}
+        let step_count = overdue.div_duration_f32(SILENCE_TIMEOUT) as usize;
+        let target = (STARVED_LINK_COUNT.start + step_count).min(STARVED_LINK_COUNT.end);
+        for _ in round.count_links(|link| round.is_viable(link))..target {
+            if round.pool.is_full() {
+                round.evict_link(SILENCE_TIMEOUT);
+            }
+            self.add_link(round, overdue);
+        }
+    }
+
+    fn begin_slow_step(&mut self, round: &mut Round) -> bool {
+        let is_due = round.now.instant >= self.next_step_at;
+        if is_due {
+            self.next_step_at = round.now.instant + SLOW_STEP_WINDOW.mul_f64(round.pool.rng.f64());
+        }
+        is_due
+    }
+
+    /// Takes the next step for one control link that has led to no viable link: asks it, dials a
+    /// relay that it named, or insists. Any one honest control link therefore suffices.
+    fn cover_origin(&mut self, round: &mut Round) -> bool {
+        let mut origins: Vec<_> = (round.pool.links.iter())
+            .filter(|link| link.is_control() && round.is_idle(link))
+            .filter(|link| {
+                round.count_links(|other| other.origin == link.origin && round.is_viable(other))
+                    == 0
+            })
+            .map(|link| (link.feed.requested_at, link.origin))
+            .collect();
+        origins.sort_unstable();
+        origins.into_iter().any(|(_, origin)| {
+            let is_origin = |link: &Link| link.origin == origin;
+            if !round.has_refused_lately(origin) {
+                return round.ask_control_link(is_origin);
+            }
+            !self.referrals.has_failed(origin, round)
+                && self.referrals.dial_relay(round, |group| group == origin)
+                || self.referrals.has_failed(origin, round) && round.insist(is_origin)
+        })
+    }
+
+    /// Adds one media link, in the way that costs the network least.
+    fn add_link(&mut self, round: &mut Round, overdue: Duration) {
+        // At first one referrer supplies at most two links, so that the others can answer.
+        let origin_limit = MEDIA_LINK_TARGET + overdue.div_duration_f32(SILENCE_TIMEOUT) as usize;
+        let is_last_resort = overdue >= self.restore_timeout
+            && round.count_links(|link| {
+                link.is_control() && link.feed.is_insisting && round.is_viable(link)
+            }) == 0;
+        let has_no_link = round.count_links(Link::is_media) == 0;
+        let now = round.now.instant;
+        let _ = self.add_carrier(round, origin_limit)
+            || (is_last_resort || has_no_link) && round.insist(|link| link.feed.refusal.is_some())
+            || !round.has_supplier()
+                && round.ask_control_link(|link| {
+                    link.feed.refusal.is_none() || now - link.feed.requested_at >= REPLY_TIMEOUT
+                });
     }
 
     /// Asks or dials one relay that should carry the channel, and returns whether there was one.
-    fn add_carrier(&mut self, origin_limit: usize, round: &mut Round) -> bool {
-        round.ask_control_link(RETRY_INTERVAL, false, |link| {
-            link.feed.is_carrier && link.feed.failure_count == 0
-        }) || self.referrals.dial_relay(round.now, round.pool, 1)
-            || self
-                .referrals
-                .dial_relay(round.now, round.pool, origin_limit)
+    fn add_carrier(&mut self, round: &mut Round, origin_limit: usize) -> bool {
+        round.ask_control_link(|link| link.feed.is_carrier && link.feed.failure_count == 0)
+            || [1, origin_limit].into_iter().any(|limit| {
+                let media = round.pool.links.iter().filter(|link| link.is_media());
+                let origins: Vec<_> = media.map(|link| link.origin).collect();
+                self.referrals.dial_relay(round, |origin| {
+                    origins.iter().filter(|&&other| other == origin).count() < limit
+                })
+            })
     }
-}
-
-fn is_not_carrying(link: &Link) -> bool {
-    link.feed.refusal == Some(ReferralReason::NotCarried)
 }

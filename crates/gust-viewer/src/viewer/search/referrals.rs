@@ -4,10 +4,10 @@
 //! to each other, an honest bootstrap relay keeps its share.
 
 use gust_log::Advertisement;
-use gust_wire::{ConnectionId, Now};
+use gust_wire::ConnectionId;
 
+use super::Round;
 use crate::viewer::link::Link;
-use crate::viewer::pool::Pool;
 
 const MAX_GROUP_SIZE: usize = 5;
 /// Beyond this, the group that would be dialled last makes room.
@@ -29,6 +29,9 @@ struct Group {
     /// The origin itself, or the latest of the referred relays that declined.
     referrer: ConnectionId,
     relays: Vec<Advertisement>,
+    /// The relays before this index have been dialled or skipped.
+    next_index: usize,
+    has_dialled: bool,
     /// The group with the lowest is dialled next, which adds `stride` to it.
     turn: u32,
     stride: u32,
@@ -54,11 +57,13 @@ impl Referrals {
             origin: referrer.origin,
             referrer: referrer.connection,
             relays,
+            next_index: 0,
+            has_dialled: false,
             turn,
             stride,
         });
         self.groups
-            .sort_by_key(|group| (group.relays.is_empty(), group.turn));
+            .sort_by_key(|group| (!group.has_next(), group.turn));
         self.groups.truncate(MAX_GROUP_COUNT);
     }
 
@@ -68,31 +73,45 @@ impl Referrals {
             .retain(|group| group.origin != referrer && group.referrer != referrer);
     }
 
-    /// Returns whether a relay that `referrer` named is yet to be dialled.
-    pub fn has_relays(&self, referrer: &Link) -> bool {
-        self.groups
-            .iter()
-            .any(|group| group.referrer == referrer.connection && !group.relays.is_empty())
+    /// Returns whether the referral of `origin`, which has no viable link, has been tried in vain.
+    pub fn has_failed(&self, origin: ConnectionId, round: &Round) -> bool {
+        let is_viable = |relay: &Advertisement| {
+            round.count_links(|link| link.relay() == Some(relay.id()) && round.is_viable(link)) > 0
+        };
+        let group = self.groups.iter().find(|group| group.referrer == origin);
+        group.is_none_or(|group| {
+            group.has_dialled || !group.has_next() && !group.relays.iter().any(is_viable)
+        })
     }
 
-    /// Dials a relay of the group whose turn it is, among those whose origin has fewer than
-    /// `origin_limit` media links. Returns whether there was one.
-    pub fn dial_relay(&mut self, now: Now, pool: &mut Pool, origin_limit: usize) -> bool {
-        while pool.can_dial_referral(now.instant) {
-            let groups = self.groups.iter_mut().filter(|group| {
-                !group.relays.is_empty()
-                    && pool.count_links(|link| link.is_media() && link.origin == group.origin)
-                        < origin_limit
-            });
+    /// Dials a relay of the group whose turn it is, among those whose origin `is_eligible`. Returns
+    /// whether there was one.
+    pub fn dial_relay(
+        &mut self,
+        round: &mut Round,
+        is_eligible: impl Fn(ConnectionId) -> bool,
+    ) -> bool {
+        while round.may_dial() {
+            let groups = self.groups.iter_mut();
+            let groups = groups.filter(|group| group.has_next() && is_eligible(group.origin));
             let Some(group) = groups.min_by_key(|group| group.turn) else {
                 break;
             };
-            if pool.dial_relay(now, &group.relays.remove(0), Some(group.origin)) {
+            let relay = &group.relays[group.next_index];
+            group.next_index += 1;
+            if round.pool.dial_relay(round.now, relay, Some(group.origin)) {
                 self.turn = self.turn.max(group.turn);
                 group.turn += group.stride;
+                group.has_dialled = true;
                 return true;
             }
         }
         false
+    }
+}
+
+impl Group {
+    fn has_next(&self) -> bool {
+        self.next_index < self.relays.len()
     }
 }

@@ -1,30 +1,20 @@
 //! The judgements and actions on single links that a search is made of.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use gust_log::Advertisement;
-use gust_wire::Now;
+use gust_wire::{ConnectionId, Now};
 
-use super::{REJECTION_BACKOFF, SAMPLING_DURATION};
-use crate::viewer::link::{Link, SILENCE_TIMEOUT};
-use crate::viewer::pool::Pool;
+use crate::viewer::link::{Link, REPLY_TIMEOUT, SILENCE_TIMEOUT};
+use crate::viewer::pool::{Pool, REJECTION_BACKOFF};
 use crate::viewer::repair::Repair;
 use crate::viewer::supply::{Request, Supply};
 use crate::viewer::timeline::Timeline;
 
-/// Control links that a search adds to the usual ones.
-const EXTRA_CONTROL_LINK_COUNT: usize = 2;
 /// A standby whose headers are this late cannot replace the source.
 const MAX_STANDBY_LATENESS: Duration = Duration::from_millis(1000);
-/// A supplier is pinged during this much of its silence, which allows two pings.
-const PING_PERIOD: Duration = Duration::from_secs(1);
-/// Time to follow a relay's advice to move. The relay repeats the advice if it still applies.
-const REGROUP_TIMEOUT: Duration = Duration::from_secs(4);
-/// The stages begin this much later while a relay that announced the awaited part is within its time
-/// to deliver it, and this much later in a join, which begins with a handshake and a referral.
-const SUPPLIER_GRACE_PERIOD: Duration = Duration::from_millis(900);
-const JOIN_GRACE_PERIOD: Duration = Duration::from_millis(300);
+/// Time for a new subscription to show how early its headers arrive.
+const SAMPLING_DURATION: Duration = Duration::from_millis(1200);
 
 /// What one pass over the links reads and changes.
 pub(in crate::viewer) struct Round<'a> {
@@ -43,7 +33,7 @@ impl Round<'_> {
         if link.feed.is_leaving(self.now.instant) || self.timeline.has_backlog(self.now) {
             return;
         }
-        link.feed.leaving_until = self.now.instant + REGROUP_TIMEOUT;
+        link.feed.leaving_until = self.now.instant + REPLY_TIMEOUT;
         let origin = link.origin;
         for link in &mut self.pool.links {
             let is_named = relays.iter().any(|relay| Some(relay.id()) == link.relay());
@@ -54,8 +44,12 @@ impl Round<'_> {
             .pool
             .count_links(|link| link.is_standby() && is_recommended(link))
             > 0
-            || self.ask_control_link(Duration::ZERO, !relays.is_empty(), is_recommended);
+            || self.request_media(
+                Request::HEADERS.with_insisting(!relays.is_empty()),
+                is_recommended,
+            );
         if !has_target
+            && self.may_dial()
             && relays
                 .iter()
                 .any(|relay| self.pool.dial_relay(self.now, relay, Some(origin)))
@@ -87,17 +81,54 @@ impl Round<'_> {
         })
     }
 
-    /// Pings the suppliers that have just fallen silent. A reply tells a silent publisher from a cut path.
+    /// Pings the media links that have just fallen silent, once. A reply tells a silent publisher from a
+    /// cut path.
     pub(super) fn ping_silent_links(&mut self) {
         let now = self.now.instant;
         for index in 0..self.pool.links.len() {
             let link = &self.pool.links[index];
-            if (link.is_source() || self.repair.has_request(link))
-                && now - link.feed.head_at < self.timeline.pace.part_duration() + PING_PERIOD
+            let progress_at = link.feed.get_progress_time();
+            if link.is_media()
+                && link.active_at < progress_at + SILENCE_TIMEOUT * 2
                 && now - link.active_at >= SILENCE_TIMEOUT
             {
                 self.pool.ping_link(now, index);
             }
+        }
+    }
+
+    pub(super) fn count_links(&self, predicate: impl Fn(&Link) -> bool) -> usize {
+        self.pool.count_links(predicate)
+    }
+
+    /// Returns whether the budget allows a dial, and some relay shows that the network is running.
+    pub(super) fn may_dial(&self) -> bool {
+        let now = self.now.instant;
+        let is_replying = |link: &Link| {
+            link.is_connected
+                && link.asked_at.is_none()
+                && (link.is_media() || now - link.active_at < REPLY_TIMEOUT / 2)
+        };
+        !self.pool.is_full() && self.pool.has_spare_retry(now) && self.count_links(is_replying) > 0
+    }
+
+    /// Returns whether a bootstrap relay or a former source has just given its first answer.
+    pub(super) fn has_new_known_relay(&self) -> bool {
+        self.count_links(|link| {
+            link.is_known()
+                && link.feed.has_answered
+                && self.now.instant - link.feed.first_request_at
+                    < link.round_trip() + SILENCE_TIMEOUT
+        }) > 0
+    }
+
+    /// Returns how long the search waits after an outage of every relay. A source that is back gets
+    /// `restore_timeout`, which keeps the viewers of a channel together.
+    pub(super) fn get_resumption_delay(&self, restore_timeout: Duration) -> Duration {
+        match self.pool.find_source().map(|index| &self.pool.links[index]) {
+            None => Duration::ZERO,
+            Some(source) if source.asked_at.is_some() => restore_timeout / 3,
+            Some(_) => restore_timeout,
         }
     }
 
@@ -113,96 +144,79 @@ impl Round<'_> {
             && announcers.all(|link| now - link.feed.head_at >= SILENCE_TIMEOUT)
     }
 
+    /// The search widens later while a supplier is within its time, and in a join, which begins with a
+    /// handshake and a referral.
     pub(super) fn get_grace_period(&self) -> Duration {
-        if self.has_supplier() {
-            SUPPLIER_GRACE_PERIOD
-        } else {
-            JOIN_GRACE_PERIOD * u32::from(self.timeline.last_header().is_none())
-        }
+        let is_expected = self.has_supplier() || self.timeline.last_header().is_none();
+        SILENCE_TIMEOUT * 2 * u32::from(is_expected)
     }
 
-    /// Also returns the number of their origins.
-    pub(super) fn count_promising_links(&self, answer_timeout: Duration) -> (usize, usize) {
-        let awaited = self.timeline.find_awaited(self.now);
-        let links = self.pool.filter_links(|link| {
-            let feed = &link.feed;
-            // In a large network, most control links decline unless the viewer insists.
-            let is_likely = !link.is_control() || feed.is_carrier || feed.is_insisting;
-            let has_announced = awaited
-                .is_some_and(|slot| feed.head >= slot.position && feed.failed_at < slot.seen_at)
-                && self.get_lateness(link) <= MAX_STANDBY_LATENESS;
-            link.is_media()
-                && !feed.is_overdue
-                && (has_announced || is_likely && !self.has_had_time(link, answer_timeout))
+    /// Returns whether `link` may yet deliver what the viewer waits for.
+    pub(super) fn is_viable(&self, link: &Link) -> bool {
+        let feed = &link.feed;
+        // In a large network, most control links decline unless the viewer insists.
+        let is_likely = !link.is_control() || feed.is_carrier || feed.is_insisting;
+        let is_following = self.timeline.find_awaited(self.now).is_none_or(|slot| {
+            feed.head >= slot.position
+                && feed.failed_at < slot.seen_at
+                && self.get_lateness(link) <= MAX_STANDBY_LATENESS
         });
-        let origins: Vec<_> = links.map(|(_, link)| link.origin).collect();
-        (origins.len(), BTreeSet::from_iter(origins).len())
+        let has_accepted = feed.is_carrier && !link.is_unresponsive(self.now.instant);
+        link.is_media()
+            && !feed.is_overdue
+            && (has_accepted && is_following
+                || is_likely && !self.has_had_time(link, SILENCE_TIMEOUT))
     }
 
-    /// Any one honest relay then suffices.
-    pub(super) fn insist_on_control_links(
-        &mut self,
-        count: usize,
-        retry_interval: Duration,
-        answer_timeout: Duration,
-    ) {
-        while self.pool.count_links(|link| {
-            link.is_control()
-                && link.is_media()
-                && link.feed.is_insisting
-                && !link.feed.is_overdue
-                && (link.feed.is_announcing(self.now.instant)
-                    || !self.has_had_time(link, answer_timeout))
-        }) < count
-            && self.ask_control_link(retry_interval, true, |_| true)
-        {}
+    /// Returns whether `link` is connected, owes no reply and delivers only control records.
+    pub(super) fn is_idle(&self, link: &Link) -> bool {
+        link.is_connected && link.asked_at.is_none() && !link.is_media()
     }
 
-    /// Dials the known relays, and replaces a discovered one that has not helped within `timeout`.
-    pub(super) fn add_control_links(&mut self, timeout: Duration) {
-        // The user's own relays are the only ones that no relay chose.
-        if self.pool.config.bootstrap.len() <= self.pool.control_link_target() * 2 {
-            while self.pool.dial_bootstrap(self.now.instant) {}
-        }
-        self.pool.dial_former_sources(self.now);
-        let limit = self.pool.control_link_target() + EXTRA_CONTROL_LINK_COUNT;
-        if self.pool.count_links(Link::is_control) >= limit {
-            self.evict_link(timeout, |link| link.is_control() && !link.is_known());
-        }
-        if self.pool.count_links(Link::is_control) < limit
-            || self
-                .pool
-                .count_links(|link| link.is_control() && !link.is_known())
-                < EXTRA_CONTROL_LINK_COUNT
-        {
-            self.pool.add_control_link(self.now);
-        }
+    pub(super) fn has_refused_lately(&self, connection: ConnectionId) -> bool {
+        self.count_links(|link| link.connection == connection && link.feed.refusal.is_some()) > 0
     }
 
-    /// Closes the least useful of the links that match `predicate` and have had `timeout` to answer.
-    /// One that announces parts stays until it has failed to deliver them.
-    pub(super) fn evict_link(&mut self, timeout: Duration, predicate: impl Fn(&Link) -> bool) {
+    /// Drops the media link that has been least useful for `timeout`. One that announces parts stays
+    /// until it has failed to deliver them.
+    pub(super) fn evict_link(&mut self, timeout: Duration) {
         let now = self.now.instant;
         let awaited = self.timeline.find_awaited(self.now);
         let has_announced =
             |link: &Link| awaited.is_some_and(|slot| link.feed.head >= slot.position);
-        let closable = self.pool.filter_links(|link| {
-            predicate(link)
-                && (link.is_connected || link.deadline <= Some(now))
-                && (self.has_had_time(link, timeout)
-                    || !link.is_media() && now - link.dialled_at >= timeout)
+        let evictable = self.pool.filter_links(|link| {
+            link.is_standby()
+                && self.has_had_time(link, timeout)
                 && !link.feed.is_delivering(now)
                 && (link.feed.is_overdue || !has_announced(link))
         });
-        let chosen = closable.min_by_key(|(_, link)| {
+        let chosen = evictable.min_by_key(|(_, link)| {
+            let feed = &link.feed;
             (
-                link.feed.is_announcing(now),
+                self.is_viable(link),
+                feed.is_announcing(now),
                 link.has_served,
-                link.dialled_at,
+                feed.requested_at,
             )
         });
-        if let Some((index, _)) = chosen.filter(|_| self.pool.has_referral_budget(now)) {
-            self.pool.close_link(now, index, REJECTION_BACKOFF);
+        if let Some((index, _)) = chosen.filter(|_| self.may_replace()) {
+            self.release_link(index);
+        }
+    }
+
+    fn may_replace(&self) -> bool {
+        self.pool.has_spare_retry(self.now.instant) && !self.pool.is_isolated(self.now.instant)
+    }
+
+    fn release_link(&mut self, index: usize) {
+        let link = &self.pool.links[index];
+        if link.is_control() {
+            let is_reusable = link.feed.has_head() && !self.is_poor(link);
+            self.subscribe_link(index, Request::CONTROL);
+            self.pool.links[index].feed.is_carrier &= is_reusable;
+        } else {
+            self.pool
+                .close_link(self.now.instant, index, REJECTION_BACKOFF);
         }
     }
 
@@ -230,43 +244,48 @@ impl Round<'_> {
                     )
                 });
             let count = self.pool.count_links(is_droppable) + usize::from(source_origin.is_some());
-            let Some((index, link)) = worst.filter(|_| count > limit) else {
+            let Some((index, _)) = worst.filter(|_| count > limit) else {
                 break;
             };
-            if link.is_control() {
-                let is_reusable = !self.is_poor(link);
-                self.subscribe_link(index, Request::CONTROL);
-                self.pool.links[index].feed.is_carrier &= is_reusable;
-            } else {
-                self.pool.close_link(now, index, REJECTION_BACKOFF);
-            }
+            self.release_link(index);
         }
         self.pool.drop_surplus_control_link(now);
     }
 
-    /// Requests headers from the idle control link that was asked longest ago, a bootstrap relay
-    /// first, but not within
-    /// `interval` unless this request is the first to insist.
-    pub(super) fn ask_control_link(
-        &mut self,
-        interval: Duration,
-        is_insisting: bool,
-        predicate: impl Fn(&Link) -> bool,
-    ) -> bool {
+    /// Requests headers from an idle control link, which may decline and name other relays.
+    pub(super) fn ask_control_link(&mut self, predicate: impl Fn(&Link) -> bool) -> bool {
+        self.request_media(Request::HEADERS, predicate)
+    }
+
+    /// Makes an idle control link fetch the channel, which costs the network a feed for one viewer.
+    pub(super) fn insist(&mut self, predicate: impl Fn(&Link) -> bool) -> bool {
+        let request = if self.is_cut_off() {
+            Request::PUSH
+        } else {
+            Request::HEADERS
+        };
+        self.request_media(request.with_insisting(true), predicate)
+    }
+
+    /// Sends `request` to the idle control link that was asked longest ago, a bootstrap relay first.
+    fn request_media(&mut self, request: Request, predicate: impl Fn(&Link) -> bool) -> bool {
+        let now = self.now.instant;
         let idle = self.pool.filter_links(|link| {
-            let is_due = self.now.instant - link.feed.requested_at >= interval
-                || is_insisting && !link.feed.is_insisting;
-            // Waiting for the referral would cost up to a round trip.
-            let is_idle = !link.is_media()
-                || is_insisting && link.is_standby() && link.feed.may_be_referred();
-            link.is_control() && link.is_connected && is_idle && is_due && predicate(link)
+            // Only a repeated question has to wait.
+            let is_due = now >= link.feed.retry_at
+                || request.is_insisting() && link.feed.would_accept_insisting();
+            link.is_control() && self.is_idle(link) && is_due && predicate(link)
         });
-        let Some((index, _)) =
-            idle.min_by_key(|(_, link)| (!link.is_bootstrap, link.feed.requested_at))
-        else {
+        let chosen = idle.min_by_key(|(_, link)| (!link.is_bootstrap, link.feed.requested_at));
+        let Some((index, _)) = chosen.filter(|_| self.pool.has_spare_retry(now)) else {
             return false;
         };
-        self.subscribe_link(index, Request::HEADERS.with_insisting(is_insisting));
+        self.pool.try_retry(now);
+        if request.is_push() {
+            self.supply
+                .demote_sources(self.now, self.pool, self.timeline);
+        }
+        self.subscribe_link(index, request);
         true
     }
 
