@@ -20,6 +20,9 @@ const MIN_RETRY_RATE: u64 = 24;
 /// Unused retries are saved for this long, which pays for replacing every upstream once.
 const RETRY_BURST: Duration = Duration::from_secs(4);
 
+/// A relay that stays late for this long applies its timeouts again, since a peer may really be dead.
+const MAX_GRACE_DURATION: Duration = Duration::from_secs(5);
+
 /// Work that yields to established delivery, highest priority first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum WorkClass {
@@ -58,6 +61,8 @@ impl WorkClass {
 #[derive(Debug)]
 pub struct Budgets {
     health: LocalHealth,
+    /// When the current or last period of lateness began.
+    late_since: Instant,
     retries: RetryBudget,
     /// Indexed by [`WorkClass`]. Each holds one second of its current rate.
     buckets: [TokenBucket; WorkClass::ALL.len()],
@@ -68,6 +73,7 @@ impl Default for Budgets {
     fn default() -> Self {
         Self {
             health: LocalHealth::default(),
+            late_since: Instant::default(),
             retries: RetryBudget::new(MIN_RETRY_RATE, MIN_RETRY_RATE * RETRY_BURST.as_secs()),
             buckets: WorkClass::ALL
                 .map(|_| TokenBucket::new(MAX_OPERATION_RATE, MAX_OPERATION_RATE)),
@@ -79,7 +85,11 @@ impl Default for Budgets {
 impl Budgets {
     /// Records that the relay ran at `now` for work that was due at `due_at`.
     pub fn record_wakeup(&mut self, now: Instant, due_at: Instant) {
+        let was_late = self.is_late(due_at);
         self.health.record_wakeup(now, due_at);
+        if self.is_late(now) && (!was_late || now - due_at > MAX_GRACE_DURATION) {
+            self.late_since = now;
+        }
     }
 
     /// Records the share of the CPU that the relay's established connections use.
@@ -98,14 +108,26 @@ impl Budgets {
         self.health.is_late(now)
     }
 
-    /// Returns when [`Self::is_late`] ends.
-    pub fn late_until(&self) -> Instant {
-        self.health.late_until()
+    /// Returns the time before which no timeout counts against a peer.
+    pub fn grace_until(&self) -> Instant {
+        self.health
+            .late_until()
+            .min(self.late_since + MAX_GRACE_DURATION)
+    }
+
+    /// Returns the share of the CPU that the relay's established connections use.
+    pub fn cpu_percent(&self) -> u8 {
+        self.cpu_percent
     }
 
     /// Charges one redial, extra subscription or repeated request, and returns whether it may be sent.
     pub fn try_retry(&mut self, now: Instant) -> bool {
         self.retries.try_acquire(now)
+    }
+
+    /// The same for a retry that is a guess. It leaves half of the budget to the others.
+    pub fn try_speculative_retry(&mut self, now: Instant) -> bool {
+        self.retries.available_at() + RETRY_BURST / 2 <= now && self.try_retry(now)
     }
 
     /// Returns the number of retries charged since the start.

@@ -4,9 +4,11 @@ use gust_log::HOME_COUNT;
 use gust_wire::{LiveMessage, ReferralReason, Start, Subscription, SubscriptionMode};
 
 use super::channel::Channel;
+use super::feed::Feed;
 use super::load::get_rate;
 use super::placement::get_tier_ranks;
 use super::subscribers::{Group, Peer, Role, Subscriber};
+use crate::WorkClass;
 use crate::relay::Context;
 
 /// Random relays to which each viewer subscribes. They make a relay's subscribers a sample of the
@@ -41,6 +43,9 @@ const MIN_CHILD_LIMIT: usize = 10;
 /// Share of its capacity that a home gives to the viewers of one channel. In a surge it is a third of
 /// that, which keeps room for the new tier 1 and for the earlier viewers' failovers.
 const HOME_VIEWER_PERCENT: u64 = 40;
+
+/// What a new feed costs before its viewers can be regrouped: a few seconds of headers and parts.
+const FEED_OPERATION_COUNT: u64 = 100;
 
 /// Returns how many ranks should carry a channel of which one relay sees `viewer_count` viewers.
 /// The first of them is no evidence: without it the relay would not consider the channel.
@@ -103,10 +108,12 @@ impl Channel {
             return self.refer_subscriber(context, peer, reason, subscription.is_browser);
         }
         self.subscribers.insert(now, peer.connection, subscriber);
-        let fetching = self
+        let is_root = |feed: &Feed| feed.has_publisher() || self.placement.is_home();
+        let feed = self
             .feed
-            .as_ref()
-            .filter(|feed| feed.fetching_since.is_some());
+            .as_deref()
+            .filter(|feed| role != Role::Passive || is_root(feed));
+        let fetching = feed.filter(|feed| feed.fetching_since.is_some());
         let head = fetching
             .and_then(|feed| feed.window.latest())
             .map(|latest| latest.to_signed());
@@ -116,7 +123,7 @@ impl Channel {
                 .get_stored_head(channel)
                 .filter(|_| role == Role::Viewer)
         });
-        let offered = self.feed.as_ref().and_then(|feed| feed.offered_head());
+        let offered = feed.and_then(|feed| feed.offered_head());
         let offered = offered.filter(|offered| {
             subscriber.receives_media()
                 && head
@@ -157,13 +164,19 @@ impl Channel {
 
     fn check_admission(
         &mut self,
-        context: &Context,
+        context: &mut Context,
         peer: Peer,
         subscription: Subscription,
         previous_mode: SubscriptionMode,
     ) -> Result<(), ReferralReason> {
         if context.is_draining {
             return Err(ReferralReason::Full);
+        }
+        if peer.relay.is_some()
+            && !subscription.is_insisting
+            && subscription.mode == SubscriptionMode::Headers
+        {
+            return Ok(());
         }
         let is_new_viewer = peer.relay.is_none() && previous_mode == SubscriptionMode::Control;
         let is_established = !self.subscribers.has_shrunk()
@@ -201,7 +214,29 @@ impl Channel {
             }
             None => self.has_room_for_failover(context, peer),
         };
-        has_capacity.then_some(()).ok_or(ReferralReason::Full)
+        let is_admitted = has_capacity && self.try_start_feed(context);
+        is_admitted.then_some(()).ok_or(ReferralReason::Full)
+    }
+
+    /// Stalled viewers and publishers ask every relay that they know. If each started a feed, an
+    /// outage would end with every relay carrying every channel.
+    pub fn try_start_feed(&mut self, context: &mut Context) -> bool {
+        if self
+            .feed
+            .as_deref()
+            .is_some_and(|feed| feed.is_attached() || !feed.publishers.is_empty())
+        {
+            return true;
+        }
+        self.placement.update(&context.control, self.id, HOME_COUNT);
+        let now = context.now.instant;
+        context
+            .load
+            .has_room_for_channel(!self.subscribers.is_empty())
+            && (self.placement.is_home()
+                || context
+                    .budgets
+                    .try_acquire(now, WorkClass::Join, FEED_OPERATION_COUNT))
     }
 
     fn has_room_for_viewer(&self, context: &Context, peer: Peer, is_insisting: bool) -> bool {

@@ -6,8 +6,6 @@ use gust_wire::Instant;
 
 /// The utilization that counts as a full relay. The rest absorbs keyframes and handshakes.
 const FULL_UTILIZATION_PERCENT: u64 = 80;
-/// With fewer viewers a busy CPU has another cause, which referring viewers would not relieve.
-const MIN_VIEWER_COUNT: usize = 16;
 /// The work that does not grow with the audience, in viewers.
 const FIXED_VIEWER_COUNT: u64 = 64;
 /// Limit on the extrapolation. Early in a rush, most of the work is backlogs, which are sent once.
@@ -25,32 +23,38 @@ pub(crate) struct CpuLoad {
 }
 
 impl CpuLoad {
-    pub fn record_utilization(&mut self, now: Instant, percent: u8, viewer_count: usize) {
+    pub fn record_utilization(&mut self, now: Instant, percent: u8, work: usize) {
         self.utilization_percent = percent;
         let elapsed = now - self.sampled_at;
         if elapsed >= SAMPLE_INTERVAL {
             let weight = SMOOTHING_MS.min(elapsed.as_millis() as u64);
             self.mean_work = (self.mean_work * (SMOOTHING_MS - weight)
-                + compute_work(viewer_count) * weight)
+                + compute_work(work) * weight)
                 / SMOOTHING_MS;
             self.sampled_at = now;
         }
     }
 
-    /// Scales the utilization, which lags behind a rush of viewers, to the current `viewer_count`.
+    /// Scales the utilization, which lags behind a rush of viewers, to the current `work`.
     /// The result stops at 100, so child relays, which take load away, are still admitted.
-    pub(super) fn forecast_percent(&self, viewer_count: usize) -> u64 {
-        if viewer_count < MIN_VIEWER_COUNT {
-            return 0;
-        }
-        let percent = u64::from(self.utilization_percent) * 100 / FULL_UTILIZATION_PERCENT;
-        let work = compute_work(viewer_count).min(MAX_GROWTH_FACTOR * self.mean_work);
-        (percent * work / self.mean_work.max(1)).min(100)
+    pub(super) fn forecast_percent(&self, work: usize) -> u64 {
+        self.scale_percent(compute_work(work).min(MAX_GROWTH_FACTOR * self.mean_work))
+            .min(100)
+    }
+
+    /// The same without limits. An idle relay's fixed work stands in for a measurement.
+    pub(super) fn extrapolate_percent(&self, work: usize) -> u64 {
+        self.scale_percent(compute_work(work))
+    }
+
+    fn scale_percent(&self, scaled_work: u64) -> u64 {
+        u64::from(self.utilization_percent) * 100 * scaled_work
+            / (FULL_UTILIZATION_PERCENT * self.mean_work).max(1)
     }
 }
 
-fn compute_work(viewer_count: usize) -> u64 {
-    (viewer_count as u64 + FIXED_VIEWER_COUNT) * 1000
+fn compute_work(work: usize) -> u64 {
+    (work as u64 + FIXED_VIEWER_COUNT) * 1000
 }
 
 #[cfg(test)]
@@ -64,7 +68,7 @@ mod tests {
         load.record_utilization(Instant::from_micros(1_000_000), 40, 136);
         assert_eq!(
             [10, 136, 236, 1000].map(|count| load.forecast_percent(count)),
-            [0, 50, 75, 100]
+            [18, 50, 75, 100]
         );
         load.record_utilization(Instant::from_micros(1_000_000), 20, 136);
         assert_eq!(load.forecast_percent(1000), 50);

@@ -7,6 +7,7 @@ use super::feed::Carrier;
 use super::ingest::Arrival;
 use super::repair::FAILOVER_TIMEOUT;
 use super::subscribers::Group;
+use super::window::{Lookup, Slot};
 
 /// Above this CPU load, standby viewers get one header a segment. A header costs nearly as much
 /// CPU as a small part. See `journal/cpu-overload.md`.
@@ -22,7 +23,11 @@ impl Carrier<'_> {
         if !self.is_supplier(sender) {
             return Ok(());
         }
-        let header = self.feed.verifier.verify_header(header)?;
+        let header = match self.feed.window.find_header(&header) {
+            Lookup::Held(slot) => slot.header.clone(),
+            Lookup::Expired => return self.count_expired(),
+            Lookup::Unknown => self.feed.verifier.verify_header(header)?,
+        };
         if let Some(index) = self.accept_header(sender, &header)? {
             if self.feed.window.slot(index).part.is_some() {
                 self.acknowledge_duplicate(sender, header.position);
@@ -55,10 +60,7 @@ impl Carrier<'_> {
             .map(|_| self.feed.health.advanced_at);
         let result = head.map_or(Ok(()), |head| self.handle_header(sender, head));
         self.feed.health.advanced_at = advanced_at.unwrap_or(self.feed.health.advanced_at);
-        match result {
-            Err(Rejection::Replayed) => Ok(()),
-            result => result,
-        }
+        result
     }
 
     /// Handles a part from an upstream or a publisher.
@@ -66,7 +68,17 @@ impl Carrier<'_> {
         if !self.is_supplier(sender) {
             return Ok(());
         }
-        let part = self.feed.verifier.verify_part(part)?;
+        let part = match self.feed.window.find_header(&part.header) {
+            Lookup::Held(Slot {
+                part: Some(held), ..
+            }) => held.clone(),
+            Lookup::Held(slot) => self.feed.verifier.verify_part(Part {
+                header: slot.header.to_signed(),
+                ..part
+            })?,
+            Lookup::Expired => return self.count_expired(),
+            Lookup::Unknown => self.feed.verifier.verify_part(part)?,
+        };
         let header = part.to_verified_header();
         let Some(index) = self.accept_header(sender, &header)? else {
             return Ok(());
@@ -142,8 +154,7 @@ impl Carrier<'_> {
                 self.insert_header(index, header);
                 index
             }
-            _ if self.feed.window.head() == Some(header) => return Ok(None),
-            _ => return Err(Rejection::Replayed),
+            _ => return Ok(None),
         };
         let seen_at = self.feed.window.slot(index).seen_at;
         if let Some(upstream) = self.feed.find_upstream(sender) {
@@ -165,8 +176,25 @@ impl Carrier<'_> {
             .insert_header(self.now, index, header.clone());
     }
 
+    /// An honest peer that was delayed sends old parts too, so they prove nothing against it.
+    fn count_expired(&mut self) -> Result<(), Rejection> {
+        self.context.stats.expired_total += 1;
+        Ok(())
+    }
+
+    /// A late relay skips to the edge: it holds and saves old parts, but sends them only on request.
+    fn is_skipped(&self, header: &SignedHeader) -> bool {
+        self.context.budgets.is_late(self.now)
+            && !header.flags.is_end
+            && self.feed.health.is_stale(self.context.now, header)
+    }
+
     /// Child relays come first, since each stands for many viewers.
     fn forward_part(&mut self, part: &VerifiedPart) {
+        if self.is_skipped(&part.header) {
+            self.context.stats.expired_total += 1;
+            return self.serve_waiting_requests(part);
+        }
         let position = part.header.position;
         // A backlog that is fetched for one viewer would fill the slow links of the others.
         let viewers = if self.feed.window.is_behind_latest(position) {
@@ -194,17 +222,18 @@ impl Carrier<'_> {
     }
 
     fn announce_header(&mut self, header: &SignedHeader) {
-        if self.feed.announced >= Some(header.position) {
+        if self.feed.announced >= Some(header.position) || self.is_skipped(header) {
             return;
         }
         self.feed.announced = Some(header.position);
-        let load = &self.context.load;
         let is_thinned = header.position.part > 0
-            && load.cpu.forecast_percent(load.total.viewer_count) > MAX_ANNOUNCING_CPU_PERCENT;
-        for group in [Group::StandbyRelays, Group::StandbyViewers] {
-            if !(is_thinned && group == Group::StandbyViewers)
-                && let Some(connections) = self.subscribers.get_group(group)
-            {
+            && self.context.load.forecast_cpu_percent() > MAX_ANNOUNCING_CPU_PERCENT;
+        for (group, is_announced) in [
+            (Group::StandbyRelays, true),
+            (Group::PassiveRelays, self.is_root()),
+            (Group::StandbyViewers, !is_thinned),
+        ] {
+            if is_announced && let Some(connections) = self.subscribers.get_group(group) {
                 self.context.outbox.broadcast(
                     connections,
                     LiveMessage::Header(header.clone()),

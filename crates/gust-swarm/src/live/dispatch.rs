@@ -5,6 +5,7 @@ use gust_wire::{ConnectionId, IngestMessage, LiveMessage, Message, ReferralReaso
 
 use super::Live;
 use super::deferred::DeferredMessage;
+use super::referral::get_retry_after_ms;
 use super::subscribers::Peer;
 use crate::relay::Context;
 
@@ -29,45 +30,31 @@ impl Live {
             context
                 .control
                 .request_channel(context.now, &mut context.outbox, id);
-            self.deferred.push(context.now.instant, peer, id, message);
-            self.expire_deferred(context);
+            if let Some(message) = self.deferred.push(context.now.instant, peer, id, message) {
+                self.refuse_message(context, peer, id, &message, ReferralReason::Unsynchronized);
+            }
         }
     }
 
     /// Handles the deferred messages of every channel that has caught up.
     pub fn resume_deferred(&mut self, context: &mut Context) {
-        if self.deferred.is_empty() {
-            return;
+        for id in self.deferred.list_channels() {
+            self.resume_channel(context, id);
         }
-        let ready = self
-            .deferred
-            .extract_messages(|entry| is_ready_for(context, entry.channel, &entry.message));
-        for DeferredMessage {
-            peer,
-            channel,
-            message,
-            ..
-        } in ready
-        {
-            self.process_message(context, peer, channel, message);
+    }
+
+    /// Handles the deferred messages of channel `id`, if it has caught up.
+    pub fn resume_channel(&mut self, context: &mut Context, id: ChannelId) {
+        let is_ready = |entry: &DeferredMessage| is_ready_for(context, id, &entry.message);
+        for entry in self.deferred.extract_messages(id, is_ready) {
+            self.process_message(context, entry.peer, id, entry.message);
         }
     }
 
     pub(super) fn expire_deferred(&mut self, context: &mut Context) {
-        while let Some(DeferredMessage {
-            peer,
-            channel,
-            message,
-            ..
-        }) = self.deferred.pop_expired(context.now.instant)
-        {
-            self.refuse_message(
-                context,
-                peer,
-                channel,
-                &message,
-                ReferralReason::Unsynchronized,
-            );
+        for entry in self.deferred.extract_expired(context.now.instant) {
+            let reason = ReferralReason::Unsynchronized;
+            self.refuse_message(context, entry.peer, entry.channel, &entry.message, reason);
         }
     }
 
@@ -94,7 +81,9 @@ impl Live {
                     channel.handle_subscribe(context, peer, subscription)
                 });
             }
-            Message::Ingest(_) if !context.is_draining && self.add_membership(peer, id) => {
+            Message::Ingest(_)
+                if self.admit_publisher(context, id) && self.add_membership(peer, id) =>
+            {
                 context.send_channel_records(peer.connection, id);
                 self.update_channel(context, id, |channel, context| {
                     channel
@@ -180,7 +169,7 @@ impl Live {
                         channel: id,
                         reason,
                         relays: Vec::new(),
-                        retry_after_ms: 0,
+                        retry_after_ms: get_retry_after_ms(reason),
                     },
                 );
             }
@@ -209,7 +198,7 @@ impl Live {
                 IngestMessage::Refused {
                     channel: id,
                     reason,
-                    retry_after_ms: 0,
+                    retry_after_ms: get_retry_after_ms(reason),
                 },
             ),
             _ => {}
@@ -275,6 +264,14 @@ impl Live {
             channels.push(id);
         }
         true
+    }
+
+    fn admit_publisher(&mut self, context: &mut Context, id: ChannelId) -> bool {
+        !context.is_draining
+            && self.has_room_for(id)
+            && self.update_channel(context, id, |channel, context| {
+                channel.try_start_feed(context)
+            })
     }
 
     fn has_room_for(&self, id: ChannelId) -> bool {

@@ -20,6 +20,11 @@ const MIN_PUBLISHER_INTERVAL_MS: u64 = 250;
 const MAX_PUBLISHER_INTERVAL_MS: u64 = 800;
 /// Media bytes between roots, so that five answers cost the publisher a quarter as much.
 const MEDIA_BYTES_PER_ROOT: u64 = 12_000;
+/// The interval is at least the age of the oldest unanswered batch divided by this, so roots become
+/// rarer as answers become slower.
+const BACKOFF_DIVISOR: u32 = 4;
+/// Upstreams that get each root, however many the feed has.
+const MAX_TARGET_COUNT: usize = 3;
 /// Most nonces in one batch: 80,000 a second. Viewers repeat a challenge that is dropped.
 const MAX_BATCH_SIZE: usize = 4096;
 /// An answer after this long proves nothing, since a viewer may lag only 5 s.
@@ -44,6 +49,8 @@ struct Batch {
     challengers: Vec<(ConnectionId, Hash)>,
     /// Nonces of passive subscribers go only to a publisher, or they would circle among the homes.
     is_for_upstreams: bool,
+    /// The upstreams that were sent the root.
+    targets: Vec<ConnectionId>,
     sent_at: Instant,
     /// Length of the shortest path that was forwarded.
     answer_length: Option<usize>,
@@ -115,20 +122,25 @@ impl Carrier<'_> {
             channel: self.channel,
             nonce: tree.root(),
         };
-        let upstreams = self
-            .feed
-            .upstreams
-            .iter()
-            .map(|upstream| upstream.connection);
-        let upstreams = upstreams.filter(|&connection| {
-            is_for_upstreams && self.context.links.round_trip(connection).is_some()
+        let upstreams = self.feed.upstreams.iter().filter(|upstream| {
+            is_for_upstreams
+                && upstream.is_challengeable()
+                && self.context.links.round_trip(upstream.connection).is_some()
         });
+        let upstreams = self.context.rng.choose_multiple(
+            upstreams.map(|upstream| upstream.connection),
+            MAX_TARGET_COUNT,
+        );
         let publishers = self
             .feed
             .publishers
             .iter()
             .filter(|publisher| publisher.has_standing());
-        for connection in upstreams.chain(publishers.map(|publisher| publisher.connection)) {
+        for connection in upstreams
+            .iter()
+            .copied()
+            .chain(publishers.map(|publisher| publisher.connection))
+        {
             self.context
                 .outbox
                 .send_control(connection, message.clone());
@@ -136,11 +148,13 @@ impl Carrier<'_> {
         if is_active {
             challenges.unanswered_since.get_or_insert(now);
         }
-        challenges.next_batch_at = now + interval;
+        let wait = now - challenges.unanswered_since.unwrap_or(now);
+        challenges.next_batch_at = now + interval.max(wait.min(BATCH_LIFETIME) / BACKOFF_DIVISOR);
         challenges.batches.push_back(Batch {
             tree,
             challengers,
             is_for_upstreams,
+            targets: upstreams,
             sent_at: now,
             answer_length: None,
         });
@@ -164,10 +178,14 @@ impl Carrier<'_> {
         self.flush_challenges();
     }
 
-    /// Sends the unanswered roots to a new upstream.
+    /// Sends a new upstream the unanswered roots that had too few targets.
     pub fn resend_challenges(&mut self, connection: ConnectionId) {
-        for batch in &self.feed.challenges.batches {
-            if batch.answer_length.is_none() && batch.is_for_upstreams {
+        for batch in &mut self.feed.challenges.batches {
+            if batch.answer_length.is_none()
+                && batch.is_for_upstreams
+                && batch.targets.len() < MAX_TARGET_COUNT
+            {
+                batch.targets.push(connection);
                 self.context.outbox.send_control(
                     connection,
                     LiveMessage::Challenge {
@@ -213,11 +231,9 @@ impl Carrier<'_> {
             feed.challenges.unanswered_since = None;
             feed.health
                 .record_statement(self.now, batch.sent_at, statement);
-            for upstream in feed
-                .upstreams
-                .iter_mut()
-                .filter(|upstream| batch.is_for_upstreams && upstream.connection != sender)
-            {
+            for upstream in feed.upstreams.iter_mut().filter(|upstream| {
+                batch.targets.contains(&upstream.connection) && upstream.connection != sender
+            }) {
                 upstream.missed_challenge_count = upstream.missed_challenge_count.saturating_add(1);
             }
             for publisher in &mut feed.publishers {

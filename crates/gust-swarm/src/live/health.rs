@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gust_log::{BroadcastId, FreshnessStatement, VerifiedHeader};
+use gust_log::{BroadcastId, FreshnessStatement, SignedHeader, VerifiedHeader};
 use gust_wire::{Instant, Now};
 
 /// The publisher's default, assumed until two headers have arrived.
@@ -15,6 +15,8 @@ const SILENCE_TIMEOUT: Duration = Duration::from_millis(400);
 const PAYLOAD_TIMEOUT: Duration = Duration::from_millis(700);
 /// A header that arrives this long after it was signed is late.
 const MAX_HEADER_AGE_MS: i64 = 1000;
+/// A part of this age would reach a viewer too late to keep it live.
+const MAX_PUSHED_AGE_MS: i64 = 2700;
 /// Consecutive late headers after which a feed is starved. One may be a lost packet.
 const MAX_LATE_COUNT: u8 = 2;
 /// Clock bounds are replaced after this long, since clocks drift.
@@ -60,6 +62,11 @@ impl Health {
             + SILENCE_TIMEOUT;
         self.awaited_since
             .map_or(silent_at, |since| silent_at.min(since + PAYLOAD_TIMEOUT))
+    }
+
+    pub fn is_stale(&self, now: Now, header: &SignedHeader) -> bool {
+        self.estimate_publisher_time(now, header.broadcast) - header.capture_time_ms as i64
+            > MAX_PUSHED_AGE_MS
     }
 
     /// Records that `head` has replaced `previous`.

@@ -87,6 +87,10 @@ impl Links {
         Some(self.links.get(&connection)?.relay)
     }
 
+    pub(super) fn is_dialling(&self, relay: RelayId) -> bool {
+        self.connections.contains_key(&relay) && self.round_trip_to(relay).is_none()
+    }
+
     /// Returns the round-trip time of an established link.
     pub(super) fn round_trip(&self, connection: ConnectionId) -> Option<Duration> {
         self.links.get(&connection)?.round_trip
@@ -292,10 +296,12 @@ impl Links {
         link.channels
     }
 
-    /// Probes silent links and closes unused ones. Returns those that have timed out.
+    /// Probes silent links and closes unused ones. Returns those that have timed out, which
+    /// none does before `grace_until`.
     pub(super) fn check_liveness(
         &mut self,
         now: Instant,
+        grace_until: Instant,
         outbox: &mut Outbox,
     ) -> Vec<ConnectionId> {
         self.suspicions
@@ -310,7 +316,7 @@ impl Links {
                 return false;
             }
             match link.probed_at {
-                Some(probed_at) if now - probed_at >= link.reply_timeout => {
+                Some(probed_at) if now - probed_at >= link.reply_timeout && now >= grace_until => {
                     self.dial_budget.record_timeout(now, link.relay);
                     timed_out.push(connection);
                 }

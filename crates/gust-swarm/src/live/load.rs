@@ -26,6 +26,16 @@ const READER_PERCENT: u64 = 3;
 /// Viewers are shed only to a relay that stays this much less busy, so that they do not move back.
 const MIN_LOAD_DIFFERENCE_PERCENT: u64 = 1;
 
+/// A feed's signatures, hashes, announcements and writes cost about as much CPU as this many viewers.
+const FEED_WORK: usize = 8;
+/// With fewer viewers, or feeds, a busy CPU has another cause, which refusing them would not relieve.
+const MIN_VIEWER_COUNT: usize = 16;
+const MIN_FEED_COUNT: usize = 32;
+/// The loads up to which feeds are added, for a channel that has no subscriber and for one that has,
+/// while feeds are most of the work. The rest is left to their viewers.
+const NEW_CHANNEL_PERCENT: u64 = 87;
+const REQUESTED_CHANNEL_PERCENT: u64 = 93;
+
 /// What one channel takes of a relay's resources.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Usage {
@@ -34,6 +44,8 @@ pub(crate) struct Usage {
     /// The rate at which parts enter the cache.
     pub fetched_bytes_per_second: u64,
     pub feed_count: usize,
+    /// Feeds that hold a recent header.
+    pub active_feed_count: usize,
     pub viewer_count: usize,
     pub child_count: usize,
 }
@@ -52,6 +64,16 @@ pub(crate) struct Load {
 }
 
 impl Usage {
+    /// Returns the work that the CPU is doing now, in viewers.
+    pub fn count_active_work(&self) -> usize {
+        self.viewer_count + self.child_count + FEED_WORK * self.active_feed_count
+    }
+
+    /// Returns the work once every admitted feed delivers.
+    fn count_admitted_work(&self) -> usize {
+        self.viewer_count + self.child_count + FEED_WORK * self.feed_count
+    }
+
     pub(super) fn measure(subscribers: &Subscribers, feed: Option<&Feed>) -> Self {
         let viewer_count = subscribers.group_size(Group::PushViewers);
         let child_count = subscribers.group_size(Group::PushRelays);
@@ -65,6 +87,7 @@ impl Usage {
             fetched_bytes_per_second: rate
                 * u64::from(feed.is_some_and(|feed| feed.window.payload_bytes() > 0)),
             feed_count: feed.is_some_and(Feed::is_attached).into(),
+            active_feed_count: feed.is_some_and(|feed| feed.window.head().is_some()).into(),
             viewer_count,
             child_count,
         }
@@ -94,6 +117,8 @@ impl Load {
             fetched_bytes_per_second: total.fetched_bytes_per_second + new.fetched_bytes_per_second
                 - old.fetched_bytes_per_second,
             feed_count: total.feed_count + new.feed_count - old.feed_count,
+            active_feed_count: total.active_feed_count + new.active_feed_count
+                - old.active_feed_count,
             viewer_count: total.viewer_count + new.viewer_count - old.viewer_count,
             child_count: total.child_count + new.child_count - old.child_count,
         };
@@ -114,7 +139,38 @@ impl Load {
         self.estimate_peak() + rate <= self.get_capacity_share(percent)
     }
 
-    /// Returns the same without the backlogs, up to `MAX_BORROWED_PERCENT` of them.
+    /// Returns whether the CPU and the downlink can take another feed.
+    pub(super) fn has_room_for_channel(&self, is_requested: bool) -> bool {
+        let total = &self.total;
+        let work = total.count_admitted_work();
+        let percent = if is_requested {
+            REQUESTED_CHANNEL_PERCENT
+        } else {
+            NEW_CHANNEL_PERCENT
+        };
+        let cpu_limit = if FEED_WORK * total.feed_count * 2 > work {
+            percent
+        } else {
+            100
+        };
+        let mean_rate = total
+            .fetched_bytes_per_second
+            .checked_div(total.active_feed_count as u64)
+            .unwrap_or(0);
+        let pending_count = total.feed_count.saturating_sub(total.active_feed_count) as u64;
+        (total.feed_count < MIN_FEED_COUNT || self.cpu.extrapolate_percent(work) <= cpu_limit)
+            && total.fetched_bytes_per_second + mean_rate * (pending_count + 1)
+                <= self.get_capacity_share(percent)
+    }
+
+    pub(super) fn forecast_cpu_percent(&self) -> u64 {
+        if self.total.viewer_count < MIN_VIEWER_COUNT {
+            return 0;
+        }
+        self.cpu.forecast_percent(self.total.count_active_work())
+    }
+
+    /// Returns [`Self::has_room`] without the backlogs, up to `MAX_BORROWED_PERCENT` of them.
     pub(super) fn has_lasting_room(&self, rate: u64, percent: u64) -> bool {
         let borrowed = self
             .backlog_bytes
@@ -153,7 +209,7 @@ impl Load {
 
     /// Returns the load on the scarcer of bandwidth and CPU, in bytes a second.
     fn estimate_peak(&self) -> u64 {
-        let cpu_percent = self.cpu.forecast_percent(self.total.viewer_count);
+        let cpu_percent = self.forecast_cpu_percent();
         self.estimate_egress_peak()
             .max(self.get_capacity_share(cpu_percent))
     }

@@ -114,10 +114,14 @@ impl Live {
     /// Runs the periodic work that belongs to no channel.
     pub fn handle_tick(&mut self, context: &mut Context, interval: Duration) {
         context.load.decay_backlog(interval);
-        for connection in context
-            .links
-            .check_liveness(context.now.instant, &mut context.outbox)
-        {
+        context
+            .budgets
+            .set_channel_count(context.load.total.feed_count);
+        for connection in context.links.check_liveness(
+            context.now.instant,
+            context.budgets.grace_until(),
+            &mut context.outbox,
+        ) {
             self.close_link(context, connection, LinkFailure::Unreachable);
         }
         context

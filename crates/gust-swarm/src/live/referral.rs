@@ -68,7 +68,7 @@ impl Channel {
                 channel: self.id,
                 reason,
                 relays,
-                retry_after_ms: 0,
+                retry_after_ms: get_retry_after_ms(reason),
             },
         );
     }
@@ -189,6 +189,15 @@ impl Channel {
             .collect();
         let drawn = std::iter::from_fn(|| remove_weighted(rng, &mut candidates));
         relays.extend(drawn.take(size - relays.len()).cloned());
+    }
+}
+
+/// Returns how long a refusal for `reason` is likely to hold.
+pub(super) fn get_retry_after_ms(reason: ReferralReason) -> u16 {
+    match reason {
+        ReferralReason::NotCarried | ReferralReason::NotAdmitted => 0,
+        ReferralReason::Unsynchronized => 250,
+        ReferralReason::Full => 1000,
     }
 }
 

@@ -66,7 +66,14 @@ impl Carrier<'_> {
                         .max(self.feed.source.busy_until()),
                 );
             }
-            match self.plan_request(slot, &missing) {
+            let plan = self.plan_request(slot, &missing);
+            let is_timeout = self.get_responsible(slot, *missing.start()).is_some();
+            let earliest = if is_timeout {
+                self.context.budgets.grace_until()
+            } else {
+                self.now
+            };
+            match plan.map(|(deadline, supplier)| (deadline.max(earliest), supplier)) {
                 Some((deadline, supplier)) if deadline <= self.now => {
                     self.request_parts(index, missing, supplier)
                 }

@@ -52,6 +52,8 @@ pub(super) struct Subscriber {
 pub(super) enum Group {
     PushRelays,
     StandbyRelays,
+    /// Relays that ask for headers only if the channel enters the swarm here.
+    PassiveRelays,
     StandbyViewers,
     PushViewers,
 }
@@ -60,8 +62,8 @@ pub(super) enum Group {
 pub(super) struct Subscribers {
     entries: FxHashMap<ConnectionId, Subscriber>,
     /// Rebuilt on first use after a change, so that a burst of joins costs one scan per part.
-    cached_groups: Option<Box<[Option<Recipients>; 4]>>,
-    group_sizes: [u32; 4],
+    cached_groups: Option<Box<[Option<Recipients>; 5]>>,
+    group_sizes: [u32; 5],
     viewer_count: u32,
     peak_viewer_count: u32,
     demand_count: u32,
@@ -85,7 +87,8 @@ impl Subscriber {
         match (self.mode, self.role) {
             (SubscriptionMode::Control, _) => None,
             (SubscriptionMode::Headers, Role::Viewer) => Some(Group::StandbyViewers),
-            (SubscriptionMode::Headers, _) => Some(Group::StandbyRelays),
+            (SubscriptionMode::Headers, Role::Child) => Some(Group::StandbyRelays),
+            (SubscriptionMode::Headers, Role::Passive) => Some(Group::PassiveRelays),
             (SubscriptionMode::Push, Role::Viewer) => Some(Group::PushViewers),
             (SubscriptionMode::Push, _) => Some(Group::PushRelays),
         }

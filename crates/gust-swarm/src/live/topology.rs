@@ -59,6 +59,8 @@ pub(super) struct Search {
     /// Attempts since the feed was last healthy.
     attempt_count: u32,
     attempted_at: Instant,
+    /// When the feed was last starved.
+    unhealthy_at: Instant,
     /// Relays that were dropped or that refused, and when.
     excluded: Vec<(RelayId, Instant)>,
 }
@@ -71,9 +73,14 @@ impl Carrier<'_> {
         if !self.is_needed() {
             return;
         }
-        if !std::mem::replace(&mut self.feed.search.is_started, true) {
+        if !self.feed.search.is_started {
             self.feed.health.reset(self.now);
         }
+        self.add_required_upstreams();
+        self.feed.search.is_started = true;
+    }
+
+    fn add_required_upstreams(&mut self) {
         self.update_tier();
         self.remove_invalid_upstreams();
         if self.is_root() {
@@ -93,13 +100,21 @@ impl Carrier<'_> {
         if !self.feed.search.is_started {
             return;
         }
+        let grace_until = self.context.budgets.grace_until();
         let starved_at = self.feed.health.starved_at();
+        if self.now >= starved_at {
+            self.feed.search.unhealthy_at = self.now;
+        }
+        if self.now < grace_until {
+            return self.feed.wake_by(grace_until);
+        }
         if self.now < starved_at
             && !self.feed.challenges.is_overdue(self.now)
             && !self.depends_on_requests()
         {
             self.feed.wake_by(starved_at);
-            if self.now - self.feed.search.attempted_at >= TRIAL_DURATION {
+            let search = &self.feed.search;
+            if self.now - search.attempted_at.max(search.unhealthy_at) >= TRIAL_DURATION {
                 self.feed.search.attempt_count = 0;
                 self.trim_upstreams();
             }
@@ -272,7 +287,10 @@ impl Carrier<'_> {
 
     fn trim_upstreams(&mut self) {
         for upstream in &self.feed.upstreams {
-            if upstream.head.is_some() && self.now - upstream.announced_at > MAX_SILENCE {
+            if upstream.kind != UpstreamKind::Passive
+                && upstream.head.is_some()
+                && self.now - upstream.announced_at > MAX_SILENCE
+            {
                 self.context
                     .links
                     .suspect_relay(self.now, upstream.relay.id());
@@ -326,14 +344,14 @@ impl Carrier<'_> {
     fn add_homes(&mut self) {
         while let Some((rank, home)) = self.find_candidate_home() {
             let is_lower = rank < self.placement.own_rank();
-            self.add_upstream(
-                home,
-                if is_lower {
-                    UpstreamKind::Parent
-                } else {
-                    UpstreamKind::Passive
-                },
-            );
+            let kind = if is_lower {
+                UpstreamKind::Parent
+            } else {
+                UpstreamKind::Passive
+            };
+            if !self.add_upstream(home, kind) {
+                return;
+            }
         }
     }
 
@@ -368,8 +386,10 @@ impl Carrier<'_> {
             .into_iter()
             .skip(HOME_COUNT)
         {
-            if self.is_candidate(relay.id(), STARVED_EXCLUSION_DURATION) {
-                self.add_upstream(relay, UpstreamKind::Passive);
+            if self.is_candidate(relay.id(), STARVED_EXCLUSION_DURATION)
+                && !self.add_upstream(relay, UpstreamKind::Passive)
+            {
+                return;
             }
         }
     }
@@ -382,6 +402,9 @@ impl Carrier<'_> {
             .iter_mut()
             .filter(|upstream| upstream.answered_at.is_some());
         if let Some(upstream) = reachable.min_by_key(|_| self.context.rng.u32(..)) {
+            if !self.context.budgets.try_speculative_retry(self.now) {
+                return;
+            }
             upstream.kind = UpstreamKind::Detour;
             let connection = upstream.connection;
             if self.feed.source.connection == Some(connection) {
@@ -457,8 +480,7 @@ impl Carrier<'_> {
                 )
             });
         best.map(|(_, relay)| relay.clone())
-            .map(|relay| self.add_upstream(relay, UpstreamKind::Parent))
-            .is_some()
+            .is_some_and(|relay| self.add_upstream(relay, UpstreamKind::Parent))
     }
 
     /// A small parent cannot send a backlog in time. Reported load is ignored, since the idle relays
@@ -484,7 +506,21 @@ impl Carrier<'_> {
                 .any(|&(excluded, time)| excluded == relay && self.now - time < exclusion)
     }
 
-    fn add_upstream(&mut self, relay: Advertisement, kind: UpstreamKind) {
+    /// Returns false if the retry budget does not allow the subscription or the dial.
+    fn add_upstream(&mut self, relay: Advertisement, kind: UpstreamKind) -> bool {
+        let is_free = !self.feed.search.is_started || self.context.links.is_dialling(relay.id());
+        let is_required = self.get_homes().any(|home| *home == relay)
+            || kind != UpstreamKind::Passive && self.count_active_upstreams() < UPSTREAM_TARGET;
+        let budgets = &mut self.context.budgets;
+        let is_granted = is_free
+            || if is_required {
+                budgets.try_retry(self.now)
+            } else {
+                budgets.try_speculative_retry(self.now)
+            };
+        if !is_granted {
+            return false;
+        }
         let connection = self.context.open_link(&relay);
         self.context.links.add_channel(connection, self.channel);
         self.feed
@@ -493,6 +529,7 @@ impl Carrier<'_> {
         if self.context.links.round_trip(connection).is_some() {
             self.subscribe_upstream(connection);
         }
+        true
     }
 
     fn remove_upstream(&mut self, connection: ConnectionId) {

@@ -31,7 +31,7 @@ const MAX_PROMPT_SILENCE: Duration = Duration::from_millis(1100);
 pub(super) enum UpstreamKind {
     /// A lower rank, which fetches the channel for this relay. These edges form no cycle.
     Parent,
-    /// A home or substitute of any rank, which sends only what it carries anyway.
+    /// A home or substitute of any rank, which announces only if the channel enters the swarm there.
     Passive,
     /// Any reachable relay, as a last resort. Only a relay's own viewers keep it alive, so a
     /// cycle through it cannot sustain itself.
@@ -83,6 +83,11 @@ impl Upstream {
             penalty: Duration::ZERO,
             missed_challenge_count: 0,
         }
+    }
+
+    /// A passive upstream that has announced nothing has no route to the publisher.
+    pub fn is_challengeable(&self) -> bool {
+        self.kind != UpstreamKind::Passive || self.head.is_some()
     }
 
     pub fn can_supply(&self, position: Position) -> bool {

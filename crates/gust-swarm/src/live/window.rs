@@ -41,6 +41,14 @@ pub(super) struct Request {
     duplicate_senders: Vec<ConnectionId>,
 }
 
+/// What a window knows of a header, before any signature is checked.
+pub(super) enum Lookup<'a> {
+    Held(&'a Slot),
+    /// Its position has left the window. No newer key signed it.
+    Expired,
+    Unknown,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Window {
     slots: VecDeque<Slot>,
@@ -89,6 +97,17 @@ impl Window {
         self.find_index(position)
             .ok()
             .map(|index| &self.slots[index])
+    }
+
+    pub fn find_header(&self, header: &SignedHeader) -> Lookup<'_> {
+        let is_expired = |evicted: &VerifiedHeader| {
+            header.position <= evicted.position && header.serial() <= evicted.serial()
+        };
+        match self.get(header.position) {
+            Some(slot) if *slot.header == *header => Lookup::Held(slot),
+            _ if self.evicted.as_ref().is_some_and(is_expired) => Lookup::Expired,
+            _ => Lookup::Unknown,
+        }
     }
 
     /// Returns the index of `position`, or the index at which it would be inserted.

@@ -83,7 +83,7 @@ impl Relay {
 
     /// Reports whether the records of [`RelayEvent::Persist`] are durable.
     pub fn handle_persisted(&mut self, now: Now, batch: u64, is_durable: bool) {
-        self.context.now = now;
+        self.advance_time(now);
         let Context {
             control, outbox, ..
         } = &mut self.context;
@@ -102,7 +102,7 @@ impl Relay {
 
     /// Processes a response from the segment store.
     pub fn handle_disk_response(&mut self, now: Now, response: DiskResponse) {
-        self.context.now = now;
+        self.advance_time(now);
         let (archive, mut context) = self.context.borrow_archive();
         let was_ready = archive.is_ready();
         archive.handle_disk_response(&mut context, response);
@@ -154,9 +154,19 @@ impl Relay {
 
     /// Records the share of the CPU that established connections use, which limits admission.
     pub fn handle_cpu_load(&mut self, percent: u8) {
-        let Context { now, load, .. } = &mut self.context;
+        let Context {
+            now, load, budgets, ..
+        } = &mut self.context;
+        budgets.record_cpu_load(percent);
         load.cpu
-            .record_utilization(now.instant, percent, load.total.viewer_count);
+            .record_utilization(now.instant, percent, load.total.count_active_work());
+    }
+
+    /// Records that the oldest unhandled input has waited for `delay`.
+    pub fn handle_input_delay(&mut self, now: Now, delay: Duration) {
+        self.context
+            .budgets
+            .record_wakeup(now.instant, now.instant - delay);
     }
 
     /// Returns the counters and gauges.
@@ -172,6 +182,7 @@ impl Relay {
             child_count: usage.child_count,
             cache_bytes: usage.cache_bytes,
             committed_bytes_per_second: usage.bytes_per_second,
+            retries_total: self.context.budgets.retry_count(),
             ..self.context.stats.clone()
         }
     }
@@ -199,6 +210,14 @@ impl Relay {
                 self.context.record_result(connection, result);
             }
         }
+    }
+
+    /// Input comes before the overdue tick after a pause, so every call checks for lateness.
+    fn advance_time(&mut self, now: Now) {
+        self.context.now = now;
+        self.context
+            .budgets
+            .record_wakeup(now.instant, self.next_tick_at);
     }
 
     fn dispatch_message(&mut self, connection: ConnectionId, message: Message) {
@@ -435,8 +454,9 @@ impl Relay {
                 }
                 self.events.push_back(RelayEvent::RecordAccepted(record));
             }
-            ControlEvent::Synchronized | ControlEvent::ChannelSynchronized(_) => {
-                self.live.resume_deferred(&mut self.context)
+            ControlEvent::Synchronized => self.live.resume_deferred(&mut self.context),
+            ControlEvent::ChannelSynchronized(channel) => {
+                self.live.resume_channel(&mut self.context, channel)
             }
             ControlEvent::Persist { batch, records } => self
                 .events
@@ -451,7 +471,7 @@ impl Relay {
 
 impl Node for Relay {
     fn handle_input(&mut self, now: Now, input: Input) {
-        self.context.now = now;
+        self.advance_time(now);
         match input {
             Input::Message {
                 connection,
@@ -463,7 +483,7 @@ impl Node for Relay {
     }
 
     fn handle_timeout(&mut self, now: Now) {
-        self.context.now = now;
+        self.advance_time(now);
         self.context
             .control
             .handle_timeout(now, &mut self.context.outbox);

@@ -37,6 +37,10 @@ pub struct RelayStats {
     pub refusals_total: u64,
     /// Viewers advised to move to another relay.
     pub regroups_total: u64,
+    /// Dials and subscriptions that were charged to the retry budget.
+    pub retries_total: u64,
+    /// Parts and headers that were too old to be forwarded.
+    pub expired_total: u64,
     /// Changes of a channel's push upstream.
     pub failovers_total: u64,
     /// Conflict proofs that this relay constructed.
