@@ -20,12 +20,17 @@ const MAX_END_COUNT: usize = 8;
 /// Headers returned a second.
 const RATE: u64 = 2;
 
-/// Returns whether every holder of `header` passes it to the witnesses: the first header of a
-/// broadcast, and part 0 of every fifth sequence, at a phase that differs by channel.
+/// Returns whether `header` is part 0 of a fifth sequence. The phase differs by channel, which
+/// spreads the load.
 pub fn is_checkpoint(header: &PartHeader) -> bool {
     let phase = u64::from(header.channel.0[0]) % CHECKPOINT_INTERVAL;
     header.position.part == 0 && header.position.sequence % CHECKPOINT_INTERVAL == phase
-        || header.is_broadcast_start()
+}
+
+/// Returns whether every holder passes `header` on, even one that holds its successor. A short rival
+/// broadcast may overlap the true one only at its start.
+pub fn is_anchor(header: &PartHeader) -> bool {
+    is_checkpoint(header) || header.is_broadcast_start()
 }
 
 /// The checkpoints and chain ends of one channel that are not yet passed on. Beyond its limit it
@@ -41,6 +46,8 @@ pub struct ChainEnds<Priority = ()> {
 struct ChainEnd<Priority> {
     header: SignedHeader,
     priority: Priority,
+    /// A successor does not replace it.
+    is_pinned: bool,
     started_at: Instant,
     due_at: Instant,
 }
@@ -66,28 +73,34 @@ impl<Priority: Copy + Ord> ChainEnds<Priority> {
         let mut started_at = now;
         self.ends.retain(|end| {
             let is_covered = end.header == *header
-                || header.previous == Some(end.header.link()) && !is_checkpoint(&end.header);
+                || header.previous == Some(end.header.link()) && !end.is_pinned;
             if is_covered {
                 started_at = started_at.min(end.started_at);
                 priority = priority.max(end.priority);
             }
             !is_covered
         });
-        let due_at = match (is_checkpoint(header), has_successor) {
-            (true, _) => now,
-            (false, true) => return,
-            (false, false) => (now + SUCCESSOR_TIMEOUT).min(started_at + CHECKPOINT_TIMEOUT),
-        };
-        if self.ends.len() == MAX_END_COUNT {
-            let lowest = self.iter_by_priority().min().map_or(0, |entry| entry.1);
-            self.ends.remove(lowest);
+        if is_anchor(header) {
+            self.pin_header(now, header, priority);
+        } else if !has_successor {
+            self.push_end(ChainEnd {
+                header: header.clone(),
+                priority,
+                is_pinned: false,
+                started_at,
+                due_at: (now + SUCCESSOR_TIMEOUT).min(started_at + CHECKPOINT_TIMEOUT),
+            });
         }
-        self.ends.reserve_exact(1);
-        self.ends.push(ChainEnd {
+    }
+
+    /// Makes `header` due at once, whatever follows it.
+    pub fn pin_header(&mut self, now: Instant, header: &SignedHeader, priority: Priority) {
+        self.push_end(ChainEnd {
             header: header.clone(),
             priority,
-            started_at,
-            due_at,
+            is_pinned: true,
+            started_at: now,
+            due_at: now,
         });
     }
 
@@ -102,6 +115,15 @@ impl<Priority: Copy + Ord> ChainEnds<Priority> {
     /// Returns whether no header waits.
     pub fn is_empty(&self) -> bool {
         self.ends.is_empty()
+    }
+
+    fn push_end(&mut self, end: ChainEnd<Priority>) {
+        if self.ends.len() == MAX_END_COUNT {
+            let lowest = self.iter_by_priority().min().map_or(0, |entry| entry.1);
+            self.ends.remove(lowest);
+        }
+        self.ends.reserve_exact(1);
+        self.ends.push(end);
     }
 
     fn iter_by_priority(&self) -> impl Iterator<Item = (impl Ord + use<Priority>, usize)> {

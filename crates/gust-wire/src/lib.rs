@@ -15,7 +15,7 @@ mod retry;
 mod segment;
 mod time;
 
-pub use chain_ends::{CHECKPOINT_INTERVAL, ChainEnds, SUCCESSOR_TIMEOUT, is_checkpoint};
+pub use chain_ends::{CHECKPOINT_INTERVAL, ChainEnds, SUCCESSOR_TIMEOUT, is_anchor, is_checkpoint};
 pub use discovery::{
     MIN_SEARCH_WIDTH, SEARCH_STEP_DURATION, StorageOrder, compute_search_width, merge_relays,
 };

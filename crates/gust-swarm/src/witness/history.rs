@@ -57,6 +57,13 @@ impl History {
             .is_some_and(|next| next.previous == Some(header.link()) && is_valid(next))
     }
 
+    /// Returns the held header that `header` links to, which may be unverified.
+    pub fn get_predecessor(&self, header: &SignedHeader) -> Option<&SignedHeader> {
+        let link = header.previous?;
+        self.get_header(header.channel, link.position)
+            .filter(|held| held.link() == link)
+    }
+
     /// Returns the highest held position of `channel`.
     pub fn get_head(&self, channel: ChannelId) -> Option<Position> {
         Some(self.channels.get(&channel)?.entries.back()?.header.position)

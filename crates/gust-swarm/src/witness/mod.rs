@@ -17,7 +17,7 @@ use std::time::Duration;
 use gust_log::{ChannelId, ConflictProof, ControlRecord, HOME_COUNT, Rejection, SignedHeader};
 use gust_wire::{
     ChainEnds, CheckpointMessage, ConnectionId, Instant, LiveMessage, MAX_OFFER_LENGTH, OfferEntry,
-    OfferedHeader, Priority, SUCCESSOR_TIMEOUT, compute_digest, is_checkpoint,
+    OfferedHeader, Priority, SUCCESSOR_TIMEOUT, compute_digest, is_anchor,
 };
 use rustc_hash::FxHashMap;
 
@@ -97,6 +97,10 @@ impl Witness {
             let has_successor = self.history.has_successor(header);
             let ends = self.chain_ends.entry(header.channel).or_default();
             ends.insert_header(environment.now.instant, header, (), has_successor);
+            // The start of a run may be a lone rival.
+            if !is_anchor(header) && self.history.get_predecessor(header).is_none() {
+                ends.pin_header(environment.now.instant, header, ());
+            }
         }
         Ok(())
     }
@@ -240,8 +244,10 @@ impl Witness {
             .tips
             .advance_holder(now, sender, channel, header.position)
         {
-            let message = LiveMessage::Witness(tip.clone());
-            environment.outbox.send_control(sender, message);
+            if !self.history.has_successor(tip) {
+                let message = LiveMessage::Witness(tip.clone());
+                environment.outbox.send_control(sender, message);
+            }
         }
         if ranks & !self.history.get_offered_ranks(&header) != 0 {
             self.start_task(environment, sender, Task::Offer(header, ranks));
@@ -266,9 +272,16 @@ impl Witness {
             Task::Offer(header, ranks) => {
                 let ranks = ranks & !self.history.get_offered_ranks(header);
                 let age = (environment.now.unix_ms / 1000).abs_diff(header.position.sequence);
-                let cost = match age {
-                    ..=MAX_CURRENT_AGE_SECONDS => 1,
-                    _ => READ_COST * u64::from(ranks.count_ones()),
+                let needs_reads = age > MAX_CURRENT_AGE_SECONDS
+                    && (is_anchor(header)
+                        || self
+                            .history
+                            .get_header(header.channel, header.next_position())
+                            .is_none());
+                let cost = if needs_reads {
+                    READ_COST * u64::from(ranks.count_ones())
+                } else {
+                    1
                 };
                 let is_done = ranks == 0 || environment.try_acquire(cost);
                 if is_done && ranks != 0 && is_valid(header) {
@@ -289,8 +302,7 @@ impl Witness {
         for mut header in due {
             // A forged successor must not hide the true end.
             while !is_valid(&header)
-                && let Some(link) = header.previous
-                && let Some(previous) = self.history.get_header(header.channel, link.position)
+                && let Some(previous) = self.history.get_predecessor(&header)
             {
                 header = previous.clone();
             }
@@ -312,7 +324,7 @@ impl Witness {
             environment.submit_record(ControlRecord::Delegation(header.delegation.clone()));
         }
         if !environment.can_mark_channel(header)
-            || !is_checkpoint(header) && self.history.has_successor(header)
+            || !is_anchor(header) && self.history.has_successor(header)
         {
             return;
         }
@@ -342,7 +354,7 @@ impl Witness {
         source: Option<ConnectionId>,
         header: &SignedHeader,
     ) {
-        if is_checkpoint(header)
+        if is_anchor(header)
             || self.history.has_successor(header)
             || !environment.can_mark_channel(header)
         {
