@@ -7,6 +7,7 @@ pub mod client;
 mod clock;
 mod driver;
 pub mod files;
+mod http;
 mod random;
 pub mod relay;
 pub mod schedule;
@@ -15,5 +16,6 @@ mod transport;
 
 pub use clock::{Clock, SystemClock};
 pub use driver::{ConnectionFailure, Driver, DriverOptions};
+pub use http::serve_http;
 pub use transport::socket::{ByteStream, Dialer, connect_stream};
 pub use transport::{PushOutcome, SendQueue, TransportError, WebSocketDecoder};

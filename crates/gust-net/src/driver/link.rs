@@ -76,13 +76,20 @@ impl Link {
         context: &mut Context<'_>,
         messages: &mut Vec<Message>,
     ) -> Result<(), TransportError> {
-        if self
-            .deadline
-            .as_mut()
-            .is_some_and(|deadline| deadline.as_mut().poll(context).is_ready())
-        {
-            return Err(TransportError::Timeout);
+        self.read_socket(context, messages)?;
+        // After the read: a process that was paused may find the peer's answer waiting.
+        let deadline = self.deadline.as_mut();
+        match deadline.is_some_and(|deadline| deadline.as_mut().poll(context).is_ready()) {
+            true => Err(TransportError::Timeout),
+            false => Ok(()),
         }
+    }
+
+    fn read_socket(
+        &mut self,
+        context: &mut Context<'_>,
+        messages: &mut Vec<Message>,
+    ) -> Result<(), TransportError> {
         if let Socket::Dialling(dial) = &mut self.socket
             && let Poll::Ready(stream) = dial.as_mut().poll(context)
         {

@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::files::{FileError, TomlFile};
 
+pub(super) const BYTES_PER_MB: u64 = 1_000_000;
+
 /// The content of `relay.toml`. `docs/operators.md` describes each key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -44,9 +46,11 @@ pub struct LimitsConfig {
     pub bandwidth_mbit: Option<NonZeroU32>,
     /// Cap on stored segments, in megabytes.
     pub disk_mb: NonZeroU32,
-    /// Cap on live parts in memory, in megabytes. The default follows the bandwidth.
+    /// Cap on memory, in megabytes. The default follows the bandwidth and the system's limits.
+    pub memory_mb: Option<NonZeroU32>,
+    /// Cap on live parts in memory, in megabytes. The default follows `memory_mb`.
     pub cache_mb: Option<NonZeroU32>,
-    /// Cap on open connections. The open-file limit may lower it.
+    /// Cap on open connections. The open-file limit and `memory_mb` may lower it.
     pub connections: NonZeroUsize,
     /// Cap on the connections from one IPv4 address or IPv6 /64.
     pub connections_per_address: NonZeroUsize,
@@ -110,6 +114,7 @@ impl Default for LimitsConfig {
                 bandwidth_mbit: None,
                 // Twice a relay's share of two hours at the target scale.
                 disk_mb: NonZeroU32::new(100_000).unwrap(),
+                memory_mb: None,
                 cache_mb: None,
                 connections: NonZeroUsize::new(crate::server::DEFAULT_MAX_CONNECTIONS).unwrap(),
                 connections_per_address: NonZeroUsize::new(crate::server::DEFAULT_MAX_PER_ADDRESS)

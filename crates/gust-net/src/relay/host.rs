@@ -5,13 +5,13 @@ use std::path::Path;
 use std::sync::{Arc, OnceLock, mpsc};
 use std::thread::{self, JoinHandle};
 
-use gust_log::ControlRecord;
+use gust_log::{ControlRecord, RelayId};
 use gust_store::{ControlStore, SegmentStore, SegmentStoreError, StoreOptions};
 use gust_swarm::archive::Recovered;
 use gust_swarm::{Relay, RelayEvent};
 use gust_wire::{Command, Input, Instant, Node, Now};
 
-use crate::server::{Counter, ServerHandle};
+use crate::server::{ServedNode, ServerHandle, ServerLoad};
 
 /// A [`Relay`], or a wrapper that observes or alters one.
 pub trait RelayNode: Node + BorrowMut<Relay> + Send + 'static {}
@@ -28,7 +28,6 @@ pub struct RelayHost<N> {
     control_writer: StoreThread<(u64, Vec<ControlRecord>)>,
     segment_store: SegmentStore,
     record_observer: RecordObserver,
-    cpu_load_percent: Counter,
 }
 
 /// An open segment store whose responses go to a server that has yet to start.
@@ -61,7 +60,6 @@ impl<N: RelayNode> RelayHost<N> {
         record_observer: RecordObserver,
         handle: &ServerHandle<Self>,
     ) -> Self {
-        let cpu_load_percent = handle.metrics().cpu_load_percent.clone();
         let handle = segments.handle.get_or_init(|| handle.clone()).clone();
         let control_writer = StoreThread::spawn(move |batches| {
             write_control_records(control_store, &batches, &handle)
@@ -71,7 +69,6 @@ impl<N: RelayNode> RelayHost<N> {
             control_writer,
             segment_store: segments.store,
             record_observer,
-            cpu_load_percent,
         }
     }
 
@@ -83,11 +80,6 @@ impl<N: RelayNode> RelayHost<N> {
     /// The relay.
     pub fn relay_mut(&mut self) -> &mut Relay {
         self.node.borrow_mut()
-    }
-
-    fn report_cpu_load(&mut self) {
-        let percent = self.cpu_load_percent.get() as u8;
-        self.relay_mut().handle_cpu_load(percent);
     }
 
     fn dispatch_disk_work(&mut self) {
@@ -107,12 +99,10 @@ impl<N: RelayNode> RelayHost<N> {
 
 impl<N: RelayNode> Node for RelayHost<N> {
     fn handle_input(&mut self, now: Now, input: Input) {
-        self.report_cpu_load();
         self.node.handle_input(now, input);
     }
 
     fn handle_timeout(&mut self, now: Now) {
-        self.report_cpu_load();
         self.node.handle_timeout(now);
     }
 
@@ -126,6 +116,17 @@ impl<N: RelayNode> Node for RelayHost<N> {
             self.dispatch_disk_work();
         }
         command
+    }
+}
+
+impl<N: RelayNode> ServedNode for RelayHost<N> {
+    fn is_certified_relay(&self, peer: RelayId) -> bool {
+        self.relay().records().roster().get(peer).is_some()
+    }
+
+    fn handle_load(&mut self, now: Now, load: ServerLoad) {
+        self.relay_mut().handle_input_delay(now, load.input_delay);
+        self.relay_mut().handle_cpu_load(load.cpu_percent);
     }
 }
 

@@ -7,6 +7,7 @@ mod doctor;
 mod host;
 mod identity;
 mod init;
+mod memory;
 
 use std::io;
 use std::net::SocketAddr;
@@ -33,8 +34,9 @@ use crate::files::FileError;
 use crate::random::generate_short_seed;
 use crate::server::{Listener, Server, ServerOptions};
 use crate::transport::socket::bind_listener;
+use config::BYTES_PER_MB;
+use memory::MemoryLimits;
 
-const BYTES_PER_MB: u64 = 1_000_000;
 const BYTES_PER_MBIT: u64 = 125_000;
 /// File descriptors that incoming connections leave for stores, dialling and the admin server.
 const RESERVED_FILE_COUNT: usize = 512;
@@ -186,7 +188,7 @@ impl<N: RelayNode> RunningRelay<N> {
         let sockets = Sockets::bind(config, &identity, &mut tasks)?;
 
         let RelayEnvironment {
-            server_options,
+            mut server_options,
             control_store,
             store_options,
             retention,
@@ -198,6 +200,10 @@ impl<N: RelayNode> RunningRelay<N> {
         let now = server_options.clock.now();
         let mut settings = build_settings(config, &identity, &sockets.addresses, now.unix_ms)?;
         settings.retention = retention;
+        let memory = MemoryLimits::compute(&config.limits, settings.bandwidth_mbit);
+        server_options.max_buffered_bytes = memory.buffered_bytes;
+        server_options.max_connections =
+            server_options.max_connections.min(memory.connection_count);
         let node = wrap_relay(Relay::new(settings, records, recovered, now));
         let create_host =
             |handle: &_| RelayHost::new(node, control_store, segments, record_observer, handle);
@@ -208,6 +214,7 @@ impl<N: RelayNode> RunningRelay<N> {
             create_host,
         )
         .map_err(RelayError::wrap_io("cannot start the server"))?;
+        tasks.spawn(memory::release_freed_memory());
         tasks.spawn(admin::serve_requests(
             sockets.admin,
             server.handle().clone(),
@@ -327,10 +334,8 @@ fn build_settings(
         .limits
         .bandwidth_mbit
         .map_or(settings.bandwidth_mbit, u32::from);
-    settings.cache_bytes = config.limits.cache_mb.map_or(
-        RelaySettings::compute_default_cache_bytes(settings.bandwidth_mbit),
-        |cache_mb| u64::from(cache_mb.get()) * BYTES_PER_MB,
-    );
+    settings.cache_bytes =
+        MemoryLimits::compute(&config.limits, settings.bandwidth_mbit).cache_bytes;
     let ChannelsConfig { allow, block } = config.channels.clone();
     settings.channel_policy = ChannelPolicy {
         allowed: allow,

@@ -1,8 +1,12 @@
-//! Measures how much of their threads established connections take.
+//! Measures how much of the CPU time available to a thread is taken by work that cannot wait.
 //!
 //! The measure is elapsed time outside `poll`, not CPU time, so it includes what interrupts, other
-//! processes and the hypervisor take from a busy thread.
+//! processes and the hypervisor take from a busy thread. The wait for a core after a wake-up passes
+//! inside `poll`, and comes from the kernel. See `journal/server-scheduling.md`.
 
+use std::cell::LazyCell;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -12,10 +16,56 @@ const SMOOTHING_TIME: Duration = Duration::from_millis(600);
 /// Limit on the weight of one busy sample, so that a suspended process does not resume as full.
 const MAX_BUSY_SAMPLE: Duration = Duration::from_millis(300);
 
+/// How long Linux lets a thread run before a competitor's turn.
+const TIME_SLICE: Duration = Duration::from_millis(3);
+const KERNEL_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+
+thread_local! {
+    static SCHEDSTAT: LazyCell<Option<File>> =
+        LazyCell::new(|| File::open("/proc/thread-self/schedstat").ok());
+}
+
+/// The kernel's totals for one thread.
+#[derive(Clone, Copy, Default)]
+struct SchedulerTotals {
+    run_time: Duration,
+    wait_time: Duration,
+    turn_count: u64,
+}
+
+impl SchedulerTotals {
+    fn read_current_thread() -> Option<Self> {
+        let mut buffer = [0; 64];
+        let length = SCHEDSTAT.with(|file| file.as_ref()?.read_at(&mut buffer, 0).ok())?;
+        let text = str::from_utf8(&buffer[..length]).ok()?;
+        let mut fields = text.split_whitespace().flat_map(str::parse);
+        Some(Self {
+            run_time: Duration::from_nanos(fields.next()?),
+            wait_time: Duration::from_nanos(fields.next()?),
+            turn_count: fields.next()?,
+        })
+    }
+
+    /// Returns the elapsed time that the work since `earlier` took of what the thread could have
+    /// had. Each wait buys a whole time slice, so it counts by the share of the slice that was used.
+    fn compute_busy_time(self, earlier: Self) -> Duration {
+        let run_time = self.run_time.saturating_sub(earlier.run_time);
+        let turn_count = self.turn_count.saturating_sub(earlier.turn_count).max(1);
+        let used_share = run_time.div_duration_f64(TIME_SLICE) / turn_count as f64;
+        let wait_time = self.wait_time.saturating_sub(earlier.wait_time);
+        run_time + wait_time.mul_f64(used_share.min(1.0))
+    }
+}
+
 /// Adds up the time of a thread's work that cannot be postponed.
 pub(super) struct BusyTimer {
     resumed_at: Instant,
     busy_nanos: Arc<AtomicU64>,
+    totals: Option<SchedulerTotals>,
+    /// When `totals` were read, and the two kinds of work since then.
+    sampled_at: Instant,
+    urgent_time: Duration,
+    deferrable_time: Duration,
 }
 
 impl BusyTimer {
@@ -23,14 +73,49 @@ impl BusyTimer {
         Self {
             resumed_at: now,
             busy_nanos: Arc::default(),
+            totals: None,
+            sampled_at: now,
+            urgent_time: Duration::ZERO,
+            deferrable_time: Duration::ZERO,
+        }
+    }
+
+    /// Records work that took only spare time. If it were load, a raid would make every relay refuse
+    /// the viewers that it had just spent that time on.
+    pub fn record_deferrable_work(&mut self, start: Instant, end: Instant) {
+        self.deferrable_time += end - start;
+        self.exclude_interval(start, end);
+    }
+
+    /// Records a call of `poll`. Call this on the thread that the timer measures.
+    pub fn record_sleep(&mut self, start: Instant, end: Instant) {
+        self.exclude_interval(start, end);
+        if end - self.sampled_at >= KERNEL_SAMPLE_INTERVAL {
+            self.sampled_at = end;
+            self.add_unseen_time(SchedulerTotals::read_current_thread());
         }
     }
 
     /// Counts the time before `start` as busy, and the time from there to `end` as spare.
-    pub fn exclude_interval(&mut self, start: Instant, end: Instant) {
+    fn exclude_interval(&mut self, start: Instant, end: Instant) {
         let busy_time = start - std::mem::replace(&mut self.resumed_at, end);
-        self.busy_nanos
-            .fetch_add(busy_time.as_nanos() as u64, Relaxed);
+        self.urgent_time += busy_time;
+        self.add_busy_time(busy_time);
+    }
+
+    /// Adds urgent work's share of the busy time that only the kernel saw.
+    fn add_unseen_time(&mut self, totals: Option<SchedulerTotals>) {
+        let urgent_time = std::mem::take(&mut self.urgent_time);
+        let seen_time = urgent_time + std::mem::take(&mut self.deferrable_time);
+        let earlier = std::mem::replace(&mut self.totals, totals);
+        if let Some((totals, earlier)) = totals.zip(earlier).filter(|_| !seen_time.is_zero()) {
+            let unseen_time = totals.compute_busy_time(earlier).saturating_sub(seen_time);
+            self.add_busy_time(unseen_time.mul_f64(urgent_time.div_duration_f64(seen_time)));
+        }
+    }
+
+    fn add_busy_time(&self, time: Duration) {
+        self.busy_nanos.fetch_add(time.as_nanos() as u64, Relaxed);
     }
 
     /// Returns the timer's only reader, which another thread may hold.
@@ -86,6 +171,23 @@ mod tests {
     fn load_converges_to_the_busy_share() {
         assert_eq!(measure_percent(60, 140, 30), 30.0);
         assert_eq!(measure_percent(50, 0, 20), 81.0);
+    }
+
+    #[test]
+    fn wait_for_a_core_counts_by_the_used_share_of_each_turn() {
+        // One of five relays on a full core, and an almost idle relay beside a busy process.
+        for (run_ms, wait_ms, turn_count, expected_ms) in [(180, 720, 60, 900), (9, 900, 300, 18)] {
+            let totals = SchedulerTotals {
+                run_time: Duration::from_millis(run_ms),
+                wait_time: Duration::from_millis(wait_ms),
+                turn_count,
+            };
+            let busy_time = totals.compute_busy_time(SchedulerTotals::default());
+            assert_eq!(
+                (busy_time.as_secs_f64() * 1e3).round(),
+                f64::from(expected_ms)
+            );
+        }
     }
 
     #[test]

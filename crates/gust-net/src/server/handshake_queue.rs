@@ -9,6 +9,9 @@ use std::time::{Duration, Instant};
 /// overloaded relay would answer every client just after its timeout (1.5 s for a viewer).
 const MAX_FIFO_DELAY: Duration = Duration::from_millis(250);
 
+/// A client that has waited this long is told that the relay is busy, before its own timeout.
+const MAX_DELAY: Duration = Duration::from_secs(1);
+
 /// Slots with the arrival time of their first bytes.
 type Waiters = BTreeSet<(Instant, usize)>;
 
@@ -38,24 +41,27 @@ impl HandshakeQueue {
         self.priority.remove(&(arrival, slot));
     }
 
-    /// Returns the slot whose handshake starts next, if one may start now.
-    pub fn pop(
-        &mut self,
-        now: Instant,
-        try_acquire_ordinary: impl FnOnce() -> bool,
-    ) -> Option<usize> {
-        let is_ordinary = !self.ordinary.is_empty()
-            && (self.is_ordinary_next || self.priority.is_empty())
-            && try_acquire_ordinary();
+    /// Returns a slot that has waited too long.
+    pub fn pop_expired(&mut self, now: Instant) -> Option<usize> {
+        let waiters = [&mut self.ordinary, &mut self.priority]
+            .into_iter()
+            .find(|waiters| {
+                waiters
+                    .first()
+                    .is_some_and(|&(time, _)| now - time > MAX_DELAY)
+            })?;
+        Some(waiters.pop_first()?.1)
+    }
+
+    /// Returns the slot whose handshake starts next.
+    pub fn pop(&mut self, now: Instant) -> Option<usize> {
+        let is_ordinary =
+            !self.ordinary.is_empty() && (self.is_ordinary_next || self.priority.is_empty());
         self.is_ordinary_next = !is_ordinary;
-        pop_waiter(
-            if is_ordinary {
-                &mut self.ordinary
-            } else {
-                &mut self.priority
-            },
-            now,
-        )
+        match is_ordinary {
+            true => pop_waiter(&mut self.ordinary, now),
+            false => pop_waiter(&mut self.priority, now),
+        }
     }
 }
 
@@ -74,26 +80,27 @@ mod tests {
     use super::*;
 
     /// Queues slots 0 to 2, and 3 and 4 with priority. Returns those that start after `delay_ms`.
-    fn list_started_slots(delay_ms: u64, is_throttled: bool) -> Vec<usize> {
+    fn list_started_slots(delay_ms: u64) -> Vec<usize> {
         let (mut queue, start) = (HandshakeQueue::default(), Instant::now());
         (0..6).for_each(|slot| queue.push(start, slot, slot >= 3));
         queue.remove(start, 5);
         let now = start + Duration::from_millis(delay_ms);
-        std::iter::from_fn(|| queue.pop(now, || !is_throttled)).collect()
+        while queue.pop_expired(now).is_some() {}
+        std::iter::from_fn(|| queue.pop(now)).collect()
     }
 
     #[test]
     fn classes_alternate_in_arrival_order() {
-        assert_eq!(list_started_slots(10, false), [3, 0, 4, 1, 2]);
+        assert_eq!(list_started_slots(10), [3, 0, 4, 1, 2]);
     }
 
     #[test]
     fn newest_client_goes_first_after_a_long_wait() {
-        assert_eq!(list_started_slots(300, false), [4, 2, 3, 1, 0]);
+        assert_eq!(list_started_slots(300), [4, 2, 3, 1, 0]);
     }
 
     #[test]
-    fn throttling_limits_only_ordinary_handshakes() {
-        assert_eq!(list_started_slots(10, true), [3, 4]);
+    fn client_near_its_timeout_gets_no_handshake() {
+        assert!(list_started_slots(1100).is_empty());
     }
 }

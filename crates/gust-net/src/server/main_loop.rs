@@ -1,32 +1,28 @@
 //! The thread that owns the node: accepts connections, feeds it inputs and routes its commands.
 
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use gust_log::{RelayId, SecretKey};
-use gust_wire::{Command, ConnectionId, Contact, Input, Node, Now};
+use gust_wire::{Command, ConnectionId, Contact, Input, Now};
+use mio::Waker;
 use mio::net::TcpStream;
-use mio::{Interest, Waker};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use rustls::ClientConfig;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::acceptor::{Acceptor, Incoming, send_busy_response};
 use super::address_limit::AddressLimiter;
+use super::memory_budget::MemoryBudget;
 use super::pool::{WorkerIndex, WorkerPool};
 use super::rate_limit::EgressLimiter;
-use super::throttle::NewcomerWork;
-use super::worker::{LISTENER_TOKEN, WAKER_TOKEN, Worker, WorkerCommand, WorkerEvent};
-use super::{Listener, ServerHandle, ServerOptions, TransportMetrics};
+use super::worker::{POLL_INTERVAL, TIME_SLICE, WAKER_TOKEN, Worker, WorkerCommand, WorkerEvent};
+use super::{Listener, ServedNode, ServerHandle, ServerLoad, ServerOptions, TransportMetrics};
+use crate::schedule::{CpuClass, InputQueue, QueuedInput};
 use crate::transport::{Connection, OutgoingFrame, TransportError, tls};
 
-/// Connections accepted from one listener in one iteration, for each core: four times what a
-/// time slice can handshake, so that relays are found among a crowd.
-const ACCEPT_BATCH_PER_CORE: usize = 8;
-const MAX_ACCEPT_BATCH: usize = 64;
-/// Delay before accepting again after an error such as `EMFILE`.
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Shortest interval between samples of the CPU load.
 const LOAD_SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -43,12 +39,13 @@ type Task<N> = Box<dyn FnOnce(&mut N, Now) + Send>;
 pub(super) struct MainLoop<N> {
     node: N,
     options: ServerOptions,
-    listeners: Vec<Listener>,
-    /// When the listeners may have a connection to accept.
-    accept_time: Option<Instant>,
+    acceptor: Acceptor,
     accepted_count: u64,
     load_sampled_at: Instant,
     routes: FxHashMap<ConnectionId, Route>,
+    /// The connections whose IDs the node holds, and for which it expects inputs.
+    node_connections: FxHashSet<ConnectionId>,
+    inputs: InputQueue,
     address_limiter: AddressLimiter,
     pool: WorkerPool,
     client_config: Arc<ClientConfig>,
@@ -62,8 +59,8 @@ pub(super) struct MainLoop<N> {
 struct Route {
     worker: WorkerIndex,
     origin: Origin,
-    /// Whether the node holds this connection's ID, and so expects inputs for it.
-    is_known_to_node: bool,
+    /// The key that the peer proved, until the node knows it to be a certified relay's.
+    uncertified_peer: Option<RelayId>,
 }
 
 enum Origin {
@@ -74,10 +71,10 @@ enum Origin {
     },
 }
 
-impl<N: Node + 'static> MainLoop<N> {
+impl<N: ServedNode> MainLoop<N> {
     pub fn new(
         key: &SecretKey,
-        mut listeners: Vec<Listener>,
+        listeners: Vec<Listener>,
         options: ServerOptions,
         metrics: TransportMetrics,
         create_node: impl FnOnce(&ServerHandle<N>) -> N,
@@ -85,12 +82,9 @@ impl<N: Node + 'static> MainLoop<N> {
         let egress = options
             .egress_bytes_per_second
             .map(|rate| EgressLimiter::new(rate, Instant::now()));
-        let worker = Worker::new(egress.map(Arc::new), metrics.clone())?;
-        for listener in &mut listeners {
-            worker
-                .registry()
-                .register(&mut listener.socket, LISTENER_TOKEN, Interest::READABLE)?;
-        }
+        let memory = MemoryBudget::new(options.max_buffered_bytes);
+        let worker = Worker::new(egress.map(Arc::new), memory, metrics.clone())?;
+        let acceptor = Acceptor::new(listeners, worker.registry())?;
         let waker = Arc::new(Waker::new(worker.registry(), WAKER_TOKEN)?);
         let (request_sender, requests) = mpsc::channel();
         let handle = ServerHandle {
@@ -100,11 +94,12 @@ impl<N: Node + 'static> MainLoop<N> {
         };
         Ok(Self {
             node: create_node(&handle),
-            listeners,
-            accept_time: None,
+            acceptor,
             accepted_count: 0,
             load_sampled_at: Instant::now(),
             routes: FxHashMap::default(),
+            node_connections: FxHashSet::default(),
+            inputs: InputQueue::default(),
             address_limiter: AddressLimiter::new(options.max_connections_per_address),
             pool: WorkerPool::new(
                 worker,
@@ -128,12 +123,7 @@ impl<N: Node + 'static> MainLoop<N> {
     pub fn run(mut self) -> io::Result<()> {
         loop {
             self.route_commands();
-            self.pool.flush_commands()?;
-            self.pool.local.write_connections();
-            let timeout = self.compute_timeout();
-            if self.pool.local.wait_for_work(timeout)? {
-                self.accept_time.get_or_insert_with(Instant::now);
-            }
+            self.wait_for_work()?;
             while let Ok(request) = self.requests.try_recv() {
                 match request {
                     Request::Task(task) => task(&mut self.node, self.options.clock.now()),
@@ -147,136 +137,138 @@ impl<N: Node + 'static> MainLoop<N> {
                     Request::Abort => return Ok(()),
                 }
             }
-            self.sample_cpu_load();
-            self.pool.local.read_connections();
-            let events = self.pool.take_events();
-            self.handle_events(events);
-            self.serve_newcomers()?;
+            self.route_commands();
+            self.report_load();
+            self.run_turns()?;
             let now = self.options.clock.now();
-            if self
-                .node
-                .poll_timeout()
-                .is_some_and(|deadline| deadline <= now.instant)
-            {
+            if (self.node.poll_timeout()).is_some_and(|deadline| deadline <= now.instant) {
                 self.node.handle_timeout(now);
             }
         }
     }
 
-    fn compute_timeout(&self) -> Option<Duration> {
+    fn wait_for_work(&mut self) -> io::Result<()> {
+        self.pool.flush_commands()?;
+        let has_input = |class| self.inputs.has_input(class);
+        let input_timeout = (CpuClass::ALL.into_iter().any(has_input)).then_some(Duration::ZERO);
         let now = self.options.clock.now().instant;
         let node_timeout = self.node.poll_timeout().map(|deadline| deadline - now);
-        let accept_timeout = self
-            .accept_time
-            .map(|time| time.saturating_duration_since(Instant::now()));
-        node_timeout.into_iter().chain(accept_timeout).min()
+        let accept_time = self.acceptor.get_accept_time();
+        let accept_timeout = accept_time.map(|time| time.saturating_duration_since(Instant::now()));
+        let timeouts = [input_timeout, node_timeout, accept_timeout];
+        if (self.pool.local).wait_for_work(timeouts.into_iter().flatten().min())? {
+            self.acceptor.record_readable(Instant::now());
+        }
+        self.acceptor.resize_backlogs(Instant::now())
     }
 
-    fn sample_cpu_load(&mut self) {
+    fn report_load(&mut self) {
         let elapsed = self.load_sampled_at.elapsed();
         if elapsed >= LOAD_SAMPLE_INTERVAL {
             self.load_sampled_at += elapsed;
             let percent = self.pool.update_cpu_load(elapsed) * 100.0;
             self.metrics.cpu_load_percent.set(percent as usize);
+            (self.metrics.buffered_bytes).set(self.pool.local.get_buffered_bytes());
         }
+        let now = self.options.clock.now();
+        let timer_delay = now.instant - self.node.poll_timeout().unwrap_or(now.instant);
+        let input_delay = timer_delay
+            .max(self.inputs.measure_delay(now.instant))
+            .max(self.pool.local.measure_read_delay(Instant::now()));
+        (self.metrics.input_delay_ms).set(input_delay.as_millis() as usize);
+        let load = ServerLoad {
+            cpu_percent: self.metrics.cpu_load_percent.get() as u8,
+            input_delay,
+        };
+        self.node.handle_load(now, load);
     }
 
-    /// Closes every connection and waits until the workers have removed them all.
-    fn close_connections(mut self) -> io::Result<()> {
-        self.listeners.clear();
-        self.route_commands();
-        for (&id, route) in &mut self.routes {
-            route.is_known_to_node = false;
-            self.pool
-                .dispatch_command(route.worker, WorkerCommand::Close(id));
-        }
-        self.pool.flush_commands()?;
-        while !self.routes.is_empty() {
-            self.pool.local.write_connections();
-            self.pool.local.wait_for_work(None)?;
-            self.pool.local.read_connections();
-            self.pool.local.serve_newcomers();
-            let events = self.pool.take_events();
-            self.handle_events(events);
+    /// Runs turns until no class has work or the sockets must be polled again.
+    fn run_turns(&mut self) -> io::Result<()> {
+        let mut now = Instant::now();
+        let end = now + POLL_INTERVAL;
+        loop {
+            // Unread input may be of any class, so the longest one is served until reading resumes.
+            let overfull_class = self.inputs.find_overfull_class();
+            let can_read = overfull_class.is_none();
+            self.collect_local_events();
+            if can_read {
+                let events = self.pool.take_thread_events();
+                self.handle_events(events);
+            }
+            if now >= end {
+                break;
+            }
+            let can_accept = (self.acceptor.get_accept_time()).is_some_and(|time| time <= now);
+            let has_work =
+                |class| self.inputs.has_input(class) || class == CpuClass::Join && can_accept;
+            let Some(class) = self.pool.local.select_class(now, can_read, has_work) else {
+                break;
+            };
+            if class == CpuClass::Join {
+                self.accept_connections(now);
+            }
+            // Newcomers' requests wait in their sockets until those already read are answered.
+            if can_read && !(class == CpuClass::Join && self.inputs.has_input(class)) {
+                self.pool.local.read_connections(class);
+                self.collect_local_events();
+            }
+            for class in overfull_class.into_iter().chain([class]) {
+                self.deliver_inputs(class);
+            }
+            self.pool.flush_commands()?;
+            self.pool.local.write_connections(class);
+            now = self.pool.local.finish_turn(class, now);
         }
         Ok(())
     }
 
-    fn serve_newcomers(&mut self) -> io::Result<()> {
-        self.pool.local.serve_newcomers();
-        let now = Instant::now();
-        let events = self.pool.local.take_events();
-        self.handle_events(events);
-        if self.accept_time.is_some_and(|time| time <= now) {
-            let delay = (0..self.listeners.len())
-                .filter_map(|index| self.accept_batch(index, now))
-                .min();
-            self.accept_time = delay.map(|delay| now + delay);
+    /// Closes every connection and waits until the workers have removed them all.
+    fn close_connections(mut self) -> io::Result<()> {
+        self.acceptor = Acceptor::default();
+        self.route_commands();
+        self.node_connections.clear();
+        for (&id, route) in &self.routes {
+            (self.pool).dispatch_command(route.worker, WorkerCommand::Close(id));
         }
-        self.pool
-            .local
-            .busy_timer
-            .exclude_interval(now, Instant::now());
-        self.listeners
-            .iter_mut()
-            .try_for_each(|listener| listener.resize_backlog(now))
+        self.pool.flush_commands()?;
+        while !self.routes.is_empty() {
+            self.pool.local.wait_for_work(Some(POLL_INTERVAL))?;
+            self.run_turns()?;
+        }
+        Ok(())
     }
 
-    /// Returns the delay before the next batch, or `None` if the listener's backlog is empty.
-    fn accept_batch(&mut self, listener_index: usize, now: Instant) -> Option<Duration> {
-        for _ in 0..MAX_ACCEPT_BATCH.min(ACCEPT_BATCH_PER_CORE * self.options.core_count.max(1)) {
-            if !self.pool.local.throttle.try_acquire(NewcomerWork::Accept) {
-                break;
-            }
-            match self.listeners[listener_index].accept_stream(now) {
-                Ok((stream, address)) => {
-                    if let Err(reason) = self.admit_connection(listener_index, stream, address) {
-                        self.record_refusal(address.ip(), reason);
-                    }
-                }
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return None,
-                Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept a connection");
-                    return Some(ACCEPT_RETRY_DELAY);
+    fn accept_connections(&mut self, start: Instant) {
+        while start.elapsed() < TIME_SLICE
+            && let Some(mut incoming) = self.acceptor.accept_connection(start)
+        {
+            match self.admit_connection(&incoming) {
+                Ok(id) => self.route_to_worker(id, WorkerCommand::Attach(id, Ok(incoming.stream))),
+                Err(reason) => {
+                    send_busy_response(&mut incoming.stream);
+                    self.record_refusal(incoming.address, reason);
                 }
             }
         }
-        Some(Duration::ZERO)
     }
 
-    /// Hands `stream` to a worker, or returns the reason for refusing it.
-    fn admit_connection(
-        &mut self,
-        listener_index: usize,
-        stream: TcpStream,
-        address: SocketAddr,
-    ) -> Result<(), &'static str> {
+    /// Assigns `incoming` to a worker, or returns the reason for refusing it.
+    fn admit_connection(&mut self, incoming: &Incoming) -> Result<ConnectionId, &'static str> {
         if self.routes.len() >= self.options.max_connections {
             return Err("max_connections");
         }
-        let connection = self.listeners[listener_index]
+        let connection = incoming
             .create_connection()
             .map_err(|error| error.as_label())?;
-        let address = address.ip().to_canonical();
-        if !self.address_limiter.try_acquire(address) {
+        if !self.address_limiter.try_acquire(incoming.address) {
             return Err("max_connections_per_address");
         }
         let id = ConnectionId(2 * self.accepted_count + 1);
         self.accepted_count += 1;
         let worker = self.pool.assign_connection();
-        self.add_route(
-            id,
-            Route {
-                worker,
-                origin: Origin::Accepted(address),
-                is_known_to_node: false,
-            },
-            connection,
-        );
-        self.pool
-            .dispatch_command(worker, WorkerCommand::Attach(id, Ok(stream)));
-        Ok(())
+        self.add_route(id, worker, Origin::Accepted(incoming.address), connection);
+        Ok(id)
     }
 
     fn record_refusal(&self, address: IpAddr, reason: &'static str) {
@@ -284,50 +276,97 @@ impl<N: Node + 'static> MainLoop<N> {
         tracing::warn!(%address, reason, "refused a connection");
     }
 
-    fn add_route(&mut self, id: ConnectionId, route: Route, connection: Connection) {
-        self.pool
-            .dispatch_command(route.worker, WorkerCommand::Add(id, Box::new(connection)));
+    fn add_route(
+        &mut self,
+        id: ConnectionId,
+        worker: WorkerIndex,
+        origin: Origin,
+        connection: Connection,
+    ) {
+        (self.pool).dispatch_command(worker, WorkerCommand::Add(id, Box::new(connection)));
+        let route = Route {
+            worker,
+            origin,
+            uncertified_peer: None,
+        };
         self.routes.insert(id, route);
         self.metrics.connections.set(self.routes.len());
     }
 
+    fn collect_local_events(&mut self) {
+        let events = self.pool.local.take_events();
+        self.handle_events(events);
+    }
+
     fn handle_events(&mut self, events: Vec<(ConnectionId, WorkerEvent)>) {
         for (connection, event) in events {
-            let is_known = self
-                .routes
-                .get(&connection)
-                .is_some_and(|route| route.is_known_to_node);
-            let input = match event {
+            let now = self.options.clock.now().instant;
+            match event {
                 WorkerEvent::Established {
                     peer,
                     forwarded_for,
                 } => self.establish_route(connection, peer, forwarded_for),
-                WorkerEvent::Message(message) => {
-                    self.metrics.received_messages.add(1);
-                    is_known.then_some(Input::Message {
-                        connection,
-                        message,
-                    })
+                WorkerEvent::Message {
+                    message,
+                    is_newcomer,
+                } => {
+                    self.metrics.received_messages.add(&message, 1);
+                    (self.inputs).push_message(now, connection, message, is_newcomer);
                 }
                 WorkerEvent::Overflowed => {
                     self.metrics.overflows.add(1);
-                    is_known.then_some(Input::Overflowed { connection })
+                    self.deliver_input(Input::Overflowed { connection });
                 }
                 WorkerEvent::Removed {
                     error,
                     was_established,
                 } => {
                     self.remove_route(connection, &error);
-                    is_known.then_some(Input::Closed {
-                        connection,
-                        reason: error.to_close_reason(was_established),
-                    })
+                    let reason = error.to_close_reason(was_established);
+                    self.inputs.push_closure(now, connection, reason);
                 }
-            };
-            if let Some(input) = input {
-                self.node.handle_input(self.options.clock.now(), input);
-                self.route_commands();
             }
+        }
+    }
+
+    /// Runs one time slice of the queued input of `class`.
+    fn deliver_inputs(&mut self, class: CpuClass) {
+        let mut now = self.options.clock.now().instant;
+        let end = now + TIME_SLICE;
+        while now < end
+            && let Some(queued) = self.inputs.pop(now, class)
+        {
+            match queued {
+                QueuedInput::Expired => self.metrics.expired_messages.add(1),
+                QueuedInput::Ready(input) => {
+                    let connection = input.connection();
+                    self.deliver_input(input);
+                    if class == CpuClass::Control {
+                        self.promote_if_certified(connection);
+                    }
+                    now = self.options.clock.now().instant;
+                }
+            }
+        }
+    }
+
+    fn deliver_input(&mut self, input: Input) {
+        let is_expected = match &input {
+            Input::Closed { connection, .. } => self.node_connections.remove(connection),
+            input => self.node_connections.contains(&input.connection()),
+        };
+        if is_expected {
+            self.node.handle_input(self.options.clock.now(), input);
+            self.route_commands();
+        }
+    }
+
+    fn promote_if_certified(&mut self, id: ConnectionId) {
+        let is_certified = |peer: &mut RelayId| self.node.is_certified_relay(*peer);
+        if let Some(route) = self.routes.get_mut(&id)
+            && route.uncertified_peer.take_if(is_certified).is_some()
+        {
+            (self.pool).dispatch_command(route.worker, WorkerCommand::Promote(id));
         }
     }
 
@@ -336,25 +375,29 @@ impl<N: Node + 'static> MainLoop<N> {
         connection: ConnectionId,
         peer: Option<RelayId>,
         forwarded_for: Option<IpAddr>,
-    ) -> Option<Input> {
+    ) {
         self.metrics.handshakes.add(1);
-        let route = self.routes.get_mut(&connection)?;
-        let Origin::Accepted(address) = &mut route.origin else {
-            return route
-                .is_known_to_node
-                .then_some(Input::Connected { connection, peer });
+        let Some(route) = self.routes.get_mut(&connection) else {
+            return;
         };
-        // Only a proxy on this host is trusted to report the client's address.
-        if let Some(client_address) = forwarded_for.filter(|_| address.is_loopback()) {
-            if !self.address_limiter.try_acquire(client_address) {
-                self.record_refusal(client_address, "max_connections_per_address");
-                self.route_to_worker(connection, WorkerCommand::Close(connection));
-                return None;
+        route.uncertified_peer = peer;
+        let input = match &mut route.origin {
+            Origin::Dialled { .. } => Input::Connected { connection, peer },
+            Origin::Accepted(address) => {
+                // Only a proxy on this host is trusted to report the client's address.
+                if let Some(client_address) = forwarded_for.filter(|_| address.is_loopback()) {
+                    if !self.address_limiter.try_acquire(client_address) {
+                        self.record_refusal(client_address, "max_connections_per_address");
+                        return self.route_to_worker(connection, WorkerCommand::Close(connection));
+                    }
+                    *address = client_address;
+                }
+                self.node_connections.insert(connection);
+                Input::Accepted { connection, peer }
             }
-            *address = client_address;
-        }
-        route.is_known_to_node = true;
-        Some(Input::Accepted { connection, peer })
+        };
+        self.promote_if_certified(connection);
+        self.deliver_input(input);
     }
 
     fn remove_route(&mut self, id: ConnectionId, error: &TransportError) {
@@ -385,6 +428,7 @@ impl<N: Node + 'static> MainLoop<N> {
                     message,
                     priority,
                 } => {
+                    self.metrics.sent_messages.add(&message, 1);
                     let frame = OutgoingFrame::defer(message);
                     self.route_to_worker(
                         connection,
@@ -396,6 +440,7 @@ impl<N: Node + 'static> MainLoop<N> {
                     message,
                     priority,
                 } => {
+                    self.metrics.sent_messages.add(&message, connections.len());
                     let bytes = (self.options.broadcast_encoder)(&message);
                     let frame = OutgoingFrame::from_encoding(&message, bytes);
                     let find_worker = |&id| Some((id, self.routes.get(&id)?.worker));
@@ -406,11 +451,8 @@ impl<N: Node + 'static> MainLoop<N> {
                     );
                 }
                 Command::Close { connection } => {
-                    if let Some(route) = self.routes.get_mut(&connection) {
-                        route.is_known_to_node = false;
-                        self.pool
-                            .dispatch_command(route.worker, WorkerCommand::Close(connection));
-                    }
+                    self.node_connections.remove(&connection);
+                    self.route_to_worker(connection, WorkerCommand::Close(connection));
                 }
             }
         }
@@ -450,14 +492,7 @@ impl<N: Node + 'static> MainLoop<N> {
             _task: AbortOnDropHandle::new(task),
         };
         let worker = self.pool.assign_locally();
-        self.add_route(
-            id,
-            Route {
-                worker,
-                origin,
-                is_known_to_node: true,
-            },
-            connection,
-        );
+        self.node_connections.insert(id);
+        self.add_route(id, worker, origin, connection);
     }
 }

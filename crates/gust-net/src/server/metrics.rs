@@ -4,6 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, PoisonError};
 
+use gust_wire::{Message, MessageCounts, MessageType};
+
+use crate::schedule::CpuClass;
+
 /// A server's transport counters. Clones share their values.
 #[derive(Clone, Debug, Default)]
 pub struct TransportMetrics {
@@ -14,7 +18,17 @@ pub struct TransportMetrics {
     /// `write` system calls.
     pub writes: Counter,
     /// Messages received.
-    pub received_messages: Counter,
+    pub received_messages: CounterByType,
+    /// Messages queued for sending, once for each recipient.
+    pub sent_messages: CounterByType,
+    /// Received messages that were dropped because they were too old or their sender had left.
+    pub expired_messages: Counter,
+    /// Elapsed time of the threads' turns, indexed by [`CpuClass`].
+    pub work_nanoseconds: [Counter; CpuClass::ALL.len()],
+    /// How late the node was when it last ran, in milliseconds.
+    pub input_delay_ms: Counter,
+    /// Bytes charged to the connections' memory budget.
+    pub buffered_bytes: Counter,
     /// Open connections, in both directions.
     pub connections: Counter,
     /// Completed handshakes, in both directions.
@@ -45,6 +59,31 @@ impl Counter {
 
     pub(super) fn set(&self, value: usize) {
         self.0.store(value as u64, Relaxed);
+    }
+}
+
+/// One count per message type.
+#[derive(Clone, Debug)]
+pub struct CounterByType(Arc<[AtomicU64]>);
+
+impl Default for CounterByType {
+    fn default() -> Self {
+        Self(MessageType::list_all().map(|_| AtomicU64::new(0)).collect())
+    }
+}
+
+impl CounterByType {
+    /// Returns the counts.
+    pub fn get(&self) -> MessageCounts {
+        let mut counts = MessageCounts::default();
+        for (message_type, count) in MessageType::list_all().zip(self.0.iter()) {
+            counts.add_count(message_type, count.load(Relaxed));
+        }
+        counts
+    }
+
+    pub(super) fn add(&self, message: &Message, count: usize) {
+        self.0[message.message_type().index()].fetch_add(count as u64, Relaxed);
     }
 }
 

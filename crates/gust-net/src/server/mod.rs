@@ -8,38 +8,39 @@
 //! ```
 //!
 //! The node runs on one thread and never waits for I/O. A broadcast is encoded once, and every
-//! worker encrypts it from the same buffer. A lightly loaded server starts no worker thread.
+//! worker encrypts it from the same buffer. A lightly loaded server starts no worker thread. Each
+//! thread divides its time by [`crate::schedule`].
 
+mod acceptor;
 mod address_limit;
 mod cpu_load;
 mod entry;
 mod handshake_queue;
 mod listen_backlog;
 mod main_loop;
+mod memory_budget;
 mod metrics;
 mod pool;
 mod rate_limit;
-mod throttle;
+mod run_queues;
 mod worker;
 
 use std::io;
-use std::net::SocketAddr;
 use std::sync::{Arc, mpsc};
 use std::thread;
-use std::time::Instant;
+use std::time::Duration;
 
-use gust_log::SecretKey;
+use gust_log::{RelayId, SecretKey};
 use gust_wire::{Message, Node, Now, encode_frame};
 use mio::Waker;
-use rustls::ServerConfig;
-use socket2::SockRef;
 use tokio::sync::oneshot;
 
-pub use metrics::{Counter, CounterByReason, TransportMetrics};
+pub use acceptor::Listener;
+pub(crate) use memory_budget::UNCHARGED_BYTES_PER_CONNECTION;
+pub use metrics::{Counter, CounterByReason, CounterByType, TransportMetrics};
 
-use crate::transport::{Connection, TransportError, socket, tls};
+use crate::transport::socket;
 use crate::{Clock, Dialer, SystemClock};
-use listen_backlog::ListenBacklog;
 use main_loop::{MainLoop, Request};
 
 /// Five connections for each viewer of a 40 Gbit/s relay.
@@ -47,63 +48,23 @@ pub(crate) const DEFAULT_MAX_CONNECTIONS: usize = 100_000;
 /// A carrier-grade NAT puts hundreds of subscribers behind one address.
 pub(crate) const DEFAULT_MAX_PER_ADDRESS: usize = 256;
 
-/// A bound socket and the protocol spoken on it.
-pub struct Listener {
-    socket: mio::net::TcpListener,
-    backlog: ListenBacklog,
-    address: SocketAddr,
-    tls: Option<Arc<ServerConfig>>,
-    is_websocket: bool,
+/// A [`Node`] that a [`Server`] runs.
+pub trait ServedNode: Node + Send + 'static {
+    /// Returns whether the network's authority has certified `peer`. Only then does its connection
+    /// get a relay's message rate and scheduling: anyone can make a key.
+    fn is_certified_relay(&self, peer: RelayId) -> bool;
+
+    /// Reports the server's load. It is called before each batch of input.
+    fn handle_load(&mut self, now: Now, load: ServerLoad);
 }
 
-impl Listener {
-    /// Binds a listener for native clients and relays, authenticated by `key`.
-    pub fn bind_native(address: SocketAddr, key: &SecretKey) -> io::Result<Self> {
-        Self::bind(address, Some(tls::build_relay_server_config(key)), false)
-    }
-
-    /// Binds a listener for unencrypted WebSocket connections.
-    pub fn bind_websocket(address: SocketAddr) -> io::Result<Self> {
-        Self::bind(address, None, true)
-    }
-
-    pub(crate) fn bind(
-        address: SocketAddr,
-        tls: Option<Arc<ServerConfig>>,
-        is_websocket: bool,
-    ) -> io::Result<Self> {
-        let socket = mio::net::TcpListener::from_std(socket::bind_listener(address)?);
-        Ok(Self {
-            address: socket.local_addr()?,
-            socket,
-            backlog: ListenBacklog::new(Instant::now()),
-            tls,
-            is_websocket,
-        })
-    }
-
-    /// The bound address, with the port that the system chose if 0 was requested.
-    pub fn local_address(&self) -> SocketAddr {
-        self.address
-    }
-
-    fn accept_stream(&mut self, now: Instant) -> io::Result<(mio::net::TcpStream, SocketAddr)> {
-        let result = self.socket.accept();
-        match result {
-            Ok(_) => self.backlog.record_accepted(now),
-            Err(_) => self.backlog.record_empty(),
-        }
-        result
-    }
-
-    fn resize_backlog(&mut self, now: Instant) -> io::Result<()> {
-        let length = self.backlog.poll_length(now);
-        length.map_or(Ok(()), |length| SockRef::from(&self.socket).listen(length))
-    }
-
-    fn create_connection(&self) -> Result<Connection, TransportError> {
-        Connection::accept(self.tls.clone(), self.is_websocket)
-    }
+/// How busy a server is.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ServerLoad {
+    /// The share of the available CPU time that control records and live delivery take.
+    pub cpu_percent: u8,
+    /// How long the oldest input of those classes, or a timer that is due, has waited.
+    pub input_delay: Duration,
 }
 
 /// A server's limits and environment.
@@ -119,10 +80,13 @@ pub struct ServerOptions {
     pub core_count: usize,
     /// Connections that each thread holds before another thread starts.
     pub connections_per_thread: usize,
-    /// Open connections beyond which incoming ones are closed at once.
+    /// Open connections beyond which incoming ones are refused as busy.
     pub max_connections: usize,
     /// The same, for one IPv4 address or IPv6 /64. Loopback is exempt.
     pub max_connections_per_address: usize,
+    /// Cap on partial frames and unshared output, over all connections. Past it, those that have
+    /// held the most for longest are closed.
+    pub max_buffered_bytes: usize,
     /// Cap on the bytes sent per second, served in priority order.
     pub egress_bytes_per_second: Option<u64>,
 }
@@ -138,6 +102,7 @@ impl Default for ServerOptions {
             connections_per_thread: 256,
             max_connections: DEFAULT_MAX_CONNECTIONS,
             max_connections_per_address: DEFAULT_MAX_PER_ADDRESS,
+            max_buffered_bytes: 256 << 20,
             egress_bytes_per_second: None,
         }
     }
@@ -149,7 +114,7 @@ pub struct Server<N> {
     exit: Option<oneshot::Receiver<io::Result<()>>>,
 }
 
-impl<N: Node + Send + 'static> Server<N> {
+impl<N: ServedNode> Server<N> {
     /// Starts serving the node that `create_node` returns. `key` authenticates outgoing
     /// connections. Call this inside a tokio runtime, which resolves names and dials.
     pub fn start(

@@ -4,13 +4,13 @@ use std::io;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender, TryRecvError, TrySendError};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use gust_wire::{ConnectionId, Priority};
 use mio::Waker;
 
 use super::cpu_load::LoadGauge;
-use super::worker::{WAKER_TOKEN, Worker, WorkerCommand, WorkerEvent};
+use super::worker::{POLL_INTERVAL, WAKER_TOKEN, Worker, WorkerCommand, WorkerEvent};
 use crate::transport::OutgoingFrame;
 
 /// Event batches that one thread may have waiting. While the channel is full the thread keeps
@@ -57,7 +57,7 @@ impl WorkerPool {
         connections_per_thread: usize,
     ) -> Self {
         Self {
-            local_load: local.busy_timer.create_gauge(),
+            local_load: local.create_load_gauge(),
             local,
             local_connection_count: 0,
             threads: Vec::new(),
@@ -107,7 +107,7 @@ impl WorkerPool {
     fn spawn_thread(&self) -> io::Result<WorkerThread> {
         let worker = self.local.create_sibling()?;
         let waker = Waker::new(worker.registry(), WAKER_TOKEN)?;
-        let load = worker.busy_timer.create_gauge();
+        let load = worker.create_load_gauge();
         let (commands, command_receiver) = mpsc::channel();
         let (event_sender, events) = mpsc::sync_channel(EVENT_BATCH_CAPACITY);
         let main_waker = Arc::clone(&self.main_waker);
@@ -196,9 +196,9 @@ impl WorkerPool {
             .max(sum / self.threads.len().max(1) as f64)
     }
 
-    /// Collects the events of all workers.
-    pub fn take_events(&mut self) -> EventBatch {
-        let mut events = self.local.take_events();
+    /// Collects the events of the worker threads.
+    pub fn take_thread_events(&mut self) -> EventBatch {
+        let mut events = Vec::new();
         for thread in &self.threads {
             events.extend(
                 thread
@@ -250,11 +250,18 @@ fn run_worker(
                 Err(TryRecvError::Disconnected) => return Ok(()),
             }
         }
-        let batch = refused_batch.take().unwrap_or_else(|| {
-            worker.read_connections();
-            worker.serve_newcomers();
-            worker.take_events()
-        });
+        let mut now = Instant::now();
+        let (end, can_read) = (now + POLL_INTERVAL, refused_batch.is_none());
+        while now < end
+            && let Some(class) = worker.select_class(now, can_read, |_| false)
+        {
+            if can_read {
+                worker.read_connections(class);
+            }
+            worker.write_connections(class);
+            now = worker.finish_turn(class, now);
+        }
+        let batch = refused_batch.take().unwrap_or_else(|| worker.take_events());
         if !batch.is_empty() {
             if let Err(TrySendError::Full(batch)) = events.try_send(batch) {
                 refused_batch = Some(batch);
@@ -263,6 +270,5 @@ fn run_worker(
                 main_waker.wake()?;
             }
         }
-        worker.write_connections();
     }
 }

@@ -1,9 +1,7 @@
 //! One thread's event loop over its share of the connections.
 //!
-//! A worker alternates short time slices of reading, handshaking and writing, so a burst of joins
-//! cannot starve delivery and a large fan-out cannot delay a control message for long.
-//! Relays and publishers have a slice of their own. When established connections fall behind,
-//! newcomers wait.
+//! Work runs in short turns of one [`CpuClass`] each, so a burst of joins cannot starve delivery
+//! and a large fan-out cannot delay a control message for long.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, BinaryHeap};
@@ -13,41 +11,41 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use gust_log::RelayId;
-use gust_wire::{ConnectionId, Message, Priority};
+use gust_wire::{ConnectionId, LocalHealth, Message, Priority};
 use mio::net::TcpStream;
 use mio::{Events, Interest, Poll, Registry, Token};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
-use super::cpu_load::BusyTimer;
-use super::entry::{Entry, ReadState, RunQueues};
+use super::acceptor::{LISTENER_TOKEN, send_busy_response};
+use super::cpu_load::{BusyTimer, LoadGauge};
+use super::entry::{Entry, PeerKind, ReadState};
+use super::memory_budget::MemoryBudget;
 use super::metrics::TransportMetrics;
 use super::rate_limit::EgressLimiter;
-use super::throttle::{NewcomerWork, Throttle};
+use super::run_queues::RunQueues;
+use crate::clock::read_monotonic_clock;
+use crate::schedule::{CpuClass, CpuScheduler};
 use crate::transport::{
     Buffers, Connection, HANDSHAKE_TIMEOUT, LINGER_TIMEOUT, OutgoingFrame, PRIORITIES, PushOutcome,
     TransportError,
 };
 
-/// Tokens outside the range of slab slots.
+/// A token outside the range of slab slots.
 pub(super) const WAKER_TOKEN: Token = Token(usize::MAX);
-pub(super) const LISTENER_TOKEN: Token = Token(usize::MAX - 1);
 
 const EVENT_CAPACITY: usize = 1024;
-/// Short enough that no kind of work waits for more than a few milliseconds.
-const READ_SLICE: Duration = Duration::from_micros(500);
-const WRITE_SLICE: Duration = Duration::from_micros(1500);
+/// Limit on each step of a turn, so that no kind of work waits for more than a few milliseconds.
+pub(super) const TIME_SLICE: Duration = Duration::from_micros(500);
+/// Limit on the turns between two polls of the sockets.
+pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
 /// Messages read per second from a client. A 20 Mbit/s publisher sends about 60.
 const CLIENT_MESSAGE_RATE: u32 = 2_000;
-/// Messages read per second from a peer with a key. One link carries five per channel.
+/// Messages read per second from a certified relay. One link carries five per channel.
 const RELAY_MESSAGE_RATE: u32 = 20_000;
-
-/// Limit on the control and bulk bytes that all connections of a worker have queued. Without it,
-/// clients that send requests and read nothing would each hold a full queue.
-const QUEUE_BUDGET: usize = 256 << 20;
-/// Added for each connection, so that a control record sent to all of them always fits.
-const QUEUE_BUDGET_PER_CONNECTION: usize = 4 << 10;
+/// Eviction frees memory down to this share of the budget, which amortizes its scan.
+const EVICTION_TARGET_PERCENT: usize = 75;
 
 /// What the main loop asks of a worker.
 pub(super) enum WorkerCommand {
@@ -56,6 +54,8 @@ pub(super) enum WorkerCommand {
     Attach(ConnectionId, io::Result<TcpStream>),
     Send(ConnectionId, OutgoingFrame, Priority),
     Broadcast(Vec<ConnectionId>, OutgoingFrame, Priority),
+    /// Records that the peer is a certified relay.
+    Promote(ConnectionId),
     /// Delivers what is queued, then closes.
     Close(ConnectionId),
 }
@@ -66,7 +66,10 @@ pub(super) enum WorkerEvent {
         peer: Option<RelayId>,
         forwarded_for: Option<IpAddr>,
     },
-    Message(Message),
+    Message {
+        message: Message,
+        is_newcomer: bool,
+    },
     Overflowed,
     Removed {
         error: TransportError,
@@ -80,13 +83,13 @@ pub(super) struct Worker {
     entries: Slab<Entry>,
     slots: FxHashMap<ConnectionId, usize>,
     run_queues: RunQueues,
-    pub throttle: Throttle,
-    pub busy_timer: BusyTimer,
+    scheduler: CpuScheduler,
+    busy_timer: BusyTimer,
+    health: LocalHealth,
     /// When to check a slot's deadline and read pause. Stale timers are harmless.
     timers: BinaryHeap<Reverse<(Instant, usize)>>,
     buffers: Buffers,
-    /// The sum of the entries' `charged_bytes`.
-    queued_bytes: usize,
+    memory: MemoryBudget,
     received_messages: Vec<Message>,
     events: Vec<(ConnectionId, WorkerEvent)>,
     egress: Option<Arc<EgressLimiter>>,
@@ -94,18 +97,23 @@ pub(super) struct Worker {
 }
 
 impl Worker {
-    pub fn new(egress: Option<Arc<EgressLimiter>>, metrics: TransportMetrics) -> io::Result<Self> {
+    pub fn new(
+        egress: Option<Arc<EgressLimiter>>,
+        memory: MemoryBudget,
+        metrics: TransportMetrics,
+    ) -> io::Result<Self> {
         Ok(Self {
             poll: Poll::new()?,
             poll_events: Events::with_capacity(EVENT_CAPACITY),
             entries: Slab::new(),
             slots: FxHashMap::default(),
             run_queues: RunQueues::default(),
-            throttle: Throttle::default(),
+            scheduler: CpuScheduler::default(),
+            health: LocalHealth::default(),
             busy_timer: BusyTimer::new(Instant::now()),
             timers: BinaryHeap::new(),
             buffers: Buffers::new(),
-            queued_bytes: 0,
+            memory,
             received_messages: Vec::new(),
             events: Vec::new(),
             egress,
@@ -113,13 +121,30 @@ impl Worker {
         })
     }
 
-    /// Creates an empty worker that shares this one's egress cap and metrics.
+    /// Creates an empty worker that shares this one's limits and metrics.
     pub fn create_sibling(&self) -> io::Result<Self> {
-        Self::new(self.egress.clone(), self.metrics.clone())
+        Self::new(
+            self.egress.clone(),
+            self.memory.create_sibling(),
+            self.metrics.clone(),
+        )
     }
 
     pub fn registry(&self) -> &Registry {
         self.poll.registry()
+    }
+
+    pub fn create_load_gauge(&self) -> LoadGauge {
+        self.busy_timer.create_gauge()
+    }
+
+    pub fn measure_read_delay(&self, now: Instant) -> Duration {
+        self.run_queues.measure_read_delay(now)
+    }
+
+    /// Returns the bytes that the connections of all workers hold.
+    pub fn get_buffered_bytes(&self) -> usize {
+        self.memory.get_total_bytes()
     }
 
     pub fn take_events(&mut self) -> Vec<(ConnectionId, WorkerEvent)> {
@@ -137,7 +162,7 @@ impl Worker {
         } else {
             start
         };
-        self.busy_timer.exclude_interval(sleep_start, now);
+        self.busy_timer.record_sleep(sleep_start, now);
         match result {
             Err(error) if error.kind() == io::ErrorKind::Interrupted => return Ok(false),
             result => result?,
@@ -170,26 +195,32 @@ impl Worker {
             for slot in abandoned_slots {
                 self.remove_entry(slot, TransportError::Abandoned);
             }
-            self.busy_timer.exclude_interval(now, Instant::now());
+            self.busy_timer.record_deferrable_work(now, Instant::now());
         }
         self.fire_timers(now);
         Ok(is_listener_readable)
     }
 
     fn compute_timeout(&self) -> Option<Duration> {
-        let queues = &self.run_queues;
-        if queues.has_reads() || queues.has_newcomers() || !self.events.is_empty() {
+        let has_reads = |class| self.run_queues.has_reads(class);
+        if CpuClass::ALL.into_iter().any(has_reads) || !self.events.is_empty() {
             return Some(Duration::ZERO);
         }
         let now = Instant::now();
-        let write = queues
-            .next_write_priority()
-            .map(|priority| self.compute_egress_delay(priority, now));
+        let writes = CpuClass::ALL
+            .into_iter()
+            .filter_map(|class| self.compute_write_delay(class, now));
         let timer = self
             .timers
             .peek()
             .map(|Reverse((time, _))| time.saturating_duration_since(now));
-        write.into_iter().chain(timer).min()
+        writes.chain(timer).min()
+    }
+
+    /// Returns how long the next write of `class` must wait, if there is one.
+    fn compute_write_delay(&self, class: CpuClass, now: Instant) -> Option<Duration> {
+        let (_, priority) = self.run_queues.find_write_queue(class)?;
+        Some(self.compute_egress_delay(priority, now))
     }
 
     fn compute_egress_delay(&self, priority: Priority, now: Instant) -> Duration {
@@ -203,10 +234,16 @@ impl Worker {
             && time <= now
         {
             self.timers.pop();
+            let clock = read_monotonic_clock();
+            self.health.record_wakeup(clock, clock - (now - time));
             let Some(entry) = self.entries.get_mut(slot) else {
                 continue;
             };
-            if entry.deadline == Some(time) {
+            if entry.deadline == Some(time) && self.health.is_late(clock) {
+                // This thread was not running, so the peer may have answered in time.
+                entry.deadline = None;
+                self.set_deadline(slot, self.health.late_until() - clock);
+            } else if entry.deadline == Some(time) {
                 self.remove_entry(slot, TransportError::Timeout);
             } else if entry.read_state == ReadState::PausedUntil(time) {
                 entry.read_state = ReadState::Idle;
@@ -231,12 +268,18 @@ impl Worker {
                     });
                 }
             }
+            WorkerCommand::Promote(id) => self.update_entry(id, |worker, slot| {
+                worker.entries[slot].peer_kind = PeerKind::Relay;
+                Ok(())
+            }),
             WorkerCommand::Close(id) => self.update_entry(id, Self::begin_close),
         }
     }
 
     fn add_entry(&mut self, id: ConnectionId, connection: Box<Connection>) {
-        let slot = self.entries.insert(Entry::new(id, connection));
+        let slot = self
+            .entries
+            .insert(Entry::new(id, connection, Instant::now()));
         self.slots.insert(id, slot);
         self.set_deadline(slot, HANDSHAKE_TIMEOUT);
     }
@@ -259,36 +302,38 @@ impl Worker {
         }
         let entry = &mut self.entries[slot];
         self.run_queues.schedule_write(slot, entry);
-        self.queued_bytes -= entry.charged_bytes;
-        entry.charged_bytes = entry.connection.count_exclusive_bytes();
-        self.queued_bytes += entry.charged_bytes;
-        let budget = QUEUE_BUDGET + self.entries.len() * QUEUE_BUDGET_PER_CONNECTION;
-        if self.queued_bytes > budget {
-            // Freeing a quarter at once amortizes the scan.
-            self.evict_longest_queues(budget - QUEUE_BUDGET / 4);
+        let held_bytes = entry.connection.count_exclusive_bytes();
+        self.memory
+            .update_charge(&mut entry.memory_charge, held_bytes);
+        if self.memory.is_above(100) {
+            self.evict_connections();
         }
     }
 
-    fn evict_longest_queues(&mut self, target_bytes: usize) {
-        let mut queues: BinaryHeap<_> = self
-            .entries
-            .iter()
-            .map(|(slot, entry)| (entry.charged_bytes, slot))
+    /// Closes the connections that have held the most memory for longest, clients before relays.
+    fn evict_connections(&mut self) {
+        let now = Instant::now();
+        let mut candidates: BinaryHeap<_> = (self.entries.iter())
+            .map(|(slot, entry)| {
+                let is_client = entry.peer_kind != PeerKind::Relay;
+                (is_client, entry.memory_charge.compute_cost(now), slot)
+            })
+            .filter(|&(_, cost, _)| cost > 0)
             .collect();
-        while self.queued_bytes > target_bytes
-            && let Some((_, slot)) = queues.pop()
+        while self.memory.is_above(EVICTION_TARGET_PERCENT)
+            && let Some((_, _, slot)) = candidates.pop()
         {
-            self.remove_entry(slot, TransportError::QueueBudgetExceeded);
+            self.remove_entry(slot, TransportError::MemoryBudgetExceeded);
         }
     }
 
     fn remove_entry(&mut self, slot: usize, error: TransportError) {
-        let entry = self.entries.remove(slot);
+        let mut entry = self.entries.remove(slot);
         self.slots.remove(&entry.id);
         if let ReadState::AwaitingHandshake(arrival) = entry.read_state {
             self.run_queues.handshakes.remove(arrival, slot);
         }
-        self.queued_bytes -= entry.charged_bytes;
+        self.memory.update_charge(&mut entry.memory_charge, 0);
         let was_established = entry.connection.is_established();
         self.events.push((
             entry.id,
@@ -342,67 +387,68 @@ impl Worker {
         Ok(())
     }
 
-    /// Runs one time slice of priority reads, and one for other established connections.
-    pub fn read_connections(&mut self) {
-        self.run_read_slice(|worker, _| worker.run_queues.priority_reads.pop_front());
-        self.run_read_slice(|worker, _| worker.run_queues.reads.pop_front());
+    /// Returns the class of the next turn. `has_other_work` adds the work of the thread's owner.
+    pub fn select_class(
+        &mut self,
+        now: Instant,
+        can_read: bool,
+        has_other_work: impl Fn(CpuClass) -> bool,
+    ) -> Option<CpuClass> {
+        let has_work = CpuClass::ALL.map(|class| {
+            has_other_work(class)
+                || can_read && self.run_queues.has_reads(class)
+                || self.compute_write_delay(class, now) == Some(Duration::ZERO)
+        });
+        self.scheduler
+            .select_class(|class| has_work[class as usize])
     }
 
-    /// Runs one time slice of newcomers' reads and one of handshakes.
-    ///
-    /// This work takes whatever time is spare. If it counted as load, a raid would make every relay
-    /// refuse the viewers that it had just spent that time on.
-    pub fn serve_newcomers(&mut self) {
-        if !self.run_queues.has_newcomers() {
-            return;
+    /// Records that a turn of `class` ran from `start` until now, and returns that time.
+    pub fn finish_turn(&mut self, class: CpuClass, start: Instant) -> Instant {
+        let now = Instant::now();
+        self.scheduler.charge_time(class, now - start);
+        self.metrics.work_nanoseconds[class as usize].add((now - start).as_nanos() as usize);
+        if class.is_deferrable() {
+            self.busy_timer.record_deferrable_work(start, now);
         }
-        let start = Instant::now();
-        self.run_read_slice(
-            |Self {
-                 run_queues,
-                 throttle,
-                 ..
-             },
-             _| {
-                run_queues
-                    .newcomer_reads
-                    .pop_front_if(|_| throttle.try_acquire(NewcomerWork::Read))
-            },
-        );
-        self.run_read_slice(
-            |Self {
-                 run_queues,
-                 throttle,
-                 entries,
-                 ..
-             },
-             now| {
-                let slot = run_queues
-                    .handshakes
-                    .pop(now, || throttle.try_acquire(NewcomerWork::Handshake))?;
-                entries[slot].read_state = ReadState::Scheduled;
-                Some(slot)
-            },
-        );
-        self.busy_timer.exclude_interval(start, Instant::now());
+        now
     }
 
-    fn run_read_slice(&mut self, pop_slot: fn(&mut Self, Instant) -> Option<usize>) {
+    /// Runs one time slice of the reads of `class`, and for `Join` one of handshakes.
+    pub fn read_connections(&mut self, class: CpuClass) {
+        self.run_read_slice(|worker, _| worker.run_queues.pop_read(class));
+        if class == CpuClass::Join {
+            self.run_read_slice(Self::pop_handshake);
+        }
+    }
+
+    /// Returns the slot to handshake next, or the vacant slot of a client that was refused.
+    fn pop_handshake(&mut self, now: Instant) -> Option<usize> {
+        if let Some(slot) = self.run_queues.handshakes.pop_expired(now) {
+            self.entries[slot]
+                .stream
+                .iter_mut()
+                .for_each(send_busy_response);
+            self.remove_entry(slot, TransportError::HandshakeBacklog);
+            return Some(slot);
+        }
+        let slot = self.run_queues.handshakes.pop(now)?;
+        self.entries[slot].read_state = ReadState::Scheduled;
+        Some(slot)
+    }
+
+    fn run_read_slice(&mut self, pop_slot: impl Fn(&mut Self, Instant) -> Option<usize>) {
         let mut now = Instant::now();
-        let end = now + READ_SLICE;
+        let end = now + TIME_SLICE;
         while now < end
             && let Some(slot) = pop_slot(self, now)
         {
-            if let Some(entry) = self.entries.get(slot)
-                && entry.read_state == ReadState::Scheduled
-            {
-                if !entry.is_newcomer {
-                    self.throttle.record_operation();
-                }
+            let entry = self.entries.get(slot);
+            if entry.is_some_and(|entry| entry.read_state == ReadState::Scheduled) {
                 let result = self.read_entry(slot, now);
                 self.finish_update(slot, result);
-                now = Instant::now();
             }
+            now = Instant::now();
         }
     }
 
@@ -429,11 +475,16 @@ impl Worker {
             ));
         }
         let message_count = messages.len();
-        self.events.extend(
-            messages
-                .drain(..)
-                .map(|message| (entry.id, WorkerEvent::Message(message))),
-        );
+        let is_newcomer = entry.is_newcomer;
+        self.events.extend(messages.drain(..).map(|message| {
+            (
+                entry.id,
+                WorkerEvent::Message {
+                    message,
+                    is_newcomer,
+                },
+            )
+        }));
 
         if let Err(error) = &result
             && let Some(alert) = connection.take_alert(error)
@@ -443,13 +494,13 @@ impl Worker {
         }
         let transfer = result?;
         self.metrics.received_bytes.add(transfer.byte_count);
-        let rate = if peer.is_some() {
+        let rate = if entry.peer_kind == PeerKind::Relay {
             RELAY_MESSAGE_RATE
         } else {
             CLIENT_MESSAGE_RATE
         };
         entry.read_state = ReadState::Idle;
-        entry.last_read_time = now;
+        entry.record_read(now);
         if let Some(resume_time) = entry
             .message_limiter
             .record_messages(message_count, rate, now)
@@ -465,40 +516,25 @@ impl Worker {
         Ok(())
     }
 
-    /// Runs one time slice of writes, highest priority first.
-    pub fn write_connections(&mut self) {
+    /// Runs one time slice of the writes of `class`, highest priority first.
+    pub fn write_connections(&mut self, class: CpuClass) {
         let mut now = Instant::now();
-        let end = now + WRITE_SLICE;
+        let end = now + TIME_SLICE;
+        if class == CpuClass::Live {
+            self.run_queues.sort_backlogged_viewers(&self.entries, now);
+        }
         while now < end
-            && let Some(priority) = self.run_queues.next_write_priority()
+            && let Some((queue, priority)) = self.run_queues.find_write_queue(class)
             && let Some(lowest_priority) = self.find_lowest_permitted(priority, now)
-            && let Some(slot) = self.run_queues.writes[priority as usize].pop_front()
+            && let Some(slot) = self.run_queues.pop_write(queue)
         {
-            if let Some(entry) = self.entries.get_mut(slot)
-                && entry.write_priority == Some(priority)
-            {
-                if entry.connection.has_queued(Priority::Viewer) {
-                    (entry.is_newcomer, entry.last_media_time) = (false, Some(now));
-                }
-                let is_deferrable = priority == Priority::Bulk
-                    || (entry.is_newcomer && priority == Priority::Control);
+            let entry = self.entries.get(slot);
+            if entry.is_some_and(|entry| entry.write_queue == Some(queue)) {
                 let result = self.write_entry(slot, lowest_priority, now);
                 self.finish_update(slot, result);
-                let start = std::mem::replace(&mut now, Instant::now());
-                if is_deferrable {
-                    self.busy_timer.exclude_interval(start, now);
-                } else {
-                    self.throttle.record_operation();
-                }
+                now = Instant::now();
             }
         }
-        let has_live_writes = now >= end
-            && self
-                .run_queues
-                .next_write_priority()
-                .is_some_and(|priority| priority < Priority::Bulk);
-        self.throttle
-            .record_backlog(now, has_live_writes || self.run_queues.has_reads());
     }
 
     /// Returns the lowest priority, from `highest` down, that the egress cap lets write now.
@@ -514,7 +550,13 @@ impl Worker {
         now: Instant,
     ) -> Result<(), TransportError> {
         let entry = &mut self.entries[slot];
-        entry.write_priority = None;
+        entry.write_queue = None;
+        if entry.connection.drop_stale_media() {
+            self.events.push((entry.id, WorkerEvent::Overflowed));
+        }
+        if entry.connection.has_queued(Priority::Viewer) {
+            entry.record_media_write(now);
+        }
         let Some(stream) = &mut entry.stream else {
             return Ok(());
         };

@@ -8,6 +8,7 @@ use gust_log::RelayId;
 use gust_wire::{Message, Priority};
 use rustls::{ClientConfig, ServerConfig};
 
+use super::busy::parse_busy_response;
 use super::frame::{FrameAssembler, OutgoingFrame};
 use super::send_queue::{PushOutcome, SendQueue};
 use super::tls::{Handshake, RecordLayer, measure_record};
@@ -160,9 +161,19 @@ impl Connection {
         self.queue.count_frames(priority) > 0
     }
 
-    /// Returns the queued bytes that closing this connection would free.
+    /// Drops queued live media that is too old to play, and returns whether there was any.
+    pub fn drop_stale_media(&mut self) -> bool {
+        self.queue.drop_stale_media(read_monotonic_clock())
+    }
+
+    /// Returns the buffered bytes that closing this connection would free.
     pub fn count_exclusive_bytes(&self) -> usize {
+        let websocket = self.websocket.as_deref();
         self.queue.count_exclusive_bytes()
+            + self.assembler.count_buffered_bytes()
+            + websocket.map_or(0, WebSocketDecoder::count_buffered_bytes)
+            + self.incomplete_record.capacity()
+            + self.unwritten.capacity()
     }
 
     /// Returns the alert record that tells the peer of a read's `error`, if one can be sent now.
@@ -242,6 +253,11 @@ impl Connection {
     ) -> Result<(), TransportError> {
         if matches!(self.encryption, Encryption::Disabled) {
             return self.handle_plaintext(bytes, messages);
+        }
+        if matches!(self.encryption, Encryption::Handshaking(_))
+            && let Some(error) = parse_busy_response(bytes)
+        {
+            return Err(error);
         }
         while let Some(length) = measure_record(bytes)? {
             let record;

@@ -85,6 +85,10 @@ pub(super) struct FrameAssembler {
 }
 
 impl FrameAssembler {
+    pub fn count_buffered_bytes(&self) -> usize {
+        self.incomplete_frame.capacity()
+    }
+
     /// Consumes `bytes` and appends the messages that they complete to `messages`.
     pub fn push(
         &mut self,

@@ -3,6 +3,7 @@
 //! [`Connection`] performs no I/O itself, so the tokio client driver and the relay's event loops
 //! share it.
 
+mod busy;
 mod connection;
 mod frame;
 mod send_queue;
@@ -16,6 +17,7 @@ use std::time::Duration;
 use gust_log::RelayId;
 use gust_wire::{CloseReason, MAX_FRAME_LENGTH, PROTOCOL_NAME};
 
+pub(crate) use busy::BUSY_RESPONSE;
 pub(crate) use connection::{Buffers, Connection};
 pub(crate) use frame::OutgoingFrame;
 pub(crate) use send_queue::PRIORITIES;
@@ -37,6 +39,15 @@ pub enum TransportError {
     /// The client closed the connection before the server had started its handshake.
     #[error("connection closed by the peer before the handshake")]
     Abandoned,
+    /// The server refused the connection before the handshake.
+    #[error("the relay is busy; retry after {retry_after:?}")]
+    Busy {
+        /// The delay that the server asked for.
+        retry_after: Duration,
+    },
+    /// The server refused a client that had waited too long for its handshake.
+    #[error("no CPU time for the handshake")]
+    HandshakeBacklog,
     /// Name resolution or the socket failed.
     #[error(transparent)]
     Io(#[from] io::Error),
@@ -70,9 +81,9 @@ pub enum TransportError {
     /// The peer reads too slowly for its control messages, which are never dropped.
     #[error("the control queue is full")]
     ControlQueueFull,
-    /// The server's queues were full, and this connection's was the longest.
-    #[error("the server's send queues are full")]
-    QueueBudgetExceeded,
+    /// The server's memory budget was spent, and this connection had held the most for longest.
+    #[error("the server's memory budget is spent")]
+    MemoryBudgetExceeded,
 }
 
 impl From<rustls::Error> for TransportError {
@@ -92,7 +103,12 @@ impl TransportError {
     /// routine for debugging only.
     pub(crate) fn log_closure(&self, peer: &dyn std::fmt::Debug) {
         match self {
-            Self::ClosedByPeer | Self::Abandoned | Self::Io(_) | Self::Timeout => {
+            Self::ClosedByPeer
+            | Self::Abandoned
+            | Self::Io(_)
+            | Self::Timeout
+            | Self::Busy { .. }
+            | Self::HandshakeBacklog => {
                 tracing::debug!(?peer, error = %self, "connection ended");
             }
             _ => tracing::info!(?peer, error = %self, "connection failed"),
@@ -103,7 +119,8 @@ impl TransportError {
     pub(crate) fn to_close_reason(&self, was_established: bool) -> CloseReason {
         match self {
             Self::Frame(error) => CloseReason::InvalidFrame((*error).into()),
-            Self::ControlQueueFull | Self::QueueBudgetExceeded => CloseReason::QueueFull,
+            Self::ControlQueueFull | Self::MemoryBudgetExceeded => CloseReason::QueueFull,
+            &Self::Busy { retry_after } => CloseReason::Busy { retry_after },
             _ if was_established => CloseReason::Disconnected,
             _ => CloseReason::ConnectFailed,
         }
@@ -122,7 +139,9 @@ impl TransportError {
             Self::WebSocket(_) => "websocket",
             Self::Frame(_) | Self::OversizedMessage(_) => "invalid_frame",
             Self::ControlQueueFull => "control_queue_full",
-            Self::QueueBudgetExceeded => "queue_budget_exceeded",
+            Self::MemoryBudgetExceeded => "queue_budget_exceeded",
+            Self::Busy { .. } => "peer_busy",
+            Self::HandshakeBacklog => "handshake_backlog",
         }
     }
 }

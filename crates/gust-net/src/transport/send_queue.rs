@@ -95,6 +95,18 @@ impl<F> SendQueue<F> {
         Ok(PushOutcome::Overflowed)
     }
 
+    /// Drops each live queue that [`Self::push`] would, and returns whether there was one. Calling
+    /// it before a write saves encrypting what a pause has made useless.
+    pub fn drop_stale_media(&mut self, now: Instant) -> bool {
+        let mut has_dropped = false;
+        for (queue, priority) in self.queues.iter_mut().zip(PRIORITIES) {
+            if get_delay_limit(priority).is_some_and(|limit| queue.is_stale(now, limit)) {
+                (*queue, has_dropped) = (FrameQueue::new(), true);
+            }
+        }
+        has_dropped
+    }
+
     /// Removes the oldest frame of the highest priority, unless that is below `lowest_priority`.
     pub fn pop(&mut self, lowest_priority: Priority) -> Option<F> {
         self.queues[..=lowest_priority as usize]
@@ -233,6 +245,20 @@ mod tests {
         let remaining: Vec<_> = std::iter::from_fn(|| queue.pop(Priority::Bulk)).collect();
         assert_eq!(remaining, [frames[0], frames[2], frames[4]]);
         assert_eq!(queue.queues[Priority::Viewer as usize].byte_count, 0);
+    }
+
+    #[test]
+    fn pause_drops_live_media_and_nothing_else() {
+        let mut queue = SendQueue::default();
+        for priority in PRIORITIES {
+            queue
+                .push(Instant::default(), priority, 100, priority)
+                .unwrap();
+        }
+        assert!(!queue.drop_stale_media(Instant::from_micros(1_000_000)));
+        assert!(queue.drop_stale_media(Instant::from_micros(10_000_000)));
+        let remaining: Vec<_> = std::iter::from_fn(|| queue.pop(Priority::Bulk)).collect();
+        assert_eq!(remaining, [Priority::Control, Priority::Bulk]);
     }
 
     #[test]

@@ -113,6 +113,10 @@ impl WebSocketDecoder {
         self.forwarded_for
     }
 
+    pub(super) fn count_buffered_bytes(&self) -> usize {
+        self.buffer.capacity()
+    }
+
     pub(super) fn has_reply(&self) -> bool {
         !self.response.is_empty() || self.ping_payload.is_some()
     }

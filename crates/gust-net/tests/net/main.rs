@@ -2,6 +2,7 @@
 
 mod archive;
 mod operator;
+mod overload;
 mod probe;
 mod transport;
 mod websocket;

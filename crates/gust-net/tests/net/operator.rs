@@ -224,6 +224,26 @@ async fn admin_server_reports_health_readiness_and_valid_metrics() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn admin_server_closes_idle_connections() {
+    let installation = Installation::create(0, &[]);
+    let relay = RunningRelay::start(&installation.config).unwrap();
+    let requests = [
+        "",
+        "GET / HT",
+        "GET /healthz HTTP/1.1\r\nHost: relay\r\n\r\n",
+    ];
+    let streams = requests.map(|request| {
+        let mut stream = TcpStream::connect(relay.addresses().admin_address).unwrap();
+        stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+        stream.write_all(request.as_bytes()).unwrap();
+        stream
+    });
+    for stream in streams {
+        std::io::read_to_string(stream).unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn replaced_certificate_is_served_without_dropping_a_viewer() {
     let mut installation = Installation::create(0, &[]);
     installation.enable_certificate_files();

@@ -3,8 +3,8 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use gust_log::{Payload, SecretKey, fixtures};
-use gust_net::server::{Listener, Server, ServerOptions};
+use gust_log::{Payload, RelayId, SecretKey, fixtures};
+use gust_net::server::{Listener, ServedNode, Server, ServerLoad, ServerOptions};
 use gust_net::{Driver, DriverOptions};
 use gust_wire::{
     CloseReason, Command, ConnectionId, Contact, Input, Instant, LiveMessage, Message, Node, Now,
@@ -20,6 +20,8 @@ pub struct Probe {
     pub messages: Vec<Message>,
     pub deadline: Option<Instant>,
     pub is_echoing: bool,
+    pub certified_relay: Option<RelayId>,
+    pub max_input_delay: Duration,
 }
 
 impl Probe {
@@ -63,6 +65,16 @@ impl Node for Probe {
 
     fn poll_command(&mut self) -> Option<Command> {
         self.outbox.poll_command()
+    }
+}
+
+impl ServedNode for Probe {
+    fn is_certified_relay(&self, peer: RelayId) -> bool {
+        self.certified_relay == Some(peer)
+    }
+
+    fn handle_load(&mut self, _: Now, load: ServerLoad) {
+        self.max_input_delay = self.max_input_delay.max(load.input_delay);
     }
 }
 

@@ -321,10 +321,10 @@ async fn connection_over_the_cap_is_refused_until_another_closes() {
     let first = server.connect_client().await;
     let (mut second, _) = dial_contact(server.contact.clone());
     step_until(&mut second, |probe| !probe.inputs.is_empty()).await;
-    assert_eq!(
+    assert!(matches!(
         second.node().find_close_reason(),
-        Some(CloseReason::ConnectFailed)
-    );
+        Some(CloseReason::Busy { .. })
+    ));
     drop(first);
     server
         .wait_until(|probe| probe.find_close_reason().is_some())

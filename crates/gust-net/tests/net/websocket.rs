@@ -11,7 +11,7 @@ use tungstenite::{ClientRequestBuilder, Message, WebSocket};
 
 use crate::probe::{ProbeServer, TIMEOUT, create_media_message};
 
-fn connect_browser(server: &ProbeServer, forwarded_for: &str) -> WebSocket<TcpStream> {
+pub fn connect_browser(server: &ProbeServer, forwarded_for: &str) -> WebSocket<TcpStream> {
     let stream = TcpStream::connect(server.websocket_address).unwrap();
     stream.set_read_timeout(Some(TIMEOUT)).unwrap();
     let request = ClientRequestBuilder::new("ws://localhost/".parse().unwrap())

@@ -1,13 +1,15 @@
 //! The list of a relay's metrics, and their Prometheus text format.
 
 use super::Snapshot;
+use crate::schedule::CpuClass;
 
 pub(super) struct Metric {
     /// Without the `gust_` prefix. A name that ends in `_total` is a counter; any other, a gauge.
     pub name: &'static str,
     pub help: &'static str,
-    /// Each value with its `reason` label, if the metric has one.
-    pub samples: Vec<(Option<&'static str>, u64)>,
+    /// The name of the label that distinguishes the samples, or empty.
+    pub label: &'static str,
+    pub samples: Vec<(String, f64)>,
 }
 
 /// Lists every metric.
@@ -33,7 +35,9 @@ pub(super) fn list_metrics(snapshot: &Snapshot) -> Vec<Metric> {
         ("sent_bytes_total", "Data written to sockets", transport.sent_bytes.get()),
         ("received_bytes_total", "Data read from sockets", transport.received_bytes.get()),
         ("socket_writes_total", "Socket write calls", transport.writes.get()),
-        ("received_messages_total", "Messages received", transport.received_messages.get()),
+        ("received_messages_total", "Messages received", transport.received_messages.get().iter().map(|(_, count)| count).sum()),
+        ("expired_messages_total", "Received messages dropped because they were too old or their sender had left", transport.expired_messages.get()),
+        ("buffered_bytes", "Partial frames and unshared output held for connections", transport.buffered_bytes.get()),
         ("handshakes_total", "Handshakes completed", transport.handshakes.get()),
         ("overflows_total", "Media queues dropped for slow peers", transport.overflows.get()),
         ("parts_total", "Distinct parts verified", stats.parts_total),
@@ -57,12 +61,27 @@ pub(super) fn list_metrics(snapshot: &Snapshot) -> Vec<Metric> {
         ("closed_connections_total", "Connections ended", transport.closed_connections.get()),
         ("refused_connections_total", "Connections refused", transport.refused_connections.get()),
     ];
-    let plain = plain.map(|(name, help, value)| Metric { name, help, samples: vec![(None, value)] });
-    let by_reason = by_reason.map(|(name, help, counts)| {
-        let samples = counts.into_iter().map(|(reason, count)| (Some(reason), count)).collect();
-        Metric { name, help, samples }
+    let by_type = [
+        ("received_messages_by_type_total", "Messages received", transport.received_messages.get()),
+        ("sent_messages_by_type_total", "Messages sent, once for each recipient", transport.sent_messages.get()),
+    ];
+    let work_times = CpuClass::ALL.map(|class| {
+        (format!("{class:?}").to_lowercase(), transport.work_nanoseconds[class as usize].get() as f64 / 1e9)
     });
-    plain.into_iter().chain(by_reason).collect()
+    let plain = plain.map(|(name, help, value)| Metric { name, help, label: "", samples: list_samples([("", value)]) });
+    let by_reason = by_reason.map(|(name, help, counts)| Metric { name, help, label: "reason", samples: list_samples(counts) });
+    let by_type = by_type.map(|(name, help, counts)| Metric { name, help, label: "type", samples: list_samples(counts.iter()) });
+    let by_class = Metric { name: "work_seconds_total", help: "Elapsed time of all threads' work", label: "class", samples: work_times.into() };
+    let delay = vec![(String::new(), transport.input_delay_ms.get() as f64 / 1e3)];
+    let delay = Metric { name: "input_delay_seconds", help: "How late the relay was when it last ran", label: "", samples: delay };
+    plain.into_iter().chain(by_reason).chain(by_type).chain([by_class, delay]).collect()
+}
+
+fn list_samples(counts: impl IntoIterator<Item = (impl ToString, u64)>) -> Vec<(String, f64)> {
+    let counts = counts.into_iter();
+    counts
+        .map(|(key, count)| (key.to_string(), count as f64))
+        .collect()
 }
 
 /// All text in the output is constant, so nothing needs escaping.
@@ -71,6 +90,7 @@ pub(super) fn render_metrics(snapshot: &Snapshot) -> String {
     for Metric {
         name,
         help,
+        label,
         samples,
     } in list_metrics(snapshot)
     {
@@ -80,10 +100,11 @@ pub(super) fn render_metrics(snapshot: &Snapshot) -> String {
             "gauge"
         };
         text += &format!("# HELP gust_{name} {help}.\n# TYPE gust_{name} {kind}\n");
-        for (reason, value) in samples {
-            let labels = reason
-                .map(|reason| format!("{{reason=\"{reason}\"}}"))
-                .unwrap_or_default();
+        for (key, value) in samples {
+            let labels = match label {
+                "" => String::new(),
+                label => format!("{{{label}=\"{key}\"}}"),
+            };
             text += &format!("gust_{name}{labels} {value}\n");
         }
     }

@@ -75,9 +75,7 @@ pub(super) async fn serve_requests<N: RelayNode>(
         .route("/healthz", create_route(|_| "ok\n".into_response()))
         .route("/readyz", create_route(report_readiness))
         .route("/metrics", create_route(report_metrics));
-    if let Err(error) = axum::serve(listener, router).await {
-        tracing::error!(%error, "the admin server failed");
-    }
+    crate::serve_http(listener, router).await;
 }
 
 fn report_readiness(snapshot: &Snapshot) -> Response {

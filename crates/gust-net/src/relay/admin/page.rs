@@ -81,8 +81,8 @@ fn render_metric_table(snapshot: &Snapshot) -> Markup {
             @for metric in list_metrics(snapshot) {
                 @for (reason, value) in metric.samples {
                     tr {
-                        td { (metric.help) @if let Some(reason) = reason { ": " code { (reason) } } }
-                        td { (format_value(metric.name, value, snapshot.unix_ms)) }
+                        td { (metric.help) @if !reason.is_empty() { ": " code { (reason) } } }
+                        td { (format_value(metric.name, value as u64, snapshot.unix_ms)) }
                     }
                 }
             }

@@ -1,0 +1,82 @@
+//! One limit on the bytes that all connections hold: partial frames, and output that is not shared.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Instant;
+
+/// Not charged, so that a control record for every connection always fits. The connection limit
+/// bounds the sum.
+pub(crate) const UNCHARGED_BYTES_PER_CONNECTION: usize = 4 << 10;
+
+/// One connection's share of the budget.
+pub(super) struct MemoryCharge {
+    byte_count: usize,
+    since: Instant,
+}
+
+impl MemoryCharge {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            byte_count: 0,
+            since: now,
+        }
+    }
+
+    /// Returns the byte-seconds held. A healthy connection holds its bytes for milliseconds.
+    pub fn compute_cost(&self, now: Instant) -> u64 {
+        self.byte_count as u64 * (1 + (now - self.since).as_secs())
+    }
+}
+
+/// One worker's view of the budget.
+pub(super) struct MemoryBudget {
+    limit: usize,
+    own_bytes: usize,
+    /// The sum over all workers. Each holds one reference.
+    total_bytes: Arc<AtomicUsize>,
+}
+
+impl MemoryBudget {
+    pub fn new(limit: usize) -> Self {
+        Self {
+            limit,
+            own_bytes: 0,
+            total_bytes: Arc::default(),
+        }
+    }
+
+    /// Returns the view of another worker.
+    pub fn create_sibling(&self) -> Self {
+        Self {
+            limit: self.limit,
+            own_bytes: 0,
+            total_bytes: Arc::clone(&self.total_bytes),
+        }
+    }
+
+    /// Records that the connection of `charge` now holds `held_bytes`.
+    pub fn update_charge(&mut self, charge: &mut MemoryCharge, held_bytes: usize) {
+        let byte_count = held_bytes.saturating_sub(UNCHARGED_BYTES_PER_CONNECTION);
+        if byte_count == charge.byte_count {
+            return;
+        }
+        if charge.byte_count == 0 {
+            charge.since = Instant::now();
+        }
+        let change = byte_count.wrapping_sub(charge.byte_count);
+        self.own_bytes = self.own_bytes.wrapping_add(change);
+        self.total_bytes.fetch_add(change, Relaxed);
+        charge.byte_count = byte_count;
+    }
+
+    pub fn get_total_bytes(&self) -> usize {
+        self.total_bytes.load(Relaxed)
+    }
+
+    /// Returns whether the total exceeds `percent` of the limit, and this worker its equal share.
+    pub fn is_above(&self, percent: usize) -> bool {
+        let threshold = self.limit / 100 * percent;
+        self.get_total_bytes() > threshold
+            && self.own_bytes > threshold / Arc::strong_count(&self.total_bytes)
+    }
+}
