@@ -11,6 +11,7 @@ use gust_wire::{ConnectionId, Instant, LiveMessage};
 use super::feed::Carrier;
 use super::load::get_rate;
 use super::subscribers::Role;
+use super::upstream::Upstream;
 
 /// Shortest interval between a channel's roots.
 const BATCH_INTERVAL: Duration = Duration::from_millis(50);
@@ -23,8 +24,6 @@ const MEDIA_BYTES_PER_ROOT: u64 = 12_000;
 /// The interval is at least the age of the oldest unanswered batch divided by this, so roots become
 /// rarer as answers become slower.
 const BACKOFF_DIVISOR: u32 = 4;
-/// Upstreams that get each root, however many the feed has.
-const MAX_TARGET_COUNT: usize = 3;
 /// Most nonces in one batch: 80,000 a second. Viewers repeat a challenge that is dropped.
 const MAX_BATCH_SIZE: usize = 4096;
 /// An answer after this long proves nothing, since a viewer may lag only 5 s.
@@ -127,10 +126,7 @@ impl Carrier<'_> {
                 && upstream.is_challengeable()
                 && self.context.links.round_trip(upstream.connection).is_some()
         });
-        let upstreams = self.context.rng.choose_multiple(
-            upstreams.map(|upstream| upstream.connection),
-            MAX_TARGET_COUNT,
-        );
+        let upstreams = Vec::from_iter(upstreams.map(|upstream| upstream.connection));
         let publishers = self
             .feed
             .publishers
@@ -178,13 +174,14 @@ impl Carrier<'_> {
         self.flush_challenges();
     }
 
-    /// Sends a new upstream the unanswered roots that had too few targets.
+    /// Sends the unanswered roots to a new upstream.
     pub fn resend_challenges(&mut self, connection: ConnectionId) {
+        let is_challengeable = self
+            .feed
+            .get_upstream(connection)
+            .is_some_and(Upstream::is_challengeable);
         for batch in &mut self.feed.challenges.batches {
-            if batch.answer_length.is_none()
-                && batch.is_for_upstreams
-                && batch.targets.len() < MAX_TARGET_COUNT
-            {
+            if batch.answer_length.is_none() && batch.is_for_upstreams && is_challengeable {
                 batch.targets.push(connection);
                 self.context.outbox.send_control(
                     connection,
