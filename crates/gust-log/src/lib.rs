@@ -22,6 +22,7 @@ mod placement;
 mod rejection;
 mod session_key;
 mod signed;
+mod statement;
 mod verifier;
 mod writer;
 
@@ -43,15 +44,16 @@ pub use membership::{
     Advertisement, ChannelGrant, Denial, MAX_ADDRESS_LENGTH, RelayAdvertisement, RelayCertificate,
     is_valid_address,
 };
-pub use notice::{RaidNotice, StorageEndorsement, StorageReceipt};
+pub use notice::{RaidNotice, StorageReceipt};
 pub use part::{Part, Payload};
 pub use placement::{
     HOME_COUNT, MAX_RANK_WEIGHT_MBIT, RankKey, SAVED_DOMAIN_COUNT, compute_rank_order,
     compute_storage_order, count_domains,
 };
 pub use rejection::Rejection;
-pub use session_key::{SessionKey, delegate_key};
+pub use session_key::{IDENTITY_SERIAL, SessionKey, delegate_key};
 pub use signed::{FORMAT_VERSION, Record, Signed};
+pub use statement::{MAX_VOUCH_LENGTH, Seal, Statement, StatementSet, Vouch};
 pub use verifier::{ChannelVerifier, VerifiedHeader, VerifiedPart};
 pub use writer::{LogWriter, PartDraft};
 

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ChannelId, Hash, Link, Record, RelayId, SessionRecord};
 
-/// States that a relay holds a segment durably. Signed by the relay.
+/// States that a relay holds a segment durably, with its last part or its seal. Signed by the relay.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StorageReceipt {
     /// The signer. Its domain comes from its certificate.
@@ -38,39 +38,6 @@ impl Record for RaidNotice {
 }
 
 impl SessionRecord for RaidNotice {
-    fn channel(&self) -> ChannelId {
-        self.channel
-    }
-
-    fn delegation_hash(&self) -> Hash {
-        self.delegation_hash
-    }
-
-    fn sequence(&self) -> u64 {
-        self.sequence
-    }
-}
-
-/// Asks relays to store a segment whose key was revoked before it was saved. Signed by an unrevoked
-/// session key. It does not make the segment playable. For a segment without a last part, it also
-/// tells a fetch that the segment ends there.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StorageEndorsement {
-    /// The channel.
-    pub channel: ChannelId,
-    /// Hash of the signer's delegation.
-    pub delegation_hash: Hash,
-    /// Any sequence that the signer's delegation covers.
-    pub sequence: u64,
-    /// The segment's highest part.
-    pub last: Link,
-}
-
-impl Record for StorageEndorsement {
-    const DOMAIN_TAG: &'static str = "gust/storage-endorsement";
-}
-
-impl SessionRecord for StorageEndorsement {
     fn channel(&self) -> ChannelId {
         self.channel
     }

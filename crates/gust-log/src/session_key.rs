@@ -4,7 +4,10 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Delegated, Delegation, Link, SecretKey, SessionRecord, Signed, StorageEndorsement};
+use crate::{Delegated, Delegation, SecretKey, SessionRecord, Signed};
+
+/// The serial of the identity key's delegation to itself. Only the floor that retires the channel revokes it.
+pub const IDENTITY_SERIAL: u64 = u64::MAX - 1;
 
 /// A session key with its delegation.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -25,14 +28,9 @@ impl SessionKey {
         }
     }
 
-    /// Endorses the storage of the segment whose highest part is `last`.
-    pub fn endorse_segment(&self, last: Link) -> Delegated<StorageEndorsement> {
-        self.sign_record(StorageEndorsement {
-            channel: self.delegation.channel,
-            delegation_hash: self.delegation.hash(),
-            sequence: self.delegation.first_sequence,
-            last,
-        })
+    /// Delegates `identity` to itself for signing statements. It covers no playable sequence.
+    pub fn from_identity(identity: &SecretKey) -> Self {
+        delegate_key(identity, identity.clone(), 0..=0, IDENTITY_SERIAL, 0)
     }
 }
 

@@ -9,6 +9,8 @@ use gust_log::{BroadcastId, Link, Part};
 use gust_wire::Contact;
 use serde::{Deserialize, Serialize};
 
+use crate::{Journal, JournalEntry};
+
 /// Spool bytes charged for a part's header and delegation.
 const PART_OVERHEAD_BYTES: usize = 600;
 
@@ -47,6 +49,8 @@ pub struct StoredState {
     pub state: PublisherState,
     /// The spool.
     pub segments: Vec<SpooledSegment>,
+    /// The record of signed segments.
+    pub journal: Journal,
 }
 
 /// An output of [`crate::Publisher::poll_disk_request`]. Requests are executed in order.
@@ -62,6 +66,8 @@ pub enum DiskRequest {
     ReadSegment(u64),
     /// Deletes the segment with this sequence.
     RemoveSegment(u64),
+    /// Appends to the record of signed segments. It need not survive power loss.
+    AppendJournal(JournalEntry),
 }
 
 /// The answer to [`DiskRequest::ReadSegment`].
@@ -78,6 +84,7 @@ pub struct DiskResponse {
 pub struct MemoryDisk {
     state: PublisherState,
     segments: BTreeMap<u64, Vec<Part>>,
+    journal: Journal,
 }
 
 impl SpooledSegment {
@@ -114,6 +121,12 @@ impl MemoryDisk {
                 return Some(DiskResponse { sequence, parts });
             }
             DiskRequest::RemoveSegment(sequence) => drop(self.segments.remove(&sequence)),
+            DiskRequest::AppendJournal(entry) => {
+                self.journal.apply_entry(entry);
+                let oldest_spooled = self.segments.keys().next().copied();
+                self.journal
+                    .remove_vouched(oldest_spooled.unwrap_or(u64::MAX));
+            }
         }
         None
     }
@@ -123,6 +136,7 @@ impl MemoryDisk {
         let segments = self.segments.values();
         StoredState {
             state: self.state.clone(),
+            journal: self.journal.clone(),
             segments: segments
                 .filter_map(|parts| SpooledSegment::from_parts(parts))
                 .collect(),

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use gust_log::{
-    ConflictProof, ControlRecord, Delegation, Link, Part, Position, RelayId, Signed, StorageReceipt,
+    ConflictProof, ControlRecord, Delegation, Link, Part, Position, RelayId, Signed, Statement,
+    StorageReceipt,
 };
 
 /// An output of [`crate::Publisher::poll_event`].
@@ -13,6 +14,8 @@ pub enum PublisherEvent {
     KeyChanged(Signed<Delegation>),
     /// A part was signed.
     Published(Part),
+    /// A seal or vouch was signed.
+    Stated(Statement),
     /// Payloads now go to this home.
     PushHomeChanged(RelayId),
     /// A relay's first valid receipt for a segment arrived.
@@ -56,7 +59,7 @@ pub struct Receipt {
 pub enum AbandonReason {
     #[error("the spool is full, and relays in fewer than 3 domains hold it")]
     SpoolFull,
-    #[error("its spool file is unreadable")]
+    #[error("its spool file is unreadable or has lost its end")]
     Unreadable,
 }
 

@@ -2,15 +2,9 @@
 
 use std::time::Duration;
 
-use gust_log::{
-    Delegated, Delegation, SecretKey, SessionKey, Signed, StorageEndorsement, delegate_key,
-};
+use gust_log::{Delegation, IDENTITY_SERIAL, SecretKey, SessionKey, Signed, delegate_key};
 
-use crate::SpooledSegment;
 use crate::{Credentials, MAX_KEY_LIFETIME, PublishError};
-
-/// The highest valid serial. Only the floor that retires the channel revokes it.
-const MAX_SERIAL: u64 = u64::MAX - 1;
 
 /// A publisher's keys. Automatic session keys exist only here, and are erased when replaced.
 #[derive(Debug)]
@@ -24,6 +18,16 @@ pub(crate) struct KeyRing {
     lifetime_seconds: u64,
     highest_serial: u64,
     is_rotation_requested: bool,
+}
+
+impl Credentials {
+    /// Returns the key that signs seals and vouches.
+    pub fn to_statement_key(&self) -> SessionKey {
+        match self {
+            Self::Identity(identity) => SessionKey::from_identity(identity),
+            Self::Session(key) => key.clone(),
+        }
+    }
 }
 
 impl KeyRing {
@@ -82,25 +86,6 @@ impl KeyRing {
         }
     }
 
-    /// Endorses `segment` with a key that `floor` does not revoke and, where the identity key can
-    /// issue one, that is as new as the segment's.
-    pub fn endorse_segment(
-        &self,
-        segment: &SpooledSegment,
-        floor: u64,
-    ) -> Delegated<StorageEndorsement> {
-        let (last, serial) = (segment.last, segment.key_serial.max(floor));
-        match &self.credentials {
-            Credentials::Session(key) => key.endorse_segment(last),
-            // A finished broadcast has no current key. This one covers no playable sequence.
-            Credentials::Identity(identity) => {
-                let seed = blake3::derive_key("gust publisher endorser", &self.ratchet.to_seed());
-                delegate_key(identity, SecretKey::from_seed(seed), 0..=0, serial, floor)
-                    .endorse_segment(last)
-            }
-        }
-    }
-
     /// Makes the current key valid for `sequence`, and returns its delegation if the key changed.
     pub fn select_key(
         &mut self,
@@ -139,7 +124,7 @@ impl KeyRing {
                     identity,
                     identity.clone(),
                     sequences.clone(),
-                    MAX_SERIAL,
+                    IDENTITY_SERIAL,
                     0,
                 ));
                 delegate_key(

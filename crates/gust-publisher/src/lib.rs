@@ -11,6 +11,7 @@ mod directory;
 mod discovery;
 mod disk;
 mod event;
+mod journal;
 mod keys;
 mod publisher;
 mod raid;
@@ -28,6 +29,7 @@ pub use event::{
     AbandonReason, PublishError, PublisherEvent, PublisherPhase, PublisherStatus, PublisherWarning,
     Receipt,
 };
+pub use journal::{Journal, JournalEntry, SignedSegment};
 pub use publisher::Publisher;
 pub use raid::RaidSender;
 pub use submit::{SubmitError, SubmitProgress, Submitter};

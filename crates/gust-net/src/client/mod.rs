@@ -1,12 +1,14 @@
 //! The asynchronous client library. `docs/client-library.md` introduces it.
 
 mod fetch;
+mod journal_files;
 mod publish;
 mod state_directory;
 mod submit;
 mod watch;
 
 pub use fetch::Fetch;
+pub use journal_files::read_journal;
 pub use publish::Publication;
 pub use state_directory::{OpenError, get_channel_directory};
 pub use submit::{DeliveryError, query_network_time, send_raid_notice, submit_record};

@@ -11,6 +11,7 @@ use gust_publisher::{
 use gust_store::{FileSystem, OsFileSystem};
 use gust_wire::Network;
 
+use super::journal_files::{JournalWriter, read_journal};
 use crate::files::TomlFile;
 
 /// A segment file is this magic, the version, and the postcard encoding of each part. Signatures
@@ -45,6 +46,7 @@ pub(super) struct StateDirectory {
     channel: ChannelId,
     state_path: PathBuf,
     spool_directory: PathBuf,
+    journal: JournalWriter,
     /// Holds the parts that could not be written, so that a full disk loses nothing.
     unwritten: MemoryDisk,
     /// The segment whose write failed. Its later parts must not follow a torn record.
@@ -76,6 +78,7 @@ impl StateDirectory {
             channel,
             state_path: channel_directory.join("state.toml"),
             spool_directory,
+            journal: JournalWriter::new(root, channel),
             unwritten: MemoryDisk::default(),
             failed_sequence: None,
             has_reported_failure: false,
@@ -84,6 +87,7 @@ impl StateDirectory {
         let stored = StoredState {
             state: directory.read_state(),
             segments: directory.scan_spool().map_err(create_error)?,
+            journal: read_journal(root, channel).map_err(create_error)?,
         };
         Ok((directory, stored))
     }
@@ -95,6 +99,7 @@ impl StateDirectory {
                 state.write_file(&self.state_path).map_err(io::Error::other)
             }
             DiskRequest::AppendPart(part) => self.append_part(part),
+            DiskRequest::AppendJournal(entry) => self.journal.append_entry(entry),
             DiskRequest::SyncSegment(sequence) => {
                 [&self.get_segment_path(sequence), &self.spool_directory]
                     .into_iter()

@@ -101,21 +101,17 @@ impl Publisher {
         let channel = config.credentials.channel();
         let rng_seed = blake3::derive_key("gust publisher relay choice", &seed);
         let mut rng = Rng::with_seed(u64::from_le_bytes(rng_seed.as_chunks().0[0]));
+        let mut output = Output::default();
+        let spool = Spool::new(now.instant, &config, &stored, &mut output);
         let StoredState {
             mut state,
             segments,
+            ..
         } = stored;
         let spooled_sequences = segments
             .iter()
             .map(|segment| segment.last.position.sequence);
         state.high_water_sequence = spooled_sequences.fold(state.high_water_sequence, u64::max);
-        let spool = Spool::new(
-            now.instant,
-            channel,
-            config.max_spool_bytes,
-            &segments,
-            &state,
-        );
         let mut network = config.network;
         let mut known_relays = state.relays.iter().cloned();
         network
@@ -141,7 +137,7 @@ impl Publisher {
             delivery: Delivery::default(),
             spool,
             prober: Prober::new(channel, rng.fork()),
-            output: Output::default(),
+            output,
             rng,
             last_call: now,
             next_tick_at: now.instant,
@@ -224,7 +220,7 @@ impl Publisher {
         self.run_step(now, |publisher| {
             publisher
                 .spool
-                .handle_disk_response(response, &publisher.keys, &mut publisher.output)
+                .handle_disk_response(response, &mut publisher.output)
         });
     }
 

@@ -122,11 +122,15 @@ impl Publisher {
                     home,
                     receipt,
                     copy_count,
-                    &self.keys,
                     &mut self.output,
                 )?;
                 self.homes.clear_backoff(relay);
                 self.start_offers(now.instant);
+            }
+            Message::Archive(ArchiveMessage::StatementStored { hash, .. }) => {
+                let domain_count = self.discovery.directory.domain_count();
+                self.spool
+                    .handle_statement_stored(home, hash, domain_count, &mut self.output)
             }
             Message::Archive(ArchiveMessage::StoreRefused { sequence, .. }) => {
                 self.spool.handle_refusal(now.instant, home, sequence)
@@ -235,7 +239,7 @@ impl Publisher {
         self.output
             .emit_event(PublisherEvent::Revocation(record.clone()));
         self.delivery.remove_revoked(floor);
-        self.spool.apply_floor(now, floor);
+        self.spool.apply_floor(now, floor, &mut self.output);
         // The homes were right not to acknowledge the revoked parts.
         self.homes
             .iter_accepted_mut()

@@ -45,7 +45,7 @@ pub struct ScriptedRelay {
     pub behaviour: Behaviour,
     pub clock_offset_ms: i64,
     pub publisher: Option<ConnectionId>,
-    endorsed_sequence: Option<u64>,
+    pub statements: gust_log::StatementSet,
     /// Each part with its arrival time in Unix milliseconds.
     pub parts: BTreeMap<Position, (Part, u64)>,
 }
@@ -57,7 +57,7 @@ impl ScriptedRelay {
             behaviour: Behaviour::Honest,
             clock_offset_ms: 0,
             publisher: None,
-            endorsed_sequence: None,
+            statements: Default::default(),
             parts: BTreeMap::new(),
         }
     }
@@ -200,21 +200,28 @@ impl TestNetwork {
                     Event::Overdue(connection, header.position),
                 );
             }
-            Message::Archive(ArchiveMessage::Endorse(endorsement)) => {
-                endorsement.verify(channel).unwrap();
-                assert!(!self.control.is_revoked(endorsement.serial()));
-                return self.relays[index].endorsed_sequence =
-                    Some(endorsement.last.position.sequence);
+            Message::Archive(ArchiveMessage::Statement(statement)) => {
+                assert!(!statement.is_void(self.control.floor()));
+                self.relays[index]
+                    .statements
+                    .insert(channel, &statement)
+                    .unwrap();
+                let hash = statement.hash();
+                ArchiveMessage::StatementStored { channel, hash }.into()
             }
             Message::Archive(ArchiveMessage::Store { part, is_final }) => {
                 let sequence = part.header.position.sequence;
-                if self.control.is_revoked(part.header.serial())
-                    && self.relays[index].endorsed_sequence != Some(sequence)
+                let (statements, last) = (&self.relays[index].statements, part.header.link());
+                let is_sealed = part.header.flags.is_last
+                    || statements.find_seal(last, part.header.serial()).is_some();
+                if is_final
+                    && self.control.is_revoked(part.header.serial())
+                    && statements.find_vouch(last, self.control.floor()).is_none()
                 {
                     return;
                 }
                 self.insert_part(index, part);
-                if is_final {
+                if is_final && is_sealed {
                     self.acknowledge_segment(index, sequence, true);
                 }
                 return;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use gust_log::{Hash, Link, Part};
+use gust_log::{Hash, Link, Part, Statement};
 use gust_publisher::*;
 use gust_wire::{ArchiveMessage, Message};
 
@@ -173,7 +173,7 @@ fn receipts_for_another_chain_do_not_save_a_segment_that_a_crash_cut_short() {
 }
 
 #[test]
-fn each_acker_of_a_fragment_receives_an_endorsement_as_new_as_its_key() {
+fn a_fragment_is_sealed_and_vouched_for_on_every_home_after_a_crash() {
     let mut encoder = Encoder::start();
     encoder.stream_for(3);
     encoder.run_for(Duration::from_millis(400));
@@ -181,33 +181,69 @@ fn each_acker_of_a_fragment_receives_an_endorsement_as_new_as_its_key() {
     assert!(!head.flags.is_last);
     encoder.restart_publisher();
     encoder.stream_for(8);
-    let mut endorsement_count = 0;
-    for message in &encoder.network.sent_messages {
-        if let Message::Archive(ArchiveMessage::Endorse(endorsement)) = message {
-            assert_eq!(
-                (endorsement.last, endorsement.serial()),
-                (head.link(), head.serial())
-            );
-            endorsement_count += 1;
+    for relay in &encoder.network.relays[..5] {
+        assert!(
+            relay
+                .statements
+                .find_seal(head.link(), head.serial())
+                .is_some()
+        );
+        for part in encoder
+            .parts
+            .iter()
+            .filter(|part| part.header.broadcast == head.broadcast)
+        {
+            let is_vouched = relay
+                .statements
+                .find_vouch(part.header.link(), u64::MAX - 1)
+                .is_some();
+            assert_eq!(is_vouched, part.header.flags.is_last || part.header == head);
         }
     }
-    assert_eq!(endorsement_count, 5);
+    assert!(
+        list_saved(&encoder)
+            .iter()
+            .any(|(sequence, _)| *sequence == head.position.sequence)
+    );
+}
+
+#[test]
+fn every_segment_is_vouched_for_before_the_publisher_stops_despite_an_outage() {
+    let mut encoder = Encoder::start();
+    encoder.stream_for(20);
+    encoder.network.set_behaviour(0..20, Behaviour::Silent);
+    encoder.stream_for(40);
+    encoder.network.set_behaviour(0..20, Behaviour::Honest);
+    assert_eq!(encoder.finish_stream(), Some(Ok(())));
+    for part in encoder
+        .parts
+        .iter()
+        .filter(|part| part.header.flags.is_last)
+    {
+        let relays = encoder.network.relays.iter();
+        let holders =
+            relays.filter(|relay| relay.statements.find_vouch(part.header.link(), 0).is_some());
+        assert!(holders.count() >= 3, "{}", part.header.position);
+    }
+    assert_eq!(encoder.disk.load_state().journal.get_unvouched(), []);
 }
 
 /// Restarts the publisher with a spool file that ends at `part`.
-fn assert_torn_file_is_not_endorsed(mut encoder: Encoder, part: Part) {
+fn assert_torn_file_is_not_sealed(mut encoder: Encoder, part: Part) {
     let last = part.header.link();
     encoder.disk.execute_request(DiskRequest::AppendPart(part));
     encoder.restart_publisher();
     encoder.stream_for(8);
-    let is_endorsed = encoder.network.sent_messages.iter().any(|message| {
-        matches!(message, Message::Archive(ArchiveMessage::Endorse(record)) if record.last == last)
+    let is_sealed = encoder.network.sent_messages.iter().any(|message| {
+        matches!(message, Message::Archive(ArchiveMessage::Statement(Statement::Seal(record))) if record.last == last)
     });
-    assert!(!is_endorsed);
+    assert!(!is_sealed);
+    let is_saved = |event: &PublisherEvent| matches!(event, PublisherEvent::Saved { last: saved, .. } if *saved == last);
+    assert!(!encoder.events.iter().any(is_saved));
 }
 
 #[test]
-fn a_torn_spool_file_of_the_newest_sequence_is_not_endorsed() {
+fn a_torn_spool_file_of_the_newest_sequence_is_not_sealed() {
     let mut encoder = Encoder::start();
     encoder.stream_for(4);
     while !encoder.parts.last().unwrap().header.flags.is_last {
@@ -218,15 +254,15 @@ fn a_torn_spool_file_of_the_newest_sequence_is_not_endorsed() {
     encoder
         .disk
         .execute_request(DiskRequest::RemoveSegment(part.header.position.sequence));
-    assert_torn_file_is_not_endorsed(encoder, part);
+    assert_torn_file_is_not_sealed(encoder, part);
 }
 
 #[test]
-fn a_torn_spool_file_of_an_earlier_sequence_is_not_endorsed() {
+fn a_torn_spool_file_of_an_earlier_sequence_is_not_sealed() {
     let mut encoder = Encoder::start();
     encoder.stream_for(4);
     let part = encoder.parts[0].clone();
-    assert_torn_file_is_not_endorsed(encoder, part);
+    assert_torn_file_is_not_sealed(encoder, part);
 }
 
 #[test]

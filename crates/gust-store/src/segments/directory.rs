@@ -37,6 +37,11 @@ impl Directory {
         self.path.join(format!("{file:010}.index"))
     }
 
+    pub fn get_statements_path(&self, file: u32) -> PathBuf {
+        self.path.join(format!("{file:010}.statements"))
+    }
+
+    /// Version 0.4.0 kept its seals in this file.
     pub fn get_endorsements_path(&self, file: u32) -> PathBuf {
         self.path.join(format!("{file:010}.endorsements"))
     }
@@ -67,9 +72,10 @@ impl Directory {
         Ok(file)
     }
 
-    /// Removes a segment file, its index and its endorsements, if they exist.
+    /// Removes a segment file, its index and its statements, if they exist.
     pub fn remove_files(&self, file: u32) -> io::Result<()> {
         [
+            self.get_statements_path(file),
             self.get_endorsements_path(file),
             self.get_index_path(file),
             self.get_segment_path(file),

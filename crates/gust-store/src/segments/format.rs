@@ -1,11 +1,12 @@
-//! Encoding of segment, index and endorsement files, and the clock file. Integers are little-endian.
+//! Encoding of segment, index and statement files, and the clock file. Integers are little-endian.
 
 use bytes::{Buf, BufMut};
-use gust_log::{ChannelId, Delegated, Hash, Part, StorageEndorsement};
+use gust_log::{ChannelId, Hash, Part};
 use gust_swarm::archive::{Location, StoredSegment};
 use gust_wire::SegmentId;
+use serde::de::DeserializeOwned;
 
-/// Version of the segment, index, endorsement and clock files.
+/// Version of the segment, index, statement and clock files.
 pub(super) const SEGMENT_FORMAT_VERSION: u32 = 1;
 /// Magic, version and checksum.
 pub(super) const FILE_HEADER_LENGTH: usize = 16;
@@ -134,17 +135,18 @@ pub(super) fn decode_index(bytes: &[u8]) -> Option<Vec<RecordHeader>> {
         .collect()
 }
 
-/// Returns the endorsements before the first torn one. Their signatures serve as checksums.
-pub(super) fn decode_endorsements(bytes: &[u8]) -> Vec<Delegated<StorageEndorsement>> {
+/// Returns the entries of a file of signed records, up to the first torn one. Their signatures
+/// serve as checksums.
+pub(super) fn decode_entries<T: DeserializeOwned>(bytes: &[u8]) -> Vec<T> {
     let mut bytes = bytes
         .strip_prefix(&*encode_file_header())
         .unwrap_or_default();
-    let mut endorsements = Vec::new();
-    while let Ok((endorsement, rest)) = postcard::take_from_bytes(bytes) {
-        endorsements.push(endorsement);
+    let mut entries = Vec::new();
+    while let Ok((entry, rest)) = postcard::take_from_bytes(bytes) {
+        entries.push(entry);
         bytes = rest;
     }
-    endorsements
+    entries
 }
 
 pub(super) fn encode_clock(clock_seconds: u64) -> Vec<u8> {

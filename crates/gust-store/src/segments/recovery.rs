@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read};
 
+use gust_log::Statement;
 use gust_swarm::archive::Recovered;
 
 use super::SegmentStoreError;
@@ -36,11 +37,22 @@ pub(super) fn recover_store(
             .ok()
             .and_then(|bytes| format::decode_index(&bytes));
         let mut headers = index.map_or_else(|| rebuild_index(directory, file, length), Ok)?;
-        let endorsements = fs::read(directory.get_endorsements_path(file)).unwrap_or_default();
-        recovered
-            .endorsements
-            .extend(format::decode_endorsements(&endorsements));
-        let summary = FileSummary::new(file, length + endorsements.len() as u64, &headers);
+        let [statements, seals] = [
+            Directory::get_statements_path,
+            Directory::get_endorsements_path,
+        ]
+        .map(|get_path| fs::read(get_path(directory, file)).unwrap_or_default());
+        let total_length = length + (statements.len() + seals.len()) as u64;
+        let mut summary = FileSummary::new(file, total_length, &headers);
+        for seal in format::decode_entries(&seals) {
+            recovered.statements.push((file, Statement::Seal(seal)));
+        }
+        for (clock_seconds, statement) in format::decode_entries::<(u64, Statement)>(&statements) {
+            // The time has no checksum, and a corrupt one must not advance the retention clock.
+            let clock_seconds = clock_seconds.min(recovered.clock_seconds);
+            summary.clock_seconds = summary.clock_seconds.max(clock_seconds);
+            recovered.statements.push((file, statement));
+        }
         headers.retain(|header| u64::from(header.offset) + u64::from(header.length) <= length);
         recovered
             .segments

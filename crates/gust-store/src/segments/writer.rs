@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 use std::sync::mpsc::Receiver;
 
-use gust_log::{Delegated, Part, StorageEndorsement};
+use gust_log::{Part, Statement};
 use gust_swarm::archive::{DiskError, DiskRequest, DiskResponse, Location};
 
 use super::directory::Directory;
@@ -25,7 +25,7 @@ const FILE_OVERHEAD_BYTES: u64 = (2 * FILE_HEADER_LENGTH + CHECKSUM_LENGTH) as u
 #[derive(Debug)]
 pub(super) struct FileSummary {
     number: u32,
-    /// Length of the file, its index and its endorsements.
+    /// Length of the file, its index and its statements.
     byte_count: u64,
     /// The retention clock at the last write.
     pub clock_seconds: u64,
@@ -34,12 +34,14 @@ pub(super) struct FileSummary {
 pub(super) struct Writer {
     directory: Directory,
     /// The files that will not grow, oldest first.
-    sealed_files: VecDeque<FileSummary>,
+    closed_files: VecDeque<FileSummary>,
     active_file: Option<ActiveFile>,
     next_file_number: u32,
     quota_bytes: u64,
     /// The writes in `active_file` that await fsync.
     unsynced_writes: Vec<(u64, Location)>,
+    /// The same for its statements.
+    unsynced_statements: Vec<u64>,
     responses: Vec<DiskResponse>,
     buffer: Vec<u8>,
 }
@@ -49,36 +51,27 @@ struct ActiveFile {
     file: Box<dyn WritableFile>,
     length: u32,
     headers: Vec<RecordHeader>,
-    /// Created with the first endorsement.
-    endorsements: Option<Box<dyn WritableFile>>,
-    endorsements_length: u64,
-    has_unsynced_endorsements: bool,
+    /// Created with the first statement.
+    statements: Option<Box<dyn WritableFile>>,
+    statements_length: u64,
+    /// The retention clock at the last statement.
+    statements_clock_seconds: u64,
 }
 
 impl ActiveFile {
-    fn append_endorsement(&mut self, directory: &Directory, bytes: &[u8]) -> io::Result<()> {
-        self.endorsements_length =
-            self.endorsements_length.max(FILE_HEADER_LENGTH as u64) + bytes.len() as u64;
-        let path = directory.get_endorsements_path(self.number);
+    fn append_statement(&mut self, directory: &Directory, bytes: &[u8]) -> io::Result<()> {
+        self.statements_length =
+            self.statements_length.max(FILE_HEADER_LENGTH as u64) + bytes.len() as u64;
+        let path = directory.get_statements_path(self.number);
         let file = self
-            .endorsements
+            .statements
             .take()
             .map_or_else(|| directory.create_file(&path), Ok)?;
-        self.has_unsynced_endorsements = true;
-        self.endorsements.insert(file).append(bytes)
-    }
-
-    /// A failure is only logged, since other holders repeat the endorsements.
-    fn sync_endorsements(&mut self) {
-        if std::mem::take(&mut self.has_unsynced_endorsements)
-            && let Some(Err(error)) = self.endorsements.as_mut().map(|file| file.sync())
-        {
-            tracing::warn!(%error, "cannot sync the endorsements");
-        }
+        self.statements.insert(file).append(bytes)
     }
 
     fn measure_length(&self) -> u64 {
-        u64::from(self.length) + self.endorsements_length
+        u64::from(self.length) + self.statements_length
     }
 }
 
@@ -100,16 +93,17 @@ impl Writer {
     /// Creates a writer that starts a new file, so that nothing is appended after a torn tail.
     pub fn new(
         directory: Directory,
-        sealed_files: VecDeque<FileSummary>,
+        closed_files: VecDeque<FileSummary>,
         quota_bytes: u64,
     ) -> Self {
         Self {
             directory,
-            next_file_number: sealed_files.back().map_or(0, |file| file.number + 1),
-            sealed_files,
+            next_file_number: closed_files.back().map_or(0, |file| file.number + 1),
+            closed_files,
             active_file: None,
             quota_bytes,
             unsynced_writes: Vec::new(),
+            unsynced_statements: Vec::new(),
             responses: Vec::new(),
             buffer: Vec::new(),
         }
@@ -133,13 +127,23 @@ impl Writer {
                         parts,
                     } => match self.append_record(&parts, clock_seconds) {
                         Ok(location) => self.unsynced_writes.push((token, location)),
-                        Err(error) => self.fail_write(token, &error),
-                    },
-                    DiskRequest::WriteEndorsement(endorsement) => {
-                        if let Err(error) = self.append_endorsement(&endorsement) {
-                            tracing::warn!(%error, "cannot store an endorsement");
+                        Err(error) => {
+                            let result = Err(self.report_error(&error));
+                            self.responses.push(DiskResponse::Written { token, result })
                         }
-                    }
+                    },
+                    DiskRequest::WriteStatement {
+                        token,
+                        clock_seconds,
+                        statement,
+                    } => match self.append_statement(&statement, clock_seconds) {
+                        Ok(()) => self.unsynced_statements.push(token),
+                        Err(error) => {
+                            let result = Err(self.report_error(&error));
+                            self.responses
+                                .push(DiskResponse::StatementWritten { token, result })
+                        }
+                    },
                     DiskRequest::Expire {
                         clock_seconds,
                         cutoff_seconds,
@@ -148,11 +152,11 @@ impl Writer {
                 }
             }
             if !self.sync_writes() {
-                self.seal_file();
+                self.close_file();
             }
             self.responses.drain(..).for_each(on_response);
         }
-        self.seal_file();
+        self.close_file();
     }
 
     fn append_record(&mut self, parts: &[Part], clock_seconds: u64) -> io::Result<Location> {
@@ -161,7 +165,7 @@ impl Writer {
             .as_ref()
             .is_some_and(|active| active.length >= MAX_FILE_LENGTH)
         {
-            self.seal_file();
+            self.close_file();
         }
         let offset = self
             .active_file
@@ -173,25 +177,20 @@ impl Writer {
         let active = self.active_file.insert(active);
         active.length += header.length;
         if let Err(error) = active.file.append(&self.buffer) {
-            self.seal_file();
+            self.close_file();
             return Err(error);
         }
         active.headers.push(header);
         Ok(header.to_stored_segment(active.number).location)
     }
 
-    /// Files expire in order, so the active one outlasts the endorsed fragment.
-    fn append_endorsement(
-        &mut self,
-        endorsement: &Delegated<StorageEndorsement>,
-    ) -> io::Result<()> {
-        let bytes = postcard::to_vec(endorsement).map_err(io::Error::other)?;
+    fn append_statement(&mut self, statement: &Statement, clock_seconds: u64) -> io::Result<()> {
+        let bytes = postcard::to_vec(&(clock_seconds, statement)).map_err(io::Error::other)?;
         let active = self.take_file((FILE_HEADER_LENGTH + bytes.len()) as u64)?;
-        let result = self
-            .active_file
-            .insert(active)
-            .append_endorsement(&self.directory, &bytes);
-        result.inspect_err(|_| self.seal_file())
+        let active = self.active_file.insert(active);
+        active.statements_clock_seconds = clock_seconds;
+        let result = active.append_statement(&self.directory, &bytes);
+        result.inspect_err(|_| self.close_file())
     }
 
     /// Takes or creates the active file, if the quota has room for `byte_count` more.
@@ -218,18 +217,41 @@ impl Writer {
             file,
             length: FILE_HEADER_LENGTH as u32,
             headers: Vec::new(),
-            endorsements: None,
-            endorsements_length: 0,
-            has_unsynced_endorsements: false,
+            statements: None,
+            statements_length: 0,
+            statements_clock_seconds: 0,
         })
     }
 
     /// Answers the unsynced writes, and returns false if fsync failed. The file must then be
-    /// sealed: the kernel may have dropped the pages, and a second fsync would report success.
+    /// closed: the kernel may have dropped the pages, and a second fsync would report success.
     fn sync_writes(&mut self) -> bool {
-        self.active_file
-            .iter_mut()
-            .for_each(ActiveFile::sync_endorsements);
+        self.sync_statements() & self.sync_segments()
+    }
+
+    fn sync_statements(&mut self) -> bool {
+        let Some(active) = self
+            .active_file
+            .as_mut()
+            .filter(|_| !self.unsynced_statements.is_empty())
+        else {
+            return true;
+        };
+        let result = active
+            .statements
+            .as_mut()
+            .map_or(Ok(()), |file| file.sync());
+        let number = active.number;
+        let result = result
+            .map(|()| number)
+            .map_err(|error| self.report_error(&error));
+        let tokens = self.unsynced_statements.drain(..);
+        self.responses
+            .extend(tokens.map(|token| DiskResponse::StatementWritten { token, result }));
+        result.is_ok()
+    }
+
+    fn sync_segments(&mut self) -> bool {
         let Some(active) = self
             .active_file
             .as_mut()
@@ -243,52 +265,39 @@ impl Writer {
                 .headers
                 .truncate(active.headers.len() - self.unsynced_writes.len());
         }
-        for (token, location) in std::mem::take(&mut self.unsynced_writes) {
-            match &result {
-                Ok(()) => self.responses.push(DiskResponse::Written {
-                    token,
-                    result: Ok(location),
-                }),
-                Err(error) => self.fail_write(token, error),
-            }
+        let result = result.map_err(|error| self.report_error(&error));
+        for (token, location) in self.unsynced_writes.drain(..) {
+            let result = result.map(|()| location);
+            self.responses.push(DiskResponse::Written { token, result });
         }
         result.is_ok()
     }
 
-    fn fail_write(&mut self, token: u64, error: &io::Error) {
+    fn report_error(&self, error: &io::Error) -> DiskError {
         tracing::warn!(directory = %self.directory.path.display(), %error, "cannot store a segment");
-        let is_full = matches!(
-            error.kind(),
-            ErrorKind::StorageFull | ErrorKind::QuotaExceeded
-        );
-        self.responses.push(DiskResponse::Written {
-            token,
-            result: Err(if is_full {
-                DiskError::Full
-            } else {
-                DiskError::Io
-            }),
-        });
+        match error.kind() {
+            ErrorKind::StorageFull | ErrorKind::QuotaExceeded => DiskError::Full,
+            _ => DiskError::Io,
+        }
     }
 
-    fn seal_file(&mut self) {
+    fn close_file(&mut self) {
         self.sync_writes();
         if let Some(active) = self.active_file.take() {
             self.directory.write_metadata(
                 self.directory.get_index_path(active.number),
                 &format::encode_index(&active.headers),
             );
-            self.sealed_files.push_back(FileSummary::new(
-                active.number,
-                active.measure_length(),
-                &active.headers,
-            ));
+            let mut summary =
+                FileSummary::new(active.number, active.measure_length(), &active.headers);
+            summary.clock_seconds = summary.clock_seconds.max(active.statements_clock_seconds);
+            self.closed_files.push_back(summary);
         }
     }
 
     fn expire_files(&mut self, clock_seconds: u64, cutoff_seconds: u64) {
-        self.seal_file();
-        if !self.sealed_files.is_empty() {
+        self.close_file();
+        if !self.closed_files.is_empty() {
             self.directory.write_metadata(
                 self.directory.get_clock_path(),
                 &format::encode_clock(clock_seconds),
@@ -296,7 +305,7 @@ impl Writer {
         }
         let mut last_file = None;
         while let Some(file) = self
-            .sealed_files
+            .closed_files
             .front()
             .filter(|file| file.clock_seconds < cutoff_seconds)
         {
@@ -304,7 +313,7 @@ impl Writer {
                 tracing::warn!(file.number, %error, "cannot remove an expired segment file");
                 break;
             }
-            last_file = self.sealed_files.pop_front().map(|file| file.number);
+            last_file = self.closed_files.pop_front().map(|file| file.number);
         }
         self.responses
             .extend(last_file.map(|last_file| DiskResponse::Expired { last_file }));
@@ -317,7 +326,7 @@ impl Writer {
         CLOCK_FILE_LENGTH as u64
             + active_bytes
             + self
-                .sealed_files
+                .closed_files
                 .iter()
                 .map(|file| file.byte_count)
                 .sum::<u64>()

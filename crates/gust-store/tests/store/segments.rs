@@ -6,8 +6,8 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, mpsc};
 
-use gust_log::Part;
 use gust_log::fixtures::{create_session_key, create_stream, derive_key};
+use gust_log::{Part, Statement};
 use gust_store::{FileSystem, SegmentStore, SegmentStoreError, StoreOptions, WritableFile};
 use gust_swarm::archive::{DiskError, DiskRequest, DiskResponse, Location, Recovered};
 use tempfile::TempDir;
@@ -352,11 +352,11 @@ fn quota_is_hard_across_restarts_until_files_expire() {
 }
 
 #[test]
-fn endorsements_survive_a_power_loss_and_expire_with_their_segment() {
+fn statements_survive_a_power_loss_and_expire_with_their_segment() {
     let (directory, disk) = (TempDir::new().unwrap(), FaultyDisk::default());
     let parts = create_segments(1).remove(0);
     let key = create_session_key(&derive_key("channel", 0), 1, 0..=0);
-    let endorsement = key.endorse_segment(parts[0].header.link());
+    let statement = Statement::sign_seal(&key, parts[0].header.link());
     let expire = |cutoff_seconds| DiskRequest::Expire {
         clock_seconds: 100,
         cutoff_seconds,
@@ -365,21 +365,23 @@ fn endorsements_survive_a_power_loss_and_expire_with_their_segment() {
     store.write_segment(&parts[..1], 10).unwrap();
     for _ in 0..2 {
         store.store.submit(expire(10));
-        store
-            .store
-            .submit(DiskRequest::WriteEndorsement(endorsement.clone()));
+        store.store.submit(DiskRequest::WriteStatement {
+            token: 0,
+            clock_seconds: 10,
+            statement: statement.clone(),
+        });
     }
     drop(store);
 
     let directory = disk.copy_durable_state();
-    let torn_path = directory.path().join("segments/0000000002.endorsements");
+    let torn_path = directory.path().join("segments/0000000002.statements");
     let torn_file = File::options().write(true).open(torn_path).unwrap();
     torn_file.set_len(100).unwrap();
     let store = TestStore::open(directory.path());
-    assert_eq!(store.recovered.endorsements, [endorsement]);
+    assert_eq!(store.recovered.statements, [(1, statement)]);
     store.store.submit(expire(11));
     drop(store);
-    assert_eq!(TestStore::open(directory.path()).recovered.endorsements, []);
+    assert_eq!(TestStore::open(directory.path()).recovered.statements, []);
     assert_eq!(
         fs::read_dir(directory.path().join("segments"))
             .unwrap()

@@ -3,7 +3,7 @@
 //! Times are on the retention clock: the seconds for which the relay has run with this disk. It
 //! never reads the wall clock, so a clock step expires nothing.
 
-use gust_log::{ChannelId, Delegated, Part, StorageEndorsement};
+use gust_log::{ChannelId, Part, Statement};
 use gust_wire::SegmentId;
 
 /// What the archive asks of its store. Responses may come in any order.
@@ -16,8 +16,12 @@ pub enum DiskRequest {
         clock_seconds: u64,
         parts: Vec<Part>,
     },
-    /// Stores the endorsement of a written fragment for at least as long as that. It is not answered.
-    WriteEndorsement(Delegated<StorageEndorsement>),
+    /// Stores a seal or vouch. Answered by `StatementWritten` once it is durable.
+    WriteStatement {
+        token: u64,
+        clock_seconds: u64,
+        statement: Statement,
+    },
     /// Reads a segment. Answered by `Read`.
     Read { token: u64, location: Location },
     /// Records the clock, and deletes the files that were last written before `cutoff_seconds`.
@@ -36,6 +40,11 @@ pub enum DiskResponse {
     Written {
         token: u64,
         result: Result<Location, DiskError>,
+    },
+    /// Answers the `WriteStatement` with `token`, with the number of the file.
+    StatementWritten {
+        token: u64,
+        result: Result<u32, DiskError>,
     },
     /// Answers the `Read` with `token`.
     Read {
@@ -84,8 +93,8 @@ pub struct StoredSegment {
 pub struct Recovered {
     /// The segments, oldest write first.
     pub segments: Vec<StoredSegment>,
-    /// The endorsements, unverified. Some may have outlived their fragment.
-    pub endorsements: Vec<Delegated<StorageEndorsement>>,
+    /// The unverified statements, each with the number of its file, oldest write first.
+    pub statements: Vec<(u32, Statement)>,
     /// The highest recorded value of the retention clock.
     pub clock_seconds: u64,
 }

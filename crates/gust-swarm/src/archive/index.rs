@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use gust_log::{ChannelId, Delegated, Hash, SignedHeader, StorageEndorsement};
+use gust_log::{ChannelId, Hash, SignedHeader};
 use gust_wire::{Instant, SegmentId};
 
 use super::Location;
@@ -23,19 +23,12 @@ const MAX_LONGEST_INCOMPLETE_VARIANTS: usize = 8;
 pub(super) struct Entry {
     pub id: SegmentId,
     pub location: Location,
-    pub provenance: Provenance,
+    /// An earlier run wrote the record, so its remaining retention is unknown.
+    pub is_recovered: bool,
     /// When inventories start to include the segment.
     pub offer_from: Instant,
     /// When they stop. It precedes every holder's expiry, so repair never revives a segment.
     pub offer_until: Instant,
-}
-
-/// How an entry reached the index.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Provenance {
-    Published,
-    Repaired,
-    Recovered,
 }
 
 #[derive(Debug, Default)]
@@ -51,8 +44,6 @@ struct ChannelIndex {
     entries: Vec<Entry>,
     /// The headers that are the newest for some revocation floor. Usually there is one.
     heads: Vec<SignedHeader>,
-    /// At most one for each incomplete entry.
-    endorsements: BTreeMap<SegmentId, Delegated<StorageEndorsement>>,
 }
 
 impl Index {
@@ -114,7 +105,6 @@ impl Index {
             .entries
             .extract_if(.., |entry| is_removed(entry.location))
         {
-            index.endorsements.remove(&entry.id);
             self.segment_count -= 1;
             self.stored_bytes -= u64::from(entry.location.length);
         }
@@ -122,40 +112,6 @@ impl Index {
             self.channels.remove(&channel);
         }
         self.segment_count < previous_count
-    }
-
-    /// Keeps a verified `endorsement` of a stored fragment, and returns whether it is the fragment's
-    /// first. One from an older key than the fragment's proves nothing.
-    pub fn insert_endorsement(&mut self, endorsement: &Delegated<StorageEndorsement>) -> bool {
-        let (channel, last) = (endorsement.channel, endorsement.last);
-        if let Some(Entry { id, .. }) = self.find_entry(channel, last.position.sequence, last.hash)
-            && !id.is_complete
-            && id.link() == last
-            && endorsement.serial() >= id.serial
-            && let Some(index) = self.channels.get_mut(&channel)
-            && !index.endorsements.contains_key(&id)
-        {
-            index.endorsements.insert(id, endorsement.clone());
-            return true;
-        }
-        false
-    }
-
-    pub fn get_endorsement(
-        &self,
-        channel: ChannelId,
-        id: SegmentId,
-    ) -> Option<&Delegated<StorageEndorsement>> {
-        self.channels.get(&channel)?.endorsements.get(&id)
-    }
-
-    /// Returns the endorsements of `channel`, in ascending order of sequence.
-    pub fn iter_endorsements(
-        &self,
-        channel: ChannelId,
-    ) -> impl DoubleEndedIterator<Item = &Delegated<StorageEndorsement>> {
-        let index = self.channels.get(&channel).into_iter();
-        index.flat_map(|index| index.endorsements.values())
     }
 
     pub fn list_channels(&self) -> Vec<ChannelId> {

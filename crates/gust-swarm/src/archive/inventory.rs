@@ -1,9 +1,12 @@
 //! Inventories and audits: how two holders compare a channel.
 
-use gust_log::{ChannelId, Hash, Part};
+use std::collections::BTreeMap;
+
+use gust_log::{ChannelId, Hash, Part, Statement};
 use gust_wire::{INVENTORY_BLOCK_LENGTH, Instant, InventoryBlock, MAX_INVENTORY_BLOCKS};
 
 use super::index::{Entry, Index};
+use super::statements::Statements;
 
 /// Bytes that an audit samples from each part: too many to guess.
 const AUDIT_SAMPLE_LENGTH: usize = 32;
@@ -25,27 +28,38 @@ pub(super) fn select_offered(entries: &[Entry], now: Instant) -> impl Iterator<I
         .filter(move |entry| (entry.offer_from..entry.offer_until).contains(&now))
 }
 
-/// Summarizes sorted `entries`, keeping the newest [`MAX_INVENTORY_BLOCKS`] blocks.
-pub(super) fn summarize_entries<'a>(
+/// Summarizes `entries` and `statements`, keeping the newest [`MAX_INVENTORY_BLOCKS`] blocks. A block
+/// without segments is included only from `retained_from_sequence` on, so that repair revives nothing.
+pub(super) fn summarize_inventory<'a>(
     entries: impl Iterator<Item = &'a Entry>,
+    statements: impl Iterator<Item = &'a Statement>,
+    retained_from_sequence: u64,
 ) -> Vec<InventoryBlock> {
-    let mut blocks: Vec<InventoryBlock> = Vec::new();
+    let mut blocks = BTreeMap::new();
+    let create_block = |&first_sequence: &u64| InventoryBlock {
+        first_sequence,
+        sequence_mask: 0,
+        digest: 0,
+        statement_digest: 0,
+    };
     for Entry { id, .. } in entries {
-        let first_sequence = id.sequence - id.sequence % INVENTORY_BLOCK_LENGTH;
-        let sequence_mask = to_mask_bit(id.sequence);
-        let digest = u64::from_le_bytes(id.last_hash.0.as_chunks::<8>().0[0]);
-        match blocks.last_mut() {
-            Some(block) if block.first_sequence == first_sequence => {
-                block.sequence_mask |= sequence_mask;
-                block.digest ^= digest;
-            }
-            _ => blocks.push(InventoryBlock {
-                first_sequence,
-                sequence_mask,
-                digest,
-            }),
-        }
+        let block = blocks
+            .entry(to_block_start(id.sequence))
+            .or_insert_with_key(create_block);
+        block.sequence_mask |= to_mask_bit(id.sequence);
+        block.digest ^= to_digest(id.last_hash);
     }
+    for statement in statements {
+        let first_sequence = to_block_start(*statement.sequences().start());
+        let block = blocks
+            .entry(first_sequence)
+            .or_insert_with_key(create_block);
+        block.statement_digest ^= to_digest(statement.hash());
+    }
+    let mut blocks: Vec<_> = blocks.into_values().collect();
+    blocks.retain(|block| {
+        block.sequence_mask != 0 || get_last_sequence(block) >= retained_from_sequence
+    });
     blocks.drain(..blocks.len().saturating_sub(MAX_INVENTORY_BLOCKS));
     blocks
 }
@@ -62,16 +76,19 @@ pub(super) fn is_well_formed(blocks: &[InventoryBlock]) -> bool {
 /// Compares only the offered sequences, so holders whose ranges differ at the ends still match.
 pub(super) fn compare_inventory(
     index: &Index,
+    statements: &Statements,
     channel: ChannelId,
+    floor: u64,
     offered: &[InventoryBlock],
 ) -> Difference {
     let mut difference = Difference::default();
     for block in offered {
-        let entries = index.get_range(channel, block.first_sequence..=get_last_sequence(block));
-        let held = summarize_entries(
-            entries
-                .iter()
-                .filter(|entry| includes_sequence(block, entry.id.sequence)),
+        let sequences = block.first_sequence..=get_last_sequence(block);
+        let entries = index.get_range(channel, sequences.clone()).iter();
+        let held = summarize_inventory(
+            entries.filter(|entry| includes_sequence(block, entry.id.sequence)),
+            statements.iter_range(channel, sequences, floor),
+            block.first_sequence,
         )
         .pop();
         if held != Some(*block) {
@@ -101,6 +118,14 @@ pub(super) fn compute_audit_hash(nonce: u64, parts: &[Part]) -> Hash {
         hasher.update(&payload[offset..payload.len().min(offset + AUDIT_SAMPLE_LENGTH)]);
     }
     Hash(hasher.finalize().into())
+}
+
+fn to_block_start(sequence: u64) -> u64 {
+    sequence - sequence % INVENTORY_BLOCK_LENGTH
+}
+
+fn to_digest(hash: Hash) -> u64 {
+    u64::from_le_bytes(hash.0.as_chunks::<8>().0[0])
 }
 
 fn to_mask_bit(sequence: u64) -> u64 {

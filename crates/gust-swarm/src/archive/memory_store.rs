@@ -2,9 +2,10 @@
 
 use std::collections::VecDeque;
 
-use gust_log::{ChannelId, Delegated, Part, StorageEndorsement};
+use gust_log::{ChannelId, Part, Statement};
 use gust_wire::SegmentId;
 
+use super::statements::measure_statement;
 use super::{
     DiskError, DiskRequest, DiskResponse, Location, Recovered, StoredSegment, measure_part,
 };
@@ -16,17 +17,29 @@ pub struct MemoryStore {
     first_file: u32,
     /// Tokens of the unsynced writes, which are the last records.
     unsynced_tokens: Vec<u64>,
-    /// Each is durable at once, and is removed with the files below its number.
-    endorsements: Vec<(u32, Delegated<StorageEndorsement>)>,
     used_bytes: u64,
     quota_bytes: u64,
 }
 
 #[derive(Clone, Debug)]
 struct Record {
+    /// Empty if the record is a statement.
     parts: Box<[Part]>,
+    statement: Option<Statement>,
     clock_seconds: u64,
     length: u32,
+}
+
+impl Record {
+    fn create_response(&self, token: u64, result: Result<Location, DiskError>) -> DiskResponse {
+        match self.statement {
+            None => DiskResponse::Written { token, result },
+            Some(_) => DiskResponse::StatementWritten {
+                token,
+                result: result.map(|location| location.file),
+            },
+        }
+    }
 }
 
 impl MemoryStore {
@@ -36,7 +49,6 @@ impl MemoryStore {
             records: VecDeque::new(),
             first_file: 0,
             unsynced_tokens: Vec::new(),
-            endorsements: Vec::new(),
             used_bytes: 0,
             quota_bytes,
         }
@@ -50,26 +62,26 @@ impl MemoryStore {
                 clock_seconds,
                 parts,
             } => {
-                let length: u64 = parts.iter().map(measure_part).sum();
-                if self.used_bytes + length > self.quota_bytes {
-                    return Some(DiskResponse::Written {
-                        token,
-                        result: Err(DiskError::Full),
-                    });
-                }
-                self.used_bytes += length;
-                self.unsynced_tokens.push(token);
-                self.records.push_back(Record {
+                let record = Record {
+                    length: parts.iter().map(measure_part).sum::<u64>() as u32,
                     parts: parts.into(),
+                    statement: None,
                     clock_seconds,
-                    length: length as u32,
-                });
-                None
+                };
+                self.append_record(token, record)
             }
-            DiskRequest::WriteEndorsement(endorsement) => {
-                let next_file = self.first_file + self.records.len() as u32;
-                self.endorsements.push((next_file, endorsement));
-                None
+            DiskRequest::WriteStatement {
+                token,
+                clock_seconds,
+                statement,
+            } => {
+                let record = Record {
+                    length: measure_statement(&statement) as u32,
+                    parts: Box::default(),
+                    statement: Some(statement),
+                    clock_seconds,
+                };
+                self.append_record(token, record)
             }
             DiskRequest::Read { token, location } => {
                 let index = location.file.checked_sub(self.first_file);
@@ -86,8 +98,6 @@ impl MemoryStore {
                     .min(self.synced_count());
                 self.remove_records(0..count);
                 self.first_file += count as u32;
-                self.endorsements
-                    .retain(|(file, _)| *file > self.first_file);
                 (count > 0).then(|| DiskResponse::Expired {
                     last_file: self.first_file - 1,
                 })
@@ -101,9 +111,8 @@ impl MemoryStore {
         let tokens = std::mem::take(&mut self.unsynced_tokens);
         indices
             .zip(tokens)
-            .map(|(index, token)| DiskResponse::Written {
-                token,
-                result: Ok(self.get_location(index)),
+            .map(|(index, token)| {
+                self.records[index].create_response(token, Ok(self.get_location(index)))
             })
             .collect()
     }
@@ -122,7 +131,7 @@ impl MemoryStore {
     /// Returns the durable state, as a restarted relay finds it.
     pub fn recover_index(&self) -> Recovered {
         let records = self.records.range(..self.synced_count()).enumerate();
-        let segments = records.filter_map(|(index, record)| {
+        let segments = records.clone().filter_map(|(index, record)| {
             let header = &record.parts.last()?.header;
             Some(StoredSegment {
                 channel: header.channel,
@@ -132,10 +141,10 @@ impl MemoryStore {
         });
         Recovered {
             segments: segments.collect(),
-            endorsements: self
-                .endorsements
-                .iter()
-                .map(|(_, endorsement)| endorsement.clone())
+            statements: records
+                .filter_map(|(index, record)| {
+                    Some((self.get_location(index).file, record.statement.clone()?))
+                })
                 .collect(),
             clock_seconds: self.records.back().map_or(0, |record| record.clock_seconds),
         }
@@ -152,6 +161,16 @@ impl MemoryStore {
             .range(..self.synced_count())
             .filter_map(|record| record.parts.first())
             .any(|part| part.header.channel == channel && part.header.position.sequence == sequence)
+    }
+
+    fn append_record(&mut self, token: u64, record: Record) -> Option<DiskResponse> {
+        if self.used_bytes + u64::from(record.length) > self.quota_bytes {
+            return Some(record.create_response(token, Err(DiskError::Full)));
+        }
+        self.used_bytes += u64::from(record.length);
+        self.unsynced_tokens.push(token);
+        self.records.push_back(record);
+        None
     }
 
     fn synced_count(&self) -> usize {

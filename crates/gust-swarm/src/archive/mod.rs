@@ -5,7 +5,6 @@
 
 mod assembly;
 mod disk;
-mod endorsement;
 mod index;
 mod inventory;
 #[cfg(any(test, feature = "fixtures"))]
@@ -18,11 +17,12 @@ mod replicate;
 mod save;
 mod serve;
 mod settings;
+mod statements;
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use gust_log::{ChannelId, ConflictProof, Part, Rejection, RelayId, SignedHeader};
+use gust_log::{ChannelId, ConflictProof, Part, Rejection, RelayId, SignedHeader, Statement};
 use gust_wire::{ArchiveMessage, ConnectionId, Input, Instant, Message, Now, Outbox};
 use rustc_hash::FxHashMap;
 
@@ -75,6 +75,7 @@ pub struct Archive {
     index: index::Index,
     placement: placement::Placement,
     saves: save::Saves,
+    statements: statements::Statements,
     reads: read::Reads,
     readers: serve::Readers,
     replication: replicate::Replication,
@@ -101,6 +102,7 @@ impl Archive {
             index: Default::default(),
             placement: Default::default(),
             saves: Default::default(),
+            statements: statements::Statements::new(recovered.statements),
             reads: Default::default(),
             proxy: Default::default(),
             readers: Default::default(),
@@ -129,16 +131,11 @@ impl Archive {
                 index::Entry {
                     id,
                     location,
-                    provenance: index::Provenance::Recovered,
+                    is_recovered: true,
                     offer_from: now.instant,
                     offer_until,
                 },
             );
-        }
-        for endorsement in recovered.endorsements {
-            if endorsement.verify(endorsement.channel).is_ok() {
-                archive.index.insert_endorsement(&endorsement);
-            }
         }
         for channel in archive.index.list_channels() {
             archive.load_heads(channel);
@@ -254,12 +251,29 @@ impl Archive {
     pub fn handle_disk_response(&mut self, context: &mut ArchiveContext, response: DiskResponse) {
         match response {
             DiskResponse::Written { token, result } => self.handle_written(context, token, result),
+            DiskResponse::StatementWritten { token, result } => {
+                self.handle_statement_written(context, token, result.ok())
+            }
             DiskResponse::Read { token, result } => self.handle_read(context, token, result),
             DiskResponse::Expired { last_file } => {
                 for channel in self.index.list_channels() {
                     self.index
                         .remove_entries(channel, |location| location.file <= last_file);
                 }
+                let clock_seconds = self.read_retention_clock(context.now.instant);
+                let is_needed = |statement: &Statement| {
+                    let entries = self
+                        .index
+                        .get_range(statement.channel(), statement.sequences());
+                    entries
+                        .iter()
+                        .any(|entry| statement.names_segment(entry.id.link()))
+                };
+                self.disk_requests.extend(self.statements.expire_files(
+                    last_file,
+                    clock_seconds,
+                    is_needed,
+                ));
             }
         }
     }
@@ -272,7 +286,7 @@ impl Archive {
     ) -> Result<(), Rejection> {
         match message {
             message if self.proxy.is_dialled(connection) => {
-                self.forward_reply(context, connection, message)?
+                self.forward_reply(context, connection, message)
             }
             ArchiveMessage::Proxied { relay, message } => {
                 self.forward_request(context, connection, relay, (*message).into())
@@ -280,8 +294,8 @@ impl Archive {
             ArchiveMessage::Store { part, is_final } => {
                 self.handle_store(context, connection, part, is_final)?
             }
-            ArchiveMessage::Endorse(endorsement) => {
-                self.handle_endorsement(context, connection, endorsement)?
+            ArchiveMessage::Statement(statement) => {
+                self.store_statement(context, statement, Some(connection))?
             }
             ArchiveMessage::List {
                 channel,
@@ -312,7 +326,9 @@ impl Archive {
             ArchiveMessage::OfferReply { channel, status } => {
                 self.handle_offer_reply(context, connection, channel, status)
             }
-            ArchiveMessage::Listing(listing) => self.handle_listing(context, connection, *listing),
+            ArchiveMessage::Listing(listing) => {
+                self.handle_listing(context, connection, *listing)?
+            }
             ArchiveMessage::Data { request, part } => {
                 self.handle_data(context, connection, request, part)?
             }
@@ -323,6 +339,7 @@ impl Archive {
                 .outbox
                 .send_control(connection, ArchiveMessage::Received { token }),
             ArchiveMessage::Receipt(_)
+            | ArchiveMessage::StatementStored { .. }
             | ArchiveMessage::ProxyFailed { .. }
             | ArchiveMessage::StoreRefused { .. } => {}
         }
@@ -338,6 +355,11 @@ impl Archive {
     /// Returns whether both the network and the operator admit `channel`.
     fn is_permitted(&self, control: &ControlPlane, channel: ChannelId) -> bool {
         control.is_admitted(channel) && self.channel_policy.is_allowed(channel)
+    }
+
+    /// Returns the lowest sequence within retention, by the wall clock.
+    fn compute_retained_from(&self, now: Now) -> u64 {
+        (now.unix_ms / 1000).saturating_sub(self.settings.retention.as_secs())
     }
 
     fn read_retention_clock(&self, now: Instant) -> u64 {

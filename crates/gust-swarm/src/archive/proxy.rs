@@ -7,10 +7,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use gust_log::{Rejection, RelayId};
+use gust_log::RelayId;
 use gust_wire::{
-    ArchiveMessage, ConnectionId, Contact, FetchMessage, Instant, MAX_LISTING_ENDORSEMENTS,
-    MAX_PENDING_GETS, Outbox, Priority, TokenBucket, measure_frame,
+    ArchiveMessage, ConnectionId, Contact, FetchMessage, Instant, MAX_PENDING_GETS, Outbox,
+    Priority, TokenBucket, measure_frame,
 };
 
 use super::{Archive, ArchiveContext, ArchiveEvent, MIB};
@@ -50,8 +50,6 @@ struct Tunnel {
     /// Further requests do not postpone `closes_at` until the holder has sent something.
     is_reply_due: bool,
     pending_request_count: usize,
-    /// Endorsements forwarded since the last listing.
-    endorsement_count: usize,
     forwarded_bytes: u64,
     acknowledged_bytes: u64,
     checkpoints: VecDeque<Checkpoint>,
@@ -129,7 +127,6 @@ impl Proxy {
                     closes_at,
                     is_reply_due: false,
                     pending_request_count: 0,
-                    endorsement_count: 0,
                     forwarded_bytes: 0,
                     acknowledged_bytes: 0,
                     checkpoints: VecDeque::new(),
@@ -193,11 +190,10 @@ impl Tunnel {
                     forwarded_bytes: self.forwarded_bytes,
                 });
             }
-            FetchMessage::Listing(listing) => {
-                self.endorsement_count = 0;
-                if listing.segments.len() <= MAX_URGENT_LISTING_LENGTH {
-                    priority = Priority::Control;
-                }
+            FetchMessage::Listing(listing)
+                if listing.segments.len() <= MAX_URGENT_LISTING_LENGTH =>
+            {
+                priority = Priority::Control;
             }
             _ => {}
         }
@@ -258,33 +254,25 @@ impl Archive {
         context: &mut ArchiveContext,
         upstream: ConnectionId,
         message: ArchiveMessage,
-    ) -> Result<(), Rejection> {
+    ) {
         let proxy = &mut self.proxy;
         let Some(&key @ (client, relay)) = proxy.keys.get(&upstream) else {
-            return Ok(());
+            return;
         };
         let Some(tunnel) = proxy
             .tunnels
             .get_mut(&key)
             .filter(|tunnel| tunnel.pending_request_count > 0)
         else {
-            return Ok(());
+            return;
         };
         if std::mem::take(&mut tunnel.is_reply_due) && context.now.instant < tunnel.closes_at {
             tunnel.closes_at = context.now.instant + IDLE_TIMEOUT;
         }
-        let (message, priority) = match FetchMessage::try_from(message) {
-            Ok(message) => tunnel.convert_reply(relay, message, &mut self.rng),
-            // The client receives it as this relay's own, and would blame it for a forged one.
-            Err(ArchiveMessage::Endorse(endorsement))
-                if tunnel.endorsement_count < MAX_LISTING_ENDORSEMENTS =>
-            {
-                tunnel.endorsement_count += 1;
-                endorsement.verify(endorsement.channel)?;
-                (ArchiveMessage::Endorse(endorsement), Priority::Control)
-            }
-            Err(_) => return Ok(()),
+        let Ok(message) = FetchMessage::try_from(message) else {
+            return;
         };
+        let (message, priority) = tunnel.convert_reply(relay, message, &mut self.rng);
         let message = message.into();
         let length = measure_frame(&message) as u64;
         tunnel.forwarded_bytes += length;
@@ -299,7 +287,6 @@ impl Archive {
             proxy.close_tunnel(context.outbox, key);
             self.events.push_back(ArchiveEvent::Unresponsive(key.0));
         }
-        Ok(())
     }
 }
 

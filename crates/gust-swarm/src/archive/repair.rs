@@ -227,7 +227,8 @@ impl Archive {
         let sequences = blocks[0].first_sequence..=get_last_sequence(&blocks[blocks.len() - 1]);
         self.placement
             .insert_pointer(context.now.instant, roster, channel, source, sequences);
-        let difference = compare_inventory(&self.index, channel, blocks);
+        let floor = context.control.records().floor(channel);
+        let difference = compare_inventory(&self.index, &self.statements, channel, floor, blocks);
         if !difference.blocks.is_empty() {
             if !self.is_accepting(context.now) {
                 return ReplicaStatus::Refused;
@@ -247,7 +248,7 @@ impl Archive {
         context: &mut ArchiveContext,
         connection: ConnectionId,
         listing: Listing,
-    ) {
+    ) -> Result<(), Rejection> {
         if let Some(job) = self.repairs.find_job(connection, listing.channel)
             && let Some((block, _)) = job.listing.take()
         {
@@ -257,8 +258,12 @@ impl Archive {
                 .filter(|id| includes_sequence(&block, id.sequence))
                 .take(MAX_LISTING_LENGTH);
             job.segments.splice(..0, listed);
+            for statement in listing.statements {
+                self.store_statement(context, statement, None)?;
+            }
             self.advance_jobs(context);
         }
+        Ok(())
     }
 
     pub(super) fn handle_data(

@@ -14,8 +14,7 @@ use gust_wire::{
 };
 use rustc_hash::FxHashMap;
 
-use super::endorsement::send_endorsements;
-use super::inventory::{select_offered, summarize_entries};
+use super::inventory::{select_offered, summarize_inventory};
 use super::placement::{MAX_ORDER_LENGTH, SHORT_ORDER_LENGTH};
 use super::read::ReadPurpose;
 use super::{Archive, ArchiveContext};
@@ -173,10 +172,12 @@ impl Archive {
         channel: ChannelId,
         audit: Option<(Audit, Hash)>,
     ) {
-        let blocks = summarize_entries(select_offered(
-            self.index.get_entries(channel),
-            context.now.instant,
-        ));
+        let (now, floor) = (context.now, context.control.records().floor(channel));
+        let blocks = summarize_inventory(
+            select_offered(self.index.get_entries(channel), now.instant),
+            self.statements.iter_range(channel, 0..=u64::MAX, floor),
+            self.compute_retained_from(now),
+        );
         if let Some(state) = self.replication.channels.get_mut(&channel)
             && state.round.is_none()
             && !blocks.is_empty()
@@ -303,13 +304,6 @@ impl Archive {
             if round.get_outcome(relay.id()).is_none() {
                 let connection = self.replication.links.get_or_dial(context, &relay);
                 if let Some(connection) = connection {
-                    send_endorsements(
-                        &self.index,
-                        context.outbox,
-                        connection,
-                        channel,
-                        0..=u64::MAX,
-                    );
                     context.outbox.send_control(
                         connection,
                         ArchiveMessage::Offer(Box::new(round.offer.clone())),

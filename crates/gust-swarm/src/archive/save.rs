@@ -4,13 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use gust_log::{
-    CLOCK_TOLERANCE_SECONDS, ChannelId, ChannelVerifier, Delegated, Part, Rejection, Signed,
-    SignedHeader, StorageEndorsement, StorageReceipt, VerifiedPart,
+    CLOCK_TOLERANCE_SECONDS, ChannelId, ChannelVerifier, Part, Rejection, Signed, SignedHeader,
+    Statement, StorageReceipt, VerifiedPart,
 };
 use gust_wire::{ArchiveMessage, ConnectionId, Instant, Now, SegmentId};
 
 use super::assembly::{Assembler, is_linked};
-use super::index::{Entry, Provenance, has_variant_capacity};
+use super::index::{Entry, has_variant_capacity};
+use super::statements;
 use super::{Archive, ArchiveContext, DiskError, DiskRequest, Location, MIB, measure_part};
 
 /// Bytes that may wait for the disk: 4 s of 250 typical channels.
@@ -47,7 +48,6 @@ struct Upload {
     parts: Vec<Part>,
     byte_count: u64,
     updated_at: Instant,
-    endorsement: Option<Delegated<StorageEndorsement>>,
 }
 
 impl Upload {
@@ -57,25 +57,11 @@ impl Upload {
             parts: Vec::new(),
             byte_count: 0,
             updated_at: now,
-            endorsement: None,
         }
     }
 
     fn is_continued_by(&self, part: &Part) -> bool {
-        match (self.parts.last(), &self.endorsement) {
-            (Some(last), _) => is_linked(last, part),
-            (None, endorsement) => endorsement
-                .as_ref()
-                .is_some_and(|endorsement| endorsement.channel == part.header.channel),
-        }
-    }
-
-    /// Returns whether a key that `floor` does not revoke signed or endorsed `last`.
-    fn is_authorized(&self, last: &SignedHeader, floor: u64) -> bool {
-        last.serial() >= floor
-            || self.endorsement.as_ref().is_some_and(|endorsement| {
-                endorsement.serial() >= floor && endorsement.last == last.link()
-            })
+        self.parts.last().is_some_and(|last| is_linked(last, part))
     }
 }
 
@@ -157,25 +143,69 @@ impl Archive {
         }
     }
 
-    pub(super) fn handle_endorsement(
+    /// Stores a seal or vouch, and then acknowledges it to `sender`.
+    pub(super) fn store_statement(
         &mut self,
-        context: &ArchiveContext,
-        connection: ConnectionId,
-        endorsement: Delegated<StorageEndorsement>,
+        context: &mut ArchiveContext,
+        statement: Statement,
+        sender: Option<ConnectionId>,
     ) -> Result<(), Rejection> {
-        if !self.is_storage_candidate(context, endorsement.channel) {
-            return Ok(());
+        let (now, channel) = (context.now, statement.channel());
+        if self.statements.contains(&statement) {
+            acknowledge_statement(context, &statement, sender);
+        } else if self.is_storage_candidate(context, channel)
+            && !statement.is_void(context.control.records().floor(channel))
+            && now.instant >= self.saves.retry_at
+        {
+            let retained =
+                self.compute_retained_from(now)..=now.unix_ms / 1000 + CLOCK_TOLERANCE_SECONDS;
+            let write = statements::PendingWrite { statement, sender };
+            let clock_seconds = self.read_retention_clock(now.instant);
+            let request = self
+                .statements
+                .start_write(write, retained, clock_seconds)?;
+            self.disk_requests.extend(request);
         }
-        let mut upload = Upload::new(context.now.instant, endorsement.channel);
-        endorsement.verify(endorsement.channel)?;
-        if self.index.insert_endorsement(&endorsement) {
-            self.disk_requests
-                .push_back(DiskRequest::WriteEndorsement(endorsement.clone()));
-        }
-        upload.endorsement = Some(endorsement);
-        self.saves.take_upload(connection);
-        self.saves.uploads.insert(connection, upload);
         Ok(())
+    }
+
+    /// `file` is `None` if the write failed.
+    pub(super) fn handle_statement_written(
+        &mut self,
+        context: &mut ArchiveContext,
+        token: u64,
+        file: Option<u32>,
+    ) {
+        let Some(statements::PendingWrite { statement, sender }) =
+            self.statements.finish_write(token, file)
+        else {
+            return;
+        };
+        acknowledge_statement(context, &statement, sender);
+        if let (Statement::Seal(seal), Some(sender)) = (&statement, sender)
+            && let Some(entry) =
+                self.index
+                    .find_entry(seal.channel, seal.last.position.sequence, seal.last.hash)
+            && self.has_full_retention(context.now, &entry)
+        {
+            self.send_receipt(context, seal.channel, entry.id, &[Origin::Upload(sender)]);
+        }
+    }
+
+    /// Returns whether a key that is not revoked signed `last` or vouches for its segment.
+    fn is_authorized(&self, context: &ArchiveContext, last: &SignedHeader) -> bool {
+        let (channel, link) = (last.channel, last.link());
+        let floor = context.control.records().floor(channel);
+        let sequences = link.position.sequence..=link.position.sequence;
+        let stored = self.statements.iter_range(channel, sequences, floor);
+        last.serial() >= floor
+            || stored
+                .chain(self.statements.iter_pending())
+                .any(|statement| {
+                    matches!(statement, Statement::Vouch(vouch) if vouch.channel == channel)
+                        && !statement.is_void(floor)
+                        && statement.names_segment(link)
+                })
     }
 
     pub(super) fn handle_store(
@@ -193,11 +223,10 @@ impl Archive {
             .filter(|upload| upload.is_continued_by(&part))
             .unwrap_or_else(|| Upload::new(context.now.instant, channel));
         // Saved segments, and parts that were live before a revocation, are kept without this check.
-        let floor = context.control.records().floor(channel);
         let is_acceptable = upload.parts.len() == usize::from(position.part)
             && self.saves.upload_bytes < MAX_UPLOAD_BYTES
             && position.sequence <= context.now.unix_ms / 1000 + CLOCK_TOLERANCE_SECONDS
-            && (!is_final || upload.is_authorized(&part.header, floor))
+            && (!is_final || self.is_authorized(context, &part.header))
             && self.is_storage_candidate(context, channel);
         if !is_acceptable {
             if is_final {
@@ -275,16 +304,6 @@ impl Archive {
         if let Some(entry) = self.index.find_entry(channel, id.sequence, id.last_hash)
             && self.has_full_retention(context.now, &entry)
         {
-            if origin != Origin::Repair {
-                let provenance = Provenance::Published;
-                self.index.insert_entry(
-                    channel,
-                    Entry {
-                        provenance,
-                        ..entry
-                    },
-                );
-            }
             return self.send_receipt(context, channel, id, &[origin]);
         }
         if let Some(write) = self.saves.writes.values_mut().find(|write| write.id == id) {
@@ -333,8 +352,7 @@ impl Archive {
     /// Returns whether the record of `entry` outlasts a receipt issued now. If not, the segment is
     /// written again, since retention counts from the receipt.
     fn has_full_retention(&self, now: Now, entry: &Entry) -> bool {
-        entry.provenance != Provenance::Recovered
-            && now.instant - entry.offer_from < self.settings.expiry_margin() / 2
+        !entry.is_recovered && now.instant - entry.offer_from < self.settings.expiry_margin() / 2
     }
 
     pub(super) fn handle_written(
@@ -363,33 +381,26 @@ impl Archive {
             };
             return self.send_refusal(context, channel, id.sequence, &origins);
         };
-        let (provenance, offer_until) = if origins == [Origin::Repair] {
+        let offer_until = if origins == [Origin::Repair] {
             self.stats.repaired_count += 1;
-            (
-                Provenance::Repaired,
-                self.estimate_retention_end(now, id.sequence),
-            )
+            self.estimate_retention_end(now, id.sequence)
         } else {
-            (Provenance::Published, now.instant + self.settings.retention)
+            now.instant + self.settings.retention
         };
         let entry = Entry {
             id,
             location,
-            provenance,
+            is_recovered: false,
             offer_from: now.instant + OFFER_DELAY,
             offer_until,
         };
         self.insert_entry(now, channel, entry);
         self.index.insert_head(&last_header);
-        // A fragment that is written again outlives its first record, and the endorsement beside it.
-        if let Some(endorsement) = self.index.get_endorsement(channel, id) {
-            self.disk_requests
-                .push_back(DiskRequest::WriteEndorsement(endorsement.clone()));
-        }
         self.compare_variants(channel, entry);
         self.send_receipt(context, channel, id, &origins);
     }
 
+    /// Issues no receipt for a segment whose end is not signed. Its seal may still follow.
     fn send_receipt(
         &mut self,
         context: &mut ArchiveContext,
@@ -398,7 +409,10 @@ impl Archive {
         origins: &[Origin],
     ) {
         let recipients = self.find_recipients(channel, origins);
+        let statements = self.statements.get(channel);
+        let seal = statements.and_then(|set| set.find_seal(id.link(), id.serial));
         if recipients.is_empty()
+            || !id.is_complete && seal.is_none()
             || !context
                 .control
                 .is_channel_synchronized(context.now, channel)
@@ -453,5 +467,17 @@ impl Archive {
             }
         }
         recipients
+    }
+}
+
+fn acknowledge_statement(
+    context: &mut ArchiveContext,
+    statement: &Statement,
+    sender: Option<ConnectionId>,
+) {
+    let (channel, hash) = (statement.channel(), statement.hash());
+    if let Some(connection) = sender {
+        let message = ArchiveMessage::StatementStored { channel, hash };
+        context.outbox.send_control(connection, message);
     }
 }

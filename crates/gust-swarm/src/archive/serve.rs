@@ -9,8 +9,6 @@ use gust_wire::{
     ArchiveMessage, ConnectionId, Instant, Listing, MAX_LISTING_LENGTH, MAX_PENDING_GETS, Priority,
 };
 
-use super::endorsement::send_endorsements;
-use super::index::Provenance;
 use super::read::ReadPurpose;
 use super::{Archive, ArchiveContext, ArchiveEvent, MIB};
 
@@ -107,7 +105,7 @@ impl Archive {
         let mut listing = Listing {
             channel,
             segments: Vec::new(),
-            repaired_indices: Vec::new(),
+            statements: Vec::new(),
             is_truncated: false,
             pointers: self.placement.find_holders(
                 now.instant,
@@ -115,8 +113,7 @@ impl Archive {
                 channel,
                 &sequences,
             ),
-            retained_from_sequence: (now.unix_ms / 1000)
-                .saturating_sub(self.settings.retention.as_secs()),
+            retained_from_sequence: self.compute_retained_from(now),
             is_synchronized: control.is_channel_synchronized(now, channel),
         };
 
@@ -130,19 +127,24 @@ impl Archive {
             if listing.is_truncated {
                 break;
             }
-            for entry in variants {
-                if entry.provenance == Provenance::Repaired {
-                    listing.repaired_indices.push(listing.segments.len() as u16);
-                }
-                listing.segments.push(entry.id);
-            }
+            listing
+                .segments
+                .extend(variants.iter().map(|entry| entry.id));
             if variants[0].id.sequence > *sequences.end() {
                 break;
             }
         }
-        if let Some(last) = listing.segments.last() {
-            let listed = *sequences.start()..=last.sequence;
-            send_endorsements(&self.index, context.outbox, connection, channel, listed);
+        if !self.is_blocked(context, channel) {
+            let last_listed = listing.segments.last().map(|id| id.sequence);
+            let last_sequence = match last_listed {
+                Some(sequence) if listing.is_truncated || sequence > *sequences.end() => sequence,
+                _ => *sequences.end(),
+            };
+            let (listed, floor) = (
+                *sequences.start()..=last_sequence,
+                control.records().floor(channel),
+            );
+            listing.statements = self.statements.select_listed(channel, listed, floor);
         }
         context
             .outbox

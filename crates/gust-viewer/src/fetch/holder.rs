@@ -1,12 +1,10 @@
 //! One relay that a fetch asks, and the segments that it claims to hold.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use gust_log::{
-    Advertisement, ChannelId, Delegated, Hash, Link, Rejection, RelayId, StorageEndorsement,
-};
+use gust_log::{Advertisement, ChannelId, MAX_SEQUENCE, RelayId};
 use gust_wire::{
     ArchiveMessage, ConnectionId, Contact, Instant, Listing, MAX_LISTING_LENGTH,
     MAX_LISTING_POINTERS, Message, Outbox, RelayQuery, SEARCH_STEP_DURATION, SegmentId,
@@ -19,8 +17,10 @@ use super::pipeline::{Downlink, Pipeline};
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Limits the time that a relay gains for its downloads by delaying its listing.
 const MAX_ROUND_TRIP: Duration = Duration::from_millis(300);
-/// The next page of a listing is requested when fewer claims than this remain.
-const MIN_PAGE_LENGTH: usize = MAX_LISTING_LENGTH / 2;
+/// Sequences in one request for a listing. Their statements fit in the answer.
+const PAGE_LENGTH: u64 = 256;
+/// The next page is requested when fewer claims than this remain.
+const MIN_PAGE_LENGTH: usize = PAGE_LENGTH as usize / 2;
 /// Claims kept for one relay. An honest relay's overlapping pages add up to under half of this.
 const MAX_CLAIM_COUNT: usize = 4 * MAX_LISTING_LENGTH;
 /// Claims of one relay for one sequence that count. An honest relay stores at most 12 per key.
@@ -54,18 +54,10 @@ pub(super) struct Holder {
     /// When a listing or the storage order was last requested.
     pub queried_at: Instant,
     connected_at: Instant,
-    /// Sorted. They remain after a failure, as votes.
-    claims: VecDeque<Claim>,
-    /// The serial of the endorsing key, by the sequence and last hash of the endorsed segment.
-    endorsements: BTreeMap<(u64, Hash), u64>,
+    /// Sorted.
+    claims: VecDeque<SegmentId>,
     /// The lowest needed sequence that no listing has covered.
     first_unlisted_sequence: u64,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-struct Claim {
-    id: SegmentId,
-    is_repaired: bool,
 }
 
 /// How the fetch learned of a relay.
@@ -111,7 +103,6 @@ impl Holder {
             queried_at: Instant::default(),
             connected_at: Instant::default(),
             claims: VecDeque::new(),
-            endorsements: BTreeMap::new(),
             first_unlisted_sequence: 0,
         }
     }
@@ -170,7 +161,10 @@ impl Holder {
             (self.has_listed, self.has_connected) = (false, false);
             self.relay.take_if(|_| self.proxy.is_none());
         }
-        let (first_sequence, last_sequence) = (*sequences.start(), *sequences.end());
+        let first_sequence = *sequences.start();
+        let last_sequence = first_sequence
+            .saturating_add(PAGE_LENGTH - 1)
+            .min(*sequences.end());
         self.send_message(
             outbox,
             ArchiveMessage::List {
@@ -217,18 +211,24 @@ impl Holder {
         (self.connected_at, self.has_connected) = (now, true);
     }
 
-    pub fn handle_listing(&mut self, now: Instant, listing: Listing) {
+    /// Returns whether the listing was requested.
+    pub fn handle_listing(&mut self, now: Instant, listing: &Listing) -> bool {
         let HolderState::AwaitingListing {
             first_sequence,
             mut last_sequence,
         } = self.state
         else {
-            return;
+            return false;
         };
-        let page = collect_claims(&listing, first_sequence);
+        let listed = listing.segments.iter().take(MAX_LISTING_LENGTH).copied();
+        let page = normalize_claims(listed.filter(|id| id.sequence >= first_sequence).collect());
         // A short page is final, or a malicious relay could prolong the search for ever.
         if listing.is_truncated && page.len() >= MIN_PAGE_LENGTH {
-            last_sequence = last_sequence.min(page[page.len() - 1].id.sequence);
+            last_sequence = last_sequence.min(page[page.len() - 1].sequence);
+        } else if last_sequence - first_sequence == PAGE_LENGTH - 1 {
+            // The relay holds nothing up to its next sequence.
+            let next = page.last().filter(|id| id.sequence > last_sequence);
+            last_sequence = next.map_or(MAX_SEQUENCE, |id| MAX_SEQUENCE.min(id.sequence - 1));
         }
         if (first_sequence..=last_sequence).contains(&self.first_unlisted_sequence) {
             self.first_unlisted_sequence = last_sequence + 1;
@@ -242,27 +242,18 @@ impl Holder {
         self.is_synchronized = listing.is_synchronized;
         self.has_listed = true;
         self.retained_from_sequence = Some(listing.retained_from_sequence);
-        self.pointers = listing.pointers;
-        self.pointers.truncate(MAX_LISTING_POINTERS);
-    }
-
-    pub fn handle_endorsement(
-        &mut self,
-        endorsement: &Delegated<StorageEndorsement>,
-    ) -> Result<(), Rejection> {
-        let key = (endorsement.last.position.sequence, endorsement.last.hash);
-        if self.endorsements.len() < MAX_CLAIM_COUNT
-            && self.endorsements.get(&key) < Some(&endorsement.serial())
-        {
-            endorsement.verify(endorsement.channel)?;
-            self.endorsements.insert(key, endorsement.serial());
-        }
-        Ok(())
+        self.pointers = listing
+            .pointers
+            .iter()
+            .take(MAX_LISTING_POINTERS)
+            .cloned()
+            .collect();
+        true
     }
 
     pub fn handle_not_held(&mut self, request: u32) {
         if let Some(id) = self.pipeline.handle_not_held(request) {
-            self.claims.retain(|claim| claim.id != id);
+            self.claims.retain(|&claim| claim != id);
         }
     }
 
@@ -320,18 +311,6 @@ impl Holder {
         !self.has_connected && !self.has_listed && self.state != HolderState::Banned
     }
 
-    /// Returns whether no listing has covered `sequence`. That of a banned relay would mean nothing.
-    pub fn owes_listing(&self, sequence: u64) -> bool {
-        let is_listed = self.has_listed && sequence < self.first_unlisted_sequence;
-        !is_listed && self.state != HolderState::Banned
-    }
-
-    pub fn find_endorser_serial(&self, last: Link) -> Option<u64> {
-        self.endorsements
-            .get(&(last.position.sequence, last.hash))
-            .copied()
-    }
-
     pub fn is_searching(&self) -> bool {
         self.is_awaiting_relays || matches!(self.state, HolderState::AwaitingListing { .. })
     }
@@ -354,14 +333,6 @@ impl Holder {
         self.is_usable() && self.get_claims(id.sequence).any(|claim| claim == id)
     }
 
-    /// Returns whether the relay claims to have received segment `id` from a publisher.
-    pub fn has_vote(&self, id: SegmentId) -> bool {
-        let is_repaired = false;
-        self.claims
-            .binary_search(&Claim { id, is_repaired })
-            .is_ok()
-    }
-
     pub fn get_claims(&self, sequence: u64) -> impl Iterator<Item = SegmentId> {
         self.get_claims_from(sequence)
             .take_while(move |id| id.sequence == sequence)
@@ -370,8 +341,9 @@ impl Holder {
 
     /// Returns the claims from `sequence` on.
     pub fn get_claims_from(&self, sequence: u64) -> impl Iterator<Item = SegmentId> {
-        let claims = self.claims.range(self.find_claim_index(sequence)..);
-        claims.map(|claim| claim.id)
+        self.claims
+            .range(self.find_claim_index(sequence)..)
+            .copied()
     }
 
     /// Closes the connection, and discards the relay's answers and pending requests.
@@ -401,27 +373,13 @@ impl Holder {
 
     fn find_claim_index(&self, sequence: u64) -> usize {
         self.claims
-            .partition_point(|claim| claim.id.sequence < sequence)
+            .partition_point(|claim| claim.sequence < sequence)
     }
 }
 
-/// Returns the distinct claims of `listing` from `first_sequence` on, sorted.
-fn collect_claims(listing: &Listing, first_sequence: u64) -> Vec<Claim> {
-    let is_repaired = false;
-    let segments = listing.segments.iter().take(MAX_LISTING_LENGTH);
-    let mut claims: Vec<_> = segments.map(|&id| Claim { id, is_repaired }).collect();
-    for &index in &listing.repaired_indices {
-        if let Some(claim) = claims.get_mut(usize::from(index)) {
-            claim.is_repaired = true;
-        }
-    }
-    claims.retain(|claim| claim.id.sequence >= first_sequence);
-    normalize_claims(claims)
-}
-
-fn normalize_claims(mut claims: Vec<Claim>) -> Vec<Claim> {
+fn normalize_claims(mut claims: Vec<SegmentId>) -> Vec<SegmentId> {
     claims.sort_unstable();
-    claims.dedup_by_key(|claim| claim.id);
+    claims.dedup();
     claims.truncate(MAX_CLAIM_COUNT);
     claims
 }

@@ -1,5 +1,7 @@
 //! Explains why sequences are absent.
 
+use std::ops::Range;
+
 use gust_log::SignedHeader;
 
 use super::{MissingRange, MissingReason};
@@ -12,13 +14,14 @@ pub(super) struct Evidence<'a> {
     pub next: Option<&'a SignedHeader>,
     pub retained_from_sequence: u64,
     pub has_home_quorum: bool,
-    pub has_silent_home: bool,
+    /// Only a revoked key signed `next`.
+    pub is_next_revoked: bool,
+    /// The lowest sequence of the range that an unrevoked key vouches for, and the first after it that none does.
+    pub vouched: Option<Range<u64>>,
     /// The unreachable relays could have saved a segment without the others.
     pub may_be_partitioned: bool,
     /// The lowest sequence that cannot have been saved when the fetch started.
     pub start_sequence: u64,
-    /// The lowest sequence that may be too new to be stored.
-    pub live_from_sequence: u64,
 }
 
 impl Evidence<'_> {
@@ -27,6 +30,8 @@ impl Evidence<'_> {
         let reason = self.explain_sequence(first_sequence);
         let boundaries = [
             Some(self.retained_from_sequence),
+            self.vouched.as_ref().map(|vouched| vouched.start),
+            self.vouched.as_ref().map(|vouched| vouched.end),
             self.next.map(|next| next.broadcast.first_sequence),
             self.next
                 .and_then(|next| next.previous)
@@ -54,12 +59,10 @@ impl Evidence<'_> {
         }
     }
 
-    /// A broadcast without an end marker may have gone on beyond a partition, which a silent home
-    /// indicates. So do unreachable substitutes, on which a publisher saves if it loses every home.
+    /// A broadcast without an end marker may have gone on beyond a partition.
     fn explain_tail(&self, sequence: u64) -> MissingReason {
-        let has_answers = self.has_home_quorum
-            && (!self.has_silent_home || sequence >= self.live_from_sequence)
-            && (!self.may_be_partitioned || sequence >= self.start_sequence);
+        let has_answers =
+            self.has_home_quorum && (!self.may_be_partitioned || sequence >= self.start_sequence);
         if has_answers || self.is_outside_broadcast(sequence) {
             MissingReason::BeyondHead
         } else {
@@ -76,7 +79,13 @@ impl Evidence<'_> {
             sequence >= next.broadcast.first_sequence
                 || (next.is_broadcast_start() && backlink.is_some())
         });
-        if backlink.is_some_and(|backlink| backlink < sequence) {
+        let is_vouched = self
+            .vouched
+            .as_ref()
+            .is_some_and(|vouched| vouched.contains(&sequence));
+        if is_vouched && sequence >= self.retained_from_sequence {
+            MissingReason::Unreachable
+        } else if backlink.is_some_and(|backlink| backlink < sequence) {
             MissingReason::NeverPublished
         } else if sequence < self.retained_from_sequence {
             MissingReason::Expired
@@ -84,6 +93,8 @@ impl Evidence<'_> {
             self.explain_tail(sequence)
         } else if !is_published && (self.has_home_quorum || backlink.is_none()) {
             MissingReason::NeverPublished
+        } else if self.is_next_revoked && self.has_home_quorum && !self.may_be_partitioned {
+            MissingReason::Revoked
         } else {
             MissingReason::Unreachable
         }

@@ -4,12 +4,11 @@
 //!
 //! 1. `search` collects the relays' claims of what they hold.
 //! 2. `window` retrieves and verifies every claimed segment, into one set of `branches` per sequence.
-//! 3. `release` decides when that set is final, and `fragment` whether a branch is only a prefix.
-//! 4. `choice` ranks the set, as a pure function.
+//! 3. `release` decides when that set is final.
+//! 4. `verdict` ranks the set, as a pure function.
 
 mod branches;
-mod choice;
-mod fragment;
+mod contents;
 mod holder;
 mod missing;
 mod node;
@@ -18,8 +17,8 @@ mod proxy;
 mod recording;
 mod release;
 mod search;
-mod tracer;
 mod types;
+mod verdict;
 mod window;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -27,7 +26,7 @@ use std::time::Duration;
 
 use gust_log::{
     Advertisement, ChannelControl, ChannelVerifier, ControlRecord, MAX_SEQUENCE, Part, Rejection,
-    RelayId, SignedHeader, VerifiedHeader,
+    RelayId, SignedHeader, StatementSet, VerifiedHeader,
 };
 use gust_wire::{
     ArchiveMessage, CloseReason, ConnectionId, Contact, ControlMessage, Input, Instant, Message,
@@ -35,13 +34,12 @@ use gust_wire::{
 };
 
 pub use branches::is_link_broken;
-use choice::ChainEnds;
+pub use contents::{RecordingContents, TrustError};
 use holder::HolderState;
 pub use node::Fetcher;
 use pipeline::Downlink;
 pub use recording::{RecordingError, RecordingReader, RecordingWriter};
 use search::{POLL_INTERVAL, Search};
-pub use tracer::BranchTracer;
 pub use types::{FetchConfig, FetchItem, FetchMode, FetchedSegment, MissingRange, MissingReason};
 
 /// Resolution of the timeouts while a request is pending.
@@ -62,7 +60,9 @@ pub struct RangeFetcher {
     downlink: Downlink,
     /// Claims or holders have changed, so requests within the window may need repeating.
     needs_rescan: bool,
-    chain_ends: ChainEnds,
+    statements: StatementSet,
+    /// The last header that was released.
+    previous: Option<SignedHeader>,
     /// When the fetch began to wait for the sequence at the cursor.
     waiting_since: Instant,
     /// The wait for further branches of the sequence at the cursor has timed out.
@@ -91,7 +91,8 @@ impl RangeFetcher {
             search: Search::new(now.instant, config, seed),
             slots: BTreeMap::new(),
             needs_rescan: false,
-            chain_ends: ChainEnds::default(),
+            statements: StatementSet::default(),
+            previous: None,
             waiting_since: now.instant,
             is_rival_wait_over: false,
             is_successor_wait_over: false,
@@ -174,7 +175,7 @@ impl RangeFetcher {
     /// Names the header that precedes the next sequence. A segment that continues it is released
     /// without waiting for control records, which the caller must receive by other means.
     pub fn set_previous(&mut self, header: SignedHeader) {
-        self.chain_ends = ChainEnds::from_header(header);
+        self.previous = Some(header);
     }
 
     /// Raises the end of the range to `last_sequence`.
@@ -198,7 +199,7 @@ impl RangeFetcher {
     /// the connections, the storage order and the record of which relays misbehaved.
     pub fn retry_from(&mut self, now: Now, outbox: &mut Outbox, sequence: u64) {
         self.move_cursor(now.instant, sequence);
-        self.chain_ends = ChainEnds::default();
+        self.previous = None;
         if !self.is_finished() {
             self.search
                 .restart(now.instant, outbox, &self.get_remaining());
@@ -296,6 +297,14 @@ impl RangeFetcher {
         self.next_tick_at
     }
 
+    fn get_judge(&self) -> verdict::Judge<'_> {
+        verdict::Judge {
+            control: &self.control,
+            statements: &self.statements,
+            previous: self.previous.as_ref(),
+        }
+    }
+
     fn update_requests(&mut self, now: Now, outbox: &mut Outbox) {
         let now = now.instant;
         self.advance_window(now, outbox);
@@ -353,12 +362,10 @@ impl RangeFetcher {
                 }
             }
             Message::Archive(ArchiveMessage::Listing(listing)) if holder.relay.is_some() => {
-                holder.handle_listing(now, *listing)
-            }
-            Message::Archive(ArchiveMessage::Endorse(endorsement))
-                if endorsement.channel == self.control.channel() =>
-            {
-                holder.handle_endorsement(&endorsement)?
+                let is_requested = holder.handle_listing(now, &listing);
+                for statement in listing.statements.iter().filter(|_| is_requested) {
+                    self.statements.insert(self.control.channel(), statement)?;
+                }
             }
             Message::Archive(ArchiveMessage::NotHeld { request }) => {
                 holder.handle_not_held(request)

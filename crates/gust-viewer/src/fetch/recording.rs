@@ -3,18 +3,19 @@
 use std::io::{self, ErrorKind, Read, Write};
 
 use gust_log::{
-    ChannelControl, ChannelId, ChannelVerifier, ControlRecord, Hash, Part, Position, Rejection,
-    SignedHeader, VerifiedPart,
+    ChannelId, ChannelVerifier, ControlRecord, Hash, Part, Position, Rejection, SignedHeader,
+    Statement, VerifiedPart,
 };
 use gust_wire::MAX_FRAME_LENGTH;
 use serde::{Deserialize, Serialize};
 
-use super::is_link_broken;
+use super::branches::is_link_broken;
+use super::contents::RecordingContents;
 
 /// The first bytes of a recording. The version follows.
 const RECORDING_MAGIC: &[u8; 8] = b"GUSTRECD";
-/// Version of the recording format.
-const RECORDING_VERSION: u8 = 1;
+/// Version of the recording format. Version 1 lacks only `Statement` and `Omission`.
+const RECORDING_VERSION: u8 = 2;
 
 #[derive(Serialize, Deserialize)]
 enum Entry {
@@ -25,6 +26,9 @@ enum Entry {
     End {
         digest: Hash,
     },
+    Statement(Statement),
+    /// The next part belongs to another broadcast, and the segments that it links to are omitted.
+    Omission,
 }
 
 /// Why a recording is not valid. `offset` is that of the entry in the file.
@@ -35,7 +39,7 @@ pub enum RecordingError {
     Io(io::Error),
     #[error("the file is not a Gust recording")]
     UnknownFormat,
-    #[error("recording format version {0} is unsupported; expected {RECORDING_VERSION}")]
+    #[error("recording format version {0} is unsupported; expected at most {RECORDING_VERSION}")]
     UnsupportedVersion(u8),
     #[error("the recording is truncated")]
     Truncated,
@@ -61,6 +65,8 @@ pub struct RecordingWriter<W> {
     output: W,
     digest: Hash,
     buffer: Vec<u8>,
+    /// The statements that the last segment added, which the next one may repeat.
+    recent_statements: Vec<Statement>,
 }
 
 impl<W: Write> RecordingWriter<W> {
@@ -71,7 +77,39 @@ impl<W: Write> RecordingWriter<W> {
             output,
             digest: Hash::default(),
             buffer: Vec::new(),
+            recent_statements: Vec::new(),
         })
+    }
+
+    /// Appends the `statements` that differ from those of the previous call.
+    pub fn write_statements(&mut self, statements: &[Statement]) -> io::Result<()> {
+        let recent = std::mem::replace(&mut self.recent_statements, statements.to_vec());
+        statements
+            .iter()
+            .filter(|statement| !recent.contains(statement))
+            .try_for_each(|statement| self.write_entry(&Entry::Statement(statement.clone())))
+    }
+
+    /// Declares that signed segments are omitted before the next part, which must be of another broadcast.
+    pub fn write_omission(&mut self) -> io::Result<()> {
+        self.write_entry(&Entry::Omission)
+    }
+
+    /// Returns the output.
+    pub fn get_mut(&mut self) -> &mut W {
+        &mut self.output
+    }
+
+    /// Returns the bytes that would end the file here.
+    pub fn encode_end(&self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        encode_entry(
+            &Entry::End {
+                digest: self.digest,
+            },
+            &mut bytes,
+        );
+        bytes
     }
 
     /// Appends the next part.
@@ -84,9 +122,7 @@ impl<W: Write> RecordingWriter<W> {
         for record in records {
             self.write_entry(&Entry::Control(record))?;
         }
-        self.write_entry(&Entry::End {
-            digest: self.digest,
-        })?;
+        self.output.write_all(&self.encode_end())?;
         self.output.flush()?;
         Ok(self.output)
     }
@@ -104,7 +140,7 @@ pub struct RecordingReader<R> {
     input: R,
     offset: u64,
     verifier: ChannelVerifier,
-    control: ChannelControl,
+    contents: RecordingContents,
     previous: Option<SignedHeader>,
     digest: Hash,
     buffer: Vec<u8>,
@@ -120,7 +156,7 @@ impl<R: Read> RecordingReader<R> {
             .take(RECORDING_MAGIC.len() as u64 + 1)
             .read_to_end(&mut header)?;
         match header.strip_prefix(RECORDING_MAGIC) {
-            Some([RECORDING_VERSION]) => {}
+            Some([1..=RECORDING_VERSION]) => {}
             Some(&[version]) => return Err(RecordingError::UnsupportedVersion(version)),
             _ => return Err(RecordingError::UnknownFormat),
         }
@@ -128,7 +164,7 @@ impl<R: Read> RecordingReader<R> {
             input,
             offset: header.len() as u64,
             verifier: ChannelVerifier::new(channel),
-            control: ChannelControl::new(channel),
+            contents: RecordingContents::new(channel),
             previous: None,
             digest: Hash::default(),
             buffer: Vec::new(),
@@ -136,9 +172,10 @@ impl<R: Read> RecordingReader<R> {
         })
     }
 
-    /// Returns the next part, or `None` at the end entry. Whether its key is revoked is known
-    /// only at the end, from [`Self::into_control`].
+    /// Returns the next part, or `None` at the end entry. Whether its key can be trusted is
+    /// known only at the end, from [`Self::into_contents`].
     pub fn read_part(&mut self) -> Result<Option<VerifiedPart>, RecordingError> {
+        let mut allows_omission = false;
         loop {
             let offset = self.offset;
             let to_error = |reason| RecordingError::InvalidEntry { offset, reason };
@@ -148,17 +185,33 @@ impl<R: Read> RecordingReader<R> {
             match entry {
                 Entry::Part(part) => {
                     let part = self.verify_part(part).map_err(to_error)?;
-                    return match self.previous.replace(part.header.clone()) {
-                        previous if skips_parts(previous.as_ref(), &part.header) => {
-                            Err(RecordingError::MissingParts(part.header.position))
-                        }
-                        _ => Ok(Some(part)),
-                    };
+                    let (header, previous) = (&part.header, self.previous.take());
+                    if skips_parts(previous.as_ref(), header) {
+                        let (previous, link) = previous
+                            .filter(|previous| {
+                                allows_omission && previous.broadcast != header.broadcast
+                            })
+                            .zip(header.previous.filter(|_| header.position.part == 0))
+                            .ok_or(RecordingError::MissingParts(header.position))?;
+                        let omitted = previous.position.sequence + 1..=link.position.sequence;
+                        self.contents.omissions.push(omitted);
+                    }
+                    self.previous = Some(header.clone());
+                    self.contents.add_part(&part);
+                    return Ok(Some(part));
+                }
+                Entry::Omission => allows_omission = true,
+                Entry::Statement(statement) => {
+                    // The signature of a repeated statement must be valid too.
+                    statement
+                        .verify(self.verifier.channel())
+                        .map_err(to_error)?;
+                    self.contents.add_statement(&statement).map_err(to_error)?;
                 }
                 Entry::Control(record) => {
                     record
                         .verify(&[])
-                        .and_then(|()| self.control.apply_record(&record))
+                        .and_then(|()| self.contents.control.apply_record(&record))
                         .map_err(to_error)?;
                 }
                 Entry::End { digest } if digest != expected_digest => {
@@ -174,14 +227,15 @@ impl<R: Read> RecordingReader<R> {
         }
     }
 
-    /// Returns the revocation floor and conflict proof that the recording carries.
-    pub fn into_control(self) -> ChannelControl {
-        self.control
+    /// Returns what has been read.
+    pub fn into_contents(self) -> RecordingContents {
+        self.contents
     }
 
     fn verify_part(&mut self, part: Part) -> Result<VerifiedPart, Rejection> {
         let part = self.verifier.verify_part(part)?;
-        self.control
+        self.contents
+            .control
             .apply_record(&ControlRecord::Delegation(part.header.delegation.clone()))?;
         match &self.previous {
             Some(previous) if part.header.position < previous.next_position() => {
@@ -237,7 +291,7 @@ fn encode_entry(entry: &Entry, buffer: &mut Vec<u8>) {
 fn extend_digest(digest: Hash, entry: &Entry, encoding: &[u8]) -> Hash {
     let entry_hash = match entry {
         Entry::Part(part) => part.header.hash(),
-        Entry::Control(_) | Entry::End { .. } => Hash::compute(encoding),
+        _ => Hash::compute(encoding),
     };
     Hash::compute([digest.0, entry_hash.0].as_flattened())
 }

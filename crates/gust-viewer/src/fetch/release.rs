@@ -3,11 +3,10 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use gust_log::SAVED_DOMAIN_COUNT;
+use gust_log::{SAVED_DOMAIN_COUNT, Statement};
 use gust_wire::{Instant, Outbox};
 
-use super::choice::{Candidate, breaks_link, choose_branch};
-use super::holder::{Holder, HolderState};
+use super::holder::HolderState;
 use super::missing::Evidence;
 use super::window::SEARCH_DELAY;
 use super::{FetchItem, FetchMode, FetchedSegment, MissingRange, MissingReason, RangeFetcher};
@@ -31,18 +30,17 @@ impl RangeFetcher {
         if self.is_finished() || !self.is_decided(now) {
             return None;
         }
-        let keeps_truncated = self.search.config.mode != FetchMode::Recording;
-        let is_unusable =
-            |segment: &FetchedSegment| segment.is_truncated && segment.rivals.is_empty();
         let range = match self.take_segment() {
-            Some(segment) if keeps_truncated || !is_unusable(&segment) => {
-                self.move_cursor(now, self.cursor + 1);
-                return Some(FetchItem::Segment(segment));
-            }
-            Some(_) => MissingRange {
-                first_sequence: self.cursor,
-                last_sequence: self.cursor,
-                reason: MissingReason::Unreachable,
+            Some(segment) => match self.find_defect(&segment) {
+                None => {
+                    self.move_cursor(now, self.cursor + 1);
+                    return Some(FetchItem::Segment(segment));
+                }
+                Some(reason) => MissingRange {
+                    first_sequence: self.cursor,
+                    last_sequence: self.cursor,
+                    reason,
+                },
             },
             None => self.explain_gap(),
         };
@@ -56,6 +54,31 @@ impl RangeFetcher {
         self.slots
             .extract_if(..sequence, |_, _| true)
             .for_each(drop);
+        self.statements.remove_before(sequence);
+    }
+
+    /// Returns why a recording cannot take `segment`, the best of the sequence at the cursor.
+    fn find_defect(&self, segment: &FetchedSegment) -> Option<MissingReason> {
+        if self.search.config.mode != FetchMode::Recording
+            || segment.is_sealed
+            || !segment.rivals.is_empty()
+        {
+            return None;
+        }
+        let (judge, last) = (self.get_judge(), segment.last_header());
+        let shows_more_parts = |next: &FetchedSegment| {
+            let header = next.first_header();
+            judge.has_valid_prefix(next)
+                && header.broadcast == last.broadcast
+                && header.previous != Some(last.link())
+        };
+        let is_unreachable = self.get_successors().iter().any(shows_more_parts)
+            || judge.find_voucher(self.cursor) > segment.voucher_serial
+            || self.search.may_be_partitioned();
+        Some(match is_unreachable {
+            true => MissingReason::Unreachable,
+            false => MissingReason::Partial,
+        })
     }
 
     /// After [`RIVAL_TIMEOUT`], disconnects the relays that delay a sequence which already has a
@@ -98,17 +121,14 @@ impl RangeFetcher {
         let config = &self.search.config;
         match config.mode {
             FetchMode::Playback => false,
-            FetchMode::Recording => config.prefers_rival || self.control.proof().is_some(),
+            FetchMode::Recording => self.control.proof().is_some(),
             FetchMode::Evidence => true,
         }
     }
 
     pub(super) fn has_playable_branch(&self, sequence: u64) -> bool {
-        self.get_branches(sequence).iter().any(|branch| {
-            branch.id.is_complete
-                && !self.control.is_revoked(branch.id.serial)
-                && !breaks_link(&self.chain_ends.released, branch)
-        })
+        let mut branches = self.get_branches(sequence).iter();
+        branches.any(|branch| self.get_judge().is_playable(branch))
     }
 
     /// Returns whether the segment at the cursor may be absent only because it is not yet stored, or
@@ -120,39 +140,41 @@ impl RangeFetcher {
             self.search.config.mode != FetchMode::Playback && self.search.has_unsynchronized_home()
         };
         let is_too_early = now < self.started_at.instant + LIVE_EDGE_TIMEOUT
-            && branches
-                .iter()
-                .all(|branch| self.needs_truncation_check() && self.is_truncated(branch))
+            && (branches.is_empty() || self.needs_truncation_check())
             && (age_seconds.is_some_and(|age| age <= LIVE_EDGE_TIMEOUT.as_secs())
                 || is_catching_up());
         let is_upload_expected = now < self.upload_deadline
             && branches
                 .iter()
-                .all(|branch| !branch.id.is_complete && !self.is_endorsed(branch));
+                .all(|branch| !self.get_judge().has_signed_end(branch));
         !self.is_finished()
             && (is_too_early || is_upload_expected)
             && !(branches.is_empty() && self.collect_evidence().is_outside_broadcast(self.cursor))
     }
 
-    /// Returns whether only the next sequence can show that a segment at the cursor was cut short by
-    /// its publisher, and not by the loss of its holders.
+    /// Returns whether only the next sequence can show that the segment at the cursor has further parts.
     pub(super) fn needs_truncation_check(&self) -> bool {
         self.search.config.mode != FetchMode::Playback
-            && self
-                .get_branches(self.cursor)
-                .iter()
-                .any(|branch| !branch.id.is_complete)
+            && matches!(self.get_branches(self.cursor), [branch] if !self.get_judge().has_signed_end(branch))
     }
 
     /// Returns whether published parts are absent from answers that predate the cursor's last move,
     /// and may be stale. The space between two broadcasts needs no second search.
-    pub(super) fn needs_new_search(&self) -> bool {
+    pub(super) fn needs_new_search(&self, now: Instant) -> bool {
         if self.search.first_sequence == self.cursor || self.has_playable_branch(self.cursor) {
             return false;
         }
         let is_incomplete = match self.get_branches(self.cursor) {
             [] => !self.collect_evidence().is_outside_broadcast(self.cursor),
-            branches => branches.iter().any(|branch| self.is_truncated(branch)),
+            // A vouch may have followed, but a long run of revoked segments must not cost a search each.
+            branches
+                if branches
+                    .iter()
+                    .any(|branch| self.get_judge().has_signed_end(branch)) =>
+            {
+                now >= self.search.started_at + SEARCH_DELAY
+            }
+            _ => true,
         };
         is_incomplete && self.search.is_settled(self.cursor) && !self.has_pending_claims()
     }
@@ -164,7 +186,7 @@ impl RangeFetcher {
             } else {
                 self.search.is_wide
                     && self.search.is_settled(self.cursor)
-                    && !self.needs_new_search()
+                    && !self.needs_new_search(now)
                     && !self.is_awaiting_publisher(now)
             };
         (is_search_over || self.is_rival_wait_over) && !self.has_pending_claims()
@@ -175,7 +197,7 @@ impl RangeFetcher {
         let search = &self.search;
         let is_late = now >= search.started_at + SEARCH_DELAY;
         let has_quorum = || search.count_synchronized() >= SAVED_DOMAIN_COUNT;
-        self.chain_ends.released.is_some()
+        self.previous.is_some()
             || search.is_settled(self.cursor)
             || match search.config.mode {
                 FetchMode::Playback => is_late || has_quorum(),
@@ -203,8 +225,6 @@ impl RangeFetcher {
     }
 
     fn take_segment(&mut self) -> Option<FetchedSegment> {
-        let branches = self.get_branches(self.cursor).iter();
-        let truncations: Vec<_> = branches.map(|branch| self.is_truncated(branch)).collect();
         let branches = self.slots.remove(&self.cursor)?.branches;
         let has_unsupplied_claim = self.search.holders.iter().any(|holder| {
             holder.state != HolderState::Banned
@@ -212,23 +232,15 @@ impl RangeFetcher {
                     .get_claims(self.cursor)
                     .any(|id| branches.needs_segment(id))
         });
-        let candidates = std::iter::zip(branches.into_vec(), truncations)
-            .map(|(segment, is_truncated)| Candidate {
-                votes: self.search.count_votes(segment.id),
-                segment: FetchedSegment {
-                    is_truncated,
-                    has_unsupplied_claim,
-                    ..segment
-                },
-            })
-            .collect();
-        let (segment, chain_ends) = choose_branch(
-            candidates,
-            &self.chain_ends,
-            &self.control,
-            &self.search.config,
-        )?;
-        self.chain_ends = chain_ends;
+        let mut branches = branches.into_vec();
+        for branch in &mut branches {
+            branch.has_unsupplied_claim = has_unsupplied_claim;
+        }
+        let keeps_every_part = self.search.config.mode == FetchMode::Evidence;
+        let segment = self.get_judge().choose_branch(branches, keeps_every_part)?;
+        if !segment.is_revoked {
+            self.previous = Some(segment.last_header().clone());
+        }
         Some(segment)
     }
 
@@ -243,24 +255,37 @@ impl RangeFetcher {
 
     fn collect_evidence(&self) -> Evidence<'_> {
         // A sequence was never published only if no branch indicates that it was.
-        let headers = self
-            .get_successors()
-            .iter()
-            .map(FetchedSegment::first_header);
-        let next = headers.max_by_key(|header| {
+        let judge = self.get_judge();
+        let next = self.get_successors().iter().max_by_key(|branch| {
+            let header = branch.first_header();
             let backlink = header.previous.map(|link| link.position.sequence);
-            (backlink, Reverse(header.broadcast.first_sequence))
+            (
+                judge.has_valid_prefix(branch),
+                backlink,
+                Reverse(header.broadcast.first_sequence),
+            )
+        });
+        let vouches = self.statements.iter_range(self.get_remaining());
+        let mut vouched = vouches
+            .filter(|statement| {
+                matches!(statement, Statement::Vouch(_)) && !statement.is_void(self.control.floor())
+            })
+            .map(|vouch| *vouch.sequences().start()..vouch.sequences().end() + 1);
+        let vouched = vouched.next().map(|first| {
+            vouched.fold(first, |run, next| match next.start <= run.end {
+                true => run.start..run.end.max(next.end),
+                false => run,
+            })
         });
         Evidence {
-            previous: self.chain_ends.released.as_ref(),
-            next,
+            previous: self.previous.as_ref(),
+            next: next.map(FetchedSegment::first_header),
+            is_next_revoked: next.is_some_and(|next| !judge.has_valid_prefix(next)),
+            vouched,
             retained_from_sequence: self.search.estimate_retained_from(),
             has_home_quorum: self.search.has_home_quorum(),
-            has_silent_home: self.search.has_silent_home(),
-            may_be_partitioned: self.search.may_conceal_save(Holder::is_unreachable),
+            may_be_partitioned: self.search.may_be_partitioned(),
             start_sequence: self.started_at.unix_ms / 1000,
-            live_from_sequence: (self.started_at.unix_ms / 1000)
-                .saturating_sub(LIVE_EDGE_TIMEOUT.as_secs()),
         }
     }
 }

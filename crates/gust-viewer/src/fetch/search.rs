@@ -6,10 +6,9 @@ use std::time::Duration;
 use gust_log::{Advertisement, HOME_COUNT, SAVED_DOMAIN_COUNT, count_domains};
 use gust_wire::{
     ConnectionId, Contact, ControlMessage, Instant, MAX_RELAYS_PER_MESSAGE, MIN_SEARCH_WIDTH,
-    Outbox, SegmentId, StorageOrder, compute_search_width,
+    Outbox, StorageOrder, compute_search_width,
 };
 
-use super::choice::Votes;
 use super::holder::{Holder, HolderState, Origin};
 use super::proxy::ProxyConnections;
 use super::{FetchConfig, FetchMode};
@@ -232,16 +231,6 @@ impl Search {
         answered_count > 0 && silent_count < SAVED_DOMAIN_COUNT
     }
 
-    /// Returns whether a home is silent, as in a partition. One that completed a handshake and then
-    /// failed is reachable, and proves no more than if it had listed nothing.
-    pub fn has_silent_home(&self) -> bool {
-        let faulty = self.iter_homes().filter(|home| {
-            home.state == HolderState::Banned
-                || home.state == HolderState::Failed && home.has_connected
-        });
-        self.count_homes().1 > faulty.count()
-    }
-
     /// Returns whether a home has answered while it was catching up after a start.
     pub fn has_unsynchronized_home(&self) -> bool {
         self.iter_homes()
@@ -277,43 +266,16 @@ impl Search {
             .unwrap_or(0)
     }
 
-    /// Counts the relays that claim to have received `id` from a publisher. Relays that have since
-    /// failed count too, so that the result does not depend on which of them were asked for data.
-    pub fn count_votes(&self, id: SegmentId) -> Votes {
-        let voters = self.holders.iter().filter(|holder| holder.has_vote(id));
-        let voters: Vec<_> = voters.filter_map(|holder| holder.relay.as_ref()).collect();
-        let domain_count = count_domains(voters.iter().map(|relay| relay.domain()));
-        let homes = self
-            .order
-            .iter()
-            .take(HOME_COUNT)
-            .filter(|home| voters.iter().any(|voter| voter.id() == home.id()));
-        Votes {
-            domain_count,
-            home_count: homes.count(),
-        }
-    }
-
-    /// Returns whether the relays that match `is_unknown` could together have saved a segment.
-    pub fn may_conceal_save(&self, is_unknown: impl Fn(&Holder) -> bool) -> bool {
-        self.order.is_empty() || self.count_domains_where(is_unknown) >= SAVED_DOMAIN_COUNT
-    }
-
-    /// Counts the domains of the relays that match `predicate`. Of the first [`WIDE_SEARCH_DEPTH`]
-    /// ranks, those that were not asked match too. Further relays count only if they list a segment.
-    pub fn count_domains_where(&self, predicate: impl Fn(&Holder) -> bool) -> usize {
-        let ranked = self.order.iter().take(WIDE_SEARCH_DEPTH).filter(|relay| {
+    /// Returns whether the unreachable relays among the first ranks could together have saved a segment.
+    pub fn may_be_partitioned(&self) -> bool {
+        let unreachable = self.order.iter().take(WIDE_SEARCH_DEPTH).filter(|relay| {
             let holders = self.holders.iter();
             holders
                 .filter(|holder| holder.contact.id == Some(relay.id()))
-                .all(&predicate)
+                .all(Holder::is_unreachable)
         });
-        let others = self
-            .holders
-            .iter()
-            .filter(|holder| holder.get_claims_from(0).next().is_some() && predicate(holder))
-            .flat_map(|holder| &holder.relay);
-        count_domains(ranked.chain(others).map(|relay| relay.domain()))
+        self.order.is_empty()
+            || count_domains(unreachable.map(|relay| relay.domain())) >= SAVED_DOMAIN_COUNT
     }
 
     /// Returns the lowest claimed sequence from `sequence` on.

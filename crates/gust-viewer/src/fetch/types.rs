@@ -1,11 +1,10 @@
 //! The settings and results of a fetch.
 
-use std::collections::BTreeSet;
 use std::fmt;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use gust_log::{ChannelId, Hash, PublicKey, RelayId, VerifiedPart};
+use gust_log::{ChannelId, PublicKey, RelayId, Statement, VerifiedPart};
 use gust_wire::{Contact, SegmentId, Transport};
 
 use crate::ViewerConfig;
@@ -32,11 +31,6 @@ pub struct FetchConfig {
     pub allows_proxy: bool,
     /// Most segments that are requested or buffered ahead of the consumer.
     pub window_segments: usize,
-    /// Where the channel forked, choose the branch that ranks second. `docs/storage.md` has the rule.
-    pub prefers_rival: bool,
-    /// With `prefers_rival`: header hashes of the branch that an earlier fetch returned. Close votes
-    /// can differ between two fetches, which would then return the same branch.
-    pub avoided_headers: BTreeSet<Hash>,
     /// What the segments are needed for.
     pub mode: FetchMode,
 }
@@ -44,13 +38,13 @@ pub struct FetchConfig {
 /// How far a fetch searches before it releases a sequence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FetchMode {
-    /// Release the first complete, linked segment of an unrevoked key, without its rivals. Where
-    /// there is none, release whatever exists, without checking it for truncation.
+    /// Release the first sealed, valid and linked segment, without its rivals. Where there is none,
+    /// release whatever exists.
     Playback,
     /// Retrieve every listed branch, from beyond the homes too if the channel has a conflict proof.
-    /// A truncated segment counts as unreachable, unless its sequence forked.
+    /// A segment that is not sealed counts as missing, unless its sequence forked.
     Recording,
-    /// Retrieve every listed branch, always from beyond the homes too, and keep truncated segments.
+    /// Retrieve every listed branch, always from beyond the homes too, and keep every part.
     Evidence,
 }
 
@@ -65,8 +59,6 @@ impl FetchConfig {
             transport: viewer.transport,
             is_pinned: viewer.is_pinned,
             window_segments: DEFAULT_WINDOW_SEGMENTS,
-            prefers_rival: false,
-            avoided_headers: BTreeSet::new(),
             mode: FetchMode::Recording,
             allows_proxy: true,
         }
@@ -82,7 +74,7 @@ pub enum FetchItem {
     Missing(MissingRange),
 }
 
-/// A segment whose every byte and internal link is verified. Its key may be revoked.
+/// A segment whose every byte and internal link is verified.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct FetchedSegment {
     /// The segment.
@@ -93,11 +85,17 @@ pub struct FetchedSegment {
     pub relay: RelayId,
     /// It follows the preceding segment within one broadcast, but does not link to it.
     pub is_link_broken: bool,
-    /// It lacks its last part, and may be a prefix of a saved segment that is unreachable.
-    pub is_truncated: bool,
+    /// Its end is signed, by a last part or a seal. If not, it may be a prefix of a saved segment.
+    pub is_sealed: bool,
+    /// Its key is revoked, and no unrevoked key vouches for it. It must not be played.
+    pub is_revoked: bool,
+    /// The serial of the newest unrevoked key that vouches for it.
+    pub voucher_serial: Option<u64>,
+    /// That vouch and its seal, as far as it has them.
+    pub statements: Vec<Statement>,
     /// Every other branch of the sequence, of revoked keys too, in descending order of rank.
     pub rivals: Vec<FetchedSegment>,
-    /// The channel forked here, so it may be a thief's, however many relays hold it.
+    /// The channel forked here and no vouch decides for this branch, so it may be a thief's.
     pub is_disputed: bool,
     /// A relay listed a further segment of the sequence that was not retrieved, because the relay failed or
     /// the sequence has too many branches. The claim may be false.
@@ -126,6 +124,10 @@ pub enum MissingReason {
     BeyondHead,
     /// They were published, or too few holders answered to tell.
     Unreachable,
+    /// Only the start of the segment was found, and nothing signed shows that it has more or ends there.
+    Partial,
+    /// Only a revoked key indicates that they were published.
+    Revoked,
 }
 
 impl fmt::Display for MissingRange {
@@ -137,6 +139,12 @@ impl fmt::Display for MissingRange {
                 "were not found: no relay that answered holds a segment this late"
             }
             MissingReason::Unreachable => "are unreachable: no relay that holds them answered",
+            MissingReason::Partial => {
+                "are partial: their publisher stopped before it signed their end"
+            }
+            MissingReason::Revoked => {
+                "were signed by a revoked key, and the streamer has not vouched for them"
+            }
         };
         write!(
             formatter,

@@ -7,7 +7,6 @@ use std::cmp::Reverse;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use gust_log::SAVED_DOMAIN_COUNT;
 use gust_wire::{ArchiveMessage, Instant, Outbox, SegmentId};
 
 use super::branches::BranchSet;
@@ -23,7 +22,7 @@ pub(super) const SEARCH_DELAY: Duration = Duration::from_secs(1);
 const WIDENING_HOME_COUNT: usize = 2;
 /// Parts in the window, which bounds it to 24 MiB, so that it fits in the send queue of a proxy.
 const MAX_WINDOW_PARTS: usize = 384;
-/// Branches of one sequence beyond which only those that three domains received are requested.
+/// Branches of one sequence beyond which only those that a later key vouches for are requested.
 /// A stolen key can sign any number.
 const MAX_BRANCH_COUNT: usize = 128;
 /// The end of a viewer's range that its source also supplies. It is not requested while an older
@@ -57,7 +56,7 @@ impl RangeFetcher {
             self.search.is_wide = true;
             self.search.send_requests(now, outbox, &remaining);
         }
-        if self.needs_new_search() && !self.is_awaiting_publisher(now) {
+        if self.needs_new_search(now) && !self.is_awaiting_publisher(now) {
             self.search.restart(now, outbox, &remaining);
         } else if self.needs_polling(now) {
             self.search.poll_holders(now, outbox, &self.get_window());
@@ -88,11 +87,12 @@ impl RangeFetcher {
         pending.dedup();
         let capacity = MAX_BRANCH_COUNT.saturating_sub(self.get_branches(sequence).len());
         if pending.len() > capacity {
-            pending.sort_by_cached_key(|&id| Reverse(self.search.count_votes(id)));
-            let saved_count = pending.partition_point(|&id| {
-                self.search.count_votes(id).domain_count >= SAVED_DOMAIN_COUNT
-            });
-            pending.truncate(capacity.max(saved_count));
+            let is_vouched = |id: &SegmentId| {
+                let vouch = self.statements.find_vouch(id.link(), self.control.floor());
+                vouch.is_some_and(|vouch| vouch.serial() > id.serial)
+            };
+            pending.sort_by_cached_key(|id| Reverse(is_vouched(id)));
+            pending.truncate(capacity.max(pending.partition_point(is_vouched)));
         }
         pending
     }
@@ -115,7 +115,7 @@ impl RangeFetcher {
             !self
                 .get_branches(sequence)
                 .iter()
-                .any(|branch| branch.id.is_complete)
+                .any(|branch| self.get_judge().has_signed_end(branch))
         };
         self.search.is_wide
             && (self.is_awaiting_publisher(now) || now < self.upload_deadline)
@@ -157,7 +157,7 @@ impl RangeFetcher {
 
     fn is_downloading_playable(&self, sequence: u64) -> bool {
         self.list_pending(sequence).into_iter().any(|id| {
-            id.is_complete && !self.control.is_revoked(id.serial) && self.has_active_download(id)
+            id.is_complete && self.get_judge().is_valid(id) && self.has_active_download(id)
         })
     }
 

@@ -409,17 +409,15 @@ fn end_of_a_broadcast_is_played_if_a_restarted_publisher_uploads_it() {
 }
 
 #[test]
-fn endorsed_fragment_is_played_without_waiting_for_a_longer_upload() {
+fn sealed_fragment_is_played_without_waiting_for_a_longer_upload() {
     let (mut harness, first, second) = start_with_replaced_broadcast(136);
     harness.run_for(38_000 - harness.elapsed_ms);
-    let endorsement = create_key(1).endorse_segment(first[136].header.link());
+    let seal = gust_log::Statement::sign_seal(&create_key(1), first[136].header.link());
     harness.relays[1].archive = Some([first, second].concat());
     harness.relays[1].filter = Some(Box::new(move |message| match message {
-        Message::Archive(ArchiveMessage::Listing(_)) => {
-            vec![
-                (0, ArchiveMessage::Endorse(endorsement.clone()).into()),
-                (0, message),
-            ]
+        Message::Archive(ArchiveMessage::Listing(mut listing)) => {
+            listing.statements.push(seal.clone());
+            vec![(0, ArchiveMessage::Listing(listing).into())]
         }
         _ => vec![(0, message)],
     }));

@@ -116,7 +116,7 @@ impl Relay {
                         .map(|parts| SegmentId::from_last_header(&parts[parts.len() - 1].header))
                         .filter(|id| (first_sequence..=last_sequence).contains(&id.sequence))
                         .collect(),
-                    repaired_indices: Vec::new(),
+                    statements: Vec::new(),
                     is_truncated: false,
                     pointers: Vec::new(),
                     retained_from_sequence: 0,

@@ -1,9 +1,6 @@
 //! Saving, fetching and repair of segments.
 
-use gust_log::{
-    Advertisement, ChannelId, Delegated, Hash, Part, RelayId, Signed, StorageEndorsement,
-    StorageReceipt,
-};
+use gust_log::{Advertisement, ChannelId, Hash, Part, RelayId, Signed, Statement, StorageReceipt};
 use serde::{Deserialize, Serialize};
 
 use crate::SegmentId;
@@ -12,8 +9,8 @@ use crate::SegmentId;
 pub const MAX_LISTING_LENGTH: usize = 1024;
 /// Most pointers in one [`Listing`].
 pub const MAX_LISTING_POINTERS: usize = 16;
-/// Most `Endorse` messages that precede one [`Listing`] or [`Offer`].
-pub const MAX_LISTING_ENDORSEMENTS: usize = 64;
+/// Most bytes of statements in one [`Listing`].
+pub const MAX_LISTING_STATEMENT_BYTES: usize = 160 * 1024;
 /// Most unanswered `Get` requests on one connection.
 pub const MAX_PENDING_GETS: usize = 128;
 /// Sequences covered by one [`InventoryBlock`].
@@ -23,7 +20,7 @@ pub const MAX_INVENTORY_BLOCKS: usize = 4096;
 
 define_messages! {
     pub enum ArchiveMessage {
-        /// Sent to a publisher once a segment is durable, whether its parts came live or by `Store`.
+        /// Sent to a publisher once a sealed segment is durable, whether its parts came live or by `Store`.
         Receipt(Signed<StorageReceipt>) = 0,
         /// Offers one part of a segment outside live delivery. Parts come in order from part 0, and
         /// `is_final` marks the highest one that exists.
@@ -67,10 +64,11 @@ define_messages! {
         } = 12,
         /// The pending requests for `relay` will not be answered.
         ProxyFailed { relay: RelayId } = 13,
-        /// Precedes the first `Store` of a segment whose key is revoked, which is otherwise refused.
-        /// For a segment without a last part, it also answers each `Receipt`, and holders repeat it
-        /// before a `Listing` or an `Offer`.
-        Endorse(Delegated<StorageEndorsement>) = 14,
+        /// Asks the relay to store a seal or vouch. A segment without a last part gets no receipt
+        /// without its seal, and `Store` is refused for a revoked key's segment without a vouch.
+        Statement(Statement) = 15,
+        /// The statement with the record hash `hash` is durable. A refusal has no answer.
+        StatementStored { channel: ChannelId, hash: Hash } = 16,
     }
 }
 
@@ -81,9 +79,8 @@ pub struct Listing {
     /// The segments in the range and those of the first held sequence after it, in ascending
     /// order of sequence.
     pub segments: Vec<SegmentId>,
-    /// Indices into `segments` of those that came by repair and not from a publisher. Repair
-    /// copies both branches of a fork, so only the others show which one was saved.
-    pub repaired_indices: Vec<u16>,
+    /// The seals and vouches that name a listed sequence or another of the range.
+    pub statements: Vec<Statement>,
     /// The range holds more segments, all with higher sequences than those listed.
     pub is_truncated: bool,
     /// Other relays that recently announced segments in the range.
@@ -113,6 +110,8 @@ pub struct InventoryBlock {
     pub sequence_mask: u64,
     /// XOR of the first eight bytes, little-endian, of each included segment's `last_hash`.
     pub digest: u64,
+    /// The same for the record hashes of the valid statements that start in the block.
+    pub statement_digest: u64,
 }
 
 /// Requests the hash of payload samples that `nonce` selects from one segment.

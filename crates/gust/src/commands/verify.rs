@@ -1,17 +1,15 @@
 //! `gust verify`: checks a recording or a conflict proof against a channel's identity key.
 
-use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{BufReader, Read, Write};
-use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
 use anyhow::{Context, bail};
 use clap::Args;
-use gust_log::{ChannelControl, ChannelId, ConflictProof, ControlRecord, PROOF_FILE_MAGIC};
+use gust_log::{ChannelId, ConflictProof, ControlRecord, PROOF_FILE_MAGIC};
 use gust_media::OutputAssembler;
 use gust_net::client::query_status;
-use gust_viewer::fetch::{RecordingError, RecordingReader};
+use gust_viewer::fetch::{RecordingContents, RecordingError, RecordingReader};
 use gust_viewer::{ChannelStatus, ViewerConfig};
 use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
 
@@ -35,15 +33,6 @@ pub struct VerifyArgs {
     /// Extract a recording's payload to this file, or - for standard output, if all of it verifies
     #[arg(long, value_name = "FILE")]
     output: Option<PathBuf>,
-}
-
-/// What a recording holds.
-#[derive(Default)]
-struct Contents {
-    segment_count: u64,
-    payload_bytes: u64,
-    /// The sequences that each delegation serial signed.
-    sequences_by_serial: BTreeMap<u64, RangeInclusive<u64>>,
 }
 
 pub async fn run_verify(args: VerifyArgs) -> anyhow::Result<()> {
@@ -83,28 +72,44 @@ pub async fn run_verify(args: VerifyArgs) -> anyhow::Result<()> {
     let progress = ProgressBar::new(file.metadata()?.len()).with_style(
         ProgressStyle::with_template("{bar:30} {decimal_bytes} verified, {eta} left")?,
     );
-    let (contents, control) = read_recording(
+    let mut contents = read_recording(
         BufReader::new(progress.wrap_read(input)),
         channel,
         output.as_ref(),
     )?;
     progress.finish_and_clear();
-    check_keys(&contents, control, status.as_ref())?;
+    if let Some(status) = &status {
+        contents.floor = status.revocation_floor;
+        if let Some(proof) = status.proof.clone() {
+            contents
+                .control
+                .apply_record(&ControlRecord::Conflict(proof))?;
+        }
+    }
+    contents
+        .check_trust()
+        .map_err(|error| VerificationError(error.to_string()))?;
     output
         .map(StagedOutput::commit)
         .transpose()
         .context("cannot write the payload")?;
-    let bounds = || {
-        contents
-            .sequences_by_serial
-            .values()
-            .flat_map(|sequences| [sequences.start(), sequences.end()])
-    };
-    if let (Some(first), Some(last)) = (bounds().min(), bounds().max()) {
+    if let Some(sequences) = contents.sequences() {
         eprintln!(
-            "valid recording of {channel}: {} segments ({}), sequences {first} to {last}",
-            contents.segment_count,
-            DecimalBytes(contents.payload_bytes)
+            "valid recording of {channel}: {} segments ({}), sequences {} to {}",
+            contents.segments.len(),
+            DecimalBytes(contents.payload_bytes),
+            sequences.start(),
+            sequences.end()
+        );
+    }
+    for sequences in &contents.omissions {
+        let (first, last) = (sequences.start(), sequences.end());
+        eprintln!("note: the recording omits signed segments within sequences {first} to {last}");
+    }
+    for id in contents.iter_partial() {
+        eprintln!(
+            "note: sequence {} is partial: nothing signs its end",
+            id.sequence
         );
     }
     if status.is_none() {
@@ -144,19 +149,12 @@ fn read_recording(
     input: impl Read,
     channel: ChannelId,
     output: Option<&StagedOutput>,
-) -> anyhow::Result<(Contents, ChannelControl)> {
+) -> anyhow::Result<RecordingContents> {
     let mut reader = RecordingReader::new(input, channel).map_err(classify_error)?;
-    let (mut contents, mut assembler) = (Contents::default(), OutputAssembler::default());
+    let mut assembler = OutputAssembler::default();
     let mut next_position = None;
     while let Some(part) = reader.read_part().map_err(classify_error)? {
         let position = part.header.position;
-        contents.segment_count += u64::from(position.part == 0);
-        contents.payload_bytes += part.payload.len() as u64;
-        let sequences = contents
-            .sequences_by_serial
-            .entry(part.header.serial())
-            .or_insert(position.sequence..=position.sequence);
-        *sequences = *sequences.start()..=position.sequence;
         if next_position
             .replace(part.header.next_position())
             .is_some_and(|expected| expected != position)
@@ -172,44 +170,7 @@ fn read_recording(
             }
         }
     }
-    Ok((contents, reader.into_control()))
-}
-
-/// Fails if a key that signed the recording is revoked or implicated in a conflict.
-fn check_keys(
-    contents: &Contents,
-    mut control: ChannelControl,
-    status: Option<&ChannelStatus>,
-) -> anyhow::Result<()> {
-    if contents.segment_count == 0 {
-        bail!(VerificationError("the recording holds no segments".into()));
-    }
-    if let Some(proof) = status.and_then(|status| status.proof.clone()) {
-        control.apply_record(&ControlRecord::Conflict(proof))?;
-    }
-    let floor = control
-        .floor()
-        .max(status.map_or(0, |status| status.revocation_floor));
-    let proof = control
-        .proof()
-        .filter(|proof| proof.lower_serial() >= floor);
-    for (&serial, sequences) in &contents.sequences_by_serial {
-        let defect = if serial < floor {
-            "is revoked"
-        } else if proof
-            .is_some_and(|proof| serial <= proof.first.serial().max(proof.second.serial()))
-        {
-            "is compromised: the channel has a conflict proof"
-        } else {
-            continue;
-        };
-        bail!(VerificationError(format!(
-            "the signatures are valid, but the key of sequences {} to {} (serial {serial}) {defect}",
-            sequences.start(),
-            sequences.end()
-        )));
-    }
-    Ok(())
+    Ok(reader.into_contents())
 }
 
 fn classify_error(error: RecordingError) -> anyhow::Error {

@@ -4,7 +4,7 @@ use std::fs;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use gust_log::fixtures::{create_session_key, create_stream, derive_key};
-use gust_log::{LogWriter, Part, PartDraft, PartFlags, SessionKey};
+use gust_log::{Part, SessionKey, Statement};
 use gust_net::Driver;
 use gust_viewer::fetch::RecordingReader;
 use gust_wire::{ArchiveMessage, Command, Input, Instant, Message, Node, Now, Outbox};
@@ -14,17 +14,18 @@ use crate::harness::{Cluster, TIMEOUT, assert_failure, assert_success, run_fetch
 #[derive(Default)]
 struct Uploader {
     outbox: Outbox,
-    receipt_count: usize,
+    reply_count: usize,
 }
 
 impl Node for Uploader {
     fn handle_input(&mut self, _: Now, input: Input) {
         if let Input::Message {
-            message: Message::Archive(ArchiveMessage::Receipt(_)),
+            message:
+                Message::Archive(ArchiveMessage::Receipt(_) | ArchiveMessage::StatementStored { .. }),
             ..
         } = input
         {
-            self.receipt_count += 1;
+            self.reply_count += 1;
         }
     }
 
@@ -39,22 +40,35 @@ impl Node for Uploader {
     }
 }
 
-/// Stores `parts` on the first `relay_count` relays.
+/// Stores `parts` on the first `relay_count` relays, sealed where they end.
+fn store_parts(cluster: &Cluster, relay_count: usize, parts: &[Part]) {
+    let last = &parts[parts.len() - 1].header;
+    let seal = ArchiveMessage::Statement(Statement::sign_seal(&create_key(1, 0), last.link()));
+    let uploads = parts.iter().map(|part| ArchiveMessage::Store {
+        part: part.clone(),
+        is_final: part.header == *last,
+    });
+    let messages = [seal].into_iter().chain(uploads);
+    send_messages(cluster, relay_count, messages, 1 + parts.len().div_ceil(5));
+}
+
+/// Sends `messages` to the first `relay_count` relays, and awaits `reply_count` acknowledgements from each.
 #[tokio::main]
-async fn store_parts(cluster: &Cluster, relay_count: usize, parts: &[Part]) {
-    let (mut uploader, mut expected_count) = (Uploader::default(), 0);
+async fn send_messages(
+    cluster: &Cluster,
+    relay_count: usize,
+    messages: impl Iterator<Item = ArchiveMessage> + Clone,
+    reply_count: usize,
+) {
+    let mut uploader = Uploader::default();
     for relay in &cluster.relays[..relay_count] {
         let connection = uploader.outbox.connect(relay.address.parse().unwrap());
-        for part in parts.iter().cloned() {
-            let is_final = part.header.flags.is_last || Some(&part) == parts.last();
-            expected_count += usize::from(is_final);
-            uploader
-                .outbox
-                .send_control(connection, ArchiveMessage::Store { part, is_final });
+        for message in messages.clone() {
+            uploader.outbox.send_control(connection, message);
         }
     }
     let mut driver = Driver::new(uploader, Default::default());
-    while driver.node().receipt_count < expected_count {
+    while driver.node().reply_count < relay_count * reply_count {
         tokio::time::timeout(TIMEOUT, driver.step()).await.unwrap();
     }
 }
@@ -120,26 +134,14 @@ fn neither_branch_is_fetched_until_a_later_key_vouches_for_one() {
     let fork = Fork::start(1, 5);
     assert_failure(fork.run_fetch(&[]), 3, "nothing shows which branch");
     assert!(!fork.cluster.path("recording").exists());
-    assert_eq!(fork.fetch_parts(&["--majority"]), fork.rival[..10]);
-    assert_eq!(fork.fetch_parts(&["--rival"]), fork.parts[..10]);
-    for expected in [&fork.rival, &fork.parts] {
-        assert_eq!(
-            fork.fetch_parts(&["--rival-of", "recording"]),
-            expected[..10]
-        );
-    }
-
-    let draft = PartDraft {
-        flags: PartFlags {
-            is_last: true,
-            ..Default::default()
-        },
-        ..Default::default()
-    };
-    let next = LogWriter::from_head(&fork.parts[14].header)
-        .append_part(&create_key(2, fork.sequence + 3), draft)
-        .unwrap();
-    store_parts(&fork.cluster, 3, &[next]);
+    let links = fork.parts.chunks(5).map(|parts| parts[4].header.link());
+    let vouches = Statement::sign_vouches(&create_key(2, 0), &links.collect::<Vec<_>>());
+    send_messages(
+        &fork.cluster,
+        1,
+        vouches.into_iter().map(ArchiveMessage::Statement),
+        1,
+    );
     assert_eq!(fork.fetch_parts(&[]), fork.parts[..10]);
 }
 

@@ -8,7 +8,9 @@ use gust_viewer::fetch::MissingReason::{BeyondHead, Expired, NeverPublished, Unr
 use gust_viewer::fetch::{FetchConfig, FetchItem, FetchMode, MissingRange, MissingReason};
 use gust_wire::{ArchiveMessage, FetchMessage, MAX_PENDING_GETS, Message, SegmentId};
 
-use super::network::{START, VirtualNetwork, collect_parts, get_channel, sign_stream};
+use super::network::{
+    START, VirtualNetwork, collect_branches, collect_parts, get_channel, sign_seal, sign_stream,
+};
 
 const SEQUENCES: RangeInclusive<u64> = START - 99..=START;
 
@@ -197,37 +199,34 @@ fn spliced_fork_is_flagged() {
 }
 
 #[test]
-fn segment_is_returned_short_only_if_its_broadcast_stopped_there() {
+fn segment_is_returned_short_only_if_it_is_sealed() {
     let mut network = VirtualNetwork::start(3);
     let parts = sign_stream(1, START - 9..=START - 8, 0);
-    network.store_parts(&[0], &parts[..3]);
+    network.store_parts(&[0, 1, 2], &parts[..3]);
     let sequences = START - 9..=START - 9;
-    // Copies that repair makes do not show that a publisher sent the fragment to three domains.
     network.run_for_seconds(30);
     assert_eq!(
         network.fetch_range(sequences.clone()),
-        [create_missing(sequences.clone(), Unreachable)]
-    );
-    network.store_parts(&[1, 2], &parts[..3]);
-    assert_eq!(
-        collect_parts(&network.fetch_range(sequences.clone())),
-        parts[..3]
+        [create_missing(sequences.clone(), MissingReason::Partial)]
     );
     network.store_parts(&[0], &parts[5..]);
     assert_eq!(
         network.fetch_range(sequences.clone()),
-        [create_missing(sequences, Unreachable)]
+        [create_missing(sequences.clone(), Unreachable)]
     );
+    network.send_messages(1, [sign_seal(1, &parts[..3])]);
+    assert_eq!(collect_parts(&network.fetch_range(sequences)), parts[..3]);
 }
 
 #[test]
-fn silent_home_may_hide_the_rest_of_a_broadcast_unless_it_has_ended() {
+fn three_silent_domains_may_hide_the_rest_of_a_broadcast_unless_it_has_ended() {
     for (is_end, silent_count, expected) in [
         (false, 0, BeyondHead),
-        (false, 1, Unreachable),
+        (false, 2, BeyondHead),
+        (false, 3, Unreachable),
         (true, 3, BeyondHead),
     ] {
-        let mut network = VirtualNetwork::start(10);
+        let mut network = VirtualNetwork::start(5);
         let (order, mut parts) = (
             network.get_order(),
             sign_stream(1, START - 20..=START - 20, 0),
@@ -244,7 +243,7 @@ fn silent_home_may_hide_the_rest_of_a_broadcast_unless_it_has_ended() {
         order[..silent_count]
             .iter()
             .for_each(|&index| network.cut_power(index));
-        network.start_fetch(network.configure_fetch(order[9], START - 20..=START - 10));
+        network.start_fetch(network.configure_fetch(order[4], START - 20..=START - 10));
         assert_eq!(
             retain_missing(network.finish_fetch()),
             [create_missing(START - 19..=START - 10, expected)]
@@ -283,10 +282,7 @@ fn rival_that_was_cut_short_disputes_a_complete_segment_and_is_fetchable() {
     network.store_parts(&[0, 1, 2], &thief);
     let items = network.fetch_range(START..=START);
     assert!(matches!(&items[..], [FetchItem::Segment(segment)] if segment.is_disputed));
-    let mut config = network.configure_fetch(0, START..=START);
-    config.prefers_rival = true;
-    network.start_fetch(config);
-    assert_eq!(collect_parts(&network.finish_fetch()), parts[..3]);
+    assert_eq!(collect_branches(&items), [&parts[..3], &thief]);
 }
 
 #[test]
@@ -298,11 +294,16 @@ fn pinned_fetch_finds_a_rival_after_its_relay_closed_the_idle_connection() {
     network.store_parts(&order[..3], &rival);
     network.start_fetch(FetchConfig {
         is_pinned: true,
-        prefers_rival: true,
         ..network.configure_fetch(order[9], SEQUENCES)
     });
     network.run_for_seconds(100);
-    assert_eq!(collect_parts(&network.finish_fetch()), rival);
+    let branches = collect_branches(&network.finish_fetch());
+    assert!(
+        rival
+            .chunks(5)
+            .chain(parts.chunks(5))
+            .all(|parts| branches.contains(&parts.to_vec()))
+    );
 }
 
 #[test]

@@ -5,7 +5,9 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use gust_log::fixtures::{create_relay, create_session_key, create_stream, derive_key};
-use gust_log::{Advertisement, ChannelId, ControlRecord, Part, Revocation, SecretKey, Signed};
+use gust_log::{
+    Advertisement, ChannelId, ControlRecord, Part, Revocation, SecretKey, Signed, Statement,
+};
 use gust_swarm::archive::{DiskRequest, DiskResponse, MemoryStore};
 use gust_swarm::control::RecordSet;
 use gust_swarm::{Relay, RelayEvent, RelaySettings};
@@ -62,6 +64,37 @@ pub fn sign_stream(serial: u64, sequences: RangeInclusive<u64>, variant: u32) ->
         START - 40_000..=START + 40_000,
     );
     create_stream(&key, sequences, variant)
+}
+
+/// Seals the segment that ends with `parts`, with the key numbered `serial`.
+pub fn sign_seal(serial: u64, parts: &[Part]) -> ArchiveMessage {
+    let key = create_session_key(&derive_key("channel", 0), serial, 0..=0);
+    ArchiveMessage::Statement(Statement::sign_seal(
+        &key,
+        parts[parts.len() - 1].header.link(),
+    ))
+}
+
+/// Vouches for the complete segments in `parts`, with the key numbered `serial`.
+pub fn sign_vouches(serial: u64, parts: &[Part]) -> Vec<ArchiveMessage> {
+    let key = create_session_key(&derive_key("channel", 0), serial, 0..=0);
+    let last_parts = parts.iter().filter(|part| part.header.flags.is_last);
+    let links: Vec<_> = last_parts.map(|part| part.header.link()).collect();
+    let vouches = Statement::sign_vouches(&key, &links);
+    vouches.into_iter().map(ArchiveMessage::Statement).collect()
+}
+
+/// Returns the parts of every branch of `items`, one list for each branch.
+pub fn collect_branches(items: &[FetchItem]) -> Vec<Vec<Part>> {
+    let mut branches = Vec::new();
+    for item in items {
+        if let FetchItem::Segment(segment) = item {
+            for branch in segment.rivals.iter().chain([segment]) {
+                branches.push(branch.parts.iter().map(|part| part.to_part()).collect());
+            }
+        }
+    }
+    branches
 }
 
 pub fn sign_revocation(floor: u64) -> ControlRecord {

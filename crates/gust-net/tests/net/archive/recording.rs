@@ -20,7 +20,7 @@ fn read_recording(bytes: &[u8], channel: ChannelId) -> Result<(Vec<Part>, u64), 
     while let Some(part) = reader.read_part()? {
         parts.push(part.to_part());
     }
-    Ok((parts, reader.into_control().floor()))
+    Ok((parts, reader.into_contents().control.floor()))
 }
 
 #[test]

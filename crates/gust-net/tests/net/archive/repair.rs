@@ -5,10 +5,12 @@ use std::ops::RangeInclusive;
 use gust_log::fixtures::{create_session_key, derive_key};
 use gust_log::{BroadcastId, LogWriter, Part, PartDraft, PartFlags, Payload};
 use gust_swarm::archive::{DiskError, DiskRequest, DiskResponse, Location, MemoryStore};
-use gust_viewer::fetch::{FetchConfig, FetchItem};
+use gust_viewer::fetch::FetchItem;
 use gust_wire::{ArchiveMessage, ReplicaStatus};
 
-use super::network::{START, VirtualNetwork, collect_parts, sign_stream};
+use super::network::{
+    START, VirtualNetwork, collect_branches, collect_parts, sign_seal, sign_stream, sign_vouches,
+};
 
 const SEQUENCES: RangeInclusive<u64> = START - 99..=START;
 
@@ -65,7 +67,7 @@ fn liars_do_not_count_as_copies() {
             token,
             result: Err(DiskError::Io),
         }),
-        DiskRequest::Expire { .. } | DiskRequest::WriteEndorsement(_) => None,
+        DiskRequest::Expire { .. } | DiskRequest::WriteStatement { .. } => None,
     });
     let false_statuses = [
         Some(ReplicaStatus::Complete {
@@ -236,23 +238,27 @@ fn data_is_findable_as_soon_as_the_roster_has_doubled() {
 }
 
 #[test]
-fn both_branches_of_a_fork_are_repaired_and_the_saved_one_is_fetched() {
+fn both_branches_of_a_fork_and_its_vouch_are_repaired_and_the_vouched_one_is_fetched() {
     for (rival_serial, floor) in [(1, 1), (2, 1), (1, 3), (2, 3)] {
         let (mut network, order, parts) = start_with_stream(8, 3);
         let rival = sign_stream(rival_serial, SEQUENCES, 1);
         network.store_parts(&order[7..], &rival);
+        network.send_messages(order[0], sign_vouches(3, &parts));
         network.revoke_keys(floor);
         network.run_for_seconds(30);
-        order[..2]
-            .iter()
-            .for_each(|&index| network.cut_power(index));
-        assert_eq!(collect_parts(&network.fetch_range(SEQUENCES)), parts);
-        network.start_fetch(FetchConfig {
-            prefers_rival: true,
-            ..network.configure_fetch(order[6], SEQUENCES)
-        });
-        network.cut_power(order[7]);
-        assert_eq!(collect_parts(&network.finish_fetch()), rival);
+        for index in [order[0], order[1], order[7]] {
+            network.cut_power(index);
+        }
+        let items = network.fetch_range(SEQUENCES);
+        assert_eq!(collect_parts(&items), parts);
+        let is_trusted = |item: &FetchItem| matches!(item, FetchItem::Segment(segment) if !segment.is_disputed && !segment.is_revoked);
+        assert!(items.iter().all(is_trusted));
+        let branches = collect_branches(&items);
+        assert!(
+            rival
+                .chunks(5)
+                .all(|parts| branches.contains(&parts.to_vec()))
+        );
     }
 }
 
@@ -267,11 +273,8 @@ fn shortened_branch_is_repaired_beside_a_complete_one_of_the_same_key() {
     order[..3]
         .iter()
         .for_each(|&index| network.cut_power(index));
-    network.start_fetch(FetchConfig {
-        prefers_rival: true,
-        ..network.configure_fetch(order[7], START..=START)
-    });
-    assert_eq!(collect_parts(&network.finish_fetch()), parts[..3]);
+    let branches = collect_branches(&network.fetch_range(START..=START));
+    assert!(branches.contains(&parts[..3].to_vec()));
 }
 
 #[test]
@@ -343,7 +346,7 @@ fn repair_keeps_to_its_rate_limit() {
 }
 
 #[test]
-fn endorsement_outlasts_its_first_holder_and_passes_a_proxy() {
+fn seal_outlasts_its_first_holder_and_passes_a_proxy() {
     let mut network = VirtualNetwork::start(12);
     let (order, sequences) = (network.get_order(), START - 9..=START - 9);
     let parts = sign_stream(1, START - 9..=START - 8, 0);
@@ -354,9 +357,8 @@ fn endorsement_outlasts_its_first_holder_and_passes_a_proxy() {
         [FetchItem::Missing(_)]
     ));
 
-    let key = create_session_key(&derive_key("channel", 0), 1, 0..=0);
-    let endorsement = key.endorse_segment(parts[2].header.link());
-    network.send_messages(order[0], [ArchiveMessage::Endorse(endorsement)]);
+    let seal = sign_seal(1, &parts[..3]);
+    network.send_messages(order[0], [seal]);
     network.run_for_seconds(30);
     network.cut_power(order[0]);
     for is_pinned in [false, true] {
@@ -368,15 +370,14 @@ fn endorsement_outlasts_its_first_holder_and_passes_a_proxy() {
 }
 
 #[test]
-fn endorsement_outlasts_a_power_loss_of_every_relay() {
+fn seal_outlasts_a_power_loss_of_every_relay() {
     let mut network = VirtualNetwork::start(12);
     let order = network.get_order();
     let parts = sign_stream(1, START - 9..=START - 8, 0);
     network.store_parts(&order[..1], &parts[..3]);
     network.store_parts(&order[..1], &parts[5..]);
-    let key = create_session_key(&derive_key("channel", 0), 1, 0..=0);
-    let endorsement = key.endorse_segment(parts[2].header.link());
-    network.send_messages(order[0], [ArchiveMessage::Endorse(endorsement)]);
+    let seal = sign_seal(1, &parts[..3]);
+    network.send_messages(order[0], [seal]);
     (0..12).for_each(|index| network.cut_power(index));
     (0..12).for_each(|index| network.start_relay(index));
     network.run_for_seconds(5);

@@ -1,12 +1,12 @@
 //! Receipts, refusals, stored heads, late rivals and expiry.
 
 use gust_log::fixtures::{create_session_key, derive_key};
-use gust_log::{Link, Part, Payload};
+use gust_log::{Link, Part, Payload, Statement};
 use gust_swarm::archive::{DiskError, DiskRequest, DiskResponse};
 use gust_viewer::fetch::{FetchItem, MissingReason};
 use gust_wire::{ArchiveMessage, IngestMessage, LiveMessage, Message};
 
-use super::network::{START, VirtualNetwork, collect_parts, get_channel, sign_stream};
+use super::network::{START, VirtualNetwork, collect_parts, get_channel, sign_seal, sign_stream};
 
 fn collect_receipts(replies: &[Message]) -> Vec<Link> {
     let mut links = Vec::new();
@@ -80,13 +80,25 @@ fn reordered_and_duplicated_live_parts_yield_one_receipt() {
 }
 
 #[test]
-fn segment_cut_short_is_saved_and_later_completed() {
+fn segment_cut_short_gets_a_receipt_only_with_a_durable_seal_and_is_later_completed() {
     let mut network = VirtualNetwork::start(5);
     let sequences = START + 3..=START + 3;
     let parts = sign_stream(1, sequences.clone(), 0);
-    network.store_parts(&[1, 2], &parts[..3]);
+    assert_eq!(network.store_parts(&[1, 2], &parts[..3]), []);
     publish_parts(&mut network, 0, &parts[..3]);
     network.run_for_seconds(20);
+    assert_eq!(collect_receipts(&network.replies), []);
+    let items = network.fetch_range(sequences.clone());
+    assert!(
+        matches!(items[..], [FetchItem::Missing(range)] if range.reason == MissingReason::Partial)
+    );
+
+    let older_seal = network.send_messages(0, [sign_seal(0, &parts[..3])]);
+    assert_eq!(collect_receipts(&older_seal), []);
+    network.hosts[0].is_sync_blocked = true;
+    assert_eq!(network.send_messages(0, [sign_seal(1, &parts[..3])]), []);
+    network.hosts[0].is_sync_blocked = false;
+    network.run_for_seconds(1);
     assert_eq!(collect_receipts(&network.replies), [parts[2].header.link()]);
     assert_eq!(
         collect_parts(&network.fetch_range(sequences.clone())),
@@ -111,6 +123,7 @@ fn fetch_waits_for_the_segment_that_a_revocation_cuts_short() {
     let parts = sign_stream(1, sequences.clone(), 0);
     for index in 0..3 {
         publish_parts(&mut network, index, &parts[..3]);
+        network.send_messages(index, [sign_seal(2, &parts[..3])]);
     }
     network.revoke_keys(2);
     assert!(network.find_holders(sequences.clone()).is_empty());
@@ -190,7 +203,7 @@ fn invalid_uploads_store_nothing() {
 }
 
 #[test]
-fn revoked_segment_is_stored_only_if_an_unrevoked_key_endorses_it() {
+fn revoked_segment_is_stored_only_if_an_unrevoked_key_vouches_for_it() {
     let mut network = VirtualNetwork::start(3);
     network.revoke_keys(2);
     let [parts, rival] = [0, 1].map(|variant| sign_stream(1, START..=START, variant));
@@ -211,8 +224,15 @@ fn revoked_segment_is_stored_only_if_an_unrevoked_key_endorses_it() {
             part: part.clone(),
             is_final: false,
         });
-        let endorsement = ArchiveMessage::Endorse(key.endorse_segment(link));
-        let replies = network.send_messages(0, [endorsement].into_iter().chain(upload));
+        let statements = [
+            vec![Statement::sign_seal(&key, last)],
+            Statement::sign_vouches(&key, &[link]),
+        ];
+        let statements = statements
+            .concat()
+            .into_iter()
+            .map(ArchiveMessage::Statement);
+        let replies = network.send_messages(0, statements.chain(upload));
         let stored_count = network.get_relay(0).archive_stats().segment_count as usize;
         let counts = [collect_receipts(&replies).len(), stored_count];
         assert_eq!(counts, [expected_count; 2], "{name}");

@@ -1,22 +1,24 @@
 //! Segments that await receipts.
 
 mod offers;
+mod statements;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use gust_log::{
-    ChannelId, Link, Part, Rejection, SAVED_DOMAIN_COUNT, Signed, StorageReceipt, count_domains,
+    ChannelId, Hash, Link, Part, Rejection, SAVED_DOMAIN_COUNT, Signed, StorageReceipt,
+    count_domains,
 };
-use gust_wire::{ArchiveMessage, Instant, Priority};
+use gust_wire::Instant;
 
 use self::offers::Offer;
+use self::statements::StatementQueue;
 use super::homes::{Home, Homes};
 use super::output::Output;
-use crate::keys::KeyRing;
 use crate::{
-    AbandonReason, DiskRequest, PublisherEvent, PublisherState, PublisherWarning, Receipt,
-    SpooledSegment,
+    AbandonReason, DiskRequest, PublisherConfig, PublisherEvent, PublisherWarning, Receipt,
+    SpooledSegment, StoredState,
 };
 
 /// Time for the homes to swap, store and acknowledge a segment that was delivered live.
@@ -37,9 +39,8 @@ struct Segment {
     opened_at: Option<Instant>,
     /// When its receipts are overdue, or `None` while parts are added.
     due_at: Option<Instant>,
-    /// An earlier run signed its last part or later sequences, so a file without a last part
-    /// may have lost its end.
-    may_be_torn: bool,
+    /// Its file has lost parts, so it cannot be sealed and gets no receipt.
+    is_torn: bool,
     is_synced: bool,
     is_overdue: bool,
     is_saved: bool,
@@ -59,7 +60,7 @@ impl Segment {
             content,
             opened_at,
             due_at,
-            may_be_torn: false,
+            is_torn: false,
             is_synced: false,
             is_overdue: false,
             is_saved: false,
@@ -88,7 +89,7 @@ impl Segment {
 
     /// A receipt for a higher part does not count, even after a crash: it may cover another chain.
     fn is_covered_by(&self, last: Link) -> bool {
-        self.due_at.is_some() && last == self.content.last
+        self.due_at.is_some() && !self.is_torn && last == self.content.last
     }
 }
 
@@ -100,6 +101,7 @@ pub(super) struct Spool {
     floor: u64,
     segments: BTreeMap<u64, Segment>,
     offers: Vec<Offer>,
+    statements: StatementQueue,
     byte_count: u64,
     max_bytes: u64,
     highest_saved: Option<u64>,
@@ -114,29 +116,37 @@ pub(super) struct Spool {
 impl Spool {
     pub fn new(
         now: Instant,
-        channel: ChannelId,
-        max_bytes: u64,
-        recovered: &[SpooledSegment],
-        state: &PublisherState,
+        config: &PublisherConfig,
+        stored: &StoredState,
+        output: &mut Output,
     ) -> Self {
-        let create_entry = |content: &SpooledSegment| {
-            let sequence = content.last.position.sequence;
-            let is_next = |other: &SpooledSegment| other.last.position.sequence == sequence + 1;
+        let mut statements = StatementQueue::new(now, &config.credentials, &stored.journal);
+        let mut segments = BTreeMap::new();
+        for content in &stored.segments {
             let segment = Segment {
-                may_be_torn: state.completed_sequence == sequence
-                    || state.high_water_sequence > sequence + 1
-                    || !content.has_last_part && recovered.iter().any(is_next),
+                is_torn: is_torn(content, stored),
                 ..Segment::new(*content, None, Some(now))
             };
-            (sequence, segment)
-        };
+            segments.insert(content.last.position.sequence, segment);
+        }
+        for (&sequence, segment) in &segments {
+            if !segment.is_torn && stored.journal.find_segment(sequence).is_none() {
+                statements.add_segment(now, &segment.content, output);
+            }
+        }
+        statements.request_vouch(now);
         Self {
-            channel,
+            channel: config.credentials.channel(),
             floor: 0,
-            segments: recovered.iter().map(create_entry).collect(),
+            segments,
             offers: Vec::new(),
-            byte_count: recovered.iter().map(|content| content.byte_count).sum(),
-            max_bytes,
+            statements,
+            byte_count: stored
+                .segments
+                .iter()
+                .map(|content| content.byte_count)
+                .sum(),
+            max_bytes: config.max_spool_bytes,
             highest_saved: None,
             lost_count: 0,
             last_receipt_at: now,
@@ -153,8 +163,9 @@ impl Spool {
         self.byte_count > self.max_bytes
     }
 
+    /// Returns whether relays have acknowledged every segment and statement.
     pub fn is_empty(&self) -> bool {
-        self.segments.is_empty()
+        self.segments.is_empty() && self.statements.is_stored()
     }
 
     pub fn last_receipt_at(&self) -> Instant {
@@ -207,16 +218,34 @@ impl Spool {
             })
             .or_insert_with(|| Segment::new(content, Some(now), None));
         if content.has_last_part {
-            self.close_segment(now);
+            self.close_segment(now, output);
+        }
+        if part.header.flags.is_end {
+            self.statements.request_vouch(now);
         }
         output.request_disk(DiskRequest::AppendPart(part.clone()));
     }
 
     /// Declares that the newest segment gets no more parts.
-    fn close_segment(&mut self, now: Instant) {
-        if let Some(segment) = self.segments.values_mut().next_back() {
-            segment.due_at.get_or_insert(now + RECEIPT_TIMEOUT);
+    fn close_segment(&mut self, now: Instant, output: &mut Output) {
+        if let Some(segment) = self.segments.values_mut().next_back()
+            && segment.due_at.is_none()
+        {
+            segment.due_at = Some(now + RECEIPT_TIMEOUT);
+            self.statements.add_segment(now, &segment.content, output);
         }
+    }
+
+    /// Records that `home` holds a statement. The network has `domain_count` domains.
+    pub fn handle_statement_stored(
+        &mut self,
+        home: &Home,
+        hash: Hash,
+        domain_count: usize,
+        output: &mut Output,
+    ) {
+        self.statements
+            .handle_stored(home, hash, domain_count, output);
     }
 
     /// Records a receipt. The segment leaves the spool once it is saved with `copy_count` copies,
@@ -227,7 +256,6 @@ impl Spool {
         home: &Home,
         record: Signed<StorageReceipt>,
         copy_count: usize,
-        keys: &KeyRing,
         output: &mut Output,
     ) -> Result<(), Rejection> {
         let sequence = record.last.position.sequence;
@@ -244,13 +272,6 @@ impl Spool {
         self.last_receipt_at = now;
         self.offers
             .retain(|offer| (offer.sequence, offer.connection) != (sequence, home.connection));
-        if !segment.content.has_last_part && !segment.may_be_torn {
-            // Only this tells a fetch that the fragment is no prefix of a longer segment. It has the
-            // priority of uploads, since it would abort one that it interrupted.
-            let message =
-                ArchiveMessage::Endorse(keys.endorse_segment(&segment.content, self.floor));
-            output.outbox.send(home.connection, message, Priority::Bulk);
-        }
         let receipt = Receipt {
             record,
             domain: home.relay.domain().clone(),
@@ -277,12 +298,13 @@ impl Spool {
     }
 
     /// Records a revocation, which cuts the open segment short if it covers that segment's key.
-    pub fn apply_floor(&mut self, now: Instant, floor: u64) {
+    pub fn apply_floor(&mut self, now: Instant, floor: u64, output: &mut Output) {
         self.floor = floor;
         let newest = self.segments.values().next_back();
         if newest.is_some_and(|segment| segment.is_revoked(floor)) {
-            self.close_segment(now);
+            self.close_segment(now, output);
         }
+        self.statements.request_vouch(now);
     }
 
     pub fn remove_saved(&mut self, output: &mut Output) {
@@ -299,6 +321,8 @@ impl Spool {
         homes: &mut Homes,
         output: &mut Output,
     ) {
+        self.statements
+            .send_statements(now, self.floor, homes, output);
         self.expire_offers(now, homes);
         let extension = HANDOVER_EXTENSION * u32::from(is_in_handover);
         self.mark_overdue(now, extension, homes, output);
@@ -418,4 +442,17 @@ impl Spool {
             .map(|(&sequence, _)| sequence)
             .collect()
     }
+}
+
+/// Returns whether an earlier run signed, or may have signed, more of a segment than its file holds.
+fn is_torn(content: &SpooledSegment, stored: &StoredState) -> bool {
+    let sequence = content.last.position.sequence;
+    if let Some(signed) = stored.journal.find_segment(sequence) {
+        return signed.last != content.last;
+    }
+    let is_next = |other: &SpooledSegment| other.last.position.sequence == sequence + 1;
+    !content.has_last_part
+        && (stored.state.completed_sequence == sequence
+            || stored.state.high_water_sequence > sequence + 1
+            || stored.segments.iter().any(is_next))
 }

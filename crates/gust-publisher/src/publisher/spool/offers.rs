@@ -6,10 +6,9 @@ use gust_log::{HOME_COUNT, SAVED_DOMAIN_COUNT, count_domains};
 use gust_wire::{ArchiveMessage, ConnectionId, Instant, Priority};
 
 use super::{Segment, Spool};
-use crate::keys::KeyRing;
 use crate::publisher::homes::{Home, Homes, TAKEOVER_DURATION};
 use crate::publisher::output::Output;
-use crate::{AbandonReason, DiskRequest, DiskResponse};
+use crate::{AbandonReason, DiskRequest, DiskResponse, PublisherEvent};
 
 /// Offers at once on any uplink. Live delivery then keeps a third of it.
 const MIN_OFFER_LIMIT: usize = 2;
@@ -144,12 +143,7 @@ impl Spool {
     }
 
     /// Sends a segment that was read from disk to the homes that it is offered to.
-    pub fn handle_disk_response(
-        &mut self,
-        response: DiskResponse,
-        keys: &KeyRing,
-        output: &mut Output,
-    ) {
+    pub fn handle_disk_response(&mut self, response: DiskResponse, output: &mut Output) {
         let DiskResponse { sequence, parts } = response;
         let Some(segment) = self.segments.get(&sequence) else {
             return;
@@ -164,9 +158,11 @@ impl Spool {
             .filter(|offer| offer.sequence == sequence && !offer.is_sent)
         {
             offer.is_sent = true;
-            if segment.is_revoked(self.floor) {
-                let message =
-                    ArchiveMessage::Endorse(keys.endorse_segment(&segment.content, self.floor));
+            for statement in
+                self.statements
+                    .sign_preamble(&segment.content, segment.is_torn, self.floor)
+            {
+                let message = ArchiveMessage::Statement(statement);
                 output
                     .outbox
                     .send(offer.connection, message, Priority::Bulk);
@@ -180,6 +176,14 @@ impl Spool {
                     .outbox
                     .send(offer.connection, message, Priority::Bulk);
             }
+        }
+        // The relays keep the prefix as a partial segment, in case they hold nothing longer.
+        if segment.is_torn {
+            output.emit_event(PublisherEvent::Abandoned {
+                sequence,
+                reason: AbandonReason::Unreadable,
+            });
+            self.remove_segment(sequence, output);
         }
     }
 

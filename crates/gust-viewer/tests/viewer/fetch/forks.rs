@@ -4,8 +4,8 @@ use gust_log::{ConflictProof, ControlRecord, Part};
 use gust_viewer::fetch::{FetchConfig, FetchItem, MissingReason};
 
 use super::network::{
-    FIRST, ModelNetwork, collect_parts, configure_fetch, create_relays, endorse_segment,
-    expect_segment, sign_branch, sign_parts, sign_revocation, start_broadcast,
+    FIRST, ModelNetwork, collect_parts, configure_fetch, create_relays, expect_segment,
+    sign_branch, sign_parts, sign_revocation, sign_seal, sign_vouches, start_broadcast,
 };
 use super::relay::{Behaviour, ModelRelay, get_segment_id};
 
@@ -34,12 +34,12 @@ fn add_record(relays: &mut [ModelRelay], record: &ControlRecord) {
         .for_each(|relay| relay.records.push(record.clone()));
 }
 
-fn fetch_items(relays: &[ModelRelay], last_sequence: u64, prefers_rival: bool) -> Vec<FetchItem> {
-    let config = FetchConfig {
-        prefers_rival,
-        ..configure_fetch(FIRST..=last_sequence)
-    };
-    ModelNetwork::new(relays, config, 0).finish_fetch()
+fn add_vouches(relay: &mut ModelRelay, parts: &[Part], serial: u64) {
+    relay.statements.extend(sign_vouches(parts, serial));
+}
+
+fn fetch_items(relays: &[ModelRelay], last_sequence: u64) -> Vec<FetchItem> {
+    ModelNetwork::new(relays, configure_fetch(FIRST..=last_sequence), 0).finish_fetch()
 }
 
 #[track_caller]
@@ -60,11 +60,9 @@ fn assert_branches(item: &FetchItem, expected: &[&[Part]]) {
 fn shortened_third_branch_is_returned() {
     let [first, second] = [b"a", b"b"].map(|payload| sign_branch(&[], 1, 5, payload));
     let third = sign_branch(&first[..1], 1, 2, b"c");
-    let relays = store_chains(&[(&first, 0..5), (&second, 0..4), (&third, 2..5)]);
-    assert_branches(
-        &fetch_items(&relays, FIRST, false)[0],
-        &[&first, &second, &third],
-    );
+    let mut relays = store_chains(&[(&first, 0..5), (&second, 0..4), (&third, 2..5)]);
+    add_vouches(&mut relays[0], &first, 2);
+    assert_branches(&fetch_items(&relays, FIRST)[0], &[&first, &second, &third]);
 }
 
 #[test]
@@ -73,34 +71,75 @@ fn revoked_branches_are_returned_but_dispute_nothing() {
         .map(|(serial, payload)| sign_branch(&[], serial, 5, payload));
     let mut relays = store_chains(&[(&first, 0..5), (&second, 10..13), (&unrevoked, 0..1)]);
     add_record(&mut relays, &sign_revocation(2));
-    let items = fetch_items(&relays, FIRST, false);
-    assert_branches(&items[0], &[&unrevoked, &first, &second]);
+    let items = fetch_items(&relays, FIRST);
+    let mut expected = [&unrevoked[..], &first, &second];
+    expected[1..].sort_by_key(|parts| std::cmp::Reverse(get_segment_id(parts)));
+    assert_branches(&items[0], &expected);
     assert!(!expect_segment(&items[0]).is_disputed);
 }
 
 #[test]
-fn complete_saved_segment_is_preferred_to_a_linked_fragment() {
+fn complete_segment_is_preferred_to_a_linked_fragment() {
     let (stopped, continued) = (sign_branch(&[], 1, 6, b"a"), sign_branch(&[], 1, 10, b"b"));
-    let relays = store_chains(&[(&stopped[..5], 0..5), (&continued, 0..3), (&stopped, 0..1)]);
-    let majority = collect_parts(&fetch_items(&relays, FIRST + 1, false));
-    assert_eq!(majority, [&stopped[..5], &continued[5..]].concat());
-    assert_eq!(
-        collect_parts(&fetch_items(&relays, FIRST + 1, true)),
-        continued
+    let mut relays = store_chains(&[(&stopped[..5], 0..5), (&continued, 0..3), (&stopped, 0..1)]);
+    add_vouches(&mut relays[0], &stopped[..5], 2);
+    let items = fetch_items(&relays, FIRST + 1);
+    assert_branches(&items[0], &[&stopped[..5], &continued[..5]]);
+    assert_branches(&items[1], &[&continued, &stopped]);
+    assert!(expect_segment(&items[1]).is_disputed);
+}
+
+#[test]
+fn vouch_decides_a_fork_only_if_its_key_is_unrevoked_and_newer_than_every_branch() {
+    // The serials of the rival and of the vouch, the floor, and whether the vouch decides.
+    for (rival_serial, serial, floor, is_decided) in [
+        (1, 2, 0, true),
+        (1, 2, 2, true),
+        (2, 3, 2, true),
+        (1, 1, 0, false),
+        (2, 2, 2, false),
+        (1, 2, 3, false),
+    ] {
+        let (parts, rival) = (
+            sign_branch(&[], 1, 10, b"a"),
+            sign_branch(&[], rival_serial, 10, b"b"),
+        );
+        let mut relays = store_chains(&[(&parts, 4..5), (&rival, 0..5)]);
+        add_vouches(&mut relays[9], &parts, serial);
+        add_record(&mut relays, &sign_revocation(floor));
+        let items = fetch_items(&relays, FIRST + 1);
+        for segment in items.iter().map(expect_segment) {
+            assert_eq!(segment.is_disputed, !is_decided);
+            assert_eq!(segment.is_revoked, floor == 3);
+        }
+        assert!(!is_decided || collect_parts(&items) == parts);
+    }
+}
+
+#[test]
+fn vouch_for_a_lost_segment_disputes_the_remaining_rival_or_makes_it_unreachable() {
+    let [parts, rival] = [b"a", b"b"].map(|payload| sign_branch(&[], 1, 10, payload));
+    let mut relays = create_relays();
+    relays[0].store_parts(&rival[..5]);
+    add_vouches(&mut relays[0], &parts, 2);
+    let items = fetch_items(&relays, FIRST + 2);
+    assert!(expect_segment(&items[0]).is_disputed);
+    assert!(
+        matches!(items[1..], [FetchItem::Missing(lost), FetchItem::Missing(tail)]
+        if (lost.reason, tail.reason) == (MissingReason::Unreachable, MissingReason::BeyondHead))
     );
 }
 
 #[test]
-fn rival_fetch_takes_a_fragment_of_a_continuing_broadcast_only_if_it_was_saved() {
-    let parts = sign_branch(&[], 1, 15, b"a");
-    let fragment = sign_branch(&parts[..5], 1, 1, b"b");
-    for (holder_count, expected) in [(1, parts.clone()), (3, [&fragment, &parts[10..]].concat())] {
-        let relays = store_chains(&[(&parts, 0..5), (&fragment, 0..holder_count)]);
-        assert_eq!(
-            collect_parts(&fetch_items(&relays, FIRST + 2, true)),
-            expected
-        );
-    }
+fn parts_that_a_thief_added_to_a_vouched_fragment_are_dropped() {
+    let (mut relays, parts) = (create_relays(), sign_branch(&[], 1, 5, b"a"));
+    relays[0].store_parts(&parts);
+    relays[0].statements.push(sign_seal(&parts[..2], 2));
+    add_vouches(&mut relays[0], &parts[..2], 2);
+    add_record(&mut relays, &sign_revocation(2));
+    let items = fetch_items(&relays, FIRST);
+    assert_eq!(collect_parts(&items), parts[..2]);
+    assert_eq!(expect_segment(&items[0]).voucher_serial, Some(2));
 }
 
 #[test]
@@ -122,6 +161,7 @@ fn branch_is_fetched_from_a_relay_that_closed_its_idle_connection() {
     let rival = sign_branch(&parts[..10], 1, 5, b"b");
     let mut relays = store_chains(&[(&parts[10..], 0..5), (&rival[10..], 9..10), (&parts, 0..5)]);
     relays[9].downtime_ms = 30_000..30_001;
+    add_vouches(&mut relays[0], &parts, 2);
     let config = FetchConfig {
         window_segments: 1,
         ..configure_fetch(FIRST..=FIRST + 2)
@@ -136,7 +176,7 @@ fn rival_broadcast_cannot_make_a_lost_sequence_never_published() {
     let (mut relays, parts) = (create_relays(), sign_branch(&[], 1, 10, b"a"));
     relays[0].store_parts(&parts[5..]);
     relays[1].store_parts(&sign_parts(start_broadcast(FIRST + 1, 1), 2, 5, b"b"));
-    let items = fetch_items(&relays, FIRST, false);
+    let items = fetch_items(&relays, FIRST);
     assert!(
         matches!(items[..], [FetchItem::Missing(range)] if range.reason == MissingReason::Unreachable)
     );
@@ -163,32 +203,29 @@ fn saved_fragment_is_fetched_although_a_thief_continued_its_broadcast() {
     let (mut relays, parts) = (create_relays(), sign_branch(&[], 1, 10, b"a"));
     for relay in &mut relays[..5] {
         relay.store_parts(&[&parts[..2], &parts[5..]].concat());
-        relay.endorsements.push(endorse_segment(&parts[..2], 1));
+        relay.statements.push(sign_seal(&parts[..2], 1));
     }
-    assert_eq!(
-        collect_parts(&fetch_items(&relays, FIRST, false)),
-        parts[..2]
-    );
-    let mut unendorsed = relays.clone();
-    unendorsed
+    assert_eq!(collect_parts(&fetch_items(&relays, FIRST)), parts[..2]);
+    let mut unsealed = relays.clone();
+    unsealed
         .iter_mut()
-        .for_each(|relay| relay.endorsements.clear());
+        .for_each(|relay| relay.statements.clear());
     for last_sequence in [FIRST, FIRST + 1] {
         assert!(matches!(
-            fetch_items(&unendorsed, last_sequence, false)[0],
+            fetch_items(&unsealed, last_sequence)[0],
             FetchItem::Missing(_)
         ));
     }
     add_record(&mut relays, &sign_revocation(2));
-    assert_branches(&fetch_items(&relays, FIRST + 1, false)[0], &[&parts[..2]]);
+    assert_branches(&fetch_items(&relays, FIRST + 1)[0], &[&parts[..2]]);
 
     // These three could have saved the complete segment.
-    add_record(&mut unendorsed, &sign_revocation(2));
-    unendorsed[5..8]
+    add_record(&mut unsealed, &sign_revocation(2));
+    unsealed[5..8]
         .iter_mut()
         .for_each(|relay| relay.behaviour = Behaviour::Silent);
     assert!(matches!(
-        fetch_items(&unendorsed, FIRST, false)[0],
+        fetch_items(&unsealed, FIRST)[0],
         FetchItem::Missing(_)
     ));
 }
@@ -202,15 +239,7 @@ fn holder_behind_a_pointer_reveals_the_homes_that_bootstrap_relays_conceal() {
     for relay in &mut relays[20..] {
         (relay.behaviour, relay.pointers) = (Behaviour::ConcealOrder, pointers.clone());
     }
-    assert_eq!(collect_parts(&fetch_items(&relays, FIRST, false)), parts);
-}
-
-#[test]
-fn rival_fetch_starts_with_an_unsaved_fragment_only_if_the_range_ends_there() {
-    let (parts, fragment) = (sign_branch(&[], 1, 10, b"a"), sign_branch(&[], 1, 1, b"b"));
-    let relays = store_chains(&[(&parts, 0..5), (&fragment, 9..10)]);
-    assert_eq!(collect_parts(&fetch_items(&relays, FIRST, true)), fragment);
-    assert_eq!(collect_parts(&fetch_items(&relays, FIRST + 1, true)), parts);
+    assert_eq!(collect_parts(&fetch_items(&relays, FIRST)), parts);
 }
 
 #[test]
@@ -220,36 +249,31 @@ fn withholding_relays_make_a_fragment_truncated_only_if_they_list_a_longer_segme
         let mut relays = create_relays();
         for relay in &mut relays[..6] {
             relay.store_parts(&[&parts[..2], &parts[5..]].concat());
-            relay
-                .endorsements
-                .push(endorse_segment(&parts[..listed_length], 1));
+            relay.statements.push(sign_seal(&parts[..listed_length], 1));
         }
         for relay in &mut relays[..withholder_count] {
             relay.store_parts(&parts[..listed_length]);
             relay.add_false_claim(&parts[5..], 0);
             relay.behaviour = Behaviour::Withhold;
         }
-        let is_fetched = matches!(fetch_items(&relays, FIRST, false)[0], FetchItem::Segment(_));
+        let is_fetched = matches!(fetch_items(&relays, FIRST)[0], FetchItem::Segment(_));
         assert_eq!(is_fetched, listed_length == 2);
     }
 }
 
 #[test]
-fn further_part_on_one_relay_does_not_hide_a_saved_fragment() {
+fn further_part_on_one_relay_does_not_change_a_saved_fragment() {
     let (mut relays, parts) = (create_relays(), sign_branch(&[], 1, 10, b"a"));
     for relay in &mut relays[..5] {
         relay.store_parts(&[&parts[..2], &parts[5..]].concat());
-        relay.endorsements.push(endorse_segment(&parts[..2], 1));
+        relay.statements.push(sign_seal(&parts[..2], 1));
     }
     relays[0].store_parts(&parts[..3]);
-    assert_eq!(
-        collect_parts(&fetch_items(&relays, FIRST, false)),
-        parts[..3]
-    );
+    assert_eq!(collect_parts(&fetch_items(&relays, FIRST)), parts[..2]);
 }
 
 #[test]
-fn flood_of_branches_is_reported_and_does_not_displace_the_saved_one() {
+fn flood_of_branches_is_reported_and_does_not_displace_the_vouched_one() {
     let [parts, rival] =
         [(1, b"a"), (2, b"b")].map(|(serial, payload)| sign_branch(&[], serial, 5, payload));
     let mut relays = store_chains(&[(&parts, 0..3), (&rival, 4..5)]);
@@ -260,7 +284,8 @@ fn flood_of_branches_is_reported_and_does_not_displace_the_saved_one() {
         relays[5 + index % 5].store_parts(&sign_branch(&[], 2, 5, &index.to_le_bytes()));
     }
     relays[9].round_trip_ms = 250;
-    let items = fetch_items(&relays, FIRST, false);
+    add_vouches(&mut relays[0], &parts, 3);
+    let items = fetch_items(&relays, FIRST);
     assert_eq!(collect_parts(&items), parts);
     assert!(expect_segment(&items[0]).has_unsupplied_claim);
 }
@@ -270,15 +295,12 @@ fn relays_that_fail_after_their_listing_do_not_make_a_fragment_truncated() {
     let (mut relays, parts) = (create_relays(), sign_branch(&[], 1, 10, b"a"));
     for relay in &mut relays[..5] {
         relay.store_parts(&[&parts[..2], &parts[5..]].concat());
-        relay.endorsements.push(endorse_segment(&parts[..2], 1));
+        relay.statements.push(sign_seal(&parts[..2], 1));
     }
     for relay in &mut relays[5..8] {
         relay.add_false_claim(&parts[5..], 0);
     }
-    assert_eq!(
-        collect_parts(&fetch_items(&relays, FIRST, false)),
-        parts[..2]
-    );
+    assert_eq!(collect_parts(&fetch_items(&relays, FIRST)), parts[..2]);
 }
 
 #[test]
@@ -286,15 +308,12 @@ fn saved_fragment_is_fetched_after_two_of_its_three_ackers_crash() {
     let (mut relays, parts) = (create_relays(), sign_branch(&[], 1, 10, b"a"));
     for relay in &mut relays[..3] {
         relay.store_parts(&[&parts[..2], &parts[5..]].concat());
-        relay.endorsements.push(endorse_segment(&parts[..2], 1));
+        relay.statements.push(sign_seal(&parts[..2], 1));
     }
     for relay in &mut relays[..2] {
         relay.behaviour = Behaviour::Silent;
     }
-    assert_eq!(
-        collect_parts(&fetch_items(&relays, FIRST, false)),
-        parts[..2]
-    );
+    assert_eq!(collect_parts(&fetch_items(&relays, FIRST)), parts[..2]);
 }
 
 #[test]
@@ -302,18 +321,16 @@ fn withheld_branch_disputes_a_segment_only_while_the_channel_is_compromised() {
     let [saved, rival] = [b"a", b"b"].map(|payload| sign_branch(&[], 1, 10, payload));
     let mut relays = store_chains(&[(&saved, 0..1), (&rival, 1..4)]);
     relays[0].behaviour = Behaviour::Withhold;
-    assert!(expect_segment(&fetch_items(&relays, FIRST + 1, false)[1]).is_disputed);
+    assert!(expect_segment(&fetch_items(&relays, FIRST + 1)[1]).is_disputed);
     add_record(&mut relays, &sign_revocation(2));
-    assert!(!expect_segment(&fetch_items(&relays, FIRST + 1, false)[1]).is_disputed);
+    assert!(!expect_segment(&fetch_items(&relays, FIRST + 1)[1]).is_disputed);
 }
 
 #[test]
-fn fork_of_two_fragments_is_flagged_as_truncated_in_a_partition() {
+fn fork_of_two_fragments_is_flagged_as_unsealed() {
     let [first, second] = [b"a", b"b"].map(|payload| sign_branch(&[], 1, 2, payload));
     let mut relays = store_chains(&[(&first, 0..3), (&second, 3..4)]);
-    assert_branches(&fetch_items(&relays, FIRST, false)[0], &[&first, &second]);
-    relays[5..8]
-        .iter_mut()
-        .for_each(|relay| relay.behaviour = Behaviour::Silent);
-    assert!(expect_segment(&fetch_items(&relays, FIRST, false)[0]).is_truncated);
+    assert!(!expect_segment(&fetch_items(&relays, FIRST)[0]).is_sealed);
+    relays[0].statements.push(sign_seal(&first, 1));
+    assert_branches(&fetch_items(&relays, FIRST)[0], &[&first, &second]);
 }

@@ -1,11 +1,11 @@
 //! Every small combination of faults around a segment that some relays hold without its last part.
 
-use gust_log::{BroadcastId, LogWriter, Part};
+use gust_log::{BroadcastId, LogWriter, Part, Statement};
 use gust_viewer::fetch::{FetchItem, MissingReason};
 
 use super::network::{
-    FIRST, ModelNetwork, collect_parts, configure_fetch, create_relays, endorse_segment,
-    sign_branch, sign_parts, sign_revocation,
+    FIRST, ModelNetwork, collect_parts, configure_fetch, create_relays, sign_branch, sign_parts,
+    sign_revocation, sign_seal,
 };
 use super::relay::{Behaviour, ModelRelay};
 
@@ -103,7 +103,7 @@ impl Case {
         relays
     }
 
-    /// Returns the part count of the first sequence, or `None` if it is unreachable.
+    /// Returns the part count of the first sequence, or `None` if it is unreachable or partial.
     fn fetch_length(&self, relays: &[ModelRelay]) -> Option<usize> {
         let last_sequence = FIRST + 3 * u64::from(!self.is_last_in_range);
         let mut network = ModelNetwork::new(relays, configure_fetch(FIRST..=last_sequence), 0);
@@ -112,7 +112,8 @@ impl Case {
         match item {
             FetchItem::Segment(segment) => Some(segment.parts.len()),
             FetchItem::Missing(range) => {
-                assert_eq!(range.reason, MissingReason::Unreachable, "{self:?}");
+                let reasons = [MissingReason::Unreachable, MissingReason::Partial];
+                assert!(reasons.contains(&range.reason), "{self:?}");
                 None
             }
         }
@@ -148,11 +149,11 @@ fn prefix_is_not_returned_after_two_ackers_return_with_empty_disks() {
 #[test]
 fn one_honest_acker_supplies_a_saved_fragment_despite_a_thief_a_liar_and_a_partition() {
     let parts = sign_branch(&[], 1, 10, b"a");
-    let endorsement = endorse_segment(&parts[..FRAGMENT_LENGTH], 1);
+    let seal = sign_seal(&parts[..FRAGMENT_LENGTH], 1);
     for case in list_cases().into_iter().filter(Case::has_honest_acker) {
         let mut relays = case.create_relays(&parts, FRAGMENT_LENGTH);
         for relay in &mut relays[ACKER_RANKS] {
-            relay.endorsements.push(endorsement.clone());
+            relay.statements.push(seal.clone());
         }
         relays[6].store_parts(&parts);
         relays[6].behaviour = Behaviour::Withhold;
@@ -168,41 +169,36 @@ fn one_honest_acker_supplies_a_saved_fragment_despite_a_thief_a_liar_and_a_parti
 }
 
 #[test]
-fn fragment_without_an_endorsement_survives_the_failure_of_two_ackers() {
+fn fragment_without_a_seal_is_never_returned() {
     let parts = sign_branch(&[], 1, 10, b"a");
-    let restart = Successor::NewBroadcast {
-        linked_part: FRAGMENT_LENGTH - 1,
-    };
-    for case in list_cases().into_iter().filter(Case::has_honest_acker) {
-        if [Successor::None, restart].contains(&case.successor) {
-            let relays = case.create_relays(&parts, FRAGMENT_LENGTH);
-            assert_eq!(
-                case.fetch_length(&relays),
-                Some(FRAGMENT_LENGTH),
-                "{case:?}"
-            );
-        }
+    for case in list_cases() {
+        let relays = case.create_relays(&parts, FRAGMENT_LENGTH);
+        assert_eq!(case.fetch_length(&relays), None, "{case:?}");
     }
 }
 
 #[test]
-fn endorsement_counts_only_if_it_is_authentic_and_its_key_is_not_older() {
+fn seal_counts_only_if_it_is_authentic_and_its_key_is_not_older() {
     let parts = sign_branch(&[], 2, 10, b"a");
     let fragment = &parts[..FRAGMENT_LENGTH];
-    let mut forged = endorse_segment(fragment, 1);
-    forged.delegation = endorse_segment(fragment, 2).delegation;
-    for (name, endorsement, is_expected) in [
-        ("same key", endorse_segment(fragment, 2), true),
-        ("newer key", endorse_segment(fragment, 3), true),
-        ("older key", endorse_segment(fragment, 1), false),
-        ("longer segment", endorse_segment(&parts[..4], 2), false),
-        ("forged", forged, false),
+    let (Statement::Seal(mut forged), Statement::Seal(newer)) =
+        (sign_seal(fragment, 1), sign_seal(fragment, 2))
+    else {
+        unreachable!("both are seals");
+    };
+    forged.delegation = newer.delegation;
+    for (name, seal, is_expected) in [
+        ("same key", sign_seal(fragment, 2), true),
+        ("newer key", sign_seal(fragment, 3), true),
+        ("older key", sign_seal(fragment, 1), false),
+        ("longer segment", sign_seal(&parts[..4], 2), false),
+        ("forged", Statement::Seal(forged), false),
     ] {
         let mut relays = create_relays();
         for relay in &mut relays[..5] {
             relay.store_parts(&[fragment, &parts[5..]].concat());
         }
-        relays[0].endorsements.push(endorsement);
+        relays[0].statements.push(seal);
         let items = ModelNetwork::new(&relays, configure_fetch(FIRST..=FIRST), 0).finish_fetch();
         assert_eq!(
             matches!(items[0], FetchItem::Segment(_)),
@@ -233,39 +229,22 @@ fn segments_that_unreachable_substitutes_could_have_saved_are_not_skipped() {
 }
 
 #[test]
-fn unendorsed_fragment_survives_two_crashes_and_a_reachable_faulty_relay() {
+fn sealed_fragment_survives_two_crashes_and_a_reachable_faulty_relay() {
     let parts = sign_branch(&[], 1, FRAGMENT_LENGTH, b"a");
     for (behaviour, holder_count) in [
         (Behaviour::CatchUp, 3),
         (Behaviour::Delay { delay_ms: 6000 }, 5),
     ] {
         let mut relays = create_relays();
-        relays[..holder_count]
-            .iter_mut()
-            .for_each(|relay| relay.store_parts(&parts));
+        for relay in &mut relays[..holder_count] {
+            relay.store_parts(&parts);
+            relay.statements.push(sign_seal(&parts, 1));
+        }
         relays[..2]
             .iter_mut()
             .for_each(|relay| relay.downtime_ms = 0..u64::MAX);
         relays[11].behaviour = behaviour;
         let items = ModelNetwork::new(&relays, configure_fetch(FIRST..=FIRST), 0).finish_fetch();
         assert_eq!(collect_parts(&items), parts);
-    }
-}
-
-#[test]
-fn relays_that_fail_after_their_listing_do_not_make_an_unendorsed_fragment_truncated() {
-    let parts = sign_branch(&[], 1, 10, b"a");
-    for behaviour in [Behaviour::Honest, Behaviour::Withhold] {
-        let mut relays = create_relays();
-        // Their lengths differ, so that no three domains corroborate the longest.
-        for length in 1..=FRAGMENT_LENGTH {
-            relays[length].store_parts(&parts[..length]);
-        }
-        for relay in &mut relays[5..8] {
-            relay.add_false_claim(&parts[5..], 0);
-            relay.behaviour = behaviour;
-        }
-        let items = ModelNetwork::new(&relays, configure_fetch(FIRST..=FIRST), 0).finish_fetch();
-        assert_eq!(collect_parts(&items), parts[..FRAGMENT_LENGTH]);
     }
 }

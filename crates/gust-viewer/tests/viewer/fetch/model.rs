@@ -8,8 +8,8 @@ use gust_viewer::fetch::{FetchConfig, FetchItem, FetchMode, FetchedSegment, Miss
 use gust_wire::SegmentId;
 
 use super::network::{
-    FIRST, ModelNetwork, RELAY_COUNT, configure_fetch, create_relays, endorse_segment, get_channel,
-    sign_branch, sign_parts, sign_revocation, start_broadcast,
+    FIRST, ModelNetwork, RELAY_COUNT, configure_fetch, create_relays, get_channel, sign_branch,
+    sign_parts, sign_revocation, sign_seal, start_broadcast,
 };
 use super::relay::{Behaviour, ModelRelay, get_segment_id};
 
@@ -60,7 +60,6 @@ fn every_segment_of_an_honest_holder_is_fetched_in_time() {
         ] {
             let config = FetchConfig {
                 mode,
-                prefers_rival: rng.bool(),
                 ..configure_fetch(sequences.clone())
             };
             let mut network = ModelNetwork::new(&world.relays, config, seed);
@@ -86,10 +85,7 @@ fn choice_does_not_depend_on_timing() {
     check_seeds(|seed| {
         let mut rng = Rng::with_seed(seed);
         let mut world = World::generate(&mut rng);
-        let config = FetchConfig {
-            prefers_rival: rng.bool(),
-            ..configure_fetch(FIRST..=FIRST + SEQUENCE_COUNT)
-        };
+        let config = configure_fetch(FIRST..=FIRST + SEQUENCE_COUNT);
         let [first, second] = [0, 1].map(|seed| {
             for relay in &mut world.relays {
                 relay.round_trip_ms = rng.u64(1..300);
@@ -123,7 +119,7 @@ impl World {
                     let (relay, id) = (&mut relays[rng.usize(..rank_count)], get_segment_id(parts));
                     relay.store_parts(&parts[..length]);
                     if length == parts.len() && !id.is_complete {
-                        relay.endorsements.push(endorse_segment(parts, id.serial));
+                        relay.statements.push(sign_seal(parts, id.serial));
                     }
                 }
             }
@@ -175,7 +171,7 @@ impl World {
             }
             if relay.behaviour != Behaviour::Honest {
                 relay.records.clear();
-                relay.endorsements.clear();
+                relay.statements.clear();
                 relay.segments.retain(|_, _| rng.bool());
                 let claim_count = rng.usize(..8);
                 for parts in rng.choose_multiple(&segments, claim_count) {
@@ -211,9 +207,9 @@ impl World {
             (sequence..=range.last_sequence).flat_map(|sequence| self.list_available(sequence))
         {
             let may_be_omitted =
-                mode == FetchMode::Recording && !id.is_complete && !self.is_endorsed(id);
+                mode == FetchMode::Recording && !id.is_complete && !self.is_sealed(id);
             assert!(may_be_omitted, "{range}, but {id:?} is available");
-            assert_eq!(range.reason, MissingReason::Unreachable);
+            assert!([MissingReason::Unreachable, MissingReason::Partial].contains(&range.reason));
         }
         range.last_sequence
     }
@@ -256,11 +252,11 @@ impl World {
         );
     }
 
-    /// Returns whether an honest, running relay holds the endorsement of segment `id`.
-    fn is_endorsed(&self, id: SegmentId) -> bool {
+    /// Returns whether an honest, running relay holds the seal of segment `id`.
+    fn is_sealed(&self, id: SegmentId) -> bool {
         self.list_healthy()
-            .flat_map(|relay| &relay.endorsements)
-            .any(|endorsement| endorsement.last == id.link())
+            .flat_map(|relay| &relay.statements)
+            .any(|seal| seal.names_segment(id.link()))
     }
 
     fn list_healthy(&self) -> impl Iterator<Item = &ModelRelay> {

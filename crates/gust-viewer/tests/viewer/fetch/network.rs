@@ -6,8 +6,8 @@ use std::sync::LazyLock;
 
 use gust_log::fixtures::{create_relay, create_session_key, derive_key};
 use gust_log::{
-    Advertisement, BroadcastId, ChannelId, ControlRecord, Delegated, LogWriter, Part, PartDraft,
-    PartFlags, Payload, Revocation, SessionKey, Signed, StorageEndorsement,
+    Advertisement, BroadcastId, ChannelId, ControlRecord, LogWriter, Part, PartDraft, PartFlags,
+    Payload, Revocation, SessionKey, Signed, Statement,
 };
 use gust_viewer::ViewerConfig;
 use gust_viewer::fetch::{FetchConfig, FetchItem, FetchedSegment, RangeFetcher};
@@ -75,7 +75,7 @@ pub fn create_relays() -> Vec<ModelRelay> {
     let create_model = |advertisement| ModelRelay {
         advertisement,
         segments: BTreeMap::new(),
-        endorsements: Vec::new(),
+        statements: Vec::new(),
         records: Vec::new(),
         pointers: Vec::new(),
         behaviour: Behaviour::Honest,
@@ -138,9 +138,18 @@ pub fn sign_branch(prefix: &[Part], serial: u64, part_count: usize, payload: &[u
     [prefix, &sign_parts(writer, serial, part_count, payload)].concat()
 }
 
-/// Signs that a segment ends with `parts`, as a publisher does for each receipt of a fragment.
-pub fn endorse_segment(parts: &[Part], serial: u64) -> Delegated<StorageEndorsement> {
-    KEYS[serial as usize].endorse_segment(parts[parts.len() - 1].header.link())
+/// Signs that a segment ends with `parts`.
+pub fn sign_seal(parts: &[Part], serial: u64) -> Statement {
+    Statement::sign_seal(&KEYS[serial as usize], parts[parts.len() - 1].header.link())
+}
+
+/// Vouches for the segments in `parts`.
+pub fn sign_vouches(parts: &[Part], serial: u64) -> Vec<Statement> {
+    let segments = parts.chunk_by(|_, next| next.header.position.part > 0);
+    let links: Vec<_> = segments
+        .map(|parts| parts[parts.len() - 1].header.link())
+        .collect();
+    Statement::sign_vouches(&KEYS[serial as usize], &links)
 }
 
 pub fn sign_revocation(floor: u64) -> ControlRecord {

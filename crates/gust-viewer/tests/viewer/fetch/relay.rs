@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use gust_log::{Advertisement, ControlRecord, Delegated, Hash, Part, Payload, StorageEndorsement};
+use gust_log::{Advertisement, ControlRecord, Hash, Part, Payload, Statement};
 use gust_wire::{ArchiveMessage, ControlMessage, Listing, Message, SegmentId, SessionMessage};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,7 +37,7 @@ pub struct ModelRelay {
     pub advertisement: Advertisement,
     /// The parts that the relay sends for each claim.
     pub segments: BTreeMap<SegmentId, Vec<Part>>,
-    pub endorsements: Vec<Delegated<StorageEndorsement>>,
+    pub statements: Vec<Statement>,
     pub records: Vec<ControlRecord>,
     pub pointers: Vec<Advertisement>,
     pub behaviour: Behaviour,
@@ -124,18 +124,13 @@ impl ModelRelay {
                 let listing = Listing {
                     channel,
                     segments: ids.filter(|id| sequences.contains(&id.sequence)).collect(),
-                    repaired_indices: Vec::new(),
+                    statements: self.statements.clone(),
                     is_truncated: false,
                     pointers: self.pointers.clone(),
                     retained_from_sequence: 0,
                     is_synchronized,
                 };
-                let endorsements = self.endorsements.iter().cloned();
-                endorsements
-                    .map(ArchiveMessage::Endorse)
-                    .chain([ArchiveMessage::Listing(Box::new(listing))])
-                    .map(Message::from)
-                    .collect()
+                vec![ArchiveMessage::Listing(Box::new(listing)).into()]
             }
             Message::Archive(ArchiveMessage::Get {
                 request, last_hash, ..

@@ -85,7 +85,6 @@ async fn download_branches(fetch: &mut Fetch, writer: mpsc::Sender<Batch>, summa
         match item {
             FetchItem::Segment(segment) => {
                 summary.add_sequence(&segment, segment.rivals.iter().chain([&segment]));
-                summary.add_truncation(&segment);
                 if writer
                     .send((segment, fetch.control().to_records()))
                     .await
@@ -114,6 +113,7 @@ fn write_recordings(directory: PathBuf, mut batches: mpsc::Receiver<Batch>) -> i
                 Some(index) => previous_recordings.swap_remove(index).writer,
                 None => create_recording(&directory, branch)?,
             };
+            writer.write_statements(&branch.statements)?;
             branch
                 .parts
                 .iter()

@@ -1,22 +1,19 @@
 //! `gust fetch`: saves a range of segments as a recording.
 
 mod all_branches;
-mod branch;
 mod summary;
 
-use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, bail};
 use clap::Args;
-use gust_log::{ChannelId, Hash, MAX_SEQUENCE, VerifiedPart};
+use gust_log::MAX_SEQUENCE;
 use gust_net::client::Fetch;
-use gust_viewer::fetch::{FetchConfig, FetchItem, RecordingReader, RecordingWriter};
+use gust_viewer::fetch::{FetchConfig, FetchItem, FetchedSegment, RecordingWriter};
 use tokio::sync::mpsc;
 
-use self::branch::BranchSelector;
 use self::summary::Summary;
 use crate::exit::UsageError;
 use crate::options::ViewerOptions;
@@ -42,17 +39,8 @@ pub struct FetchArgs {
     /// Accept only segments on the disk of --only-relay, which otherwise forwards requests for the rest
     #[arg(long, requires = "only_relay")]
     no_proxy: bool,
-    /// Where the channel forked, take the branch that the most domains saved, which may be a thief's
-    #[arg(long, conflicts_with = "rival")]
-    majority: bool,
-    /// Where the channel forked, take the branch that --majority does not, which may be a thief's
-    #[arg(long)]
-    rival: bool,
-    /// Like --rival, but take the branch that this earlier recording lacks, however close the votes are
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["majority", "rival"])]
-    rival_of: Option<PathBuf>,
     /// Save every stored segment, whoever signed it: one recording per branch, in the new or empty directory --output, which is kept even if some sequences are unavailable
-    #[arg(long, conflicts_with_all = ["majority", "rival", "rival_of"])]
+    #[arg(long)]
     all_branches: bool,
 }
 
@@ -64,14 +52,7 @@ pub async fn run_fetch(args: FetchArgs) -> anyhow::Result<()> {
         )));
     }
     let (link, config) = args.viewer.resolve_config()?;
-    let avoided_headers = match &args.rival_of {
-        Some(path) => read_header_hashes(path, link.channel)
-            .with_context(|| format!("cannot read {}", path.display()))?,
-        None => BTreeSet::new(),
-    };
     let config = FetchConfig {
-        prefers_rival: args.rival || args.rival_of.is_some(),
-        avoided_headers,
         allows_proxy: !args.no_proxy,
         ..FetchConfig::new(&config, link.channel, args.from..=args.to)
     };
@@ -79,8 +60,6 @@ pub async fn run_fetch(args: FetchArgs) -> anyhow::Result<()> {
         return all_branches::save_all_branches(config, &args.output).await;
     }
     let mut summary = Summary::new(&config.sequences)?;
-    let selector =
-        (!args.majority && !config.prefers_rival).then(|| BranchSelector::new(config.clone()));
     let mut fetch = Fetch::start(config, Default::default())?;
     let mut shutdown = ShutdownSignal::new()?;
 
@@ -90,7 +69,7 @@ pub async fn run_fetch(args: FetchArgs) -> anyhow::Result<()> {
     let file = output.as_file().try_clone()?;
     let writer = tokio::task::spawn_blocking(|| write_segments(file, receiver));
     tokio::select! {
-        result = download_segments(&mut fetch, selector, sender, &mut summary) => result?,
+        result = download_segments(&mut fetch, sender, &mut summary) => result?,
         () = shutdown.recv() => bail!("interrupted; {} is unchanged", args.output.display()),
     }
     let writer = writer.await?.with_context(describe_failure)?;
@@ -100,34 +79,22 @@ pub async fn run_fetch(args: FetchArgs) -> anyhow::Result<()> {
         .and_then(|_| output.commit())
         .with_context(describe_failure)?;
     summary.print_results(&args.output, fetch.control());
-    summary.check_chain(fetch.control())
-}
-
-fn read_header_hashes(path: &Path, channel: ChannelId) -> anyhow::Result<BTreeSet<Hash>> {
-    let mut reader = RecordingReader::new(io::BufReader::new(File::open(path)?), channel)?;
-    let mut hashes = BTreeSet::new();
-    while let Some(part) = reader.read_part()? {
-        hashes.insert(part.header.hash());
-    }
-    Ok(hashes)
+    summary.print_fork_warning(fetch.control());
+    Ok(())
 }
 
 /// Stops early, without an error, if the writer has failed.
 async fn download_segments(
     fetch: &mut Fetch,
-    mut selector: Option<BranchSelector>,
-    writer: mpsc::Sender<Vec<VerifiedPart>>,
+    writer: mpsc::Sender<(FetchedSegment, bool)>,
     summary: &mut Summary,
 ) -> anyhow::Result<()> {
     while let Some(item) = fetch.next_item().await {
         match item {
-            FetchItem::Segment(mut segment) => {
-                if let Some(selector) = &mut selector {
-                    segment = selector.select_branch(segment).await?;
-                }
-                summary.add_truncation(&segment);
-                summary.add_sequence(&segment, [&segment]);
-                if writer.send(segment.parts).await.is_err() {
+            FetchItem::Segment(segment) => {
+                if let Some(follows_omission) = summary.accept_segment(&segment)?
+                    && writer.send((segment, follows_omission)).await.is_err()
+                {
                     break;
                 }
             }
@@ -140,11 +107,18 @@ async fn download_segments(
 
 fn write_segments(
     file: File,
-    mut segments: mpsc::Receiver<Vec<VerifiedPart>>,
+    mut segments: mpsc::Receiver<(FetchedSegment, bool)>,
 ) -> io::Result<RecordingWriter<File>> {
     let mut writer = RecordingWriter::new(file)?;
-    while let Some(parts) = segments.blocking_recv() {
-        parts.iter().try_for_each(|part| writer.write_part(part))?;
+    while let Some((segment, follows_omission)) = segments.blocking_recv() {
+        if follows_omission {
+            writer.write_omission()?;
+        }
+        writer.write_statements(&segment.statements)?;
+        segment
+            .parts
+            .iter()
+            .try_for_each(|part| writer.write_part(part))?;
     }
     Ok(writer)
 }

@@ -12,17 +12,20 @@ use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
 
 use crate::exit::VerificationError;
 
+const BRANCH_ADVICE: &str = "--all-branches saves every segment as evidence, and the streamer can restore its own with `gust key vouch`";
+
 pub struct Summary {
     progress: ProgressBar,
     segment_count: u64,
     payload_bytes: u64,
-    lowest_serial: u64,
+    has_revoked_segment: bool,
     last_header: Option<SignedHeader>,
-    broken_sequence: Option<u64>,
     forked_sequences: Option<RangeInclusive<u64>>,
     unsupplied_sequence: Option<u64>,
-    shortened_sequences: BTreeSet<u64>,
-    unpublished: Vec<MissingRange>,
+    /// The sequences with a segment that lacks a last part, and whether that is sealed.
+    shortened_sequences: BTreeSet<(u64, bool)>,
+    /// What the recording lacks without being wrong.
+    omitted: Vec<MissingRange>,
     unavailable: Vec<MissingRange>,
 }
 
@@ -38,15 +41,55 @@ impl Summary {
             progress,
             segment_count: 0,
             payload_bytes: 0,
-            lowest_serial: u64::MAX,
+            has_revoked_segment: false,
             last_header: None,
-            broken_sequence: None,
             forked_sequences: None,
             unsupplied_sequence: None,
             shortened_sequences: BTreeSet::new(),
-            unpublished: Vec::new(),
+            omitted: Vec::new(),
             unavailable: Vec::new(),
         })
+    }
+
+    /// Decides whether a single recording takes `segment`. If so, returns whether it links to
+    /// segments that the recording omits.
+    pub fn accept_segment(&mut self, segment: &FetchedSegment) -> anyhow::Result<Option<bool>> {
+        let (sequence, header) = (segment.id.sequence, segment.first_header());
+        if segment.is_disputed && !segment.is_revoked {
+            bail!(VerificationError(format!(
+                "the channel forked at sequence {sequence}, and nothing shows which branch is the streamer's; {BRANCH_ADVICE}"
+            )));
+        }
+        if segment.is_revoked || !segment.is_sealed {
+            self.add_missing(MissingRange {
+                first_sequence: sequence,
+                last_sequence: sequence,
+                reason: match segment.is_revoked {
+                    true => MissingReason::Revoked,
+                    false => MissingReason::Partial,
+                },
+            });
+            return Ok(None);
+        }
+        self.add_sequence(segment, [segment]);
+        let Some(previous) = self.last_header.replace(segment.last_header().clone()) else {
+            return Ok(Some(false));
+        };
+        let first_omitted = previous.position.sequence + 1;
+        let follows_omission = header
+            .previous
+            .is_some_and(|link| link.position.sequence >= first_omitted);
+        if is_link_broken(&previous, header) {
+            bail!(VerificationError(format!(
+                "sequence {sequence} does not link to the preceding segment: the channel forked there; {BRANCH_ADVICE}"
+            )));
+        }
+        ensure!(
+            !follows_omission || header.broadcast != previous.broadcast,
+            "sequences {first_omitted} to {} were published, but no valid segment of them was found",
+            sequence - 1
+        );
+        Ok(Some(follows_omission))
     }
 
     /// Adds the sequence of `segment`, of which the branches `saved` are written.
@@ -58,20 +101,17 @@ impl Summary {
         for branch in saved {
             self.segment_count += 1;
             if !branch.id.is_complete {
-                self.shortened_sequences.insert(branch.id.sequence);
+                self.shortened_sequences
+                    .insert((branch.id.sequence, branch.is_sealed));
             }
             self.payload_bytes += branch
                 .parts
                 .iter()
                 .map(|part| part.payload.len() as u64)
                 .sum::<u64>();
-            self.lowest_serial = self.lowest_serial.min(branch.id.serial);
+            self.has_revoked_segment |= branch.is_revoked;
         }
         let sequence = segment.id.sequence;
-        let previous = self.last_header.replace(segment.last_header().clone());
-        if previous.is_some_and(|previous| is_link_broken(&previous, segment.first_header())) {
-            self.broken_sequence.get_or_insert(sequence);
-        }
         if !segment.rivals.is_empty() {
             let forked = self.forked_sequences.get_or_insert(sequence..=sequence);
             *forked = *forked.start()..=sequence;
@@ -91,42 +131,42 @@ impl Summary {
     pub fn add_missing(&mut self, range: MissingRange) {
         self.progress
             .dec_length(range.last_sequence - range.first_sequence + 1);
-        match range.reason {
-            MissingReason::NeverPublished | MissingReason::BeyondHead => {
-                self.unpublished.push(range)
+        let ranges = match range.reason {
+            MissingReason::Unreachable => &mut self.unavailable,
+            _ => &mut self.omitted,
+        };
+        match ranges.last_mut() {
+            Some(last)
+                if last.reason == range.reason
+                    && last.last_sequence + 1 == range.first_sequence =>
+            {
+                last.last_sequence = range.last_sequence
             }
-            MissingReason::Expired | MissingReason::Unreachable => self.unavailable.push(range),
+            _ => ranges.push(range),
         }
     }
 
-    /// Counts the sequence of `segment` as unreachable if the segment lacks published parts.
-    pub fn add_truncation(&mut self, segment: &FetchedSegment) {
-        self.unavailable
-            .extend(segment.is_truncated.then_some(MissingRange {
-                first_sequence: segment.id.sequence,
-                last_sequence: segment.id.sequence,
-                reason: MissingReason::Unreachable,
-            }));
-    }
-
-    /// Fails if a sequence has expired or is unreachable.
+    /// Fails if a sequence is unreachable.
     pub fn check_reachable(&self, fetch: &Fetch) -> anyhow::Result<()> {
         let ranges = &self.unavailable;
-        let is_unreachable = |range: &MissingRange| range.reason == MissingReason::Unreachable;
         match fetch.last_failure() {
             _ if ranges.is_empty() => Ok(()),
-            Some(failure) if ranges.iter().any(is_unreachable) => {
+            Some(failure) => {
                 bail!(
                     "{}; the last connection failure was {failure}",
                     join_ranges(ranges)
                 )
             }
-            _ => bail!(join_ranges(ranges)),
+            None => bail!(join_ranges(ranges)),
         }
     }
 
     pub fn check_not_empty(&self) -> anyhow::Result<()> {
-        ensure!(self.segment_count > 0, join_ranges(&self.unpublished));
+        let message = join_ranges(&self.omitted);
+        if self.segment_count == 0 && self.omits_revoked() {
+            bail!(VerificationError(format!("{message}; {BRANCH_ADVICE}")));
+        }
+        ensure!(self.segment_count > 0, message);
         Ok(())
     }
 
@@ -138,13 +178,21 @@ impl Summary {
             DecimalBytes(self.payload_bytes),
             output.display()
         );
-        for range in &self.unpublished {
+        for range in &self.omitted {
             eprintln!("note: {range}");
         }
-        for sequence in &self.shortened_sequences {
-            eprintln!("note: a segment of sequence {sequence} is cut short");
+        if self.omits_revoked() {
+            eprintln!("note: {BRANCH_ADVICE}");
         }
-        if control.is_revoked(self.lowest_serial) {
+        for &(sequence, is_sealed) in &self.shortened_sequences {
+            match is_sealed {
+                true => eprintln!("note: a segment of sequence {sequence} is cut short"),
+                false => eprintln!(
+                    "warning: a segment of sequence {sequence} is partial: nothing signs its end"
+                ),
+            }
+        }
+        if self.has_revoked_segment {
             eprintln!(
                 "warning: a revoked key signed segments of this recording; they are evidence, and will not play"
             );
@@ -161,8 +209,8 @@ impl Summary {
         }
     }
 
-    /// For a single recording: warns of omitted branches, and fails if it changes branch.
-    pub fn check_chain(&self, control: &ChannelControl) -> anyhow::Result<()> {
+    /// For a single recording: warns of omitted branches.
+    pub fn print_fork_warning(&self, control: &ChannelControl) {
         if let Some(sequences) = &self.forked_sequences {
             eprintln!(
                 "warning: the channel forked, and the recording omits other branches of sequences {} to {}; --all-branches saves them",
@@ -175,12 +223,12 @@ impl Summary {
                 proof.first.position.sequence
             );
         }
-        if let Some(sequence) = self.broken_sequence {
-            bail!(VerificationError(format!(
-                "sequence {sequence} does not link to the preceding segment: the channel forked there"
-            )));
-        }
-        Ok(())
+    }
+
+    fn omits_revoked(&self) -> bool {
+        self.omitted
+            .iter()
+            .any(|range| range.reason == MissingReason::Revoked)
     }
 }
 

@@ -62,6 +62,11 @@ impl Reporter {
                 "key",
                 json!({"serial": delegation.serial, "first_sequence": delegation.first_sequence, "last_sequence": delegation.last_sequence}),
             ),
+            PublisherEvent::Stated(gust_log::Statement::Seal(_)) => return Ok(()),
+            PublisherEvent::Stated(vouch) => (
+                "vouch",
+                json!({"serial": vouch.serial(), "first_sequence": vouch.sequences().start(), "last_sequence": vouch.sequences().end()}),
+            ),
             PublisherEvent::PushHomeChanged(relay) => ("push_home", json!({"relay": relay})),
             PublisherEvent::Abandoned { sequence, reason } => {
                 self.status_line

@@ -1,0 +1,267 @@
+//! What a streamer states about its published segments: where one ends, and which are its own.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+
+use crate::rejection::ensure;
+use crate::{
+    ChannelId, Delegated, Hash, Link, MAX_SEQUENCE, Record, Rejection, SessionKey, SessionRecord,
+};
+
+/// Most segments in one [`Vouch`], which then takes 2.3 KB.
+pub const MAX_VOUCH_LENGTH: usize = 64;
+
+/// States that a segment without a last part ends at `last`. It counts only if its key is at least
+/// as new as the segment's, and stays true when that key is revoked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seal {
+    /// The channel.
+    pub channel: ChannelId,
+    /// Hash of the signer's delegation.
+    pub delegation_hash: Hash,
+    /// Any sequence that the signer's delegation covers.
+    pub delegated_sequence: u64,
+    /// The segment's highest part.
+    pub last: Link,
+}
+
+/// Countersigns consecutive segments. While the signer is unrevoked they stay valid, whatever
+/// happens to the keys that signed their parts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vouch {
+    /// The channel.
+    pub channel: ChannelId,
+    /// Hash of the signer's delegation.
+    pub delegation_hash: Hash,
+    /// Any sequence that the signer's delegation covers.
+    pub delegated_sequence: u64,
+    /// Sequence of the first segment.
+    pub first_sequence: u64,
+    /// The header hash of each segment's highest part, which commits to its other parts.
+    pub last_hashes: Vec<Hash>,
+}
+
+/// A signed statement that is stored and served beside the segments that it names.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Statement {
+    /// Where a segment ends.
+    Seal(Delegated<Seal>),
+    /// Which segments the streamer signed.
+    Vouch(Delegated<Vouch>),
+}
+
+/// The verified statements of one channel.
+#[derive(Clone, Debug, Default)]
+pub struct StatementSet {
+    /// By first sequence and record hash.
+    statements: BTreeMap<(u64, Hash), Statement>,
+}
+
+impl Record for Seal {
+    const DOMAIN_TAG: &'static str = "gust/storage-endorsement";
+}
+
+impl SessionRecord for Seal {
+    fn channel(&self) -> ChannelId {
+        self.channel
+    }
+
+    fn delegation_hash(&self) -> Hash {
+        self.delegation_hash
+    }
+
+    fn sequence(&self) -> u64 {
+        self.delegated_sequence
+    }
+}
+
+impl Record for Vouch {
+    const DOMAIN_TAG: &'static str = "gust/vouch";
+}
+
+impl SessionRecord for Vouch {
+    fn channel(&self) -> ChannelId {
+        self.channel
+    }
+
+    fn delegation_hash(&self) -> Hash {
+        self.delegation_hash
+    }
+
+    fn sequence(&self) -> u64 {
+        self.delegated_sequence
+    }
+
+    fn check_fields(&self) -> Result<(), Rejection> {
+        ensure(
+            (1..=MAX_VOUCH_LENGTH).contains(&self.last_hashes.len())
+                && self.first_sequence <= MAX_SEQUENCE,
+            Rejection::Malformed("the vouch is empty, too long or out of range"),
+        )
+    }
+}
+
+impl Statement {
+    /// Signs that a segment ends at `last`.
+    pub fn sign_seal(key: &SessionKey, last: Link) -> Self {
+        Self::Seal(key.sign_record(Seal {
+            channel: key.delegation.channel,
+            delegation_hash: key.delegation.hash(),
+            delegated_sequence: key.delegation.first_sequence,
+            last,
+        }))
+    }
+
+    /// Vouches for the segments whose highest parts are `links`, in as few records as their order allows.
+    pub fn sign_vouches(key: &SessionKey, links: &[Link]) -> Vec<Self> {
+        links
+            .chunk_by(|link, next| link.position.sequence + 1 == next.position.sequence)
+            .flat_map(|run| run.chunks(MAX_VOUCH_LENGTH))
+            .map(|run| {
+                Self::Vouch(key.sign_record(Vouch {
+                    channel: key.delegation.channel,
+                    delegation_hash: key.delegation.hash(),
+                    delegated_sequence: key.delegation.first_sequence,
+                    first_sequence: run[0].position.sequence,
+                    last_hashes: run.iter().map(|link| link.hash).collect(),
+                }))
+            })
+            .collect()
+    }
+
+    /// Checks that the signatures chain to `channel`. Revocation is not checked.
+    pub fn verify(&self, channel: ChannelId) -> Result<(), Rejection> {
+        match self {
+            Self::Seal(seal) => seal.verify(channel),
+            Self::Vouch(vouch) => vouch.verify(channel),
+        }
+    }
+
+    /// Returns the channel that the statement names.
+    pub fn channel(&self) -> ChannelId {
+        match self {
+            Self::Seal(seal) => seal.channel,
+            Self::Vouch(vouch) => vouch.channel,
+        }
+    }
+
+    /// Returns the record hash.
+    pub fn hash(&self) -> Hash {
+        match self {
+            Self::Seal(seal) => seal.hash(),
+            Self::Vouch(vouch) => vouch.hash(),
+        }
+    }
+
+    /// Returns the serial of the signer's delegation.
+    pub fn serial(&self) -> u64 {
+        match self {
+            Self::Seal(seal) => seal.serial(),
+            Self::Vouch(vouch) => vouch.serial(),
+        }
+    }
+
+    /// Returns the sequences of the segments that it names.
+    pub fn sequences(&self) -> RangeInclusive<u64> {
+        let (first_sequence, count) = match self {
+            Self::Seal(seal) => (seal.last.position.sequence, 1),
+            Self::Vouch(vouch) => (vouch.first_sequence, vouch.last_hashes.len().max(1)),
+        };
+        first_sequence..=first_sequence.saturating_add(count as u64 - 1)
+    }
+
+    /// Returns whether this is a vouch whose signer `floor` revokes, so that it states nothing.
+    pub fn is_void(&self, floor: u64) -> bool {
+        matches!(self, Self::Vouch(vouch) if vouch.serial() < floor)
+    }
+
+    /// Returns whether it names the segment whose highest part is `last`.
+    pub fn names_segment(&self, last: Link) -> bool {
+        match self {
+            Self::Seal(seal) => seal.last == last,
+            Self::Vouch(vouch) => {
+                let index = last.position.sequence.checked_sub(vouch.first_sequence);
+                let index = index.and_then(|index| usize::try_from(index).ok());
+                index.and_then(|index| vouch.last_hashes.get(index)) == Some(&last.hash)
+            }
+        }
+    }
+
+    fn key(&self) -> (u64, Hash) {
+        (*self.sequences().start(), self.hash())
+    }
+}
+
+impl StatementSet {
+    /// Verifies and adds `statement`, and returns whether it is new. A known one costs no signature check.
+    pub fn insert(&mut self, channel: ChannelId, statement: &Statement) -> Result<bool, Rejection> {
+        if self.contains(statement) {
+            return Ok(false);
+        }
+        statement.verify(channel)?;
+        self.statements.insert(statement.key(), statement.clone());
+        Ok(true)
+    }
+
+    /// Returns whether the set holds the content of `statement`.
+    pub fn contains(&self, statement: &Statement) -> bool {
+        self.statements.contains_key(&statement.key())
+    }
+
+    /// Removes `statement`.
+    pub fn remove(&mut self, statement: &Statement) {
+        self.statements.remove(&statement.key());
+    }
+
+    /// Removes the statements that name only sequences below `sequence`.
+    pub fn remove_before(&mut self, sequence: u64) {
+        self.statements
+            .extract_if(..(sequence, Hash([0; 32])), |_, statement| {
+                *statement.sequences().end() < sequence
+            })
+            .for_each(drop);
+    }
+
+    /// Returns the number of statements.
+    pub fn len(&self) -> usize {
+        self.statements.len()
+    }
+
+    /// Returns whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.statements.is_empty()
+    }
+
+    /// Returns the statements that name one of `sequences`, by ascending first sequence.
+    pub fn iter_range(&self, sequences: RangeInclusive<u64>) -> impl Iterator<Item = &Statement> {
+        let (first_sequence, last_sequence) = sequences.into_inner();
+        let start = first_sequence.saturating_sub(MAX_VOUCH_LENGTH as u64 - 1);
+        self.statements
+            .range((start, Hash([0; 32]))..)
+            .take_while(move |((sequence, _), _)| *sequence <= last_sequence)
+            .map(|(_, statement)| statement)
+            .filter(move |statement| *statement.sequences().end() >= first_sequence)
+    }
+
+    /// Returns a seal of the segment that ends at `last` and that the key with `serial` signed.
+    pub fn find_seal(&self, last: Link, serial: u64) -> Option<&Statement> {
+        self.iter_naming(last).find(|statement| {
+            matches!(statement, Statement::Seal(_)) && statement.serial() >= serial
+        })
+    }
+
+    /// Returns the vouch of the newest key for the segment that ends at `last`, unless `floor` revokes it.
+    pub fn find_vouch(&self, last: Link, floor: u64) -> Option<&Statement> {
+        self.iter_naming(last)
+            .filter(|statement| matches!(statement, Statement::Vouch(_)))
+            .filter(|statement| !statement.is_void(floor))
+            .max_by_key(|statement| statement.serial())
+    }
+
+    fn iter_naming(&self, last: Link) -> impl Iterator<Item = &Statement> {
+        self.iter_range(last.position.sequence..=last.position.sequence)
+            .filter(move |statement| statement.names_segment(last))
+    }
+}

@@ -1,0 +1,195 @@
+//! The seals and vouches that a relay holds. Each is durable before it is acknowledged or served.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
+
+use gust_log::{ChannelId, Rejection, Statement, StatementSet};
+use gust_wire::{ConnectionId, INVENTORY_BLOCK_LENGTH, MAX_LISTING_STATEMENT_BYTES};
+
+use super::DiskRequest;
+
+/// Approximate size of a statement without its hashes.
+const OVERHEAD_BYTES: usize = 320;
+/// Bytes that one key and all newer ones may state about one inventory block: a statement for each
+/// sequence, twice over. A stolen key thus cannot use up the space of the key that replaces it.
+const MAX_BLOCK_BYTES: usize = 2 * INVENTORY_BLOCK_LENGTH as usize * (OVERHEAD_BYTES + 32);
+/// Statements of one channel about sequences past retention, which only a late backlog needs.
+const MAX_EXPIRED_COUNT: usize = 8192;
+/// Statements that may wait for the disk.
+const MAX_PENDING_COUNT: usize = 1024;
+
+#[derive(Debug, Default)]
+pub(super) struct Statements {
+    channels: BTreeMap<ChannelId, StatementSet>,
+    /// Each durable statement with the number of its file, oldest first.
+    files: VecDeque<(u32, Statement)>,
+    writes: BTreeMap<u64, PendingWrite>,
+    next_token: u64,
+}
+
+#[derive(Debug)]
+pub(super) struct PendingWrite {
+    pub statement: Statement,
+    /// The connection that awaits the acknowledgement.
+    pub sender: Option<ConnectionId>,
+}
+
+impl Statements {
+    /// Creates the state from a store's unverified statements.
+    pub fn new(recovered: Vec<(u32, Statement)>) -> Self {
+        let mut statements = Self::default();
+        for (file, statement) in recovered {
+            statements.insert_durable(file, statement);
+        }
+        statements
+    }
+
+    pub fn get(&self, channel: ChannelId) -> Option<&StatementSet> {
+        self.channels.get(&channel)
+    }
+
+    pub fn contains(&self, statement: &Statement) -> bool {
+        self.get(statement.channel())
+            .is_some_and(|set| set.contains(statement))
+    }
+
+    /// Returns the statements that wait for the disk.
+    pub fn iter_pending(&self) -> impl Iterator<Item = &Statement> {
+        self.writes.values().map(|write| &write.statement)
+    }
+
+    /// Returns the statements of `channel` that name one of `sequences` and that `floor` leaves valid.
+    pub fn iter_range(
+        &self,
+        channel: ChannelId,
+        sequences: RangeInclusive<u64>,
+        floor: u64,
+    ) -> impl Iterator<Item = &Statement> {
+        let set = self.get(channel).map(|set| set.iter_range(sequences));
+        set.into_iter()
+            .flatten()
+            .filter(move |statement| !statement.is_void(floor))
+    }
+
+    /// Returns as many statements about `sequences` as fit in a listing, those of the newest keys first.
+    pub fn select_listed(
+        &self,
+        channel: ChannelId,
+        sequences: RangeInclusive<u64>,
+        floor: u64,
+    ) -> Vec<Statement> {
+        let mut statements: Vec<_> = self.iter_range(channel, sequences, floor).collect();
+        statements.sort_by_key(|statement| Reverse(statement.serial()));
+        let mut byte_count = 0;
+        let fits = |statement: &&Statement| {
+            byte_count += measure_statement(statement);
+            byte_count <= MAX_LISTING_STATEMENT_BYTES
+        };
+        statements.into_iter().take_while(fits).cloned().collect()
+    }
+
+    /// Verifies a new statement and returns the request that stores it, unless it exceeds a limit.
+    /// `retained` is the range of sequences that the relay may currently hold.
+    pub fn start_write(
+        &mut self,
+        write: PendingWrite,
+        retained: RangeInclusive<u64>,
+        clock_seconds: u64,
+    ) -> Result<Option<DiskRequest>, Rejection> {
+        let statement = &write.statement;
+        let is_pending = |other: &PendingWrite| {
+            other.statement.hash() == statement.hash()
+                && (other.sender == write.sender || write.sender.is_none())
+        };
+        if self.writes.len() >= MAX_PENDING_COUNT
+            || self.writes.values().any(is_pending)
+            || !self.has_capacity(statement, retained)
+        {
+            return Ok(None);
+        }
+        statement.verify(statement.channel())?;
+        Ok(Some(self.create_request(write, clock_seconds)))
+    }
+
+    /// Completes a write, and returns it if it reached `file`.
+    pub fn finish_write(&mut self, token: u64, file: Option<u32>) -> Option<PendingWrite> {
+        let write = self.writes.remove(&token)?;
+        if let Some(file) = file {
+            self.insert_durable(file, write.statement.clone());
+            return Some(write);
+        }
+        None
+    }
+
+    /// Drops the statements in the files up to `last_file`, and returns the requests that store
+    /// those again for which `is_needed` holds.
+    pub fn expire_files(
+        &mut self,
+        last_file: u32,
+        clock_seconds: u64,
+        is_needed: impl Fn(&Statement) -> bool,
+    ) -> Vec<DiskRequest> {
+        let mut requests = Vec::new();
+        while let Some((_, statement)) = self.files.pop_front_if(|(file, _)| *file <= last_file) {
+            if let Some(set) = self.channels.get_mut(&statement.channel()) {
+                set.remove(&statement);
+            }
+            if is_needed(&statement) {
+                let sender = None;
+                requests
+                    .push(self.create_request(PendingWrite { statement, sender }, clock_seconds));
+            }
+        }
+        self.channels.retain(|_, set| !set.is_empty());
+        requests
+    }
+
+    fn create_request(&mut self, write: PendingWrite, clock_seconds: u64) -> DiskRequest {
+        let (token, statement) = (self.next_token, write.statement.clone());
+        self.next_token += 1;
+        self.writes.insert(token, write);
+        DiskRequest::WriteStatement {
+            token,
+            clock_seconds,
+            statement,
+        }
+    }
+
+    fn insert_durable(&mut self, file: u32, statement: Statement) {
+        let channel = statement.channel();
+        if self
+            .channels
+            .entry(channel)
+            .or_default()
+            .insert(channel, &statement)
+            == Ok(true)
+        {
+            self.files.push_back((file, statement));
+        }
+    }
+
+    fn has_capacity(&self, statement: &Statement, retained: RangeInclusive<u64>) -> bool {
+        let (channel, sequence) = (statement.channel(), *statement.sequences().start());
+        let block_start = sequence - sequence % INVENTORY_BLOCK_LENGTH;
+        let block = block_start..=block_start.saturating_add(INVENTORY_BLOCK_LENGTH - 1);
+        let block_bytes: usize = self
+            .iter_range(channel, block, 0)
+            .filter(|other| other.serial() >= statement.serial())
+            .map(measure_statement)
+            .sum();
+        let mut expired = self.iter_range(channel, 0..=*retained.start(), 0);
+        block_bytes < MAX_BLOCK_BYTES
+            && sequence <= *retained.end()
+            && (sequence >= *retained.start() || expired.nth(MAX_EXPIRED_COUNT).is_none())
+    }
+}
+
+/// Returns an upper bound on the encoded size of `statement`.
+pub(super) fn measure_statement(statement: &Statement) -> usize {
+    OVERHEAD_BYTES
+        + match statement {
+            Statement::Seal(_) => 32,
+            Statement::Vouch(vouch) => 32 * vouch.last_hashes.len(),
+        }
+}

@@ -1,0 +1,118 @@
+//! What a verified recording holds, and whether the keys that signed it can be trusted.
+
+use std::ops::RangeInclusive;
+
+use gust_log::{ChannelControl, ChannelId, Rejection, Statement, StatementSet, VerifiedPart};
+use gust_wire::SegmentId;
+
+/// The segments and signed records of a recording whose signatures and links have verified.
+#[derive(Clone, Debug)]
+pub struct RecordingContents {
+    /// In ascending order.
+    pub segments: Vec<SegmentId>,
+    /// The total length of the payloads.
+    pub payload_bytes: u64,
+    /// Sequences between two broadcasts that were signed, and that the recording declares it omits.
+    pub omissions: Vec<RangeInclusive<u64>>,
+    /// The revocation floor and conflict proof. Callers may add newer records.
+    pub control: ChannelControl,
+    /// A verified floor that applies if it is higher than that of `control`.
+    pub floor: u64,
+    /// The seals and vouches.
+    pub statements: StatementSet,
+}
+
+/// Why a recording with valid signatures is not trusted.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the error messages document the variants")]
+pub enum TrustError {
+    #[error("the recording holds no segments")]
+    Empty,
+    #[error(
+        "the signatures are valid, but the key of sequences {} to {} (serial {serial}) is revoked, and the streamer has not vouched for them",
+        .sequences.start(), .sequences.end()
+    )]
+    Revoked {
+        sequences: RangeInclusive<u64>,
+        serial: u64,
+    },
+    #[error(
+        "the signatures are valid, but the key of sequences {} to {} (serial {serial}) is compromised: the channel has a conflict proof",
+        .sequences.start(), .sequences.end()
+    )]
+    Compromised {
+        sequences: RangeInclusive<u64>,
+        serial: u64,
+    },
+}
+
+impl RecordingContents {
+    pub(super) fn new(channel: ChannelId) -> Self {
+        Self {
+            segments: Vec::new(),
+            payload_bytes: 0,
+            omissions: Vec::new(),
+            control: ChannelControl::new(channel),
+            floor: 0,
+            statements: StatementSet::default(),
+        }
+    }
+
+    /// Verifies and adds a seal or vouch.
+    pub fn add_statement(&mut self, statement: &Statement) -> Result<bool, Rejection> {
+        self.statements.insert(self.control.channel(), statement)
+    }
+
+    /// Returns the first and last sequence, unless the recording is empty.
+    pub fn sequences(&self) -> Option<RangeInclusive<u64>> {
+        Some(self.segments.first()?.sequence..=self.segments.last()?.sequence)
+    }
+
+    /// Returns the segments whose end is not signed, which may be the start of a longer one.
+    pub fn iter_partial(&self) -> impl Iterator<Item = &SegmentId> {
+        let is_sealed = |id: &SegmentId| self.statements.find_seal(id.link(), id.serial).is_some();
+        self.segments
+            .iter()
+            .filter(move |id| !id.is_complete && !is_sealed(id))
+    }
+
+    /// Returns the segments for which no key that is neither revoked nor implicated in a conflict
+    /// has signed or vouched.
+    pub fn iter_untrusted(&self) -> impl Iterator<Item = &SegmentId> {
+        let floor = self.floor.max(self.control.floor());
+        let proof = self
+            .control
+            .proof()
+            .filter(|proof| proof.lower_serial() >= floor);
+        let floor = proof.map_or(floor, |proof| {
+            proof.first.serial().max(proof.second.serial()) + 1
+        });
+        self.segments.iter().filter(move |id| {
+            id.serial < floor && self.statements.find_vouch(id.link(), floor).is_none()
+        })
+    }
+
+    /// Fails if the recording is empty or has an untrusted segment.
+    pub fn check_trust(&self) -> Result<(), TrustError> {
+        if self.segments.is_empty() {
+            return Err(TrustError::Empty);
+        }
+        let mut untrusted = self.iter_untrusted();
+        let Some(first @ &SegmentId { serial, .. }) = untrusted.next() else {
+            return Ok(());
+        };
+        let last = untrusted.take_while(|id| id.serial == serial).last();
+        let sequences = first.sequence..=last.unwrap_or(first).sequence;
+        Err(match serial < self.floor.max(self.control.floor()) {
+            true => TrustError::Revoked { sequences, serial },
+            false => TrustError::Compromised { sequences, serial },
+        })
+    }
+
+    pub(super) fn add_part(&mut self, part: &VerifiedPart) {
+        let id = SegmentId::from_last_header(&part.header);
+        self.segments.pop_if(|last| last.sequence == id.sequence);
+        self.segments.push(id);
+        self.payload_bytes += part.payload.len() as u64;
+    }
+}
