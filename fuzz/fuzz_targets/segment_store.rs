@@ -1,4 +1,4 @@
-//! Recovery from a segment file, its index, its endorsements and the clock file, then a read of
+//! Recovery from a segment file, its index, its statements and the clock file, then a read of
 //! every segment.
 //!
 //! With checksums as found, a read yields the stored parts or an error. An odd first byte has the
@@ -19,7 +19,7 @@ const FILE_NAMES: [&str; 3] = [
     "segments/0000000000.segments",
 ];
 /// It gets the same content as the clock file.
-const ENDORSEMENTS_FILE_NAME: &str = "segments/0000000000.endorsements";
+const STATEMENTS_FILE_NAME: &str = "segments/0000000000.statements";
 /// Offsets in a record header; see `docs/storage.md`.
 const LENGTH_OFFSET: usize = 99;
 const BODY_CHECKSUM_OFFSET: usize = 103;
@@ -44,7 +44,7 @@ fn read_store(input: &[u8]) -> Option<usize> {
     }
     let directory = tempfile::tempdir().unwrap();
     fs::create_dir(directory.path().join("segments")).unwrap();
-    fs::write(directory.path().join(ENDORSEMENTS_FILE_NAME), &files[0]).unwrap();
+    fs::write(directory.path().join(STATEMENTS_FILE_NAME), &files[0]).unwrap();
     for (name, content) in FILE_NAMES.iter().zip(files) {
         fs::write(directory.path().join(name), content).unwrap();
     }
@@ -106,10 +106,14 @@ fn create_seeds() -> [Vec<u8>; 5] {
             parts: parts[..2].to_vec(),
         });
     }
-    let endorsement = FIXTURE
-        .session_key
-        .endorse_segment(FIXTURE.parts[1].header.link());
-    store.submit(DiskRequest::WriteEndorsement(endorsement));
+    store.submit(DiskRequest::WriteStatement {
+        token: 0,
+        clock_seconds: 1,
+        statement: gust_log::Statement::sign_seal(
+            &FIXTURE.session_key,
+            FIXTURE.parts[1].header.link(),
+        ),
+    });
     store.submit(DiskRequest::Expire {
         clock_seconds: 2,
         cutoff_seconds: 0,
@@ -117,13 +121,13 @@ fn create_seeds() -> [Vec<u8>; 5] {
     drop(store);
     let [clock, index, segments] =
         FILE_NAMES.map(|name| fs::read(directory.path().join(name)).unwrap());
-    let endorsements = fs::read(directory.path().join(ENDORSEMENTS_FILE_NAME)).unwrap();
+    let statements = fs::read(directory.path().join(STATEMENTS_FILE_NAME)).unwrap();
     [
         (0_u8, &clock, &index[..]),
         (1, &clock, &index),
         (0, &clock, &[]),
         (1, &clock, &[]),
-        (0, &endorsements, &index),
+        (0, &statements, &index),
     ]
     .map(|(selector, clock, index)| {
         [

@@ -1,4 +1,4 @@
-//! A publisher's spool file. Recovery yields a prefix of the parts that were signed.
+//! A publisher's spool file and journal. Recovery yields a prefix of the parts that were signed.
 #![no_main]
 
 #[allow(dead_code, reason = "the target uses part of the module")]
@@ -13,20 +13,27 @@ mod random;
 #[path = "../../crates/gust-net/src/client/state_directory.rs"]
 mod state_directory;
 
+#[path = "../../crates/gust-net/src/client/journal_files.rs"]
+mod journal_files;
+
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use gust_fuzz::{FIRST_SEQUENCE, FIXTURE};
-use gust_publisher::DiskRequest;
+use gust_publisher::{DiskRequest, JournalEntry};
 use state_directory::{StateDirectory, get_channel_directory};
 
-gust_fuzz::define_target!([1, 5].map(create_seed), check_input);
+gust_fuzz::define_target!(
+    [create_seed(1), create_seed(5), create_journal_seed()],
+    check_input
+);
 
 fn check_input(input: &[u8]) -> bool {
     let root = tempfile::tempdir().unwrap();
-    let path = get_segment_path(root.path());
-    fs::create_dir_all(path.parent().unwrap()).unwrap();
-    fs::write(path, input).unwrap();
+    for path in [get_segment_path(root.path()), get_journal_path(root.path())] {
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, input).unwrap();
+    }
     let Some(mut directory) = open_directory(root.path()) else {
         return false;
     };
@@ -35,7 +42,7 @@ fn check_input(input: &[u8]) -> bool {
         .unwrap()
         .parts;
     assert!(FIXTURE.parts.starts_with(&parts));
-    !parts.is_empty()
+    !parts.is_empty() || input.starts_with(b"GUSTJRNL")
 }
 
 fn create_seed(part_count: usize) -> Vec<u8> {
@@ -45,6 +52,19 @@ fn create_seed(part_count: usize) -> Vec<u8> {
         directory.execute_request(DiskRequest::AppendPart(part.clone()));
     }
     fs::read(get_segment_path(root.path())).unwrap()
+}
+
+fn create_journal_seed() -> Vec<u8> {
+    let root = tempfile::tempdir().unwrap();
+    let entry = JournalEntry::VouchedThrough(FIRST_SEQUENCE);
+    open_directory(root.path())
+        .unwrap()
+        .execute_request(DiskRequest::AppendJournal(entry));
+    fs::read(get_journal_path(root.path())).unwrap()
+}
+
+fn get_journal_path(root: &Path) -> PathBuf {
+    get_channel_directory(root, FIXTURE.channel).join("journal/0000000000.journal")
 }
 
 fn open_directory(root: &Path) -> Option<StateDirectory> {

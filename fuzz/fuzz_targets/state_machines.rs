@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use gust_fuzz::network::{Delivery, MessageKind, get_message_kind, run_broadcast};
 use gust_fuzz::{FIRST_SEQUENCE, FIXTURE};
-use gust_log::{ControlRecord, Part, Position, RaidNotice, SessionKey, StorageEndorsement};
+use gust_log::{ControlRecord, Part, Position, RaidNotice, SessionKey, Statement};
 use gust_wire::*;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -264,6 +264,7 @@ fn list_fault_messages() -> Vec<Message> {
         first_sequence: u64::MAX - 63,
         sequence_mask: u64::MAX,
         digest: 0,
+        statement_digest: 0,
     };
     let query = RecordQuery::Bucket {
         index: u16::MAX,
@@ -288,13 +289,8 @@ fn list_fault_messages() -> Vec<Message> {
             target,
         }))
         .into(),
-        ArchiveMessage::Endorse(key.sign_record(StorageEndorsement {
-            channel,
-            delegation_hash,
-            sequence,
-            last: header.link(),
-        }))
-        .into(),
+        ArchiveMessage::Statement(Statement::sign_seal(key, header.link())).into(),
+        ArchiveMessage::Statement(Statement::sign_vouches(key, &[header.link()]).remove(0)).into(),
         CheckpointMessage::Offer(entries.into()).into(),
         CheckpointMessage::Want(vec![0, 1]).into(),
         SessionMessage::Draining.into(),
