@@ -10,14 +10,17 @@ use gust_log::{ChannelId, SecretKey, fixtures};
 use gust_net::DriverOptions;
 use gust_net::client::{Publication, Watcher};
 use gust_net::files::{RelayKeyFile, TomlFile, generate_secret_key};
-use gust_net::relay::RelayConfig;
+use gust_net::relay::{BrowserConfig, RelayConfig};
 use gust_publisher::{Chunk, Credentials, PublisherConfig, PublisherEvent};
 use gust_viewer::{StartAt, ViewerConfig, ViewerEvent};
 use gust_wire::{Admission, Contact, Network, SubscriptionMode};
 
-use super::harness::{Harness, Progress, Sample, find_free_address};
+use super::browser::run_browser_viewer;
+use super::harness::{Harness, Progress, Sample};
+use super::overload::Raid;
 use super::report::Figures;
 use super::subscriber::Subscriber;
+use super::tls::{CERTIFICATE_FILE, Endpoint, KEY_FILE};
 use super::{Load, overload};
 
 /// So high that admission control never refuses a viewer.
@@ -38,6 +41,8 @@ const SATURATING_LOAD: Load = Load {
 pub(super) struct Relays<'a> {
     harness: &'a Harness,
     network: Network,
+    /// Trusts the certificate of every relay's browser listener.
+    browser_endpoint: Endpoint,
     /// While set, publishers send a hundredth of their rate.
     is_rate_reduced: Arc<AtomicBool>,
 }
@@ -50,12 +55,22 @@ impl<'a> Relays<'a> {
             admission: Admission::Open,
             bootstrap: Vec::new(),
         };
+        let browser_endpoint = Endpoint::create(harness)?;
         for index in 0..relay_count {
             let (secret_key, advertisement) =
                 fixtures::create_relay(&authority, index, &format!("d{index}"), WEIGHT_MBIT);
             let path = harness.resolve_path(&format!("relay-{index}/relay.toml"));
+            let browser_address = harness.reserve_address()?;
+            let browser_url = format!("wss://{browser_address}");
             RelayConfig {
-                listen: find_free_address()?,
+                browser: BrowserConfig {
+                    listen: Some(browser_address),
+                    url: Some(browser_url.clone()),
+                    certificate_chain: Some(Path::new("..").join(CERTIFICATE_FILE)),
+                    private_key: Some(Path::new("..").join(KEY_FILE)),
+                    ..BrowserConfig::default()
+                },
+                listen: harness.reserve_address()?,
                 admin_listen: "127.0.0.1:0".parse()?,
                 ..RelayConfig::default()
             }
@@ -65,6 +80,7 @@ impl<'a> Relays<'a> {
                 id: Some(advertisement.id()),
                 address: config.listen.to_string().into(),
             });
+            network.bootstrap.push(browser_url.parse()?);
             network.write_file(&config.network)?;
             RelayKeyFile { secret_key }.write_file(&config.key)?;
             advertisement.certificate.write_file(&config.certificate)?;
@@ -78,6 +94,7 @@ impl<'a> Relays<'a> {
         Ok(Self {
             harness,
             network,
+            browser_endpoint,
             is_rate_reduced: Arc::default(),
         })
     }
@@ -93,6 +110,15 @@ impl<'a> Relays<'a> {
                 channels[rank - 1],
                 progress,
             )
+        };
+        self.harness.measure_viewers(load, start_viewer).await
+    }
+
+    pub async fn measure_browser_viewers(&self, load: Load) -> anyhow::Result<Sample> {
+        let channel = self.start_publishers(load, 1).await?[0];
+        let start_viewer = |_, progress| {
+            let config = ViewerConfig::new(&self.network);
+            run_browser_viewer(config, channel, self.browser_endpoint.clone(), progress)
         };
         self.harness.measure_viewers(load, start_viewer).await
     }
@@ -130,20 +156,18 @@ impl<'a> Relays<'a> {
             .await
     }
 
-    pub async fn measure_overload(
-        &self,
-        load: Load,
-        slowdown: u32,
-    ) -> anyhow::Result<(Load, Figures)> {
-        let load = Load {
-            viewer_count: 5 * load.viewer_count / 2,
-            ..load
-        };
+    pub async fn measure_raid(&self, load: Load, raid: Raid) -> anyhow::Result<(Load, Figures)> {
         self.start_publishers(load, 1).await?;
         let identity = derive_identity(0);
-        let figures =
-            overload::measure_raid(self.harness, &self.network, &identity, load, slowdown);
-        Ok((load, figures.await?))
+        let figures = overload::measure_raid(self.harness, &self.network, &identity, load, raid);
+        let viewer_count = raid.raider_count;
+        Ok((
+            Load {
+                viewer_count,
+                ..load
+            },
+            figures.await?,
+        ))
     }
 
     async fn measure_subscribers(

@@ -1,7 +1,7 @@
 //! One run: pinned server processes, client tasks on the other cores, and the measured window.
 
 use std::cell::RefCell;
-use std::net::{SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
@@ -13,6 +13,7 @@ use anyhow::{Context, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use tempfile::TempDir;
+use tokio::net::TcpSocket;
 use tokio::runtime::{self, Runtime};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
@@ -65,6 +66,7 @@ impl Progress {
 pub(super) struct Harness {
     servers: RefCell<Vec<Child>>,
     tasks: RefCell<JoinSet<anyhow::Result<()>>>,
+    reserved_sockets: RefCell<Vec<TcpSocket>>,
     directory: TempDir,
     /// Servers take these sets in turn.
     server_cores: Vec<CpuSet>,
@@ -94,6 +96,7 @@ impl Harness {
         Ok(Self {
             servers: RefCell::default(),
             tasks: RefCell::default(),
+            reserved_sockets: RefCell::default(),
             directory: TempDir::new_in(&options.output)?,
             server_cores,
             client_cores,
@@ -115,6 +118,17 @@ impl Harness {
     /// Returns the path of `name` in the servers' working directory.
     pub fn resolve_path(&self, name: &str) -> PathBuf {
         self.directory.path().join(name)
+    }
+
+    /// Returns an address for a server. It stays bound, without listening, so that the kernel gives
+    /// its port to no other socket before the server has started.
+    pub fn reserve_address(&self) -> std::io::Result<SocketAddr> {
+        let socket = TcpSocket::new_v4()?;
+        socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
+        socket.set_reuseaddr(true)?;
+        let address = socket.local_addr();
+        self.reserved_sockets.borrow_mut().push(socket);
+        address
     }
 
     /// Starts `command` on the server cores.
@@ -278,10 +292,6 @@ fn read_field(path: &Path, index: usize) -> anyhow::Result<u64> {
         .nth(index)
         .unwrap_or_default()
         .parse()?)
-}
-
-pub(super) fn find_free_address() -> std::io::Result<SocketAddr> {
-    TcpListener::bind("127.0.0.1:0")?.local_addr()
 }
 
 /// Runs `program` with one argument and returns its standard error.

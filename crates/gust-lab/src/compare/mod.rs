@@ -3,6 +3,7 @@
 //! Each system serves the same paced 2 Mbit/s stream over TLS 1.3 on loopback, from one pinned
 //! core. Runs alternate, and each starts fresh processes. `docs/compare.md` describes the method.
 
+mod browser;
 mod gust;
 mod harness;
 #[cfg(feature = "moq")]
@@ -23,6 +24,7 @@ use serde::Serialize;
 use tokio::signal::unix::{SignalKind, signal};
 
 use harness::Harness;
+use overload::Raid;
 use report::{Figures, Report};
 pub use write_loop::serve_write_loop;
 
@@ -80,6 +82,8 @@ enum Case {
     MoqRelay,
     /// Five relays on the one core, so each viewer's standby and control connections count.
     GustAllConnections,
+    /// The same with viewers on encrypted WebSockets.
+    GustBrowser,
     /// One relay that ingests, stores and serves 100 channels of Zipf popularity.
     GustSkewedChannels,
     /// Memory of idle subscribed connections.
@@ -94,6 +98,8 @@ enum Case {
     GustOverload,
     /// The same with a sixtieth of a core and a tenth of the rate, so that handshakes dominate.
     GustOverloadSmallParts,
+    /// Five relays on the one core, at five times the rate, and a raid that brings 3 times `--viewers`.
+    GustOverloadSharedCore,
 }
 
 /// Runs the comparison, prints its table and writes `compare.json`.
@@ -167,6 +173,11 @@ async fn measure_case(
         .clone()
         .unwrap_or(std::env::current_exe()?.with_file_name("gust"));
     let start_relays = |relay_count| gust::Relays::start(harness, &gust, relay_count);
+    let create_raid = |slowdown| Raid {
+        established_count: (5 * load.viewer_count).div_ceil(32),
+        raider_count: 5 * load.viewer_count / 2,
+        slowdown,
+    };
     let sample = match case {
         Case::Gust => start_relays(1)?.measure_viewers(load, 1).await,
         Case::WriteLoop => write_loop::measure_load(harness, load).await,
@@ -187,6 +198,7 @@ async fn measure_case(
             _ => unreachable!("check_requirements refuses this case"),
         },
         Case::GustAllConnections => start_relays(5)?.measure_viewers(load, 1).await,
+        Case::GustBrowser => start_relays(5)?.measure_browser_viewers(load).await,
         Case::GustSkewedChannels => start_relays(1)?.measure_viewers(load, 100).await,
         Case::GustIdle => start_relays(1)?.measure_idle_connections(load).await,
         Case::GustJoins => start_relays(1)?.measure_joins(load).await,
@@ -195,7 +207,7 @@ async fn measure_case(
         }
         Case::GustOverload => {
             return start_relays(OVERLOADED_RELAY_COUNT)?
-                .measure_overload(load, 20)
+                .measure_raid(load, create_raid(20))
                 .await;
         }
         Case::GustOverloadSmallParts => {
@@ -204,8 +216,22 @@ async fn measure_case(
                 ..load
             };
             return start_relays(OVERLOADED_RELAY_COUNT)?
-                .measure_overload(load, 60)
+                .measure_raid(load, create_raid(60))
                 .await;
+        }
+        Case::GustOverloadSharedCore => {
+            // More parts for fewer viewers keeps the clients within common open-file limits.
+            let load = Load {
+                part_ms: load.part_ms / 5,
+                bytes_per_second: 5 * load.bytes_per_second,
+                ..load
+            };
+            let raid = Raid {
+                established_count: load.viewer_count / 2,
+                raider_count: 5 * load.viewer_count / 2,
+                slowdown: 1,
+            };
+            return start_relays(5)?.measure_raid(load, raid).await;
         }
     }?;
     Ok((sample.load, report::compute_figures(case, &sample)))

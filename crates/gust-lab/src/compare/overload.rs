@@ -17,12 +17,19 @@ use super::report::Figures;
 
 /// The relays run for this long between two stops.
 const RUN_TIME: Duration = Duration::from_millis(1);
-/// Raiders for each established viewer.
-const RAID_FACTOR: usize = 16;
 const ARRIVAL_TIME: Duration = Duration::from_secs(2);
 const RAID_DURATION: Duration = Duration::from_secs(20);
 /// A part counts as delivered if it is played within this time of its capture.
 const MAX_LAG_MS: u64 = 1500;
+
+/// An audience that grows beyond what the relays can serve.
+#[derive(Clone, Copy)]
+pub(super) struct Raid {
+    pub established_count: usize,
+    pub raider_count: usize,
+    /// The relays run for one part in this many of the time.
+    pub slowdown: u32,
+}
 
 /// What a group of viewers has done.
 #[derive(Default)]
@@ -33,17 +40,17 @@ struct Cohort {
     revocation_count: AtomicU64,
 }
 
-/// Raids the channel of `identity` with the viewers of `load`, and revokes an old key at the peak.
+/// Raids the channel of `identity` and revokes an old key at the peak.
 pub(super) async fn measure_raid(
     harness: &Harness,
     network: &Network,
     identity: &SecretKey,
     load: Load,
-    slowdown: u32,
+    raid: Raid,
 ) -> anyhow::Result<Figures> {
     let channel = identity.public_key().into();
     let [established, raiders]: [Arc<Cohort>; 2] = Default::default();
-    let established_count = load.viewer_count.div_ceil(RAID_FACTOR) as u64;
+    let established_count = raid.established_count as u64;
     let spawn_viewers = |cohort: &Arc<Cohort>, count: u32| {
         for index in 0..count {
             let viewer = run_viewer(ViewerConfig::new(network), channel, Arc::clone(cohort));
@@ -59,17 +66,23 @@ pub(super) async fn measure_raid(
             established.join_count.load(Relaxed) == established_count
         })
         .await?;
-    let _throttle = harness.throttle_servers(RUN_TIME, RUN_TIME * (slowdown - 1));
+    let _throttle = (raid.slowdown > 1)
+        .then(|| harness.throttle_servers(RUN_TIME, RUN_TIME * (raid.slowdown - 1)));
     sleep(ARRIVAL_TIME).await;
 
     let end = Instant::now() + RAID_DURATION;
     established.part_count.store(0, Relaxed);
-    spawn_viewers(&raiders, load.viewer_count as u32);
+    spawn_viewers(&raiders, raid.raider_count as u32);
     sleep(ARRIVAL_TIME).await;
     let revoked_at = Instant::now();
     harness.spawn_task(revoke_old_keys(network.clone(), identity.clone()));
     let mut revocation_ms = f64::INFINITY;
+    let count_parts = || established.part_count.load(Relaxed) + raiders.part_count.load(Relaxed);
+    let mut early_part_count = 0;
     while Instant::now() < end {
+        if Instant::now() + RAID_DURATION / 2 < end {
+            early_part_count = count_parts();
+        }
         if established.revocation_count.load(Relaxed) >= established_count {
             revocation_ms = revocation_ms.min(revoked_at.elapsed().as_secs_f64() * 1e3);
         }
@@ -79,8 +92,14 @@ pub(super) async fn measure_raid(
 
     let offered_parts = RAID_DURATION.div_duration_f64(load.part_interval());
     let divide = |counter: &AtomicU64, divisor: f64| counter.load(Relaxed) as f64 / divisor;
-    let raider_count = load.viewer_count as f64;
+    let raider_count = raid.raider_count as f64;
+    let late_part_count = (count_parts() - early_part_count) as f64;
+    let mean_stream_count = late_part_count / (offered_parts / 2.0);
     Ok(vec![
+        (
+            "goodput_gbit_s",
+            mean_stream_count * load.bytes_per_second as f64 * 8e-9,
+        ),
         (
             "established_delivered_share",
             divide(

@@ -61,7 +61,12 @@ pub(super) fn compute_figures(case: Case, sample: &Sample) -> Figures {
 /// Returns the system's name if `case` is part of the like-for-like comparison.
 fn get_system_name(case: Case) -> Option<String> {
     match case {
-        Case::Gust | Case::WriteLoop | Case::Nginx | Case::MoqRelay => Some(case.to_string()),
+        Case::Gust
+        | Case::GustAllConnections
+        | Case::GustBrowser
+        | Case::WriteLoop
+        | Case::Nginx
+        | Case::MoqRelay => Some(case.to_string()),
         Case::NginxSegments => Some(Case::Nginx.to_string()),
         _ => None,
     }

@@ -1,4 +1,4 @@
-//! The certificate and TLS client of the systems that are compared with Gust.
+//! The certificate and TLS client of the systems that are compared with Gust, and of browsers.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -9,7 +9,7 @@ use tokio_rustls::client::TlsStream;
 use tokio_rustls::rustls::crypto::{CryptoProvider, aws_lc_rs};
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, version};
 
-use super::harness::{Harness, find_free_address};
+use super::harness::Harness;
 
 pub(super) const CERTIFICATE_FILE: &str = "certificate.pem";
 pub(super) const KEY_FILE: &str = "key.pem";
@@ -33,7 +33,7 @@ pub(super) struct Endpoint {
 impl Endpoint {
     /// Chooses an address, and writes [`CERTIFICATE_FILE`] and [`KEY_FILE`] for it.
     pub fn create(harness: &Harness) -> anyhow::Result<Self> {
-        let address = find_free_address()?;
+        let address = harness.reserve_address()?;
         let issued = rcgen::generate_simple_self_signed([address.ip().to_string()])?;
         std::fs::write(harness.resolve_path(CERTIFICATE_FILE), issued.cert.pem())?;
         std::fs::write(

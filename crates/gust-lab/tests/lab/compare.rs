@@ -9,7 +9,7 @@ fn comparison_reports_a_cost_for_each_system_and_leaves_no_data() {
     let directory = tempfile::tempdir().unwrap();
     let output = Command::new(env!("CARGO_BIN_EXE_gust-lab"))
         .args(
-            "compare --cases gust,write-loop,nginx --viewers 10 --runs 1 --seconds 2 --output"
+            "compare --cases gust,write-loop,nginx,gust-browser --viewers 10 --runs 1 --seconds 2 --output"
                 .split(' '),
         )
         .arg(directory.path())
@@ -25,7 +25,10 @@ fn comparison_reports_a_cost_for_each_system_and_leaves_no_data() {
     let report: Value =
         serde_json::from_slice(&std::fs::read(directory.path().join("compare.json")).unwrap())
             .unwrap();
-    for (index, system) in ["gust", "write-loop", "nginx"].into_iter().enumerate() {
+    for (index, system) in ["gust", "write-loop", "nginx", "gust-browser"]
+        .into_iter()
+        .enumerate()
+    {
         let result = &report["results"][index];
         assert_eq!(result["system"], system);
         assert!(
