@@ -15,12 +15,29 @@ thread_local! {
 
 thread_local! {
     static SIGNATURE_WORK: Cell<[u64; 2]> = const { Cell::new([0; 2]) };
-    /// The addresses of the records that the simulated node has verified for its current input.
-    static VERIFIED_COPIES: RefCell<Vec<usize>> = const { RefCell::new(Vec::new()) };
+    static VERIFIED_RECORDS: RefCell<VerifiedRecords> = RefCell::default();
+    static SERIALIZED_RECORDS: Cell<RecordTags> = Cell::default();
 }
 
-/// A node verifies the signatures of one record together, so older entries need no search.
-const SEARCHED_COPY_COUNT: usize = 16;
+/// Identifies the first few signed records of a message. 0 stands for none.
+pub type RecordTags = [u32; 4];
+
+/// The records that one simulated node has verified lately, in a direct-mapped table. Simulated
+/// nodes share each record, so the record itself cannot tell which of them has paid for it.
+#[derive(Default)]
+pub struct VerifiedRecords(Box<[u32]>);
+
+impl VerifiedRecords {
+    /// Creates a table of `length` entries, which must be a power of two.
+    pub fn new(length: usize) -> Self {
+        Self(vec![0; length].into())
+    }
+
+    /// Exchanges this table with the one that signature checks on this thread use.
+    pub fn swap_with_thread(&mut self) {
+        VERIFIED_RECORDS.with_borrow_mut(|current| std::mem::swap(current, self));
+    }
+}
 
 /// Returns how many signatures this thread has checked and created. If signing is elided, these
 /// are the ones that a node with its own decoded copy of each received record would have computed.
@@ -28,9 +45,25 @@ pub fn count_signature_work() -> [u64; 2] {
     SIGNATURE_WORK.get()
 }
 
-/// Tells a simulation's signature count that the following records are newly received copies.
-pub fn forget_verified_copies() {
-    VERIFIED_COPIES.with_borrow_mut(Vec::clear);
+/// Returns the result of `serialize`, and the records that it serialized.
+pub fn tag_serialized_records<T>(serialize: impl FnOnce() -> T) -> (T, RecordTags) {
+    SERIALIZED_RECORDS.take();
+    (serialize(), SERIALIZED_RECORDS.take())
+}
+
+/// Notes that the simulated node has received new, unverified copies of these records.
+pub fn receive_record_copies(tags: RecordTags) {
+    for tag in tags.into_iter().take_while(|&tag| tag != 0) {
+        update_entry(tag, |entry| *entry = if *entry == tag { 0 } else { *entry });
+    }
+}
+
+pub(crate) fn record_serialization(hash: &Hash) {
+    let mut tags = SERIALIZED_RECORDS.get();
+    if let Some(free) = tags.iter_mut().find(|tag| **tag == 0) {
+        *free = compute_tag(hash);
+        SERIALIZED_RECORDS.set(tags);
+    }
 }
 
 pub(crate) fn record_signature_check() {
@@ -41,15 +74,25 @@ pub(crate) fn record_signing() {
     SIGNATURE_WORK.with(|work| work.update(|[checked, created]| [checked, created + 1]));
 }
 
-pub(crate) fn is_copy_verified(address: usize) -> bool {
-    VERIFIED_COPIES.with_borrow(|copies| {
-        let mut recent = copies.iter().rev().take(SEARCHED_COPY_COUNT);
-        recent.any(|&copy| copy == address)
-    })
+pub(crate) fn is_copy_verified(hash: &Hash) -> bool {
+    let tag = compute_tag(hash);
+    update_entry(tag, |entry| *entry == tag) == Some(true)
 }
 
-pub(crate) fn mark_copy_verified(address: usize) {
-    VERIFIED_COPIES.with_borrow_mut(|copies| copies.push(address));
+pub(crate) fn mark_copy_verified(hash: &Hash) {
+    let tag = compute_tag(hash);
+    update_entry(tag, |entry| *entry = tag);
+}
+
+fn compute_tag(hash: &Hash) -> u32 {
+    u32::from_le_bytes(hash.0.as_chunks().0[0]) | 1 << 31
+}
+
+fn update_entry<T>(tag: u32, update: impl FnOnce(&mut u32) -> T) -> Option<T> {
+    VERIFIED_RECORDS.with_borrow_mut(|VerifiedRecords(entries)| {
+        let index = tag as usize & entries.len().wrapping_sub(1);
+        entries.get_mut(index).map(update)
+    })
 }
 
 /// Returns how many relays this thread has scanned and shortlisted for rank orders since the

@@ -146,14 +146,14 @@ impl<T> Signed<T> {
     #[cfg(feature = "fixtures")]
     fn mark_simulated_copy(&self) {
         if crate::fixtures::is_signing_elided() {
-            crate::fixtures::mark_copy_verified(Arc::as_ptr(&self.0).addr());
+            crate::fixtures::mark_copy_verified(&self.0.hash);
         }
     }
 
     pub(crate) fn is_verified(&self) -> bool {
         #[cfg(feature = "fixtures")]
         if crate::fixtures::is_signing_elided() {
-            return crate::fixtures::is_copy_verified(Arc::as_ptr(&self.0).addr());
+            return crate::fixtures::is_copy_verified(&self.0.hash);
         }
         self.0.verified_signer.get().is_some()
     }
@@ -227,6 +227,8 @@ impl<T: fmt::Debug> fmt::Debug for Signed<T> {
 
 impl<T: Record> Serialize for Signed<T> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        #[cfg(feature = "fixtures")]
+        crate::fixtures::record_serialization(&self.0.hash);
         let (halves, _) = self.0.signature.as_chunks::<32>();
         let signature = [Hash(halves[0]), Hash(halves[1])];
         Envelope {

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use gust_check::{SECOND, Time};
@@ -15,7 +16,19 @@ const MIN_SLEEP_TIME: Time = 3_000;
 
 /// Returns the CPU time that this process has used.
 pub fn read_cpu_time() -> Time {
-    let time = clock_gettime(ClockId::ProcessCPUTime);
+    read_clock(ClockId::ProcessCPUTime)
+}
+
+/// The CPU time of the thread that emulates links and reports to the supervisor.
+static HARNESS_CPU_TIME: AtomicI64 = AtomicI64::new(0);
+
+/// Exempts the calling thread's CPU time so far from the limit.
+pub fn exempt_harness_thread() {
+    HARNESS_CPU_TIME.store(read_clock(ClockId::ThreadCPUTime), Relaxed);
+}
+
+fn read_clock(clock: ClockId) -> Time {
+    let time = clock_gettime(clock);
     time.tv_sec * SECOND + time.tv_nsec / 1000
 }
 
@@ -69,7 +82,8 @@ impl CpuLimiter {
 impl State {
     fn update_owed_time(&mut self) -> Time {
         let cores = self.cores * self.shares.values().product::<f64>();
-        let previous = std::mem::replace(&mut self.cpu_time, (cores < 1.0).then(read_cpu_time));
+        let cpu_time = (cores < 1.0).then(|| read_cpu_time() - HARNESS_CPU_TIME.load(Relaxed));
+        let previous = std::mem::replace(&mut self.cpu_time, cpu_time);
         self.owed_time = match previous.zip(self.cpu_time) {
             Some((start, end)) => {
                 self.owed_time + ((end - start) as f64 * (1.0 / cores - 1.0)) as Time

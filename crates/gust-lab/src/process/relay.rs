@@ -17,7 +17,7 @@ use gust_swarm::Relay;
 use gust_wire::{Command, Input, Instant, Node, Now};
 
 use super::clock::{HarnessClock, PartyClock};
-use super::cpu::{CpuLimiter, read_cpu_time};
+use super::cpu::{CpuLimiter, exempt_harness_thread, read_cpu_time};
 use super::disk::{DATA_DIRECTORY_NAME, EmulatedDisk};
 use super::link::Network;
 use super::protocol::{Assignment, CoordinatorMessage, HostMessage, Receiver, Sender, get_fault};
@@ -33,6 +33,7 @@ pub fn run_relay_process(index: RelayIndex, directory: &Path) -> anyhow::Result<
     rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
+        .on_thread_park(exempt_harness_thread)
         .build()?;
     let result = runtime.block_on(serve_relay(index, directory));
     // The read from stdin cannot be cancelled.

@@ -129,6 +129,7 @@ impl Host {
             host.stop_actor(&mut context, CrashMode::Kill);
         }
 
+        host.transport.cpu.end_event();
         host.next_sequence = scheduler.next_sequence;
         if host.actor.is_none() && !matches!(host.party, Party::Relay(_)) {
             *slot = None;
@@ -230,6 +231,7 @@ impl Host {
             }
             (EventKind::DiskDone, Some(Actor::Relay(actor))) => {
                 if let Some(disk) = &mut self.disk {
+                    self.transport.cpu.charge_disk_batch(time);
                     disk.complete_operations(now, (**actor).borrow_mut());
                 }
             }
@@ -414,7 +416,7 @@ impl Host {
             context.results,
         );
         self.transport.cpu.charge_computation(context.scheduler.now);
-        gust_log::fixtures::forget_verified_copies();
+
         if matches!(&self.actor, Some(Actor::Client(actor)) if actor.is_finished()) {
             return self.stop_actor(context, CrashMode::Kill);
         }

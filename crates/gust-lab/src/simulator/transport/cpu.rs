@@ -1,26 +1,27 @@
 //! A host's processor. Its work delays the host's input, timers and output alike.
 
 use gust_check::{MILLISECOND, Time};
-use gust_log::fixtures::{count_signature_work, take_ranking_work};
+use gust_log::fixtures::{VerifiedRecords, count_signature_work, take_ranking_work};
 
 // Costs in microseconds of one core, kernel included. `journal/simulated-cpu.md` has their source.
 /// Leaving `poll` and returning to it, when the processor was idle.
-const WAKEUP_COST: f32 = 10.0;
-pub(super) const WRITE_COST: f32 = 14.0;
-pub(super) const READ_COST: f32 = 4.0;
+const WAKEUP_COST: f32 = 25.0;
+pub(super) const WRITE_COST: f32 = 25.0;
+pub(super) const READ_COST: f32 = 6.0;
 /// Encoding a sent message, or decoding and handling a received one.
 pub(super) const SEND_COST: f32 = 1.0;
-const RECEIVE_COST: f32 = 4.0;
+const RECEIVE_COST: f32 = 6.0;
 const TIMER_COST: f32 = 10.0;
-const SIGNATURE_CHECK_COST: f32 = 48.0;
-const SIGNING_COST: f32 = 20.0;
+const SIGNATURE_CHECK_COST: f32 = 35.0;
+const SIGNING_COST: f32 = 15.0;
 const HANDSHAKE_COST: f32 = 300.0;
 /// Copying and sealing a sent byte.
 pub(super) const SENT_BYTE_COST: f32 = 0.000_27;
 /// Copying, opening and hashing a received byte.
 pub(super) const RECEIVED_BYTE_COST: f32 = 0.000_8;
-/// A stored segment's share of the writes and fsyncs.
-const DISK_REQUEST_COST: f32 = 300.0;
+const DISK_REQUEST_COST: f32 = 60.0;
+/// One group fsync, with the thread switches around it.
+const DISK_BATCH_COST: f32 = 400.0;
 /// Scoring one roster entry for a channel's rank order, and sorting one that is shortlisted.
 const SCAN_COST: f32 = 0.0022;
 const SORT_COST: f32 = 0.045;
@@ -42,10 +43,11 @@ pub(in crate::simulator) struct Cpu {
     /// The duration of that work that no sample has counted yet.
     busy_time: f32,
     signature_work: [u64; 2],
+    verified_records: VerifiedRecords,
 }
 
 impl Cpu {
-    pub fn new() -> Self {
+    pub fn new(is_relay: bool) -> Self {
         Self {
             cores: 1.0,
             idle_time: f64::MIN,
@@ -55,6 +57,7 @@ impl Cpu {
             load_sample_time: Time::MIN,
             busy_time: 0.0,
             signature_work: [0; 2],
+            verified_records: VerifiedRecords::new(if is_relay { 8192 } else { 16 }),
         }
     }
 
@@ -62,6 +65,11 @@ impl Cpu {
     pub fn begin_event(&mut self, cores: f32) {
         self.cores = cores;
         self.signature_work = count_signature_work();
+        self.verified_records.swap_with_thread();
+    }
+
+    pub fn end_event(&mut self) {
+        self.verified_records.swap_with_thread();
     }
 
     /// Returns when the host can next read, write or run a timer.
@@ -108,6 +116,10 @@ impl Cpu {
         if request_count > 0 {
             self.charge_work(now, request_count as f32 * DISK_REQUEST_COST);
         }
+    }
+
+    pub fn charge_disk_batch(&mut self, now: Time) {
+        self.charge_work(now, DISK_BATCH_COST);
     }
 
     /// Charges the signatures and rank orders that the node has computed since the previous call.

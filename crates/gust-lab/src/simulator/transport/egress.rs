@@ -1,6 +1,7 @@
 //! The uplink: strict priority between queues, and round robin between connections.
 
 use gust_check::{MILLISECOND, Time};
+use gust_log::fixtures::tag_serialized_records;
 use gust_net::{PushOutcome, SendQueue};
 use gust_wire::{
     CloseReason, ConnectionId, LiveMessage, MAX_FRAME_LENGTH, Message, PartRange, Priority,
@@ -53,10 +54,11 @@ fn count_frames(queue: &SendQueue<Frame>, is_relay: bool, class: usize) -> usize
 
 impl Frame {
     pub(super) fn new(message: Message, hop: Option<Box<Hop>>) -> Self {
+        let (length, record_tags) = tag_serialized_records(|| measure_frame(&message));
         Self {
-            length: add_tls_overhead(measure_frame(&message)),
+            length: add_tls_overhead(length),
             is_invalid: encode_invalid_frame(&message).is_some(),
-            message: message.into(),
+            content: (message, record_tags).into(),
             hop,
         }
     }

@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use gust_check::{MILLISECOND, SECOND, Time};
 use gust_log::RelayId;
+use gust_log::fixtures::{RecordTags, receive_record_copies};
 use gust_wire::{CloseReason, Command, ConnectionId, Contact, Input, Message, decode_frame};
 
 use self::connection::{Connection, Remote};
@@ -71,7 +72,7 @@ pub(super) enum Packet {
 #[derive(Clone)]
 pub(super) struct Frame {
     /// Shared, so that events stay small and a broadcast counts one reference per copy.
-    message: Arc<Message>,
+    content: Arc<(Message, RecordTags)>,
     length: u32,
     /// The receiver gets the bytes of [`encode_invalid_frame`].
     is_invalid: bool,
@@ -125,7 +126,7 @@ impl TransportEvent {
             Self::Arrival {
                 packet: Packet::Data(frame),
                 ..
-            } => Some(&frame.message),
+            } => Some(&frame.content.0),
             _ => None,
         }
     }
@@ -143,7 +144,7 @@ impl Transport {
             egress_idle_time: Time::MIN,
             downlink: Downlink::default(),
             receive_queue: None,
-            cpu: Cpu::new(),
+            cpu: Cpu::new(is_relay),
             rng,
             usage: Usage::default(),
             received_hop: None,
@@ -424,7 +425,7 @@ impl Transport {
                 self.usage.received_bytes += u64::from(frame.length);
                 self.cpu.charge_message(scheduler.now);
                 if frame.is_invalid
-                    && let Err(error) = decode_frame(&encode_invalid_frame(&frame.message)?)
+                    && let Err(error) = decode_frame(&encode_invalid_frame(&frame.content.0)?)
                 {
                     return self.fail_connection(
                         scheduler,
@@ -436,9 +437,11 @@ impl Transport {
                     hop.delivery_time = scheduler.now;
                     self.received_hop = Some(hop);
                 }
+                let (message, record_tags) = Arc::unwrap_or_clone(frame.content);
+                receive_record_copies(record_tags);
                 Some(Input::Message {
                     connection: id,
-                    message: Arc::unwrap_or_clone(frame.message),
+                    message,
                 })
             }
             Packet::ServerFinished(remote_id) => {
