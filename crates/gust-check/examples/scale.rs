@@ -151,6 +151,7 @@ fn build_setup() -> Setup {
             .map(|index| RelayInfo {
                 site: 0,
                 domain: index.to_string(),
+                cores: 1.0,
                 start_time: 0,
             })
             .collect(),

@@ -80,6 +80,15 @@ pub struct Criteria {
     /// The live share of viewers that have been live before in their session.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub established_live_share_min: Option<f64>,
+    /// Goodput in the second half of a raid or `go_live` event, relative to the run's best.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub goodput_share_min: Option<f64>,
+    /// Any node's messages, signature checks or dials in 10 s, relative to the bound on work.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub work_ratio_max: Option<f64>,
+    /// The share of segments that are still unsaved at the end, those offered in an outage included.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unsaved_share_max: Option<f64>,
 }
 
 impl Default for Criteria {
@@ -99,6 +108,9 @@ impl Default for Criteria {
             fetch_max_s: 10.0,
             streamer_growth_max: 1.5,
             recovery_max_s: None,
+            unsaved_share_max: None,
+            goodput_share_min: None,
+            work_ratio_max: None,
             established_live_share_min: None,
         }
     }

@@ -48,6 +48,8 @@ pub struct RelayInfo {
     pub site: SiteIndex,
     /// Its true failure domain.
     pub domain: String,
+    /// Its CPU capacity.
+    pub cores: f64,
     /// When it first starts.
     pub start_time: Time,
 }

@@ -65,3 +65,11 @@ pub(crate) fn iter_headers(message: &Message) -> impl Iterator<Item = &SignedHea
 pub(crate) fn get_header_mut(message: &mut Message) -> Option<&mut SignedHeader> {
     match_part!(message, part => Some(&mut part.header), other => match_header!(other))
 }
+
+/// Returns whether `message` belongs to storage or to fork comparison.
+pub(crate) fn is_background_protocol(message: &Message) -> bool {
+    !matches!(
+        message,
+        Message::Session(_) | Message::Control(_) | Message::Live(_) | Message::Ingest(_)
+    )
+}

@@ -30,7 +30,7 @@ struct Arguments {
 enum Command {
     /// Run a scenario and check its properties. Exits 0 only if it passes.
     Run(RunOptions),
-    /// Simulate randomly generated fault scenarios. Exits 0 only if none has a violation.
+    /// Simulate a range of seeds, alone or beside another build. Exits 0 only if none has a violation.
     Explore(ExploreOptions),
     /// Run a malicious relay, to test a cluster of your own.
     Relay(RelayOptions),
@@ -87,7 +87,8 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Run(options) => return Ok(print_report(&run_scenario(&options)?)),
         Command::Explore(options) => {
             let summary = explore_seeds(&options)?;
-            anyhow::ensure!(summary.failed_seeds.is_empty(), "{summary}");
+            println!("{}", summary.format_figures());
+            anyhow::ensure!(summary.count_failures() == 0, "{summary}");
             println!("{summary}");
         }
         Command::Relay(options) => run_relay(options)?,

@@ -15,6 +15,7 @@ pub fn check_run(plan: &Plan, backend: &str, clock_uncertainty: Time, history: H
     let relays = plan.relays.iter().map(|relay| RelayInfo {
         site: relay.site,
         domain: relay.domain.clone(),
+        cores: relay.cores,
         start_time: relay.start_time,
     });
     let channels = plan.channels.iter().map(|channel| ChannelInfo {

@@ -9,6 +9,7 @@ mod revocation;
 mod spread;
 mod storage;
 pub(crate) mod summary;
+pub(crate) mod work;
 
 use std::ops::Range;
 
@@ -23,6 +24,7 @@ use crate::{
     SessionLog, Setup, SiteIndex, Time, ViewerRecord, convert_seconds,
 };
 use summary::Summary;
+use work::WorkLedger;
 
 /// Checks `history` against every property and computes the report's figures.
 ///
@@ -35,6 +37,9 @@ pub fn check_history(setup: &Setup, history: History) -> Report {
     }
     for session in history.sessions {
         grouper
+            .work
+            .add_join(session.info.client, session.info.join_time);
+        grouper
             .get_channel(session.info.channel)
             .sessions
             .push(session);
@@ -43,6 +48,7 @@ pub fn check_history(setup: &Setup, history: History) -> Report {
         mut channels,
         mut faults,
         summary,
+        work,
     } = grouper;
     faults.sort_by_key(|&(time, _)| time);
     channels.par_iter_mut().for_each(ChannelLog::build_indices);
@@ -84,6 +90,7 @@ pub fn check_history(setup: &Setup, history: History) -> Report {
     Report::new(
         setup,
         &faults,
+        &work,
         summary.merge(channel_summary).merge(session_summary),
     )
 }
@@ -282,6 +289,7 @@ struct Grouper {
     channels: Vec<ChannelLog>,
     faults: Vec<(Time, Fault)>,
     summary: Summary,
+    work: WorkLedger,
 }
 
 impl Grouper {
@@ -294,6 +302,7 @@ impl Grouper {
             channels,
             faults: Vec::new(),
             summary: Summary::new(setup),
+            work: WorkLedger::default(),
         }
     }
 
@@ -417,7 +426,9 @@ impl Grouper {
                 usage.payload_bytes += payload_bytes;
                 usage.distinct_payload_bytes += distinct_payload_bytes;
             }
+            Record::Work(log) => self.work.add_log(*log),
             Record::RelayCpu { relay, cpu_time } => {
+                self.work.add_cpu_time(relay, time, cpu_time);
                 self.summary.get_bucket(time - 1).relay_cpu_time += cpu_time;
                 self.summary.relay_usage.entry(relay).or_default().cpu_time += cpu_time
             }

@@ -117,7 +117,13 @@ impl<'a> Replay<'a> {
             self.check_order(time, sign);
             self.display_part(time, index);
             self.playback.plays.push((index, time));
-            self.summary.get_bucket(time).played_bytes += u64::from(sign.length);
+            let is_timely = time - sign.capture_time
+                <= self
+                    .context
+                    .convert_bound(self.context.setup.criteria.live_lag_max_s);
+            let bucket = self.summary.get_bucket(time);
+            bucket.played_bytes += u64::from(sign.length);
+            bucket.timely_bytes += u64::from(sign.length) * u64::from(is_timely);
         }
     }
 

@@ -95,12 +95,28 @@ fn check_save_times(context: &Context, quorum: &IntervalSet, summary: &mut Summa
             .map(|index| channel.signs[index].1.part.position.sequence)
             .ok_or(capture_time / SECOND);
         offer_times.insert(segment, capture_time + setup.offer_duration);
+        if let Some((_, sign)) = sign_index.map(|index| &channel.signs[index])
+            && let Some(time) = channel
+                .segments
+                .get(&sign.part.position.sequence)
+                .and_then(|segment| segment.saved_time)
+            && time - capture_time <= bound
+        {
+            summary.get_bucket(time).timely_bytes += u64::from(sign.length);
+        }
     }
     for (segment, offer_time) in offer_times {
         let saved_time = segment
             .ok()
             .and_then(|sequence| channel.segments.get(&sequence)?.saved_time);
         let delay = saved_time.map(|time| time - offer_time);
+        if channel.stopped.is_empty()
+            && channel.attacks.is_empty()
+            && channel.revocations.is_empty()
+        {
+            summary.add_count(Counter::OfferedSegments, 1);
+            summary.add_count(Counter::UnsavedSegments, delay.is_none().into());
+        }
         if !judged.covers(offer_time..offer_time + delay.unwrap_or(bound).min(bound)) {
             continue;
         }

@@ -47,6 +47,8 @@ pub struct Bucket {
     pub viewer_count: u64,
     pub sent_bytes: u64,
     pub played_bytes: u64,
+    /// Payload that was played live, or saved, within the bound.
+    pub timely_bytes: u64,
     pub relay_cpu_time: Time,
 }
 
@@ -75,6 +77,9 @@ pub enum Counter {
     FrozenTime,
     SlowJoins,
     SlowSaves,
+    /// Segments of undisturbed streamers, whatever the state of the relays, and those never saved.
+    OfferedSegments,
+    UnsavedSegments,
     LostSegments,
     AmbiguousFetches,
 }
@@ -178,6 +183,7 @@ impl Summary {
             bucket.sent_bytes += other.sent_bytes;
             bucket.played_bytes += other.played_bytes;
             bucket.relay_cpu_time += other.relay_cpu_time;
+            bucket.timely_bytes += other.timely_bytes;
         }
         for (counter, amount) in other.counters {
             self.add_count(counter, amount);

@@ -5,12 +5,14 @@
 
 mod fault;
 mod session;
+mod work;
 
 use serde::{Deserialize, Serialize};
 
 pub use fault::{CrashMode, EclipsedViewer, Fault, FaultKind, MAX_RESUME_DELAY, Targets};
 pub(crate) use session::{Entry, PlayRun};
 pub use session::{SessionInfo, SessionLog, ViewerRecord, ViewerState};
+pub use work::{MessageCount, NodeRole, WorkLog, WorkSample};
 
 /// Microseconds since the start of load, on the harness's clock (never a skewed one).
 pub type Time = i64;
@@ -252,6 +254,8 @@ pub enum Record {
     Void { reason: String },
     /// A limitation of the backend that the report must state.
     Note { text: String },
+    /// What a node sent and computed.
+    Work(Box<WorkLog>),
 }
 
 /// The records of one shard, or of a whole run after [`History::merge`].

@@ -5,17 +5,26 @@ use std::collections::BTreeSet;
 use super::text::{describe_cohort, describe_fault};
 use super::{
     CohortResult, FaultMark, Figures, GoalResult, PropertyResult, Report, TimelinePoint,
-    ViewerFigures, Violation,
+    ViewerFigures, Violation, WorkResult,
 };
-use crate::check::summary::{Cohort, Counter, Experience, RelayUsage, Summary};
-use crate::{Fault, FaultKind, Property, RelayIndex, Setup, Time, to_seconds};
+use crate::check::summary::{Bucket, Cohort, Counter, Experience, RelayUsage, Summary};
+use crate::check::work::WorkLedger;
+use crate::{Fault, FaultKind, Property, RelayIndex, SECOND, Setup, Time, to_seconds};
 
 /// A run whose load generator is later than this at p99 is void.
 const MAX_GENERATOR_LATENESS_MS: f64 = 100.0;
+/// A rate counts as sustained over this time.
+const SUSTAINED_TIME: Time = 10 * SECOND;
 
 impl Report {
-    pub(crate) fn new(setup: &Setup, faults: &[(Time, Fault)], mut summary: Summary) -> Self {
-        let figures = build_figures(setup, faults, &summary);
+    pub(crate) fn new(
+        setup: &Setup,
+        faults: &[(Time, Fault)],
+        ledger: &WorkLedger,
+        mut summary: Summary,
+    ) -> Self {
+        let work = ledger.summarize_roles(setup, faults);
+        let figures = build_figures(setup, faults, &summary, &work);
         judge_live_shares(setup, &mut summary);
         judge_resilience(setup, &figures, &mut summary);
         let join_count = summary.get_count(Counter::Checks(Property::P8));
@@ -87,7 +96,8 @@ impl Report {
             figures,
             cohorts: cohorts.collect(),
             faults: faults.collect(),
-            timeline: build_timeline(&summary),
+            timeline: build_timeline(&summary, ledger),
+            work,
             worst_outages: summary.worst_outages.0,
             worst_joins: summary.worst_joins.0,
             worst_latencies: summary.worst_latencies.0,
@@ -114,7 +124,13 @@ impl From<&Experience> for ViewerFigures {
     }
 }
 
-fn build_figures(setup: &Setup, faults: &[(Time, Fault)], summary: &Summary) -> Figures {
+fn build_figures(
+    setup: &Setup,
+    faults: &[(Time, Fault)],
+    summary: &Summary,
+    work: &[WorkResult],
+) -> Figures {
+    let (goodput_peak_mbit_s, goodput_share) = measure_goodput(setup, faults, summary);
     let all = summary
         .cohorts
         .get(&Cohort::All)
@@ -163,6 +179,13 @@ fn build_figures(setup: &Setup, faults: &[(Time, Fault)], summary: &Summary) -> 
         live_share,
         established_live_share: ViewerFigures::from(&summary.established).live_share,
         recovery_s: summary.audience.measure_recovery(setup, faults),
+        goodput_peak_mbit_s,
+        goodput_share,
+        work_ratio: work
+            .iter()
+            .flat_map(WorkResult::list_ratios)
+            .map(|(_, worst)| worst.ratio)
+            .reduce(f64::max),
         frozen_share: compute_ratio(
             summary.get_count(Counter::FrozenTime),
             all.judged_time as u64,
@@ -176,6 +199,10 @@ fn build_figures(setup: &Setup, faults: &[(Time, Fault)], summary: &Summary) -> 
         saved_share: compute_ratio(
             save_count - summary.get_count(Counter::SlowSaves),
             save_count,
+        ),
+        unsaved_share: compute_ratio(
+            summary.get_count(Counter::UnsavedSegments),
+            summary.get_count(Counter::OfferedSegments),
         ),
         fetch_count,
         rival_fetch_count: summary.get_count(Counter::AmbiguousFetches),
@@ -193,6 +220,37 @@ fn build_figures(setup: &Setup, faults: &[(Time, Fault)], summary: &Summary) -> 
             .then(|| to_seconds(usage.cpu_time) / (played_bytes as f64 / 1e9)),
         generator_lateness_p99_ms: summary.lateness.get_quantile_ms(0.99),
     }
+}
+
+/// Returns the best sustained goodput, and the share of it that remains in the second half of a
+/// raid or `go_live` event, which is long enough for that. The worst such event counts.
+fn measure_goodput(
+    setup: &Setup,
+    faults: &[(Time, Fault)],
+    summary: &Summary,
+) -> (f64, Option<f64>) {
+    let width = summary.bucket_width;
+    let compute_mbit_s = |buckets: &[Bucket]| {
+        let byte_count: u64 = buckets.iter().map(|bucket| bucket.timely_bytes).sum();
+        byte_count as f64 * 8.0 / (buckets.len() as Time * width) as f64
+    };
+    let windows = summary
+        .buckets
+        .windows((SUSTAINED_TIME / width).max(1) as usize);
+    let peak_mbit_s = windows.map(compute_mbit_s).fold(0.0, f64::max);
+    let shares = faults.iter().filter_map(|(start, fault)| {
+        let end = fault.end_time.unwrap_or(Time::MAX).min(setup.load_end_time);
+        let is_overload = matches!(
+            fault.kind,
+            FaultKind::Raid { .. } | FaultKind::GoLive { .. }
+        );
+        let buckets = summary
+            .buckets
+            .get((start.midpoint(end) / width) as usize..(end / width) as usize)?;
+        (is_overload && end - start >= 2 * SUSTAINED_TIME && !buckets.is_empty())
+            .then(|| compute_mbit_s(buckets) / peak_mbit_s)
+    });
+    (peak_mbit_s, shares.reduce(f64::min))
 }
 
 fn sum_honest_usage(faults: &[(Time, Fault)], summary: &Summary) -> RelayUsage {
@@ -246,12 +304,27 @@ fn judge_live_shares(setup: &Setup, summary: &mut Summary) {
 fn judge_resilience(setup: &Setup, figures: &Figures, summary: &mut Summary) {
     let criteria = &setup.criteria;
     let at_most = |limit: Option<f64>| limit.map(|limit| 0.0..=limit);
-    let at_least = |limit: Option<f64>| limit.map(|limit| limit..=1.0);
+    let at_least = |limit: Option<f64>| limit.map(|limit| limit..=f64::INFINITY);
     let bounds = [
         (
             "recovery_s",
             figures.recovery_s,
             at_most(criteria.recovery_max_s),
+        ),
+        (
+            "unsaved_share",
+            figures.unsaved_share,
+            at_most(criteria.unsaved_share_max),
+        ),
+        (
+            "work_ratio",
+            figures.work_ratio,
+            at_most(criteria.work_ratio_max),
+        ),
+        (
+            "goodput_share",
+            figures.goodput_share,
+            at_least(criteria.goodput_share_min),
         ),
         (
             "established_live_share",
@@ -327,8 +400,9 @@ fn judge_goals(setup: &Setup, figures: &Figures) -> Vec<GoalResult> {
         .collect()
 }
 
-fn build_timeline(summary: &Summary) -> Vec<TimelinePoint> {
+fn build_timeline(summary: &Summary, ledger: &WorkLedger) -> Vec<TimelinePoint> {
     let convert_to_mbit_s = |bytes: u64| bytes as f64 * 8.0 / summary.bucket_width as f64;
+    let step_seconds = summary.bucket_width / SECOND;
     let points = (0..)
         .zip(&summary.buckets)
         .map(|(index, bucket)| TimelinePoint {
@@ -336,6 +410,9 @@ fn build_timeline(summary: &Summary) -> Vec<TimelinePoint> {
             viewer_count: bucket.viewer_count,
             sent_mbit_s: convert_to_mbit_s(bucket.sent_bytes),
             played_mbit_s: convert_to_mbit_s(bucket.played_bytes),
+            goodput_mbit_s: convert_to_mbit_s(bucket.timely_bytes),
+            relay_received_messages: ledger
+                .sum_relay_inputs(index * step_seconds..(index + 1) * step_seconds),
             relay_cores: bucket.relay_cpu_time as f64 / summary.bucket_width as f64,
             save_p50_ms: bucket.save.get_quantile_ms(0.5),
             save_p99_ms: bucket.save.get_quantile_ms(0.99),

@@ -6,11 +6,13 @@ mod html;
 mod plot;
 mod text;
 
+use std::collections::BTreeMap;
+
 use serde::Serialize;
 
 pub use text::format_figure;
 
-use crate::{ChannelRank, Property, RelayIndex, SessionIndex, Time, to_seconds};
+use crate::{ChannelRank, NodeRole, Property, RelayIndex, SessionIndex, Time, to_seconds};
 
 /// The result of [`crate::check_history`].
 #[derive(Clone, Debug, Serialize)]
@@ -36,6 +38,8 @@ pub struct Report {
     pub goals: Vec<GoalResult>,
     /// Figures for all viewers, and then for each cohort.
     pub cohorts: Vec<CohortResult>,
+    /// What each kind of node sent and computed.
+    pub work: Vec<WorkResult>,
     /// The longest breaches of P5b.
     pub worst_outages: Vec<WorstCase>,
     /// The longest waits from join to first play.
@@ -70,6 +74,9 @@ pub struct Figures {
     pub live_share: Option<f64>,
     pub established_live_share: Option<f64>,
     pub recovery_s: Option<f64>,
+    pub goodput_peak_mbit_s: f64,
+    pub goodput_share: Option<f64>,
+    pub work_ratio: Option<f64>,
     pub frozen_share: Option<f64>,
     pub gap_count: u64,
     pub revocation_max_ms: Option<f64>,
@@ -78,6 +85,7 @@ pub struct Figures {
     pub rival_played_max_s: f64,
     pub save_p99_ms: Option<f64>,
     pub saved_share: Option<f64>,
+    pub unsaved_share: Option<f64>,
     pub fetch_count: u64,
     pub rival_fetch_count: u64,
     pub fetch_p99_ms: Option<f64>,
@@ -172,6 +180,58 @@ pub struct WorstCase {
     pub detail: String,
 }
 
+/// The work of all nodes of one kind.
+#[derive(Clone, Debug, Serialize)]
+#[allow(missing_docs, reason = "docs/lab.md defines each figure")]
+pub struct WorkResult {
+    pub role: NodeRole,
+    pub node_count: usize,
+    pub signature_check_count: u64,
+    pub dial_count: u64,
+    pub message_ratio: Option<WorkRatio>,
+    pub signature_ratio: Option<WorkRatio>,
+    pub dial_ratio: Option<WorkRatio>,
+    pub messages: BTreeMap<String, MessageResult>,
+}
+
+/// The node and the 10 s that are highest relative to a bound on work.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct WorkRatio {
+    /// `count` over `bound`.
+    pub ratio: f64,
+    /// The relay's index, the viewer's first session, or the streamer's rank.
+    pub node: u32,
+    /// The start of the 10 s.
+    pub start_s: i64,
+    /// What the node did.
+    pub count: f64,
+    /// What it was allowed.
+    pub bound: f64,
+}
+
+/// The messages of one type.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct MessageResult {
+    /// The number sent, with each copy of a broadcast.
+    pub sent: u64,
+    /// The number received.
+    pub received: u64,
+}
+
+impl WorkResult {
+    /// Returns the name and the worst case of each quantity that was judged.
+    pub fn list_ratios(&self) -> impl Iterator<Item = (&'static str, WorkRatio)> {
+        let ratios = [
+            ("messages", self.message_ratio),
+            ("signature checks", self.signature_ratio),
+            ("dials", self.dial_ratio),
+        ];
+        ratios
+            .into_iter()
+            .filter_map(|(name, ratio)| Some((name, ratio?)))
+    }
+}
+
 /// One scenario event.
 #[derive(Clone, Debug, Serialize)]
 pub struct FaultMark {
@@ -194,6 +254,10 @@ pub struct TimelinePoint {
     pub sent_mbit_s: f64,
     /// Payload bytes played by all viewers.
     pub played_mbit_s: f64,
+    /// Payload that was played live, or saved, within the bound.
+    pub goodput_mbit_s: f64,
+    /// The messages that all relays received, by type.
+    pub relay_received_messages: BTreeMap<String, u64>,
     /// The CPU time of all relays per second.
     pub relay_cores: f64,
     /// The median time to save a segment that was completed in this step.

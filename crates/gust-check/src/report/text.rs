@@ -61,11 +61,21 @@ impl Report {
             ),
             ("recovery", format_figure(figures.recovery_s, 1, " s")),
             (
+                "peak goodput",
+                format!("{:.0} Mbit/s", figures.goodput_peak_mbit_s),
+            ),
+            ("goodput in overload", format_share(figures.goodput_share)),
+            (
+                "work over its bound",
+                format_figure(figures.work_ratio, 2, ""),
+            ),
+            (
                 "revocation max",
                 format_milliseconds(figures.revocation_max_ms),
             ),
             ("proof max", format_milliseconds(figures.proof_max_ms)),
             ("save p99", format_milliseconds(figures.save_p99_ms)),
+            ("never saved", format_share(figures.unsaved_share)),
             ("saved but lost", format_share(figures.saved_lost_share)),
             ("overhead", format_figure(figures.overhead, 3, "")),
             (
@@ -115,6 +125,15 @@ impl Display for Report {
             violations
                 .take(MAX_PRINTED_VIOLATIONS)
                 .try_for_each(|violation| writeln!(formatter, "  {violation}"))?;
+        }
+        for result in &self.work {
+            for (name, worst) in result.list_ratios().filter(|(_, worst)| worst.ratio > 1.0) {
+                writeln!(
+                    formatter,
+                    "{:?} {} exceeded the bound on work from {} s: {:.0} {name} in 10 s, allowed {:.0}",
+                    result.role, worst.node, worst.start_s, worst.count, worst.bound
+                )?;
+            }
         }
         for reason in &self.void_reasons {
             writeln!(formatter, "void: {reason}")?;

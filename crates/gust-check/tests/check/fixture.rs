@@ -81,6 +81,7 @@ impl Run {
         let relays = (0..RELAY_COUNT).map(|index| RelayInfo {
             site: (index == 5).into(),
             domain: format!("d{}", index % 3),
+            cores: 1.0,
             start_time: 0,
         });
         let setup = Setup {

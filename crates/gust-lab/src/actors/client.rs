@@ -2,16 +2,17 @@
 
 use std::sync::Arc;
 
-use gust_check::{ChannelRank, Fetch, FetchWarning, Time};
+use gust_check::{ChannelRank, Fetch, FetchWarning, NodeRole, Time};
 use gust_wire::{Command, ConnectionId, Input, Instant, Node, Now};
 
 use super::announcer::Announcer;
 use super::auditor::Auditor;
+use super::meter::WorkMeter;
 use super::revoker::Revoker;
 use super::rival::Rival;
 use super::streamer::Streamer;
 use super::viewer::ViewingClient;
-use super::{Environment, Output, Recorder, convert_to_instant};
+use super::{Environment, Output, Recorder, convert_to_instant, convert_to_time};
 use crate::director::{ClientAction, ClientTask};
 use crate::prefetch::prefetch_value;
 use crate::workload::Party;
@@ -34,6 +35,8 @@ pub(super) trait Role: Send {
 pub struct ClientActor {
     role: Box<dyn Role>,
     recorder: Recorder,
+    /// Present until the work is recorded. A thief or revoker has none.
+    meter: Option<WorkMeter>,
     timeout: Option<Instant>,
     /// Added to the state machine's connection IDs, which start again at 0 after a crash.
     connection_offset: u64,
@@ -45,7 +48,12 @@ pub struct ClientActor {
 impl ClientActor {
     /// Starts a viewing client. Call it at the `join_time` of session number `client`.
     pub fn start_viewer(environment: Arc<Environment>, client: u32, now: Now) -> Self {
-        Self::start(Box::new(ViewingClient::new(client)), environment, now)
+        Self::start(
+            Box::new(ViewingClient::new(client)),
+            Party::Viewer(client),
+            environment,
+            now,
+        )
     }
 
     /// Starts the client of a [`crate::director::Action::Spawn`].
@@ -96,23 +104,32 @@ impl ClientActor {
                 Box::new(Auditor::new(&environment, party, fetch, now))
             }
         };
-        Self::start(role, environment, now)
+        Self::start(role, party, environment, now)
     }
 
     /// Starts a channel's streamer. Call it at the channel's `start_time`.
     pub fn start_streamer(environment: Arc<Environment>, channel: ChannelRank, now: Now) -> Self {
         Self::start(
             Box::new(Streamer::new(&environment, channel, now)),
+            Party::Streamer(channel),
             environment,
             now,
         )
     }
 
-    fn start(role: Box<dyn Role>, environment: Arc<Environment>, now: Now) -> Self {
+    fn start(role: Box<dyn Role>, party: Party, environment: Arc<Environment>, now: Now) -> Self {
+        let node = match party {
+            Party::Viewer(client) => Some((NodeRole::Viewer, client)),
+            Party::Streamer(rank) => Some((NodeRole::Streamer, rank)),
+            Party::Auditor(index) => Some((NodeRole::Fetcher, index)),
+            _ => None,
+        };
         let recorder = Recorder::new(environment);
         let mut actor = Self {
             role,
             recorder,
+            meter: node
+                .map(|(role, index)| WorkMeter::new(role, index, convert_to_time(now.instant))),
             timeout: None,
             connection_offset: 0,
             next_connection: 0,
@@ -158,6 +175,32 @@ impl ClientActor {
     /// Ends the actor at the end of the run. Drain its outputs afterwards.
     pub fn finish(&mut self, now: Now) {
         self.role.finish(now, &mut self.recorder);
+        self.record_work(now);
+    }
+
+    fn record_work(&mut self, now: Now) {
+        if let Some(meter) = self.meter.take() {
+            self.recorder
+                .record(convert_to_time(now.instant), meter.finish());
+        }
+    }
+
+    /// Passes `input`, or else a timeout, to the node, and counts its work.
+    fn call_node(&mut self, now: Now, input: Option<Input>) {
+        let time = convert_to_time(now.instant);
+        let call = self
+            .meter
+            .as_mut()
+            .map(|meter| meter.begin_call(time, input.as_ref()));
+        match (self.role.get_node(), input) {
+            (Some(node), Some(input)) => node.handle_input(now, input),
+            (Some(node), None) => node.handle_timeout(now),
+            (None, _) => {}
+        }
+        if let Some((meter, call)) = self.meter.as_mut().zip(call) {
+            meter.end_call(call);
+        }
+        self.advance(now);
     }
 
     fn advance(&mut self, now: Now) {
@@ -167,6 +210,9 @@ impl ClientActor {
             .map(convert_to_instant);
         let node_timeout = self.role.get_node().and_then(|node| node.poll_timeout());
         self.timeout = workload_timeout.into_iter().chain(node_timeout).min();
+        if workload_timeout.is_none() && self.role.is_finished() {
+            self.record_work(now);
+        }
     }
 }
 
@@ -177,22 +223,16 @@ impl Node for ClientActor {
         | Input::Message { connection, .. }
         | Input::Overflowed { connection }
         | Input::Closed { connection, .. }) = &mut input;
-        if let Some(id) = connection.0.checked_sub(self.connection_offset)
-            && let Some(node) = self.role.get_node()
-        {
+        if let Some(id) = connection.0.checked_sub(self.connection_offset) {
             connection.0 = id;
-            node.handle_input(now, input);
-            self.advance(now);
+            self.call_node(now, Some(input));
         }
     }
 
     fn handle_timeout(&mut self, now: Now) {
         // Media that is due reaches the publisher before its own timers run.
         self.role.advance(now, &mut self.recorder);
-        if let Some(node) = self.role.get_node() {
-            node.handle_timeout(now);
-        }
-        self.advance(now);
+        self.call_node(now, None);
     }
 
     fn poll_timeout(&self) -> Option<Instant> {
@@ -209,6 +249,9 @@ impl Node for ClientActor {
         }
         let mut command = self.role.get_node()?.poll_command()?;
         self.role.observe_command(&command, &mut self.recorder);
+        if let Some(meter) = &mut self.meter {
+            meter.count_command(&command);
+        }
         match &mut command {
             Command::Connect { connection, .. } => {
                 connection.0 += offset;

@@ -5,12 +5,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use gust_check::{ChannelRank, Digest, Record, RelayIndex, SECOND, Time};
+use gust_check::{ChannelRank, Digest, NodeRole, Record, RelayIndex, SECOND, Time};
 use gust_log::{ChannelId, ControlRecord, RecordKey, RecordKind, SignedHeader};
 use gust_swarm::Relay;
 use gust_wire::{ArchiveMessage, Command, Input, Instant, LiveMessage, Message, Node, Now};
 use rustc_hash::FxHashSet;
 
+use super::meter::WorkMeter;
 use super::{
     Environment, Output, Recorder, convert_to_instant, convert_to_time, derive_key, digest_hash,
     digest_proof,
@@ -29,6 +30,7 @@ pub struct RelayActor {
     node: MaliciousRelay,
     index: RelayIndex,
     recorder: Recorder,
+    meter: WorkMeter,
     /// What has been recorded about each channel that an event names.
     channels: Vec<ObservedChannel>,
     /// The parts received in the current and the previous duplicate window.
@@ -67,6 +69,7 @@ impl RelayActor {
             index,
             channels: channels.collect(),
             recorder: Recorder::new(environment),
+            meter: WorkMeter::new(NodeRole::Relay, index, time),
             received_parts: Default::default(),
             payload_bytes: 0,
             distinct_payload_bytes: 0,
@@ -244,18 +247,26 @@ impl Node for RelayActor {
         let time = convert_to_time(now.instant);
         let may_change_state =
             matches!(&input, Input::Message { message, .. } if self.observe_message(time, message));
+        let call = self.meter.begin_call(time, Some(&input));
         self.node.handle_input(now, input);
+        self.meter.end_call(call);
         if may_change_state {
             self.record_control_state(time);
         }
     }
 
     fn handle_timeout(&mut self, now: Now) {
-        self.node.handle_timeout(now);
         let time = convert_to_time(now.instant);
+        let call = self.meter.begin_call(time, None);
+        self.node.handle_timeout(now);
+        self.meter.end_call(call);
         if time >= self.next_sample_time {
             self.next_sample_time = time + SECOND;
             self.record_traffic(time);
+            let stats = Borrow::<Relay>::borrow(&self.node).stats();
+            let load = stats.viewer_count + stats.child_count + stats.channel_count;
+            self.recorder
+                .record(time, self.meter.take_record(load as u32));
             self.record_control_state(time);
         }
     }
@@ -270,6 +281,7 @@ impl Node for RelayActor {
 
     fn poll_command(&mut self) -> Option<Command> {
         let command = self.node.poll_command()?;
+        self.meter.count_command(&command);
         let (message, copy_count) = match &command {
             Command::Send { message, .. } => (message, 1),
             Command::Broadcast {

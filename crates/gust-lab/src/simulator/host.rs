@@ -197,7 +197,12 @@ impl Host {
         }
         let now = self.read_clock(time);
         if let Some(Actor::Relay(actor)) = &mut self.actor {
+            let timer_delay = now.instant - actor.poll_timeout().unwrap_or(now.instant);
             let relay: &mut Relay = (**actor).borrow_mut();
+            relay.handle_input_delay(
+                now,
+                timer_delay.max(self.transport.measure_input_delay(time)),
+            );
             relay.handle_cpu_load(self.transport.cpu.measure_load_percent(time));
         }
         let mut earliest_timeout = time;
@@ -255,7 +260,7 @@ impl Host {
             .handle_event(context.scheduler, environment, source, event);
         while let Some(input) = first
             .take()
-            .or_else(|| self.transport.poll_input(context.scheduler, environment))
+            .or_else(|| self.transport.poll_input(context.scheduler))
         {
             self.handle_input(context, now, input);
             self.drain_actor(context, context.scheduler.now);

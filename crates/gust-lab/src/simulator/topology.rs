@@ -167,6 +167,10 @@ impl Topology {
         }
     }
 
+    pub fn is_relay(&self, host: HostId) -> bool {
+        (host as usize) < self.plan.relays.len()
+    }
+
     /// Returns whether `host` claims priority in its handshakes, as all but viewers and fetchers do.
     pub fn has_priority(&self, host: HostId) -> bool {
         !matches!(self.get_party(host), Party::Viewer(_) | Party::Auditor(_))

@@ -2,10 +2,12 @@
 
 use gust_check::{MILLISECOND, SECOND, Time};
 use gust_net::SendQueue;
+use gust_net::schedule::CpuClass;
 use gust_wire::ConnectionId;
 
 use super::Frame;
 use super::egress::PRIORITIES;
+use crate::simulator::event::Scheduler;
 use crate::simulator::topology::{HostId, Path, Reachability};
 
 /// Payload of one packet at an MTU of 1,500 bytes.
@@ -18,6 +20,8 @@ const MAX_WINDOW: u32 = 4 << 20;
 const UNACKNOWLEDGED_LIMIT: u32 = 256 * 1024;
 /// The real server puts this much of a connection's queue into one write call.
 const WRITE_BATCH_LENGTH: u32 = 64 * 1024;
+/// To the real server, a client that gets no media and sends again within this time is joining.
+const NEWCOMER_INTERVAL: Time = 3 * SECOND;
 /// Linux's lowest retransmission timeout. It doubles with each attempt.
 const MIN_RETRANSMISSION_TIMEOUT: Time = 200 * MILLISECOND;
 /// The real sockets' `TCP_USER_TIMEOUT`.
@@ -49,6 +53,9 @@ pub(super) struct Connection {
     pub queue: Option<Box<SendQueue<Frame>>>,
     /// How long frames with a hop have waited for the uplink while this connection was ready.
     pub uplink_wait: Time,
+    last_read_time: Time,
+    /// The first and the latest write of the current run of media for a viewer.
+    media_times: [Time; 2],
     /// When the newest write call began, the frames that waited for it, and the room left in it.
     write_time: Time,
     batched_frame_count: u32,
@@ -81,6 +88,8 @@ impl Connection {
             waiting_packet_count: 0,
             queue: None,
             uplink_wait: 0,
+            last_read_time: now,
+            media_times: [Time::MIN; 2],
             write_time: Time::MIN,
             batched_frame_count: 0,
             batch_room: 0,
@@ -117,6 +126,33 @@ impl Connection {
             Readiness::WaitUntil(ready_time)
         } else {
             Readiness::Ready
+        }
+    }
+
+    /// Returns the class in which a relay reads what has just arrived.
+    pub fn classify_read(&mut self, scheduler: &Scheduler) -> CpuClass {
+        let (now, peer) = (scheduler.now, self.remote.host);
+        let is_recent = |time: Time| now.saturating_sub(time) < NEWCOMER_INTERVAL;
+        let is_joining = is_recent(std::mem::replace(&mut self.last_read_time, now))
+            && !is_recent(self.media_times[1]);
+        if scheduler.topology.is_relay(peer) {
+            CpuClass::Control
+        } else if is_joining && !scheduler.topology.has_priority(peer) {
+            CpuClass::Join
+        } else {
+            CpuClass::Live
+        }
+    }
+
+    pub fn record_media_write(&mut self, now: Time) {
+        self.media_times = [self.get_media_start(now), now];
+    }
+
+    /// Returns since when the peer has been sent media without interruption.
+    pub fn get_media_start(&self, now: Time) -> Time {
+        match self.media_times {
+            [first, latest] if now.saturating_sub(latest) < NEWCOMER_INTERVAL => first,
+            _ => now,
         }
     }
 

@@ -6,19 +6,22 @@ use gust_log::fixtures::{VerifiedRecords, count_signature_work, take_ranking_wor
 // Costs in microseconds of one core, kernel included. `journal/simulated-cpu.md` has their source.
 /// Leaving `poll` and returning to it, when the processor was idle.
 const WAKEUP_COST: f32 = 25.0;
-pub(super) const WRITE_COST: f32 = 25.0;
-pub(super) const READ_COST: f32 = 6.0;
-/// Encoding a sent message, or decoding and handling a received one.
-pub(super) const SEND_COST: f32 = 1.0;
-const RECEIVE_COST: f32 = 6.0;
+const WRITE_COST: f32 = 25.0;
+const READ_COST: f32 = 6.0;
+const ENCODING_COST: f32 = 1.0;
+const DECODING_COST: f32 = 2.0;
+/// The node's handling of one input, signatures aside.
+const INPUT_COST: f32 = 4.0;
 const TIMER_COST: f32 = 10.0;
 const SIGNATURE_CHECK_COST: f32 = 35.0;
 const SIGNING_COST: f32 = 15.0;
 const HANDSHAKE_COST: f32 = 300.0;
+/// Accepting a connection, answering that the relay is busy, and closing it.
+const REFUSAL_COST: f32 = 60.0;
 /// Copying and sealing a sent byte.
-pub(super) const SENT_BYTE_COST: f32 = 0.000_27;
+const SENT_BYTE_COST: f32 = 0.000_27;
 /// Copying, opening and hashing a received byte.
-pub(super) const RECEIVED_BYTE_COST: f32 = 0.000_8;
+const RECEIVED_BYTE_COST: f32 = 0.000_8;
 const DISK_REQUEST_COST: f32 = 60.0;
 /// One group fsync, with the thread switches around it.
 const DISK_BATCH_COST: f32 = 400.0;
@@ -32,12 +35,13 @@ const LOAD_TIME_CONSTANT: Time = 600 * MILLISECOND;
 
 pub(in crate::simulator) struct Cpu {
     cores: f32,
+    is_deferrable: bool,
     /// When all accepted work is done. Fractions of a microsecond add up.
     idle_time: f64,
     /// When the node's own work is done. It runs on one thread, whatever the number of cores.
     node_idle_time: f64,
     used_time: f32,
-    /// The smoothed share of the time spent on work other than handshakes.
+    /// The smoothed share of the time spent on work that cannot be deferred.
     load: f32,
     load_sample_time: Time,
     /// The duration of that work that no sample has counted yet.
@@ -50,6 +54,7 @@ impl Cpu {
     pub fn new(is_relay: bool) -> Self {
         Self {
             cores: 1.0,
+            is_deferrable: false,
             idle_time: f64::MIN,
             node_idle_time: f64::MIN,
             used_time: 0.0,
@@ -63,7 +68,7 @@ impl Cpu {
 
     /// Starts an event on a host that now has `cores`.
     pub fn begin_event(&mut self, cores: f32) {
-        self.cores = cores;
+        (self.cores, self.is_deferrable) = (cores, false);
         self.signature_work = count_signature_work();
         self.verified_records.swap_with_thread();
     }
@@ -77,9 +82,9 @@ impl Cpu {
         self.idle_time.max(self.node_idle_time) as Time
     }
 
-    /// Returns the CPU time that all cores together provide in `duration`.
-    pub fn compute_capacity(&self, duration: Time) -> f32 {
-        duration as f32 * self.cores
+    /// Says whether the rest of this event takes only spare time, and so is not load.
+    pub fn set_deferrable(&mut self, is_deferrable: bool) {
+        self.is_deferrable = is_deferrable;
     }
 
     pub fn take_used_time(&mut self) -> Time {
@@ -98,14 +103,33 @@ impl Cpu {
         (self.load * 100.0) as u8
     }
 
-    /// Returns the cost of a handshake. The real server does not count it as load.
-    pub fn charge_handshake(&mut self, now: Time) -> f32 {
-        self.use_time(now, HANDSHAKE_COST);
-        HANDSHAKE_COST
+    pub fn charge_handshake(&mut self, now: Time) {
+        self.charge_work(now, HANDSHAKE_COST);
     }
 
-    pub fn charge_message(&mut self, now: Time) {
-        self.charge_node(now, RECEIVE_COST);
+    pub fn charge_refusal(&mut self, now: Time) {
+        self.charge_work(now, REFUSAL_COST);
+    }
+
+    pub fn charge_read(&mut self, now: Time, length: u64) {
+        self.charge_work(now, READ_COST + length as f32 * RECEIVED_BYTE_COST);
+    }
+
+    pub fn charge_decoding(&mut self, now: Time) {
+        self.charge_work(now, DECODING_COST);
+    }
+
+    /// Charges a frame of `length` bytes, and its write call unless it shares one.
+    pub fn charge_frame(&mut self, now: Time, length: u32, is_own_write: bool) {
+        let write_cost = if is_own_write { WRITE_COST } else { 0.0 };
+        self.charge_work(
+            now,
+            write_cost + ENCODING_COST + length as f32 * SENT_BYTE_COST,
+        );
+    }
+
+    pub fn charge_input(&mut self, now: Time) {
+        self.charge_node(now, INPUT_COST);
     }
 
     pub fn charge_timer(&mut self, now: Time) {
@@ -135,24 +159,21 @@ impl Cpu {
         }
     }
 
-    /// Charges work that any core can do.
-    pub fn charge_work(&mut self, now: Time, cost: f32) {
-        self.busy_time += self.use_time(now, cost);
-    }
-
     fn charge_node(&mut self, now: Time, cost: f32) {
         self.charge_work(now, cost);
         self.node_idle_time = self.node_idle_time.max(now as f64) + f64::from(cost);
     }
 
-    /// Returns the time that the work takes.
-    fn use_time(&mut self, now: Time, mut cost: f32) -> f32 {
+    /// Charges work that any core can do.
+    fn charge_work(&mut self, now: Time, mut cost: f32) {
         if self.idle_time < (now - 1) as f64 {
             self.idle_time = now as f64;
             cost += WAKEUP_COST;
         }
         self.used_time += cost;
         self.idle_time += f64::from(cost / self.cores);
-        cost / self.cores
+        if !self.is_deferrable {
+            self.busy_time += cost / self.cores;
+        }
     }
 }

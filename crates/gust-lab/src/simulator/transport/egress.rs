@@ -10,7 +10,7 @@ use gust_wire::{
 use rand::prelude::*;
 
 use super::connection::{Connection, PACKET_LENGTH, Readiness};
-use super::cpu::{SEND_COST, SENT_BYTE_COST, WRITE_COST};
+
 use super::{Frame, Packet, Transport, TransportEvent};
 use crate::actors::convert_to_instant;
 use crate::malicious::encode_invalid_frame;
@@ -26,6 +26,8 @@ pub(super) const PRIORITIES: [Priority; 4] = [
 ];
 /// How far ahead frames are committed to the kernel, where nothing overtakes them.
 const COMMIT_HORIZON: Time = 3 * MILLISECOND;
+const MAX_VIEWER_BACKLOG: Time = 200 * MILLISECOND;
+const SORT_INTERVAL: Time = 50 * MILLISECOND;
 /// A TLS record adds 22 bytes to at most 16 KiB.
 const RECORD_OVERHEAD: usize = 22;
 const RECORD_LENGTH: usize = 1 << 14;
@@ -90,12 +92,12 @@ impl Transport {
                 .topology
                 .get_path(scheduler.host, connection.remote.host);
             if let Readiness::Ready = connection.check_readiness(now, now + COMMIT_HORIZON, &path) {
-                return self.transmit_frame(scheduler, id, &path, frame);
+                return self.transmit_frame(scheduler, id, &path, frame, priority);
             }
         }
         let queue = connection.queue.get_or_insert_default();
-        if let Message::Live(LiveMessage::Cancelled(range)) = *frame.message {
-            queue.remove_parts(range, |frame| PartRange::from_message(&frame.message));
+        if let Message::Live(LiveMessage::Cancelled(range)) = frame.content.0 {
+            queue.remove_parts(range, |frame| PartRange::from_message(&frame.content.0));
         }
         // The queue's limit on one frame excludes TLS overhead.
         let length = (frame.length as usize).min(MAX_FRAME_LENGTH);
@@ -135,7 +137,19 @@ impl Transport {
         }
     }
 
+    /// In a lasting backlog, the real server puts the longest-served viewers first.
+    fn sort_backlogged_viewers(&mut self, now: Time) {
+        let waiting = &mut self.backlog[Priority::Viewer as usize];
+        if !waiting.is_empty() && now >= *self.sort_time.get_or_insert(now + MAX_VIEWER_BACKLOG) {
+            self.sort_time = Some(now + SORT_INTERVAL);
+            let get_start =
+                |id: &ConnectionId| Some(self.connections.get(id)?.get_media_start(now));
+            waiting.make_contiguous().sort_by_cached_key(get_start);
+        }
+    }
+
     pub(super) fn drain_backlog(&mut self, scheduler: &mut Scheduler) {
+        self.sort_backlogged_viewers(scheduler.now);
         while !self.is_egress_scheduled
             && let Some(index) = self.backlog.iter().position(|waiting| !waiting.is_empty())
         {
@@ -149,6 +163,9 @@ impl Transport {
                     self.connections.prefetch_entry(later);
                 }
                 self.serve_connection(scheduler, id, index);
+                if self.backlog[Priority::Viewer as usize].is_empty() {
+                    self.sort_time = None;
+                }
             }
         }
     }
@@ -166,7 +183,7 @@ impl Transport {
             && let Some(mut queue) = connection.queue.take()
         {
             while let Some(frame) = queue.pop(Priority::Control) {
-                self.transmit_frame(scheduler, id, &path, frame);
+                self.transmit_frame(scheduler, id, &path, frame, Priority::Control);
             }
         }
         if let Some(mut connection) = self.connections.remove(&id) {
@@ -195,13 +212,16 @@ impl Transport {
         match connection.check_readiness(now, now + COMMIT_HORIZON, &path) {
             Readiness::Ready => {
                 let queue = connection.queue.as_mut()?;
+                if queue.drop_stale_media(convert_to_instant(now)) {
+                    scheduler.schedule_transport(now, TransportEvent::Overflowed(id));
+                }
                 let frame = queue.pop(PRIORITIES[class]);
                 if count_frames(queue, self.is_relay, class) > 0 {
                     self.backlog[class].push_back(id);
                 } else if queue.highest_priority().is_none() {
                     connection.queue = None;
                 }
-                self.transmit_frame(scheduler, id, &path, frame?);
+                self.transmit_frame(scheduler, id, &path, frame?, PRIORITIES[class]);
             }
             Readiness::WaitUntil(time) => {
                 connection.is_waiting = true;
@@ -221,14 +241,17 @@ impl Transport {
         id: ConnectionId,
         path: &Path,
         mut frame: Frame,
+        priority: Priority,
     ) {
         let Some(connection) = self.connections.get_mut(&id) else {
             return;
         };
-        let call_count = u8::from(connection.begin_write(scheduler.now, frame.length));
-        let cost =
-            f32::from(call_count) * WRITE_COST + SEND_COST + frame.length as f32 * SENT_BYTE_COST;
-        self.cpu.charge_work(scheduler.now, cost);
+        let is_own_write = connection.begin_write(scheduler.now, frame.length);
+        self.cpu
+            .charge_frame(scheduler.now, frame.length, is_own_write);
+        if priority == Priority::Viewer {
+            connection.record_media_write(scheduler.now);
+        }
         let start = self.egress_idle_time.max(self.cpu.get_idle_time());
         let link = scheduler.topology.get_link(scheduler.host);
         self.egress_idle_time = start + (frame.length as f32 / link.bytes_per_micro) as Time;

@@ -60,7 +60,7 @@ impl Transport {
         }) else {
             match (packet, &mut self.receive_queue) {
                 (Packet::Reset, Some(queue)) => queue.abandon_handshake(remote),
-                (Packet::Reset | Packet::Throttle(_), _) => {}
+                (Packet::Reset | Packet::Throttle(_) | Packet::Busy, _) => {}
                 _ => Connection::new(now, remote).send_reset(scheduler, id),
             }
             return None;

@@ -9,6 +9,7 @@ mod table;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use gust_check::{MILLISECOND, SECOND, Time};
 use gust_log::RelayId;
@@ -30,6 +31,8 @@ use crate::workload::SeededRng;
 
 /// The real driver's limit on connecting.
 const HANDSHAKE_TIMEOUT: Time = 10 * SECOND;
+/// What the real server asks of a client that it refuses.
+const BUSY_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// Linux repeats its first SYN packets at this interval.
 const SYN_INTERVAL: Time = SECOND;
 /// About as many cache lines as a core loads at once.
@@ -50,7 +53,7 @@ pub(super) enum TransportEvent {
     },
     IngressReady,
     /// The processor is free for input that waits.
-    ReadReady,
+    Turn,
     Overflowed(ConnectionId),
     Failed(ConnectionId, CloseReason),
     ConnectionReady(ConnectionId),
@@ -65,6 +68,8 @@ pub(super) enum Packet {
     Data(Frame),
     /// Stands for congestion control: the sender starts no frame before this time.
     Throttle(Time),
+    /// The server refuses the handshake.
+    Busy,
     Reset,
 }
 
@@ -104,6 +109,8 @@ pub(super) struct Transport {
     /// A relay orders media across its connections. A client does so only within each one.
     is_relay: bool,
     is_egress_scheduled: bool,
+    /// When to sort the viewers' backlog, unless it is empty before.
+    sort_time: Option<Time>,
     egress_idle_time: Time,
     downlink: Downlink,
     /// Allocated when input first has to wait.
@@ -141,6 +148,7 @@ impl Transport {
             backlog: Default::default(),
             is_relay,
             is_egress_scheduled: false,
+            sort_time: None,
             egress_idle_time: Time::MIN,
             downlink: Downlink::default(),
             receive_queue: None,
@@ -262,15 +270,13 @@ impl Transport {
                     token,
                 };
                 let packet = self.admit_packet(scheduler, connection, remote, packet)?;
-                let packet = self.receive_packet(scheduler, connection, packet)?;
-                return self.deliver_packet(scheduler, environment, connection, packet);
+                return self.receive_packet(scheduler, environment, connection, packet);
             }
             TransportEvent::IngressReady => {
                 let (connection, packet) = self.dequeue_packet(scheduler)?;
-                let packet = self.receive_packet(scheduler, connection, packet)?;
-                return self.deliver_packet(scheduler, environment, connection, packet);
+                return self.receive_packet(scheduler, environment, connection, packet);
             }
-            TransportEvent::ReadReady => self.read_connections(scheduler),
+            TransportEvent::Turn => self.begin_turn(scheduler, environment),
             TransportEvent::Overflowed(connection) => {
                 return Some(Input::Overflowed { connection });
             }
@@ -289,21 +295,10 @@ impl Transport {
         None
     }
 
-    /// Returns the next input that a `ReadReady` event has read. Call it until it returns `None`.
-    pub fn poll_input(
-        &mut self,
-        scheduler: &mut Scheduler,
-        environment: &Environment,
-    ) -> Option<Input> {
-        while let Some((id, packet)) = self.receive_queue.as_mut()?.pop_packet() {
-            if self.connections.get(&id).is_some()
-                && let Some(input) = self.deliver_packet(scheduler, environment, id, packet)
-            {
-                return Some(input);
-            }
-        }
-        self.schedule_read(scheduler);
-        None
+    /// Returns how long the oldest input that cannot be deferred has waited.
+    pub fn measure_input_delay(&self, now: Time) -> Duration {
+        let queue = self.receive_queue.as_ref();
+        queue.map_or(Duration::ZERO, |queue| queue.measure_delay(now))
     }
 
     /// Answers an event for a host that has power but runs no process.
@@ -397,8 +392,7 @@ impl Transport {
         }
     }
 
-    /// Answers a ClientHello, and returns the CPU cost.
-    fn accept(&mut self, scheduler: &mut Scheduler, remote: Remote) -> f32 {
+    fn accept(&mut self, scheduler: &mut Scheduler, remote: Remote) {
         let id = ConnectionId(self.next_accepted);
         self.next_accepted += 2;
         let mut connection = Connection::new(scheduler.now, remote);
@@ -406,11 +400,10 @@ impl Transport {
             .topology
             .get_path(scheduler.host, remote.host)
             .delay;
-        let cost = self.cpu.charge_handshake(scheduler.now);
+        self.cpu.charge_handshake(scheduler.now);
         let arrival_time = self.cpu.get_idle_time() + delay;
         connection.send_packet(scheduler, id, arrival_time, Packet::ServerFinished(id));
         self.connections.insert(id, connection);
-        cost
     }
 
     fn deliver_packet(
@@ -423,7 +416,7 @@ impl Transport {
         match packet {
             Packet::Data(frame) => {
                 self.usage.received_bytes += u64::from(frame.length);
-                self.cpu.charge_message(scheduler.now);
+                self.cpu.charge_decoding(scheduler.now);
                 if frame.is_invalid
                     && let Err(error) = decode_frame(&encode_invalid_frame(&frame.content.0)?)
                 {
@@ -475,6 +468,15 @@ impl Transport {
                 Some(Input::Closed {
                     connection: id,
                     reason,
+                })
+            }
+            Packet::Busy => {
+                self.connections.remove(&id)?;
+                Some(Input::Closed {
+                    connection: id,
+                    reason: CloseReason::Busy {
+                        retry_after: BUSY_RETRY_DELAY,
+                    },
                 })
             }
             Packet::Throttle(_) => None,
