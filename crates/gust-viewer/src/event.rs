@@ -19,6 +19,9 @@ pub enum ViewerEvent {
     Flush,
     /// The state changed. Each session begins with `Starting`.
     State(ViewerState),
+    /// The reason why no live video plays is known, or has changed. It holds until the next one, or
+    /// until the state is `Live` or `Rewind`.
+    Stall(StallReason),
     /// A message was rejected.
     Rejected {
         /// The sender, if it has identified itself.
@@ -50,6 +53,8 @@ pub struct Play {
     pub relay: RelayId,
     /// Time since capture: an upper bound once freshness is proven, and by the wall clock before.
     pub lag_ms: u64,
+    /// The serial of an unrevoked key that vouches for a saved part, whose own key may be revoked.
+    pub voucher_serial: Option<u64>,
 }
 
 /// An inclusive range of positions that is not played.
@@ -62,6 +67,9 @@ pub struct Gap {
     pub last: Position,
     /// Why the range is not played.
     pub reason: GapReason,
+    /// After a revocation: the streamer's new broadcast began at this earlier sequence. What was played
+    /// from there on was the revoked key's, and the streamer's own parts were not.
+    pub superseded_from: Option<u64>,
 }
 
 /// Why a range is not played.
@@ -98,6 +106,59 @@ pub enum ViewerState {
     Compromised,
 }
 
+/// Why no live video plays. Signatures prove `Ended`, `Revoked`, `Retired` and `Compromised`, as of the
+/// newest header that a relay showed. The others rest on what the relays do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages document the variants")]
+pub enum StallReason {
+    #[error("the channel is not live yet")]
+    NotLiveYet,
+    #[error("the streamer ended the broadcast")]
+    Ended,
+    #[error("the streamer went offline without ending the broadcast")]
+    StreamerOffline,
+    #[error("the streamer is connected, but their encoder sends no video")]
+    EncoderStopped,
+    #[error("the streamer revoked the session key, and has not broadcast with a new one")]
+    Revoked,
+    #[error("the streamer retired the channel permanently")]
+    Retired,
+    #[error("the channel's keys signed conflicting streams")]
+    Compromised,
+    #[error("the relays do not admit this channel")]
+    NotAdmitted,
+    #[error("the relays are busy")]
+    RelaysBusy,
+    #[error("no relay of the network is reachable")]
+    Unreachable,
+    #[error("the connection is too slow for this stream")]
+    SlowConnection,
+    #[error("the stream arrives late, or cannot be proven live")]
+    Delayed,
+    #[error("the stream's last keyframe is too old; play begins with the next one")]
+    AwaitingKeyframe,
+    #[error("this machine's clock differs from the network's")]
+    WrongClock,
+    #[error("the application is not reading the stream")]
+    Paused,
+}
+
+/// The sequences of a channel that can be played, across all its broadcasts. A sequence lasts one second,
+/// and is at most the Unix time of its capture. Some in the range may never have been published.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AvailableRange {
+    /// The oldest stored sequence. Relays report it unsigned.
+    pub first_sequence: u64,
+    /// The sequence of the newest verified header.
+    pub last_sequence: u64,
+    /// The first sequence of that header's broadcast.
+    pub broadcast_sequence: u64,
+    /// That header's capture time in Unix milliseconds.
+    pub last_capture_time_ms: u64,
+    /// That header is the signed end of its broadcast.
+    pub has_ended: bool,
+}
+
 /// A condition that the user can fix.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the error messages document the variants")]
@@ -108,6 +169,8 @@ pub enum ViewerWarning {
     NotAdmitted,
     #[error("no relay sent the channel's revocation state; the relays may still be catching up")]
     Unanswered,
+    #[error("the relays are busy; try again shortly")]
+    Busy,
     #[error(
         "the network's time differs from this machine's clock by {offset_seconds} s; check the clock"
     )]
@@ -129,6 +192,7 @@ impl Gap {
             first: positions.start,
             last,
             reason,
+            superseded_from: None,
         }
     }
 }
@@ -142,6 +206,29 @@ impl GapReason {
             Self::Revoked => "revoked",
             Self::Restart => "restart",
             Self::BrokenLink => "broken_link",
+        }
+    }
+}
+
+impl StallReason {
+    /// Returns the stable name used in event files.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::NotLiveYet => "not_live_yet",
+            Self::Ended => "ended",
+            Self::StreamerOffline => "streamer_offline",
+            Self::EncoderStopped => "encoder_stopped",
+            Self::Revoked => "revoked",
+            Self::Retired => "retired",
+            Self::Compromised => "compromised",
+            Self::NotAdmitted => "not_admitted",
+            Self::RelaysBusy => "relays_busy",
+            Self::Unreachable => "unreachable",
+            Self::SlowConnection => "slow_connection",
+            Self::Delayed => "delayed",
+            Self::AwaitingKeyframe => "awaiting_keyframe",
+            Self::WrongClock => "wrong_clock",
+            Self::Paused => "paused",
         }
     }
 }

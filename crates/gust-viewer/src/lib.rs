@@ -6,5 +6,7 @@ pub mod fetch;
 mod viewer;
 
 pub use config::{Playback, StartAt, ViewerConfig};
-pub use event::{Gap, GapReason, Play, ViewerEvent, ViewerState, ViewerWarning};
+pub use event::{
+    AvailableRange, Gap, GapReason, Play, StallReason, ViewerEvent, ViewerState, ViewerWarning,
+};
 pub use viewer::{ChannelState, ChannelStatus, StatusQuery, Viewer};

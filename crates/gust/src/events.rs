@@ -1,8 +1,13 @@
 //! The `--events` file: JSON Lines, flushed per line.
+//!
+//! A thread writes it, so that a pipe that is not read never blocks the command.
 
-use std::fs::File;
-use std::io::Write;
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::FileTypeExt;
 use std::path::Path;
+use std::sync::mpsc::{self, Receiver, SyncSender, TrySendError};
+use std::time::Duration;
 
 use anyhow::Context;
 use gust_log::ControlRecord;
@@ -11,28 +16,66 @@ use serde_json::{Value, json};
 use crate::options::get_unix_ms;
 use crate::output_file::create_output_file;
 
+/// Unwritten events: over three hours of playback. Further ones are dropped, and counted in an
+/// `overflow` event.
+const MAX_QUEUED_COUNT: usize = 65_536;
+/// Time for the queued events at exit. A pipe's reader may never take them.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
+
 /// Writes events, or discards them if no file was given.
-pub struct EventWriter(Option<File>);
+#[derive(Default)]
+pub struct EventWriter {
+    /// The queue of lines, and the result of the thread that writes them.
+    writer: Option<(SyncSender<String>, Receiver<io::Result<()>>)>,
+    dropped_count: u64,
+}
 
 impl EventWriter {
     /// Creates or truncates the file at `path`.
     pub fn create(path: Option<&Path>) -> anyhow::Result<Self> {
-        let create_file = |path: &Path| {
-            create_output_file(path)
-                .with_context(|| format!("cannot create the events file {}", path.display()))
+        let Some(path) = path.map(Path::to_owned) else {
+            return Ok(Self::default());
         };
-        path.map(create_file).transpose().map(Self)
+        // Opening a named pipe blocks until it has a reader.
+        let is_pipe = fs::metadata(&path).is_ok_and(|metadata| metadata.file_type().is_fifo());
+        let file = (!is_pipe)
+            .then(|| create_output_file(&path))
+            .transpose()
+            .with_context(|| format!("cannot create the events file {}", path.display()))?;
+        let (sender, lines) = mpsc::sync_channel::<String>(MAX_QUEUED_COUNT);
+        let (result_sender, result) = mpsc::channel();
+        std::thread::spawn(move || {
+            let file = file.map_or_else(|| File::create(path), Ok);
+            result_sender.send(file.and_then(|mut file| {
+                lines
+                    .into_iter()
+                    .try_for_each(|line| file.write_all(line.as_bytes()))
+            }))
+        });
+        Ok(Self {
+            writer: Some((sender, result)),
+            dropped_count: 0,
+        })
     }
 
-    /// Writes one event with the members of the JSON object `fields`.
-    pub fn write_event(&mut self, name: &str, mut fields: Value) -> anyhow::Result<()> {
-        let Some(file) = &mut self.0 else {
+    /// Queues one event with the members of the JSON object `fields`.
+    pub fn write_event(&mut self, name: &str, fields: Value) -> anyhow::Result<()> {
+        let Some((sender, result)) = &self.writer else {
             return Ok(());
         };
-        fields["event"] = name.into();
-        fields["time_ms"] = get_unix_ms().into();
-        file.write_all(format!("{fields}\n").as_bytes())
-            .context("cannot write the events file")
+        let mut lines = format_event(name, fields);
+        if self.dropped_count > 0 {
+            let fields = json!({"dropped_count": self.dropped_count});
+            lines.insert_str(0, &format_event("overflow", fields));
+        }
+        match sender.try_send(lines) {
+            Ok(()) => self.dropped_count = 0,
+            Err(TrySendError::Full(_)) => self.dropped_count += 1,
+            Err(TrySendError::Disconnected(_)) => {
+                result.recv()?.context("cannot write the events file")?
+            }
+        }
+        Ok(())
     }
 
     /// Writes a `revocation` or `conflict` event. Other records produce none.
@@ -48,4 +91,25 @@ impl EventWriter {
             _ => self.write_event("revocation", json!({"channel": channel, "floor": record.version(), "record": record})),
         }
     }
+}
+
+impl Drop for EventWriter {
+    fn drop(&mut self) {
+        if let Some((sender, result)) = self.writer.take() {
+            drop(sender);
+            match result.recv_timeout(CLOSE_TIMEOUT) {
+                Ok(Err(error)) => tracing::warn!("cannot write the events file: {error}"),
+                Err(mpsc::RecvTimeoutError::Timeout) => {
+                    tracing::warn!("the events file is not being read; its last events are lost")
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
+fn format_event(name: &str, mut fields: Value) -> String {
+    fields["event"] = name.into();
+    fields["time_ms"] = get_unix_ms().into();
+    format!("{fields}\n")
 }

@@ -173,7 +173,9 @@ impl ViewingClient {
                     }
                     continue;
                 }
-                ViewerEvent::Rejected { .. } | ViewerEvent::Warning(_) => continue,
+                ViewerEvent::Rejected { .. } | ViewerEvent::Warning(_) | ViewerEvent::Stall(_) => {
+                    continue;
+                }
             };
             recorder.record_viewer(log, time, record);
         }

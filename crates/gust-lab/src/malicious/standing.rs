@@ -126,6 +126,7 @@ impl Attack {
                         channel,
                         mode,
                         head: None,
+                        oldest_sequence: None,
                     }
                     .into(),
                 );

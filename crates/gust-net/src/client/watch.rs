@@ -4,8 +4,8 @@ use std::io;
 
 use gust_log::ChannelId;
 use gust_viewer::{
-    ChannelStatus, StartAt, StatusQuery, Viewer, ViewerConfig, ViewerEvent, ViewerState,
-    ViewerWarning,
+    AvailableRange, ChannelStatus, StallReason, StartAt, StatusQuery, Viewer, ViewerConfig,
+    ViewerEvent, ViewerState, ViewerWarning,
 };
 
 use crate::random::generate_seed;
@@ -94,6 +94,21 @@ impl Watcher {
     /// Returns the state of the current session.
     pub fn state(&self) -> ViewerState {
         self.driver.node().state()
+    }
+
+    /// See [`Viewer::stall_reason`].
+    pub fn stall_reason(&self) -> Option<StallReason> {
+        self.driver.node().stall_reason()
+    }
+
+    /// See [`Viewer::available_range`].
+    pub fn available_range(&self) -> Option<AvailableRange> {
+        self.driver.node().available_range()
+    }
+
+    /// See [`Viewer::has_silent_relay`].
+    pub fn has_silent_relay(&self) -> bool {
+        self.driver.node().has_silent_relay(self.driver.now())
     }
 
     /// Returns the age of the media on display.

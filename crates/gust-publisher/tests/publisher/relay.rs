@@ -180,6 +180,7 @@ impl TestNetwork {
                     channel,
                     mode,
                     head,
+                    oldest_sequence: None,
                 }
                 .into()
             }

@@ -136,6 +136,7 @@ impl Channel {
                 channel,
                 mode,
                 head,
+                oldest_sequence: None,
             },
         );
         if let Some(offered) = offered {

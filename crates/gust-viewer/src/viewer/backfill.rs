@@ -63,8 +63,8 @@ pub(super) struct Backfill {
     /// When stalled holders are dropped, once, if a rewind has yet to start.
     start_deadline: Option<Instant>,
     last_sequence: u64,
-    /// The unreleased parts of the current segment, with their relay.
-    parts: VecDeque<(VerifiedPart, RelayId)>,
+    /// The unreleased parts of the current segment, with their relay and voucher.
+    parts: VecDeque<(VerifiedPart, RelayId, Option<u64>)>,
     /// The archive lacked a segment that may yet arrive, so the fetch must be repeated.
     needs_retry: bool,
     /// Some relay answered, so a miss is not the viewer's own outage.
@@ -307,6 +307,7 @@ impl Session {
             Some(missing) => {
                 self.timeline.is_lossless()
                     && (self.timeline.is_rewinding() || !self.timeline.has_reached_end())
+                    && !self.timeline.is_after_newest_keyframe(now, missing)
                     && missing.sequence + MEMORY_SEQUENCES < self.get_edge_sequence(now)
             }
             None => self.timeline.is_rewinding(),
@@ -382,12 +383,15 @@ impl Session {
         events: &mut EventQueue,
     ) -> bool {
         let mut has_released = self.release_held_parts(now, events);
-        while let Some((part, relay)) = self.take_saved_part(now, pool) {
+        while let Some((part, relay, voucher_serial)) = self.take_saved_part(now, pool) {
             let header = part.to_verified_header();
             self.compare_header(now, &header, Relevance::Saved, pool, events);
             if self.control.is_compromised() || self.timeline.next_position().is_none() {
                 self.stop_backfill(pool);
-            } else if self.control.is_revoked(header.serial()) {
+            } else if self
+                .control
+                .is_revoked(header.serial().max(voucher_serial.unwrap_or(0)))
+            {
                 self.has_revoked_key = true;
                 self.timeline
                     .skip_to(header.next_position(), GapReason::Revoked);
@@ -397,7 +401,8 @@ impl Session {
                 self.timeline
                     .skip_to(header.next_position(), GapReason::BrokenLink);
             } else if Some(header.position) >= self.timeline.next_position() {
-                self.timeline.release_part(now, part, relay, events);
+                self.timeline
+                    .release_part(now, part, relay, voucher_serial, events);
                 has_released = true;
             }
             has_released |= self.release_held_parts(now, events);
@@ -412,7 +417,11 @@ impl Session {
             && self.timeline.release_parts(now, events)
     }
 
-    fn take_saved_part(&mut self, now: Now, pool: &mut Pool) -> Option<(VerifiedPart, RelayId)> {
+    fn take_saved_part(
+        &mut self,
+        now: Now,
+        pool: &mut Pool,
+    ) -> Option<(VerifiedPart, RelayId, Option<u64>)> {
         self.backfill.as_ref()?;
         let is_replaced = self.get_tail_deadline(now).is_some();
         let backfill = self.backfill.as_mut()?;
@@ -443,9 +452,12 @@ impl Session {
                     if let Some(relay) = backfill.fetcher.find_advertisement(segment.relay) {
                         pool.add_archive_source(relay);
                     }
-                    backfill
-                        .parts
-                        .extend(segment.parts.into_iter().map(|part| (part, segment.relay)));
+                    backfill.parts.extend(
+                        segment
+                            .parts
+                            .into_iter()
+                            .map(|part| (part, segment.relay, segment.voucher_serial)),
+                    );
                 }
                 FetchItem::Missing(range) => {
                     let has_successor = range.last_sequence < backfill.last_sequence
@@ -464,20 +476,36 @@ impl Session {
                         && (range.reason != MissingReason::Unreachable
                             || is_revoked_tail
                             || is_start_overdue)
-                        || is_replaced && range.reason == MissingReason::NeverPublished
+                        || is_replaced
+                            && matches!(
+                                range.reason,
+                                MissingReason::NeverPublished | MissingReason::Revoked
+                            )
                         || self.archive_miss_count >= MAX_MISS_COUNT;
                     backfill.needs_retry = !is_final;
-                    if let Some(head) = self.timeline.window.head().filter(|_| is_final) {
-                        let sequence = (range.last_sequence + 1).min(head.position.sequence);
-                        self.timeline
-                            .skip_to(Position::new(sequence, 0), GapReason::Unavailable);
+                    // Relays announce no head of a revoked key, but a later segment bounds the range too.
+                    let head = self
+                        .timeline
+                        .window
+                        .head()
+                        .map(|head| head.position.sequence);
+                    let limit = head.or((range.reason != MissingReason::BeyondHead
+                        && range.last_sequence < backfill.last_sequence)
+                        .then_some(u64::MAX));
+                    if let Some(limit) = limit.filter(|_| is_final) {
+                        let reason = match range.reason {
+                            MissingReason::Revoked => GapReason::Revoked,
+                            _ => GapReason::Unavailable,
+                        };
+                        let sequence = (range.last_sequence + 1).min(limit);
+                        self.timeline.skip_to(Position::new(sequence, 0), reason);
                     }
                 }
             }
         }
         backfill
             .parts
-            .pop_front_if(|(part, _)| self.timeline.is_due(now.instant, &part.header))
+            .pop_front_if(|(part, ..)| self.timeline.is_due(now.instant, &part.header))
     }
 }
 

@@ -2,13 +2,19 @@
 //!
 //! A statement signed at publisher time `T` over a nonce created at local time `t` shows that the
 //! publisher's clock reads at most `T + (now - t)`. Delaying the answer only loosens that bound.
+//!
+//! A leaked session key can sign any time. Its statement therefore counts only while that key signs the
+//! broadcast, never replaces one of the identity key, and is refuted by a header ahead of its bound.
 
 use std::time::Duration;
 
 use gust_log::{
-    BroadcastId, CLOCK_TOLERANCE_SECONDS, Delegated, FreshnessStatement, Hash, PartHeader,
+    BroadcastId, CLOCK_TOLERANCE_SECONDS, Delegated, Delegation, FreshnessStatement, Hash,
+    PartHeader, Position,
 };
 use gust_wire::{Instant, Now};
+
+use super::window::Window;
 
 /// A proof is renewed at this age, long before drift matters.
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(60);
@@ -33,12 +39,15 @@ pub(super) struct PublisherClock {
     proofs: [Option<Proof>; 2],
     /// Wall clock minus monotonic clock.
     wall_offset_ms: i64,
+    /// The same when it last agreed with a proof. It carries the session across a step of the wall clock.
+    confirmed_offset_ms: i64,
     /// Nonces created before this instant may predate a suspend.
     valid_from: Instant,
 }
 
+/// The bound that one statement gives.
 #[derive(Clone, Copy, Debug)]
-struct Proof {
+pub(super) struct Proof {
     broadcast: BroadcastId,
     serial: u64,
     is_from_identity: bool,
@@ -53,15 +62,16 @@ impl PublisherClock {
             secret,
             proofs: [None; 2],
             wall_offset_ms: get_wall_offset_ms(now),
+            confirmed_offset_ms: get_wall_offset_ms(now),
             valid_from: now.instant,
         }
     }
 
-    /// Accounts for time that the monotonic clock may have missed.
-    pub fn observe_time(&mut self, now: Now) {
+    /// Accounts for time that the monotonic clock may have missed. Returns whether a new proof is needed.
+    pub fn observe_time(&mut self, now: Now) -> bool {
         let divergence_ms = get_wall_offset_ms(now) - self.wall_offset_ms;
         if divergence_ms.abs() < MIN_DIVERGENCE_MS {
-            return;
+            return false;
         }
         self.wall_offset_ms += divergence_ms;
         if divergence_ms > MAX_DIVERGENCE_MS {
@@ -71,6 +81,7 @@ impl PublisherClock {
                 proof.publisher_time_ms += divergence_ms;
             }
         }
+        divergence_ms > MAX_DIVERGENCE_MS
     }
 
     /// Returns an unpredictable nonce that encodes `now`, so that no pending nonce is stored.
@@ -90,31 +101,31 @@ impl PublisherClock {
             .then_some(created_at)
     }
 
-    /// Returns whether `statement`, if authentic, should replace the current proof.
-    pub fn is_improvement(
-        &self,
-        now: Instant,
-        challenged_at: Instant,
-        statement: &Delegated<FreshnessStatement>,
-    ) -> bool {
-        let Some(current) = self.find_valid_proof(statement.broadcast) else {
+    /// Returns whether `offered`, if authentic, should replace the current proof.
+    pub fn is_improvement(&self, now: Instant, offered: &Proof) -> bool {
+        let Some(current) = self.find_valid_proof(offered.broadcast) else {
             return true;
         };
-        let offered = Proof::new(now, challenged_at, statement);
+        if offered.is_from_identity != current.is_from_identity {
+            return offered.is_from_identity;
+        }
         let gain_ms = current.get_upper_bound_ms(now) - offered.get_upper_bound_ms(now);
-        gain_ms >= MIN_IMPROVEMENT_MS || challenged_at - current.challenged_at >= RENEWAL_INTERVAL
+        gain_ms >= MIN_IMPROVEMENT_MS
+            || offered.challenged_at - current.challenged_at >= RENEWAL_INTERVAL
     }
 
-    /// Stores a verified `statement` that answers the nonce created at `challenged_at`.
-    pub fn insert_proof(
-        &mut self,
-        now: Instant,
-        challenged_at: Instant,
-        statement: &Delegated<FreshnessStatement>,
-    ) {
-        let mut proof = Proof::new(now, challenged_at, statement);
+    /// Stores the `proof` of a verified statement.
+    pub fn insert_proof(&mut self, now: Now, mut proof: Proof) {
+        let challenged_at = proof.challenged_at;
+        let error_ms = proof
+            .get_upper_bound_ms(now.instant)
+            .abs_diff(now.unix_ms as i64);
+        if error_ms <= CLOCK_TOLERANCE_SECONDS * 1000 {
+            self.confirmed_offset_ms = self.wall_offset_ms;
+        }
         // A renewal that is looser than the current bound confirms it.
-        if let Some(&current) = self.find_valid_proof(statement.broadcast)
+        if let Some(&current) = self.find_valid_proof(proof.broadcast)
+            && current.is_from_identity == proof.is_from_identity
             && let publisher_time_ms = current.get_upper_bound_ms(challenged_at)
             && (publisher_time_ms..publisher_time_ms + proof.round_trip_ms)
                 .contains(&proof.publisher_time_ms)
@@ -125,10 +136,22 @@ impl PublisherClock {
                 ..current
             };
         }
-        if self.proofs[0].is_some_and(|proof| proof.broadcast != statement.broadcast) {
+        if self.proofs[0].is_some_and(|newest| newest.broadcast != proof.broadcast) {
             self.proofs[1] = self.proofs[0];
         }
         self.proofs[0] = Some(proof);
+    }
+
+    /// Forgets a proof that the authentic `header` refutes, and returns whether there was one.
+    pub fn remove_refuted(&mut self, now: Now, header: &PartHeader) -> bool {
+        let valid_from = self.valid_from;
+        self.proofs.iter_mut().any(|proof| {
+            proof
+                .take_if(|proof| {
+                    proof.challenged_at >= valid_from && proof.is_refuted_by(now.instant, header)
+                })
+                .is_some()
+        })
     }
 
     /// Forgets the proofs of revoked keys: a thief can sign any time.
@@ -164,7 +187,7 @@ impl PublisherClock {
     pub fn estimate_age_ms(&self, now: Now, header: &PartHeader) -> i64 {
         let proof = self
             .find_proof(header.broadcast)
-            .or(self.proofs[0].as_ref());
+            .or(self.proofs.iter().flatten().next());
         let time_ms = proof.map_or(now.unix_ms as i64, |proof| {
             proof.get_upper_bound_ms(now.instant) - proof.round_trip_ms / 2
         });
@@ -174,10 +197,20 @@ impl PublisherClock {
     /// Returns whether the sequence of `header` is ahead of the clock, which honest ones never are.
     pub fn is_premature(&self, now: Now, header: &PartHeader) -> bool {
         let sequence = header.position.sequence;
-        sequence > now.unix_ms / 1000 + CLOCK_TOLERANCE_SECONDS
+        sequence > now.unix_ms.max(self.get_unix_ms(now.instant)) / 1000 + CLOCK_TOLERANCE_SECONDS
             || self
                 .get_upper_bound_ms(now.instant, header.broadcast)
                 .is_some_and(|bound_ms| sequence as i64 > bound_ms / 1000 + SEQUENCE_TOLERANCE)
+    }
+
+    /// Returns whether `delegation` has expired, both before and after any step of the wall clock.
+    pub fn is_expired(&self, now: Now, delegation: &Delegation) -> bool {
+        delegation.is_expired(now.unix_ms.min(self.get_unix_ms(now.instant)))
+    }
+
+    /// Returns the wall clock without the steps that no proof has confirmed.
+    pub fn get_unix_ms(&self, now: Instant) -> u64 {
+        (to_millis(now) + self.confirmed_offset_ms).max(0) as u64
     }
 
     fn find_proof(&self, broadcast: BroadcastId) -> Option<&Proof> {
@@ -192,7 +225,7 @@ impl PublisherClock {
 }
 
 impl Proof {
-    fn new(
+    pub fn new(
         now: Instant,
         challenged_at: Instant,
         statement: &Delegated<FreshnessStatement>,
@@ -205,6 +238,28 @@ impl Proof {
             publisher_time_ms: statement.time_ms.min(1 << 53) as i64,
             round_trip_ms: to_millis(now) - to_millis(challenged_at),
         }
+    }
+
+    pub fn is_from_identity(&self) -> bool {
+        self.is_from_identity
+    }
+
+    /// Returns whether the identity key signed `statement`, or the key of the broadcast's newest header
+    /// in `window` did and no header there refutes it.
+    pub fn is_credible(&self, statement: &Delegated<FreshnessStatement>, window: &Window) -> bool {
+        let mut slots = (window.iter_from(Position::default()))
+            .filter(|slot| slot.header.broadcast == self.broadcast);
+        let head = slots.clone().next_back();
+        self.is_from_identity
+            || head.is_some_and(|head| head.header.delegation_hash == statement.delegation_hash)
+                && !slots.any(|slot| self.is_refuted_by(slot.seen_at, &slot.header))
+    }
+
+    /// Returns whether `header`, which arrived at `seen_at`, was captured after this bound.
+    fn is_refuted_by(&self, seen_at: Instant, header: &PartHeader) -> bool {
+        !self.is_from_identity
+            && header.broadcast == self.broadcast
+            && header.capture_time_ms as i64 > self.get_upper_bound_ms(seen_at) + MIN_IMPROVEMENT_MS
     }
 
     fn get_upper_bound_ms(&self, now: Instant) -> i64 {

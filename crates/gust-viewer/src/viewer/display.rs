@@ -49,6 +49,9 @@ impl Display {
 
     /// Records the release of a part whose `header` first arrived at `seen_at`.
     pub fn handle_release(&mut self, now: Instant, header: &PartHeader, seen_at: Instant) {
+        if is_placeholder(header) {
+            return;
+        }
         let capture_ms = header.capture_time_ms as i64;
         let queueing_ms = self.get_queueing_ms(now, header);
         self.arrivals.push_part(Arrival {
@@ -122,4 +125,9 @@ impl Display {
         };
         Some(displayed_ms.min(released_ms))
     }
+}
+
+/// Returns whether `header` is an empty part of a video stream, which shows only that the publisher runs.
+pub(super) fn is_placeholder(header: &PartHeader) -> bool {
+    header.length == 0 && header.init_hash.is_some()
 }

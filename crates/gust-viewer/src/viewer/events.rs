@@ -80,8 +80,12 @@ impl EventQueue {
 
     fn replace_plays(&mut self, reason: GapReason, matches_serial: impl Fn(u64) -> bool) {
         for (_, event) in &mut self.events {
-            if let ViewerEvent::Play(Play { part, .. }) = event
-                && matches_serial(part.header.serial())
+            if let ViewerEvent::Play(Play {
+                part,
+                voucher_serial,
+                ..
+            }) = event
+                && matches_serial(part.header.serial().max(voucher_serial.unwrap_or(0)))
             {
                 let (first, next) = (part.header.position, part.header.next_position());
                 *event = ViewerEvent::Gap(Gap::from_range(first..next, reason));

@@ -3,8 +3,11 @@
 use std::time::Duration;
 
 use gust_log::{Advertisement, Hash, PartHeader, Position, RelayId};
-use gust_wire::{ConnectionId, Instant, ReferralReason, Start, Subscription, SubscriptionMode};
+use gust_wire::{
+    ConnectionId, Instant, Now, ReferralReason, Start, Subscription, SubscriptionMode,
+};
 
+use super::clock::to_millis;
 use super::pushed::PushedParts;
 use super::records::SharedRecords;
 use super::timeline::Missing;
@@ -62,6 +65,8 @@ pub(super) struct Link {
     /// When the oldest request was sent that no message has followed.
     pub asked_at: Option<Instant>,
     round_trip_ms: u16,
+    /// The relay's wall clock minus the monotonic clock.
+    clock_offset_ms: Option<i64>,
     pub feed: Feed,
 }
 
@@ -84,7 +89,7 @@ pub(super) struct Feed {
     pub is_carrier: bool,
     /// The relay holds payloads. Another must first fetch them from upstream.
     pub is_warm: bool,
-    /// Why the relay declined the newest request for media.
+    /// Why the relay declined, until it accepts a request for media.
     pub refusal: Option<ReferralReason>,
     /// When the relay may be asked again after it declined.
     pub retry_at: Instant,
@@ -162,6 +167,7 @@ impl Link {
             active_at: now,
             asked_at: Some(now),
             round_trip_ms: 0,
+            clock_offset_ms: None,
             feed: Feed::default(),
         }
     }
@@ -188,6 +194,7 @@ impl Link {
         feed.answered_at = now;
         feed.is_warm = has_head;
         feed.is_carrier |= mode > SubscriptionMode::Control;
+        feed.refusal.take_if(|_| mode > SubscriptionMode::Control);
     }
 
     /// Records the time from a request to a part. Only the first part shows the round trip.
@@ -201,6 +208,15 @@ impl Link {
         self.round_trip_ms = self
             .round_trip_ms
             .max(sample.min(MAX_ROUND_TRIP).as_millis() as u16);
+    }
+
+    pub fn record_clock(&mut self, now: Instant, unix_ms: u64) {
+        self.clock_offset_ms = Some(unix_ms.min(1 << 53) as i64 - to_millis(now));
+    }
+
+    /// Returns how far the relay's wall clock is ahead of this machine's.
+    pub fn get_clock_offset_ms(&self, now: Now) -> Option<i64> {
+        Some(self.clock_offset_ms? + to_millis(now.instant) - now.unix_ms as i64)
     }
 
     pub fn relay(&self) -> Option<RelayId> {
@@ -303,7 +319,6 @@ impl Link {
         }
         feed.requested_at = now;
         feed.is_insisting = subscription.is_insisting;
-        feed.refusal = None;
         feed.stale_part_count = 0;
         match subscription.mode {
             SubscriptionMode::Control => {

@@ -10,6 +10,7 @@ mod chain_ends;
 mod challenge;
 mod clock;
 mod control_links;
+mod diagnosis;
 mod display;
 mod downlink;
 mod events;
@@ -47,7 +48,7 @@ use self::raid::Raid;
 use self::session::{Session, Urgency};
 pub use self::status::{ChannelState, ChannelStatus, StatusQuery};
 use self::timeline::Timeline;
-use crate::{StartAt, ViewerConfig, ViewerEvent, ViewerState};
+use crate::{AvailableRange, StallReason, StartAt, ViewerConfig, ViewerEvent, ViewerState};
 
 /// Watches one channel at a time through untrusted relays.
 ///
@@ -153,6 +154,22 @@ impl Viewer {
             .map_or(ViewerState::Starting, |session| session.state)
     }
 
+    /// Returns why no live video plays, once that is known.
+    pub fn stall_reason(&self) -> Option<StallReason> {
+        self.session.as_ref()?.diagnosis.reason()
+    }
+
+    /// Returns the sequences that a rewind can play, once a relay has shown a header.
+    pub fn available_range(&self) -> Option<AvailableRange> {
+        self.session.as_ref()?.diagnosis.get_available_range()
+    }
+
+    /// Returns whether some relay has neither answered nor refused a dial. It may only be overloaded.
+    pub fn has_silent_relay(&self, now: Now) -> bool {
+        let mut links = self.pool.links.iter();
+        links.any(|link| link.is_replaceable(now.instant))
+    }
+
     /// Returns the age of the media on display.
     pub fn lag_ms(&self, now: Now) -> Option<u64> {
         let lag_ms = self
@@ -230,6 +247,7 @@ impl Viewer {
                 reason: CloseReason::Busy { retry_after },
                 ..
             } => {
+                session.diagnosis.record_busy_relay(now.instant);
                 let backoff = pool.draw_retry_delay(retry_after);
                 pool.close_link(now.instant, index, backoff);
             }
@@ -258,6 +276,7 @@ fn handle_message(
         link.active_at = now.instant;
     }
     if let Message::Session(SessionMessage::Welcome(welcome)) = message {
+        link.record_clock(now.instant, welcome.unix_ms);
         pool.handle_welcome(now.instant, index, welcome)?;
         return Ok(Urgency::Release);
     }
@@ -292,7 +311,9 @@ impl Node for Viewer {
         let Some(session) = &mut self.session else {
             return;
         };
-        session.timeline.clock.observe_time(now);
+        if session.timeline.clock.observe_time(now) {
+            session.wake_at = now.instant;
+        }
         let Some(index) = self.pool.find_index(input.connection()) else {
             session.handle_backfill_input(now, input, &mut self.pool, &mut self.events);
             return self.advance_session(now, Urgency::Release);

@@ -9,9 +9,11 @@ use gust_log::{
 use gust_wire::{ControlMessage, LiveMessage, Now, ReferralReason, SubscriptionMode};
 
 use super::chain_ends::Relevance;
+use super::clock::Proof;
 use super::events::EventQueue;
 use super::pool::{Pool, REJECTION_BACKOFF};
 use super::session::{Session, Urgency};
+use super::timeline::Timeline;
 use super::window::Delivery;
 
 /// Successive subscriptions can overlap by this many sequences without a replay being reported.
@@ -52,7 +54,15 @@ impl Session {
                 let header = self.verifier.verify_header(header)?;
                 self.compare_header(now, &header, Relevance::Unplayable, pool, events);
             }
-            LiveMessage::Subscribed { mode, head, .. } => {
+            LiveMessage::Subscribed {
+                mode,
+                head,
+                oldest_sequence,
+                ..
+            } => {
+                if let Some(sequence) = oldest_sequence.filter(|_| !link.feed.is_carrier) {
+                    self.diagnosis.record_oldest_sequence(sequence);
+                }
                 link.handle_subscribed(now.instant, mode, head.is_some());
                 self.wake_at = now.instant;
                 if let Some(header) = head {
@@ -74,6 +84,9 @@ impl Session {
                 ..
             } => {
                 let retry_after = Duration::from_millis(retry_after_ms.into());
+                if reason == ReferralReason::Full {
+                    self.diagnosis.record_busy_relay(now.instant);
+                }
                 self.handle_referral(now, index, reason, relays, retry_after, pool);
                 return Ok(Urgency::Maintain);
             }
@@ -141,6 +154,11 @@ impl Session {
             if let Some(history) = &mut self.header_history {
                 history.remove_revoked(self.control.floor());
             }
+            self.diagnosis.remove_revoked(self.control.floor());
+            // A vouch may have come with the revocation, so saved segments are fetched again.
+            if self.timeline.is_rewinding() {
+                self.stop_backfill(pool);
+            }
             self.start_handover(now.instant, events);
             self.has_revoked_key |=
                 self.timeline
@@ -173,6 +191,7 @@ impl Session {
         let part = self.verifier.verify_part(part).inspect_err(|_| {
             self.compare_header(now, &header, Relevance::Unplayable, pool, events)
         })?;
+        self.diagnosis.record_part(now.instant);
         let position = header.position;
         let feed = &pool.links[index].feed;
         // An honest relay forwards a part whenever it first receives it, however late, but only once.
@@ -254,6 +273,11 @@ impl Session {
         pool: &mut Pool,
         events: &mut EventQueue,
     ) -> Result<(), Rejection> {
+        if !self.control.is_revoked(header.serial())
+            && self.timeline.clock.remove_refuted(now, header)
+        {
+            self.wake_at = now.instant;
+        }
         let timeline = &self.timeline;
         let relevance =
             if timeline.is_forgotten(header.position) || timeline.clock.is_premature(now, header) {
@@ -271,9 +295,13 @@ impl Session {
             }
             return Err(Rejection::Revoked);
         }
-        self.check_time(now, header).inspect_err(|_| {
-            self.report_clock_offset(now, header.position.sequence, events);
-        })?;
+        if self.timeline.clock.is_premature(now, header) {
+            return Err(Rejection::FutureSequence);
+        }
+        self.diagnosis.record_header(now.instant, header);
+        if self.timeline.clock.is_expired(now, &header.delegation) {
+            return Err(Rejection::Expired);
+        }
         if self.timeline.is_forgotten(header.position) {
             return Ok(());
         }
@@ -311,16 +339,6 @@ impl Session {
         }
     }
 
-    fn check_time(&self, now: Now, header: &VerifiedHeader) -> Result<(), Rejection> {
-        if header.delegation.is_expired(now.unix_ms) {
-            return Err(Rejection::Expired);
-        }
-        if self.timeline.clock.is_premature(now, header) {
-            return Err(Rejection::FutureSequence);
-        }
-        Ok(())
-    }
-
     fn handle_referral(
         &mut self,
         now: Now,
@@ -356,22 +374,23 @@ impl Session {
         statement: &Delegated<FreshnessStatement>,
     ) -> Result<(), Rejection> {
         let channel = self.channel();
-        let clock = &mut self.timeline.clock;
+        let Timeline { clock, window, .. } = &mut self.timeline;
         // An honest relay may still answer a nonce of the previous session, or from before a suspend.
         let Some(challenged_at) = clock.get_nonce_time(nonce) else {
             return Ok(());
         };
-        if !clock.is_improvement(now.instant, challenged_at, statement) {
+        let proof = Proof::new(now.instant, challenged_at, statement);
+        if !clock.is_improvement(now.instant, &proof) || !proof.is_credible(statement, window) {
             return Ok(());
         }
         statement.verify_nonce(channel, nonce, path)?;
         if self.control.is_revoked(statement.serial()) {
             return Err(Rejection::Revoked);
         }
-        if statement.delegation.is_expired(now.unix_ms) {
+        if !proof.is_from_identity() && statement.delegation.is_expired(now.unix_ms) {
             return Err(Rejection::Expired);
         }
-        clock.insert_proof(now.instant, challenged_at, statement);
+        clock.insert_proof(now, proof);
         self.wake_at = now.instant;
         Ok(())
     }

@@ -8,6 +8,7 @@ use gust_wire::{Instant, Now, ReferralReason};
 use super::backfill::{Backfill, Outage};
 use super::chain_ends::ChainEnds;
 use super::challenge::Challenger;
+use super::diagnosis::{Diagnosis, Evidence};
 use super::events::EventQueue;
 use super::handover::Handover;
 use super::header_history::HeaderHistory;
@@ -19,7 +20,7 @@ use super::search::{Health, Round, Search};
 use super::supply::{Request, Supply};
 use super::timeline::Timeline;
 use super::timer_lag::TimerLag;
-use crate::{StartAt, ViewerState, ViewerWarning};
+use crate::{StartAt, ViewerState};
 
 /// Maintenance intervals: while something is unresolved, while that has lasted long, and otherwise.
 const BUSY_INTERVAL: Duration = Duration::from_millis(100);
@@ -82,11 +83,9 @@ pub(super) struct Session {
     pub raid: Option<Box<Raid>>,
     /// A raid that a later notice replaced, until the viewer has taken its records.
     pub superseded_raid: Option<Box<Raid>>,
-    pub warning: Option<ViewerWarning>,
+    pub diagnosis: Box<Diagnosis>,
     /// When a part was last released, or the release was last paused.
     pub released_at: Instant,
-    /// When a certified relay was last connected.
-    pub connected_at: Instant,
     challenger: Challenger,
     pub chain_ends: ChainEnds,
     /// When the floor or the proof last improved.
@@ -125,9 +124,8 @@ impl Session {
             header_history: None,
             raid: None,
             superseded_raid: None,
-            warning: None,
+            diagnosis: Box::default(),
             released_at: now.instant,
-            connected_at: now.instant,
             challenger: Challenger::new(now.instant),
             chain_ends: ChainEnds::default(),
             record_applied_at: now.instant,
@@ -186,8 +184,10 @@ impl Session {
         pool: &mut Pool,
         events: &mut EventQueue,
     ) {
-        let is_maintenance_due = urgency == Urgency::Maintain || now.instant >= self.get_timeout();
-        self.timeline.clock.observe_time(now);
+        let previous_state = self.state;
+        let is_maintenance_due = self.timeline.clock.observe_time(now)
+            || urgency == Urgency::Maintain
+            || now.instant >= self.get_timeout();
         self.timer_lag.record_wakeup(now.instant, self.timer_due_at);
         pool.record_wakeup(now.instant, self.timer_due_at);
         self.timeline.margin_ms = self.timer_lag.get_margin(now.instant).as_millis() as u16;
@@ -207,6 +207,17 @@ impl Session {
             self.maintain_delivery(now, pool, events);
         }
         let live_deadline = self.update_state(now, events);
+        if is_maintenance_due || self.state != previous_state {
+            let evidence = Evidence {
+                state: self.state,
+                control: &self.control,
+                has_records: self.has_records,
+                is_query: self.is_query,
+                timeline: &self.timeline,
+                pool,
+            };
+            self.diagnosis.update_reason(now, &evidence, events);
+        }
         let deadlines = [
             live_deadline,
             self.raid.as_deref().and_then(Raid::report_at),
@@ -235,6 +246,9 @@ impl Session {
         }
         if !self.may_play || self.is_query || self.control.is_compromised() {
             return;
+        }
+        if events.is_paused {
+            self.timeline.media_released_at = now.instant;
         }
         // A saved part can reveal a fork.
         if events.is_paused
@@ -314,7 +328,6 @@ impl Session {
         self.show_head(now.instant, pool);
         self.send_missing_records(now.instant, pool);
 
-        self.update_warning(now, pool, events);
         let is_settled = health == Health::Healthy
             && self.state == ViewerState::Live
             && !self.supply.is_moving(now.instant, pool);

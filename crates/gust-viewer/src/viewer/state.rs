@@ -1,16 +1,13 @@
-//! Derives the state and the warnings that a session reports.
+//! Derives the state that a session reports.
 
-use std::mem::discriminant;
 use std::time::Duration;
 
-use gust_log::CLOCK_TOLERANCE_SECONDS;
-use gust_wire::{Instant, Now, ReferralReason};
+use gust_wire::{Instant, Now};
 
 use super::events::EventQueue;
 use super::handover::Handover;
-use super::pool::Pool;
 use super::session::Session;
-use crate::{Play, Playback, ViewerEvent, ViewerState, ViewerWarning};
+use crate::{Play, Playback, ViewerEvent, ViewerState};
 
 /// `Live` ends at this proven lag. The rest of the promised 5 s covers a late timer.
 pub(super) const MAX_LIVE_LAG_MS: i64 = 4800;
@@ -51,7 +48,6 @@ impl Session {
             self.timeline.finish_rewind();
         }
         self.has_revoked_key &= self.timeline.last_header().is_none();
-        self.warning = None;
         Some(now.instant + Duration::from_millis((MAX_LIVE_LAG_MS - lag_ms) as u64))
     }
 
@@ -72,7 +68,7 @@ impl Session {
         } else if (timeline.is_rewinding()
             || self.state == ViewerState::Rewind && timeline.has_reached_end())
             && last.is_some()
-            && now - self.released_at < PROGRESS_TIMEOUT
+            && now - timeline.media_released_at < PROGRESS_TIMEOUT
         {
             ViewerState::Rewind
         } else if is_starting {
@@ -159,40 +155,5 @@ impl Session {
             self.state != ViewerState::Live || self.timeline.last_header()?.flags.is_end;
         (may_change && !events.is_paused && self.find_unread_play(events).is_some())
             .then(|| now + Duration::from_millis(1))
-    }
-
-    pub fn update_warning(&mut self, now: Now, pool: &Pool, events: &mut EventQueue) {
-        let connected_count = pool.count_links(|link| link.advertisement.is_some());
-        if connected_count > 0 {
-            self.connected_at = now.instant;
-        }
-        let refusal_count =
-            pool.count_links(|link| link.feed.refusal == Some(ReferralReason::NotAdmitted));
-        if now.instant - self.connected_at >= PROGRESS_TIMEOUT {
-            self.report_warning(ViewerWarning::Unreachable, events);
-        } else if refusal_count * 2 > connected_count
-            && self.has_records
-            && self.timeline.window.head().is_none()
-        {
-            self.report_warning(ViewerWarning::NotAdmitted, events);
-        }
-    }
-
-    /// Reports the clock if it explains why the header at `sequence` was refused and nothing plays.
-    pub fn report_clock_offset(&mut self, now: Now, sequence: u64, events: &mut EventQueue) {
-        let offset_seconds = sequence as i64 - (now.unix_ms / 1000) as i64;
-        if offset_seconds.unsigned_abs() <= CLOCK_TOLERANCE_SECONDS {
-            return;
-        }
-        if self.state == ViewerState::Stalled {
-            self.report_warning(ViewerWarning::ClockOffset { offset_seconds }, events);
-        }
-    }
-
-    fn report_warning(&mut self, warning: ViewerWarning, events: &mut EventQueue) {
-        let previous = self.warning.replace(warning);
-        if previous.is_none_or(|previous| discriminant(&previous) != discriminant(&warning)) {
-            events.push(ViewerEvent::Warning(warning));
-        }
     }
 }

@@ -2,31 +2,22 @@
 
 use std::time::Duration;
 
-use gust_log::{CLOCK_TOLERANCE_SECONDS, ChannelId, ConflictProof, VerifiedHeader};
-use gust_wire::{Command, Input, Instant, Message, Node, Now, SessionMessage};
+use gust_log::{ChannelId, ConflictProof, Position, VerifiedHeader};
+use gust_wire::{Command, Input, Instant, Node, Now};
 
 use super::Viewer;
-use super::session::Session;
-use crate::{StartAt, ViewerConfig, ViewerEvent, ViewerWarning};
+use crate::{AvailableRange, StallReason, StartAt, ViewerConfig, ViewerEvent, ViewerWarning};
 
-/// Time for any relay to send the control records. It exceeds that for an unreachable network.
+/// Time for the relays to show the channel's state, or to stop being busy.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(8);
-/// A channel is offline if no fresh header arrives this long after its control records. That
-/// leaves time to insist, and for a relay to fetch the channel.
-const HEAD_TIMEOUT: Duration = Duration::from_secs(2);
-/// The same for the proof of a header that looks fresh.
-const PROOF_TIMEOUT: Duration = Duration::from_secs(4);
 /// A channel is live if its head is provably at most this old.
-const MAX_HEAD_AGE_MS: i64 = 5000;
+const MAX_HEAD_AGE: Duration = Duration::from_secs(5);
 
 /// Finds a channel's state without downloading media. Drive it as a [`Node`] until
 /// [`StatusQuery::poll_result`] returns a value.
 #[derive(Debug)]
 pub struct StatusQuery {
     viewer: Viewer,
-    records_at: Option<Instant>,
-    /// The smallest offset of a relay's wall clock from this machine's.
-    clock_offset_seconds: Option<i64>,
     result: Option<Result<ChannelStatus, ViewerWarning>>,
 }
 
@@ -35,7 +26,11 @@ pub struct StatusQuery {
 pub struct ChannelStatus {
     /// The state.
     pub state: ChannelState,
-    /// The newest header of an unrevoked, unexpired key that a relay announced.
+    /// Why the channel is not live.
+    pub reason: Option<StallReason>,
+    /// The sequences that can be played.
+    pub available_range: Option<AvailableRange>,
+    /// The newest header of an unrevoked key that a relay announced.
     pub head: Option<VerifiedHeader>,
     /// The revocation floor, or 0 if there is none.
     pub revocation_floor: u64,
@@ -46,9 +41,9 @@ pub struct ChannelStatus {
 /// The state of a channel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ChannelState {
-    /// The publisher answered a challenge, and its head is at most 5 s old.
+    /// The publisher answered a challenge, and its newest media is at most 5 s old.
     Live,
-    /// No relay proved that the channel is live.
+    /// Relays carry the channel, and none showed live media.
     Offline,
     /// Unrevoked keys signed conflicting parts.
     Compromised,
@@ -75,8 +70,6 @@ impl StatusQuery {
         }
         Self {
             viewer,
-            records_at: None,
-            clock_offset_seconds: None,
             result: None,
         }
     }
@@ -92,89 +85,53 @@ impl StatusQuery {
                 ViewerEvent::Warning(warning) => Some(Err(warning)),
                 _ => None,
             });
-        let is_overdue = |session: &&Session| {
-            !session.has_records && now.instant - session.timeline.started_at() >= ANSWER_TIMEOUT
-        };
-        let timeout = self
-            .viewer
-            .session
-            .as_ref()
-            .filter(is_overdue)
-            .map(|_| Err(ViewerWarning::Unanswered));
-        if let Some(result) = warning.or(timeout).or_else(|| {
-            self.compute_status(now)
-                .map(|status| self.check_clock(status))
-        }) {
+        if let Some(result) = warning.or_else(|| self.compute_status(now)) {
             self.result = Some(result);
             self.viewer.leave();
         }
     }
 
-    /// With a clock that disagrees with every relay's, a live channel would look offline.
-    fn check_clock(&self, status: ChannelStatus) -> Result<ChannelStatus, ViewerWarning> {
-        match self.clock_offset_seconds {
-            Some(offset_seconds)
-                if status.state == ChannelState::Offline
-                    && offset_seconds.unsigned_abs() > CLOCK_TOLERANCE_SECONDS =>
-            {
-                Err(ViewerWarning::ClockOffset { offset_seconds })
-            }
-            _ => Ok(status),
-        }
-    }
-
-    fn compute_status(&mut self, now: Now) -> Option<ChannelStatus> {
-        let session = self
-            .viewer
-            .session
-            .as_ref()
-            .filter(|session| session.has_records)?;
-        let elapsed = now.instant - *self.records_at.get_or_insert(now.instant);
-        let timeline = &session.timeline;
-        let head = timeline.window.head().map(|head| &head.header);
-        let running_head = head.filter(|head| !head.flags.is_end && timeline.is_fresh(now, head));
-        let is_proven = running_head.is_some_and(|head| {
+    fn compute_status(&self, now: Now) -> Option<Result<ChannelStatus, ViewerWarning>> {
+        let session = self.viewer.session.as_ref()?;
+        let (timeline, diagnosis) = (&session.timeline, &session.diagnosis);
+        let is_overdue = now.instant - timeline.started_at() >= ANSWER_TIMEOUT;
+        let is_live = timeline.window.iter_from(Position::default()).any(|slot| {
             let bound_ms = timeline
                 .clock
-                .get_upper_bound_ms(now.instant, head.broadcast);
-            bound_ms
-                .is_some_and(|bound_ms| bound_ms - head.capture_time_ms as i64 <= MAX_HEAD_AGE_MS)
-        });
-        let state = if session.control.is_compromised() {
-            ChannelState::Compromised
-        } else if is_proven {
-            ChannelState::Live
-        } else {
-            let timeout = if running_head.is_some() {
-                PROOF_TIMEOUT
-            } else {
-                HEAD_TIMEOUT
-            };
-            (elapsed >= timeout).then_some(ChannelState::Offline)?
+                .get_upper_bound_ms(now.instant, slot.header.broadcast);
+            slot.header.length > 0
+                && bound_ms.is_some_and(|bound_ms| {
+                    bound_ms - slot.header.capture_time_ms as i64 <= MAX_HEAD_AGE.as_millis() as i64
+                })
+        }) && diagnosis
+            .newest_header()
+            .is_some_and(|head| !head.flags.is_end);
+        let (state, reason) = match diagnosis.reason() {
+            _ if !session.has_records && !is_overdue => return None,
+            reason if session.control.is_compromised() => (ChannelState::Compromised, reason),
+            _ if session.has_records && is_live => (ChannelState::Live, None),
+            None | Some(StallReason::RelaysBusy) if !is_overdue => return None,
+            Some(StallReason::RelaysBusy)
+                if session.has_records || diagnosis.has_busy_relay(now.instant) =>
+            {
+                return Some(Err(ViewerWarning::Busy));
+            }
+            None | Some(StallReason::RelaysBusy) => return Some(Err(ViewerWarning::Unanswered)),
+            reason => (ChannelState::Offline, reason),
         };
-        Some(ChannelStatus {
+        Some(Ok(ChannelStatus {
             state,
-            head: head.cloned(),
+            reason,
+            available_range: diagnosis.get_available_range(),
+            head: diagnosis.newest_header().cloned(),
             revocation_floor: session.control.floor(),
             proof: session.control.proof().cloned(),
-        })
+        }))
     }
 }
 
 impl Node for StatusQuery {
     fn handle_input(&mut self, now: Now, input: Input) {
-        if let Input::Message {
-            message: Message::Session(SessionMessage::Welcome(welcome)),
-            ..
-        } = &input
-        {
-            let offset_seconds = (welcome.unix_ms / 1000) as i64 - (now.unix_ms / 1000) as i64;
-            let offsets = self
-                .clock_offset_seconds
-                .into_iter()
-                .chain([offset_seconds]);
-            self.clock_offset_seconds = offsets.min_by_key(|offset| offset.unsigned_abs());
-        }
         self.viewer.handle_input(now, input);
         self.update_result(now);
     }

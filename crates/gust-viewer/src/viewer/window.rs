@@ -149,6 +149,10 @@ impl Window {
         self.slots.back()
     }
 
+    pub fn has_slots(&self) -> bool {
+        !self.slots.is_empty()
+    }
+
     pub fn has_parts(&self) -> bool {
         self.part_count > 0
     }

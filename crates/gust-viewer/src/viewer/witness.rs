@@ -70,11 +70,6 @@ impl Session {
     /// Turns the broken backlink of `header` into a proof, here or at a relay.
     pub fn request_rival(&self, header: &VerifiedHeader, pool: &mut Pool) {
         if let Some(last) = self.timeline.last_header() {
-            let position = header.previous.map_or(last.position, |link| link.position);
-            pool.send_to_all(LiveMessage::GetHeader {
-                channel: self.channel(),
-                position,
-            });
             pool.send_to_all(LiveMessage::Witness(last.to_signed()));
             pool.send_to_all(LiveMessage::Witness(header.to_signed()));
         }

@@ -379,6 +379,7 @@ fn postdated_part_does_not_keep_a_frozen_frame_live() {
     let parts = create_late_stream(&create_key(1), 23, 3000);
     let (on_time, postdated) = parts.split_at(23 * 5);
     harness.set_parts(on_time);
+    crate::handover::sign_proofs_with_identity(&mut harness);
     harness.watch_for(3500);
     harness.send_from(0, LiveMessage::Part(postdated[1].clone()));
     harness.run_for(1000);
@@ -472,4 +473,28 @@ fn unread_parts_are_dropped_when_a_conflict_proof_arrives() {
     assert!(harness.list_plays().is_empty());
     let reasons: Vec<_> = harness.list_gaps().iter().map(|gap| gap.reason).collect();
     assert_eq!(reasons, [GapReason::BrokenLink; 3]);
+}
+
+#[test]
+fn change_from_a_thiefs_chain_to_the_streamers_is_always_a_gap() {
+    for playback in [Playback::Lossless, Playback::Paced] {
+        for revocation_ms in (0..1000).step_by(100) {
+            // Key 1 is the thief's. The streamer has broadcast with key 2 since second 5, out of reach.
+            let mut harness = Harness::start_live(|config| config.playback = playback);
+            harness.run_for(revocation_ms);
+            harness.set_parts(&[]);
+            harness.run_for(100);
+            harness.set_parts(&create_parts(2, 5..=40, 1));
+            harness.publish_record(0, create_revocation(2));
+            harness.run_for(4000);
+            assert_eq!(harness.viewer.state(), ViewerState::Live);
+            let [gap] = harness.list_gaps()[..] else {
+                panic!("expected one gap:\n{}", harness.describe_events())
+            };
+            assert_eq!(
+                (gap.reason, gap.superseded_from),
+                (GapReason::Revoked, Some(BASE + 5))
+            );
+        }
+    }
 }

@@ -1,10 +1,15 @@
 //! `Live` under delayed feeds, withheld proofs and wrong clocks.
 
-use gust_log::{LogWriter, PartDraft, PartFlags, Rejection};
+use gust_log::fixtures::create_session_key;
+use gust_log::{
+    FreshnessStatement, Link, LogWriter, PartDraft, PartFlags, Position, Rejection, SessionKey,
+};
 use gust_viewer::{Playback, ViewerEvent, ViewerState, ViewerWarning};
 use gust_wire::{LiveMessage, Message};
 
-use crate::harness::{BASE, Harness, JOIN_MS, create_key, create_parts};
+use crate::handover::sign_proofs_with_identity;
+use crate::harness::{BASE, Harness, JOIN_MS, create_key, create_parts, get_identity};
+use crate::relay::Filter;
 
 /// The viewer's clock error at the join, and its step in mid-session.
 const CLOCK_CASES: [(i64, i64); 8] = [
@@ -222,4 +227,104 @@ fn live_does_not_overtake_an_unread_gap() {
     harness.run_for(100);
     assert_eq!(harness.list_gaps().len(), 1);
     assert_eq!(harness.viewer.state(), ViewerState::Live);
+}
+
+/// Signs each freshness statement again with `leaked`, 15 s earlier.
+fn backdate_statements(leaked: SessionKey) -> Option<Filter> {
+    Some(Box::new(move |message| match message {
+        Message::Live(LiveMessage::Freshness {
+            nonce,
+            path,
+            statement,
+        }) => {
+            let position = Position::new(leaked.delegation.first_sequence, 0);
+            let statement = leaked.sign_record(FreshnessStatement {
+                delegation_hash: leaked.delegation.hash(),
+                time_ms: statement.time_ms - 15_000,
+                head: Link {
+                    position,
+                    hash: nonce,
+                },
+                ..statement.content().clone()
+            });
+            vec![(
+                0,
+                LiveMessage::Freshness {
+                    nonce,
+                    path,
+                    statement,
+                }
+                .into(),
+            )]
+        }
+        message => vec![(0, message)],
+    }))
+}
+
+/// Returns an unused key, one that expired 20 s before the join, and the one that is playing.
+fn list_leaked_keys() -> [SessionKey; 3] {
+    [
+        create_key(0),
+        create_session_key(&get_identity(), 0, BASE - 600..=BASE),
+        create_key(1),
+    ]
+}
+
+#[test]
+fn backdated_statement_does_not_stop_the_real_stream() {
+    for has_identity_key in [false, true] {
+        for (leaked, liar) in list_leaked_keys()
+            .into_iter()
+            .flat_map(|key| [(key.clone(), 0), (key, 1)])
+        {
+            let mut harness = Harness::new(5, |_| {});
+            if has_identity_key {
+                sign_proofs_with_identity(&mut harness);
+            }
+            harness.relays[liar].filter = backdate_statements(leaked);
+            harness.watch_for(2000);
+            run_checking_lag(&mut harness, 65_000);
+            crate::delivery::assert_uninterrupted(&harness);
+            assert!(!harness.has_rejection(Rejection::FutureSequence));
+        }
+    }
+}
+
+#[test]
+fn backdated_statement_does_not_make_a_late_feed_live() {
+    for (index, leaked) in list_leaked_keys().into_iter().enumerate() {
+        let is_playing = index == 2;
+        let mut harness = Harness::new(5, |_| {});
+        for relay in &mut harness.relays {
+            relay.feed_delay_ms = 15_000;
+        }
+        harness.relays[0].filter = backdate_statements(leaked);
+        // Only an honest relay exposes the playing key of a publisher without the identity key.
+        if is_playing {
+            harness.relays[4].feed_delay_ms = 0;
+        }
+        harness.watch_for(0);
+        run_checking_lag(&mut harness, 10_000);
+        assert_eq!(harness.has_state(ViewerState::Live), is_playing);
+    }
+}
+
+#[test]
+fn step_of_the_wall_clock_does_not_stall_a_session() {
+    for step_ms in [-120_000, 900_000, -10_000_000, 10_000_000] {
+        let mut harness = Harness::new(5, |config| config.playback = Playback::Paced);
+        sign_proofs_with_identity(&mut harness);
+        harness.watch_for(3000);
+        harness.clock_error_ms = step_ms;
+        harness.run_for(100);
+        for _ in 0..62 {
+            assert_eq!(
+                harness.viewer.state(),
+                ViewerState::Live,
+                "step_ms {step_ms}"
+            );
+            run_checking_lag(&mut harness, 1000);
+        }
+        assert_eq!(harness.list_gaps(), []);
+    }
 }

@@ -104,6 +104,7 @@ impl Harness {
                 records: Vec::new(),
                 latency_ms: distance * STEP_MS,
                 feed_delay_ms: 0,
+                memory_ms: 10_000,
                 referrals: None,
                 sample: roster.iter().rev().cloned().collect(),
                 is_frozen: false,

@@ -1,16 +1,16 @@
 //! Joins, during which each new keyframe moves the entry point.
 
 use gust_log::{PartDraft, PartFlags};
-use gust_viewer::ViewerState;
+use gust_viewer::{Playback, ViewerState};
 
 use crate::delivery::delay_parts;
 use crate::harness::{BASE, Harness};
 use crate::relay::PART_MS;
 
-fn create_harness(part_ms: u64, keyframe_interval_ms: u64) -> Harness {
-    let mut harness = Harness::new(5, |_| {});
+fn create_harness(part_ms: u64, keyframe_interval_ms: u64, playback: Playback) -> Harness {
+    let mut harness = Harness::new(5, |config| config.playback = playback);
     harness.set_drafts(
-        (10_000..40_000)
+        (10_000..60_000)
             .step_by(part_ms as usize)
             .map(|time_ms| PartDraft {
                 flags: PartFlags {
@@ -26,7 +26,7 @@ fn create_harness(part_ms: u64, keyframe_interval_ms: u64) -> Harness {
 }
 
 fn create_byte_stream_harness() -> Harness {
-    create_harness(PART_MS, PART_MS)
+    create_harness(PART_MS, PART_MS, Playback::Lossless)
 }
 
 #[test]
@@ -56,7 +56,7 @@ fn relay_whose_first_part_was_too_old_to_enter_at_is_asked_again() {
 #[test]
 fn source_that_stays_seconds_behind_times_out_although_its_parts_lengthen_the_timeout() {
     for feed_delay_ms in (2500..3500).step_by(100) {
-        let mut harness = create_harness(100, 1000);
+        let mut harness = create_harness(100, 1000, Playback::Lossless);
         harness.relays[0].feed_delay_ms = feed_delay_ms;
         harness.watch_for(2000);
         assert_eq!(
@@ -88,4 +88,26 @@ fn part_that_arrives_late_is_an_entry_point_once_no_newer_one_has() {
     assert_eq!(harness.viewer.state(), ViewerState::Starting);
     harness.run_for(600);
     assert_eq!(harness.viewer.state(), ViewerState::Live);
+}
+
+#[test]
+fn join_starts_at_a_keyframe_that_is_twenty_seconds_old() {
+    for playback in [Playback::Lossless, Playback::Reported] {
+        let mut harness = create_harness(PART_MS, 25_000, playback);
+        for relay in &mut harness.relays {
+            relay.memory_ms = 30_000;
+        }
+        harness.elapsed_ms = 45_000;
+        harness.watch_for(1000);
+        assert_eq!(
+            harness.list_plays()[0].1.part.header.position.sequence,
+            BASE + 25
+        );
+        harness.run_for(3000);
+        assert!(harness.get_max_latency_ms(2000) <= 260, "{playback:?}");
+        assert_eq!(
+            (harness.list_gaps(), harness.dialled.len()),
+            (Vec::new(), 5)
+        );
+    }
 }

@@ -16,5 +16,6 @@ mod outage;
 mod raid;
 mod recovery;
 mod relay;
+mod stall_reasons;
 mod starvation;
 mod witness;

@@ -1,7 +1,8 @@
 //! A scripted relay that serves a stream which was signed in advance.
 
 use gust_log::{
-    Advertisement, ChannelId, ControlRecord, FreshnessStatement, Hash, Part, Position, SessionKey,
+    Advertisement, ChannelId, ConflictProof, ControlRecord, FreshnessStatement, Hash, Part,
+    Position, SessionKey,
 };
 use gust_wire::{
     ArchiveMessage, ControlMessage, Listing, LiveMessage, Message, ReferralReason, SegmentId,
@@ -10,8 +11,6 @@ use gust_wire::{
 
 /// A part is signed this long after its capture began.
 pub const PART_MS: u64 = 200;
-/// How long a part stays in a relay's memory.
-const MEMORY_MS: u64 = 10_000;
 
 /// Replaces each outgoing message by any number of messages, each with an extra delay in ms.
 pub type Filter = Box<dyn FnMut(Message) -> Vec<(u64, Message)>>;
@@ -27,6 +26,8 @@ pub struct Relay {
     /// Signs the freshness statements instead of `keys`.
     pub freshness_key: Option<SessionKey>,
     pub records: Vec<ControlRecord>,
+    /// How long a part stays in memory.
+    pub memory_ms: u64,
     /// One-way delay to the viewer.
     pub latency_ms: u64,
     /// Delay between the signing of a part and its arrival at this relay.
@@ -66,10 +67,14 @@ impl Relay {
             Message::Live(LiveMessage::Challenge { channel, nonce }) => {
                 Vec::from_iter(self.answer_challenge(time_ms, channel, nonce))
             }
-            Message::Live(LiveMessage::GetHeader { channel, position }) => self
-                .iter_held(time_ms, channel)
-                .filter(|part| part.header.position == position)
-                .map(|part| LiveMessage::Witness(part.header.clone()).into())
+            Message::Live(LiveMessage::Witness(second)) => self
+                .iter_held(time_ms, second.channel)
+                .filter(|part| part.header.position == second.position && part.header != second)
+                .map(|part| {
+                    let (first, second) = (part.header.clone(), second.clone());
+                    let proof = ControlRecord::Conflict(ConflictProof { first, second });
+                    ControlMessage::Records(vec![proof]).into()
+                })
                 .collect(),
             Message::Live(LiveMessage::GetParts {
                 channel,
@@ -144,9 +149,14 @@ impl Relay {
     ) -> Vec<Message> {
         let Subscription { channel, mode, .. } = subscription;
         let mut replies: Vec<Message> = vec![ControlMessage::Records(self.records.clone()).into()];
+        let is_stored = |part: &&Part| {
+            part.header.channel == channel
+                && part.header.capture_time_ms < self.get_horizon_ms(time_ms)
+        };
         let head = self
-            .iter_held(time_ms, channel)
-            .last()
+            .parts
+            .iter()
+            .rfind(is_stored)
             .map(|part| part.header.clone());
         let can_refer = !subscription.is_insisting && mode > SubscriptionMode::Control;
         if let Some(relays) = self.referrals.clone().filter(|_| can_refer) {
@@ -174,6 +184,7 @@ impl Relay {
                     channel,
                     mode,
                     head,
+                    oldest_sequence: self.parts.first().map(|part| part.header.position.sequence),
                 }
                 .into(),
             );
@@ -243,7 +254,7 @@ impl Relay {
     fn iter_held(&self, time_ms: u64, channel: ChannelId) -> impl Iterator<Item = &Part> {
         let horizon_ms = self.get_horizon_ms(time_ms);
         self.parts.iter().filter(move |part| {
-            (horizon_ms - MEMORY_MS..horizon_ms).contains(&part.header.capture_time_ms)
+            (horizon_ms - self.memory_ms..horizon_ms).contains(&part.header.capture_time_ms)
                 && part.header.channel == channel
         })
     }

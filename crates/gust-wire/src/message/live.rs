@@ -16,11 +16,12 @@ define_messages! {
         /// Ends a subscription, control records included.
         Unsubscribe(ChannelId) = 1,
         /// Accepts a subscription. `head` is the newest part that the relay holds. Without one, the relay
-        /// must fetch before it can push.
+        /// must fetch before it can push. `oldest_sequence` is the oldest that is stored, as far as it knows.
         Subscribed {
             channel: ChannelId,
             mode: SubscriptionMode,
             head: Option<SignedHeader>,
+            oldest_sequence: Option<u64>,
         } = 2,
         /// Declines or ends media delivery, and names other relays. The subscription stays in
         /// `Control` mode. Asking this relay again within `retry_after_ms` is futile.

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::Context;
 use clap::Args;
 use gust_net::client::query_status;
+use gust_viewer::StallReason;
 use serde_json::json;
 
 use crate::options::ViewerOptions;
@@ -29,6 +30,7 @@ pub async fn run_status(args: StatusArgs) -> anyhow::Result<()> {
     let (link, config) = args.viewer.resolve_config()?;
     let status = query_status(config, link.channel).await?;
     let head_sequence = status.head.as_ref().map(|head| head.position.sequence);
+    let first_sequence = status.available_range.map(|range| range.first_sequence);
     let conflict_sequence = status
         .proof
         .as_ref()
@@ -37,6 +39,8 @@ pub async fn run_status(args: StatusArgs) -> anyhow::Result<()> {
         let report = json!({
             "channel": link.channel,
             "state": status.state.as_str(),
+            "reason": status.reason.map(StallReason::as_str),
+            "first_sequence": first_sequence,
             "head_sequence": head_sequence,
             "key_serial": status.head.as_ref().map(|head| head.serial()),
             "revocation_floor": status.revocation_floor,
@@ -45,8 +49,12 @@ pub async fn run_status(args: StatusArgs) -> anyhow::Result<()> {
         println!("{report}");
     } else {
         println!("state: {}", status.state.as_str());
+        if let Some(reason) = status.reason {
+            println!("reason: {reason}");
+        }
         let floor = Some(status.revocation_floor).filter(|&floor| floor > 0);
         let fields = [
+            ("first sequence", first_sequence),
             ("head sequence", head_sequence),
             ("revocation floor", floor),
             ("conflict at sequence", conflict_sequence),

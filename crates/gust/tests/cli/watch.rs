@@ -1,12 +1,13 @@
 //! `gust watch` and `gust status`.
 
-use std::io::Read;
-use std::process::Stdio;
+use std::io::{Read, Write};
+use std::process::{Command, Stdio};
 
 use serde_json::Value;
 
 use crate::harness::{
-    Cluster, REVOKE, Signal, assert_failure, assert_success, create_command_in, generate_bytes,
+    Cluster, Process, REVOKE, Signal, TIMEOUT, assert_failure, assert_success, create_command_in,
+    generate_bytes, send_signal, wait_until,
 };
 
 fn query_status(cluster: &Cluster) -> Value {
@@ -28,9 +29,9 @@ fn paused_viewer_process_fills_the_hole_from_the_archive() {
     let expected = generate_bytes(1, 25_000_000);
     publisher.feed_stdin(&expected, 1_000_000);
     viewer.wait_for_events("play", 5);
-    crate::harness::send_signal(viewer.child.id(), Signal::STOP);
+    send_signal(viewer.child.id(), Signal::STOP);
     publisher.wait_for_events("saved", 20);
-    crate::harness::send_signal(viewer.child.id(), Signal::CONT);
+    send_signal(viewer.child.id(), Signal::CONT);
     assert_eq!(viewer.wait_for_exit(), Some(0));
     assert_eq!(viewer.read_events("gap"), [] as [Value; 0]);
     assert!(viewer.read_stdout() == expected);
@@ -57,7 +58,7 @@ fn reader_that_stops_until_the_end_gets_every_byte() {
         let mut output = Vec::new();
         sender.send(stdout.read_to_end(&mut output).map(|_| output))
     });
-    let output = receiver.recv_timeout(crate::harness::TIMEOUT);
+    let output = receiver.recv_timeout(TIMEOUT);
     viewer.kill().unwrap();
     viewer.wait().unwrap();
     assert_eq!(exit_code, Some(0));
@@ -133,4 +134,47 @@ fn unreachable_relay_is_one_clear_error() {
             &format!("no relay of the network is reachable; the last failure was {address}"),
         );
     }
+}
+
+#[test]
+fn status_is_offline_while_the_publisher_has_no_input() {
+    let cluster = Cluster::start(3, 3);
+    let mut publisher = cluster.spawn_publisher("publisher", &["--input", "-"]);
+    let mut stdin = publisher.take_stdin();
+    stdin.write_all(b"the only input").unwrap();
+    publisher.wait_for_events("saved", 7);
+    let status = query_status(&cluster);
+    assert_eq!(status["state"], "offline");
+    assert_eq!(status["reason"], "encoder_stopped");
+}
+
+#[test]
+fn watch_outlasts_relays_that_do_not_answer_at_its_start() {
+    let cluster = Cluster::start(3, 3);
+    let _publisher = cluster.spawn_publisher("publisher", &["--synthetic"]);
+    (0..3).for_each(|index| cluster.signal_relay(index, Signal::STOP));
+    let viewer = cluster.spawn_viewer("viewer", &[]);
+    assert_eq!(viewer.wait_for_events("stall", 1)["reason"], "unreachable");
+    (0..3).for_each(|index| cluster.signal_relay(index, Signal::CONT));
+    viewer.wait_for_events("play", 1);
+}
+
+#[test]
+fn events_pipe_without_a_reader_blocks_neither_playback_nor_shutdown() {
+    let cluster = Cluster::start(3, 3);
+    let _publisher = cluster.spawn_publisher("publisher", &["--synthetic"]);
+    let status = Command::new("mkfifo").arg(cluster.path("pipe")).status();
+    assert!(status.unwrap().success());
+    let arguments = [
+        "watch",
+        &cluster.channel,
+        "--network",
+        "network.toml",
+        "--events",
+        "pipe",
+    ];
+    let mut viewer = Process::spawn(&cluster.path(""), "viewer", &arguments);
+    wait_until("output", TIMEOUT, || !viewer.read_stdout().is_empty());
+    send_signal(viewer.child.id(), Signal::TERM);
+    assert_eq!(viewer.wait_for_exit(), Some(0));
 }

@@ -32,6 +32,7 @@ fn wrap_part(network: &TestNetwork, part: &Part) -> [Message; MESSAGE_KIND_COUNT
             channel,
             mode: SubscriptionMode::Push,
             head: Some(header.clone()),
+            oldest_sequence: None,
         }
         .into(),
         IngestMessage::Accepted {

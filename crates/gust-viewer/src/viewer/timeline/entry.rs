@@ -17,6 +17,8 @@ const PROMPT_ENTRY_TIMEOUT: Duration = Duration::from_secs(2);
 /// After a revocation, the viewer waits this many sequences for the new key to pass the revoked
 /// one's position. Beyond that it goes back.
 const MAX_WAIT_SEQUENCES: u64 = 5;
+/// Relays hold the parts from the newest keyframe on for this long.
+const MAX_KEYFRAME_SEQUENCES: u64 = 30;
 
 impl Timeline {
     /// Picks the first entry point whose part has arrived. A broadcast's start is awaited.
@@ -38,6 +40,22 @@ impl Timeline {
     /// Returns whether `position` is at or after some entry point.
     pub fn is_after_entry(&self, now: Now, position: Position) -> bool {
         self.iter_entries(now).any(|(entry, _)| entry <= position)
+    }
+
+    /// Returns whether play cannot begin because the newest keyframe has left the relays' memory.
+    pub fn is_awaiting_old_keyframe(&self, now: Now) -> bool {
+        self.next.is_none()
+            && self.find_held_entry(now).is_none()
+            && self.window.head().is_some_and(|head| {
+                head.position.sequence - get_keyframe(&head.header).sequence
+                    >= MAX_KEYFRAME_SEQUENCES
+            })
+    }
+
+    /// Returns whether relays still hold `position` for a live join.
+    pub fn is_after_newest_keyframe(&self, now: Now, position: Position) -> bool {
+        let edge = self.iter_eligible(now).last();
+        edge.is_some_and(|edge| get_keyframe(&edge.header) <= position)
     }
 
     /// Returns whether any part from the entry point on has arrived.
@@ -71,7 +89,10 @@ impl Timeline {
             .map(move |slot| (self.get_entry(now, &slot.header), slot))
             .filter(move |(entry, slot)| {
                 self.uncovered.is_none_or(|uncovered| {
-                    *entry >= uncovered || self.is_far_ahead(now, uncovered, &slot.header)
+                    let entry_slot = self.window.get_slot(*entry);
+                    *entry >= uncovered
+                        && entry_slot.is_none_or(|slot| !self.is_splice(&slot.header))
+                        || self.is_far_ahead(now, uncovered, &slot.header)
                 })
             })
     }

@@ -6,13 +6,13 @@ mod missing;
 use std::time::Duration;
 
 use gust_log::{
-    Continuity, MAX_SEQUENCE, PartHeader, Position, RelayId, VerifiedHeader, VerifiedPart,
+    Continuity, Link, MAX_SEQUENCE, PartHeader, Position, RelayId, VerifiedHeader, VerifiedPart,
 };
 use gust_wire::{Instant, Now};
 
 pub(super) use self::missing::Missing;
 use super::clock::PublisherClock;
-use super::display::Display;
+use super::display::{Display, is_placeholder};
 use super::events::EventQueue;
 use super::pace::Pace;
 use super::state::{MAX_LIVE_LAG_MS, RESUME_LIVE_LAG_MS};
@@ -56,6 +56,8 @@ pub(super) struct Timeline {
     started_at: Instant,
     /// When a part was last released, or late ones were skipped.
     advanced_at: Instant,
+    /// When a part with media was last released, or the release was last paused.
+    pub media_released_at: Instant,
     /// The position to release next, or `None` while seeking an entry point at the live edge.
     next: Option<Position>,
     /// The lowest position that no play or gap covers, once the session has a first position.
@@ -64,6 +66,8 @@ pub(super) struct Timeline {
     gap_reason: GapReason,
     /// The newest released header, unless its key has been revoked.
     last: Option<VerifiedHeader>,
+    /// The same regardless of revocations.
+    last_link: Option<Link>,
     /// The serial before the newest key change, and the capture time of that change.
     key_change: Option<(u64, i64)>,
     is_rewinding: bool,
@@ -82,10 +86,12 @@ impl Timeline {
             playback,
             started_at: now.instant,
             advanced_at: now.instant,
+            media_released_at: now.instant,
             next: first,
             uncovered: first,
             gap_reason: GapReason::Unavailable,
             last: None,
+            last_link: None,
             key_change: None,
             is_rewinding: start != StartAt::Live,
             pace: Pace::default(),
@@ -103,21 +109,25 @@ impl Timeline {
             && self.is_due(now.instant, &slot.header)
             && let Some(delivery) = self.window.take_part(position)
         {
-            self.release_part(now, delivery.part, delivery.relay.id(), events);
+            self.release_part(now, delivery.part, delivery.relay.id(), None, events);
             has_released = true;
         }
         has_released
     }
 
-    /// Releases `part`, which is unrevoked and not before the next position.
+    /// Releases `part`, which is unrevoked or vouched for, and not before the next position.
     pub fn release_part(
         &mut self,
         now: Now,
         part: VerifiedPart,
         relay: RelayId,
+        voucher_serial: Option<u64>,
         events: &mut EventQueue,
     ) {
         let header = part.to_verified_header();
+        if self.is_splice(&header) {
+            return self.skip_to(header.next_position(), GapReason::Revoked);
+        }
         let skipped_from = self.uncovered.filter(|&first| first < header.position);
         let queueing_ms = self.display.get_queueing_ms(now.instant, &header);
         let lag_ms = self.get_time_ms(now, &header) - header.capture_time_ms as i64;
@@ -137,10 +147,19 @@ impl Timeline {
             } else {
                 self.gap_reason
             };
-            let gap = Gap::from_range(first..header.position, reason);
+            let start = get_broadcast_start(&header);
+            let gap = Gap {
+                superseded_from: Some(start.sequence).filter(|_| {
+                    self.last.is_none() && self.last_link.is_some_and(|last| start <= last.position)
+                }),
+                ..Gap::from_range(first..header.position, reason)
+            };
             events.push(ViewerEvent::Gap(gap));
         }
         self.advanced_at = now.instant;
+        if !is_placeholder(&header) {
+            self.media_released_at = now.instant;
+        }
         let slot = self.window.get_slot(header.position);
         let seen_at = slot.map_or(now.instant, |slot| slot.seen_at);
         self.display.handle_release(now.instant, &header, seen_at);
@@ -150,6 +169,7 @@ impl Timeline {
             part,
             relay,
             lag_ms,
+            voucher_serial,
         }));
     }
 
@@ -186,6 +206,7 @@ impl Timeline {
         self.uncovered = self.next;
         self.gap_reason = GapReason::Unavailable;
         self.window.discard_before(header.next_position());
+        self.last_link = Some(header.link());
         self.last = Some(header);
     }
 
@@ -371,6 +392,14 @@ impl Timeline {
     pub fn is_link_broken(&self, header: &PartHeader) -> bool {
         let last = self.last.as_ref();
         last.is_some_and(|last| last.check_continuity(header) == Continuity::Broken)
+    }
+
+    /// Returns whether `header` would follow a part of another chain with no gap between them.
+    fn is_splice(&self, header: &PartHeader) -> bool {
+        self.uncovered == Some(header.position)
+            && self
+                .last_link
+                .is_some_and(|link| header.previous != Some(link))
     }
 
     /// Returns whether the player has room for `header`. Only a paced rewind ever waits.

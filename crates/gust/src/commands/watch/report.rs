@@ -11,7 +11,8 @@ use serde_json::json;
 
 use crate::events::EventWriter;
 
-/// An unreachable network within this time of the start is an error. Later it is an outage.
+/// It is an error if every relay refuses the connection within this time of the start. Later it is an
+/// outage, and so is silence, which may be overload.
 const STARTUP_DURATION: Duration = Duration::from_secs(6);
 
 pub struct Reporter {
@@ -38,10 +39,16 @@ impl Reporter {
             ViewerEvent::Gap(gap) => self.report_gap(gap),
             ViewerEvent::Flush => self.events.write_event("flush", json!({})),
             ViewerEvent::State(state) => {
-                self.log_message(describe_state(*state, self.played_bytes.is_some()));
+                self.log_message(describe_state(*state));
                 self.status_line.set_message(state.as_str());
                 self.events
                     .write_event("state", json!({"state": state.as_str()}))
+            }
+            ViewerEvent::Stall(reason) => {
+                self.log_message(&reason.to_string());
+                self.status_line.set_message(reason.to_string());
+                self.events
+                    .write_event("stall", json!({"reason": reason.as_str()}))
             }
             ViewerEvent::Rejected { relay, reason } => {
                 tracing::debug!(?relay, %reason, "rejected a message");
@@ -68,6 +75,7 @@ impl Reporter {
             part,
             relay,
             lag_ms,
+            ..
         } = play;
         let (position, length) = (part.header.position, part.header.length);
         let played_bytes = self.played_bytes.get_or_insert(0);
@@ -94,6 +102,7 @@ impl Reporter {
             first,
             last,
             reason,
+            superseded_from,
         }: &Gap,
     ) -> anyhow::Result<()> {
         let reason = reason.as_str();
@@ -112,6 +121,9 @@ impl Reporter {
         if last.part != Gap::END_OF_SEGMENT {
             fields["last_part"] = last.part.into();
         }
+        if let Some(sequence) = superseded_from {
+            fields["superseded_from_sequence"] = sequence.into();
+        }
         self.events.write_event("gap", fields)
     }
 
@@ -124,7 +136,11 @@ impl Reporter {
         };
         let is_startup =
             self.played_bytes.is_none() && self.started_at.elapsed() < STARTUP_DURATION;
-        if is_startup && !matches!(warning, ViewerWarning::ClockOffset { .. }) {
+        let is_final = match warning {
+            ViewerWarning::Unreachable => !watcher.has_silent_relay(),
+            warning => warning == ViewerWarning::NotAdmitted,
+        };
+        if is_startup && is_final {
             anyhow::bail!(message);
         }
         self.status_line.suspend(|| tracing::warn!("{message}"));
@@ -136,19 +152,10 @@ impl Reporter {
     }
 }
 
-fn describe_state(state: ViewerState, has_played: bool) -> &'static str {
+fn describe_state(state: ViewerState) -> &'static str {
     match state {
-        ViewerState::Starting => "starting",
-        ViewerState::Live => "live",
         ViewerState::Rewind => "rewind: playing saved segments",
-        ViewerState::Stalled if has_played => "stalled: the stream is not provably live",
-        ViewerState::Stalled => "stalled: waiting for a broadcast",
-        ViewerState::Ended => "ended: the streamer ended the broadcast",
-        ViewerState::Revoked => {
-            "revoked: the streamer revoked the session key; waiting for a new one"
-        }
-        ViewerState::Compromised => {
-            "compromised: the channel's keys signed conflicting streams; waiting for a revocation"
-        }
+        ViewerState::Stalled => "stalled: no provably live video",
+        state => state.as_str(),
     }
 }

@@ -1,0 +1,262 @@
+//! Explains why no video plays, and tracks the part of the channel that can be played.
+
+use std::time::Duration;
+
+use gust_log::{CLOCK_TOLERANCE_SECONDS, ChannelControl, VerifiedHeader};
+use gust_wire::{Instant, Now, ReferralReason};
+
+use super::events::EventQueue;
+use super::link::REPLY_TIMEOUT;
+use super::pool::Pool;
+use super::timeline::Timeline;
+use crate::{AvailableRange, StallReason, ViewerEvent, ViewerState, ViewerWarning};
+
+/// A channel without a new header for this long is not being broadcast. It leaves time for a relay to
+/// fetch the channel.
+const OFFLINE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The relays' default retention, assumed unless one reports its oldest segment.
+const DEFAULT_RETENTION_SEQUENCES: u64 = 7200;
+/// Relays' reports of their oldest segment that are kept. The median counts.
+const MAX_REPORT_COUNT: usize = 7;
+
+#[derive(Debug, Default)]
+pub(super) struct Diagnosis {
+    reason: Option<StallReason>,
+    /// The highest header of an unrevoked key, however old.
+    newest: Option<VerifiedHeader>,
+    newest_at: Instant,
+    /// Headers that have risen above `newest`. Relays' stored heads account for the first few.
+    rise_count: u8,
+    /// When a part, and a header with a payload, last arrived.
+    part_at: Option<Instant>,
+    media_at: Option<Instant>,
+    /// When a relay last declined for lack of capacity.
+    busy_at: Option<Instant>,
+    /// When no relay was last responsive, and since when one has carried the channel.
+    isolated_at: Instant,
+    carried_since: Option<Instant>,
+    oldest_sequences: Vec<u64>,
+}
+
+/// What the session knows beside the headers.
+pub(super) struct Evidence<'a> {
+    pub state: ViewerState,
+    pub control: &'a ChannelControl,
+    pub has_records: bool,
+    /// No parts are requested.
+    pub is_query: bool,
+    pub timeline: &'a Timeline,
+    pub pool: &'a Pool,
+}
+
+impl Diagnosis {
+    pub fn reason(&self) -> Option<StallReason> {
+        self.reason
+    }
+
+    pub fn newest_header(&self) -> Option<&VerifiedHeader> {
+        self.newest.as_ref()
+    }
+
+    /// Records an authentic, unrevoked header that is not ahead of the clock.
+    pub fn record_header(&mut self, now: Instant, header: &VerifiedHeader) {
+        if (self.newest.as_ref()).is_none_or(|newest| newest.position < header.position) {
+            (self.newest, self.newest_at) = (Some(header.clone()), now);
+            self.rise_count = self.rise_count.saturating_add(1);
+            self.media_at = (header.length > 0).then_some(now).or(self.media_at);
+        }
+    }
+
+    pub fn record_part(&mut self, now: Instant) {
+        self.part_at = Some(now);
+    }
+
+    pub fn record_busy_relay(&mut self, now: Instant) {
+        self.busy_at = Some(now);
+    }
+
+    /// Records a relay's unverified report of the oldest segment that is stored.
+    pub fn record_oldest_sequence(&mut self, sequence: u64) {
+        if self.oldest_sequences.len() == MAX_REPORT_COUNT {
+            self.oldest_sequences.remove(0);
+        }
+        self.oldest_sequences.push(sequence);
+    }
+
+    pub fn remove_revoked(&mut self, floor: u64) {
+        self.newest.take_if(|newest| newest.serial() < floor);
+    }
+
+    /// Returns whether a header with a payload has arrived within `duration`.
+    fn has_recent_media(&self, now: Instant, duration: Duration) -> bool {
+        self.media_at
+            .is_some_and(|media_at| now - media_at < duration)
+    }
+
+    /// Returns whether a relay has lately declined for lack of capacity.
+    pub fn has_busy_relay(&self, now: Instant) -> bool {
+        self.busy_at
+            .is_some_and(|busy_at| now - busy_at < REPLY_TIMEOUT * 2)
+    }
+
+    pub fn get_available_range(&self) -> Option<AvailableRange> {
+        let newest = self.newest.as_ref()?;
+        let last_sequence = newest.position.sequence;
+        let mut reports = self.oldest_sequences.clone();
+        reports.sort_unstable();
+        let first_sequence = reports.get(reports.len() / 2).copied().unwrap_or_else(|| {
+            let retained = last_sequence.saturating_sub(DEFAULT_RETENTION_SEQUENCES);
+            newest.broadcast.first_sequence.max(retained)
+        });
+        Some(AvailableRange {
+            first_sequence: first_sequence.min(last_sequence),
+            last_sequence,
+            broadcast_sequence: newest.broadcast.first_sequence,
+            last_capture_time_ms: newest.capture_time_ms,
+            has_ended: newest.flags.is_end,
+        })
+    }
+
+    /// Reports the reason if it has changed, with a warning if the user can act on it.
+    pub fn update_reason(&mut self, now: Now, evidence: &Evidence, events: &mut EventQueue) {
+        let pool = evidence.pool;
+        if pool.is_isolated(now.instant) {
+            self.isolated_at = now.instant;
+        }
+        let is_carried = pool
+            .links
+            .iter()
+            .any(|link| link.is_media() && link.feed.is_carrier && link.is_responsive(now.instant));
+        self.carried_since = is_carried.then(|| self.carried_since.unwrap_or(now.instant));
+        let reason = self.find_reason(now, evidence, events.is_paused);
+        let previous = std::mem::replace(&mut self.reason, reason);
+        let Some(reason) = reason.filter(|_| reason != previous) else {
+            return;
+        };
+        events.push(ViewerEvent::Stall(reason));
+        events.push(ViewerEvent::Warning(
+            match (reason, find_clock_offset(now, pool)) {
+                (StallReason::Unreachable, _) => ViewerWarning::Unreachable,
+                (StallReason::NotAdmitted, _) => ViewerWarning::NotAdmitted,
+                (StallReason::WrongClock, Some(offset_seconds)) => {
+                    ViewerWarning::ClockOffset { offset_seconds }
+                }
+                _ => return,
+            },
+        ));
+    }
+
+    fn find_reason(&self, now: Now, evidence: &Evidence, is_paused: bool) -> Option<StallReason> {
+        let Evidence {
+            state,
+            control,
+            timeline,
+            pool,
+            ..
+        } = *evidence;
+        let is_flowing = self.newest.as_ref().is_some_and(|newest| {
+            !newest.flags.is_end
+                && now.instant - self.newest_at < OFFLINE_TIMEOUT
+                && (timeline.is_fresh(now, newest)
+                    || usize::from(self.rise_count) > MAX_REPORT_COUNT)
+        });
+        Some(match state {
+            ViewerState::Live | ViewerState::Rewind => return None,
+            _ if control.floor() == u64::MAX => StallReason::Retired,
+            ViewerState::Compromised => StallReason::Compromised,
+            ViewerState::Ended => StallReason::Ended,
+            _ if is_paused && timeline.last_header().is_some() => StallReason::Paused,
+            _ if evidence.has_records
+                && !timeline.window.has_slots()
+                && find_clock_offset(now, pool).is_some() =>
+            {
+                StallReason::WrongClock
+            }
+            _ if pool.is_isolated(now.instant) => {
+                if self.has_busy_relay(now.instant) {
+                    StallReason::RelaysBusy
+                } else if state == ViewerState::Starting {
+                    return None;
+                } else {
+                    StallReason::Unreachable
+                }
+            }
+            ViewerState::Starting if is_flowing => return None,
+            _ if is_flowing => self.explain_flowing_channel(now, evidence),
+            _ => return self.explain_silent_channel(now.instant, evidence),
+        })
+    }
+
+    /// Explains a stall during which new headers arrive.
+    fn explain_flowing_channel(&self, now: Now, evidence: &Evidence) -> StallReason {
+        let Evidence {
+            timeline, is_query, ..
+        } = *evidence;
+        let is_receiving =
+            (self.part_at).is_some_and(|part_at| now.instant - part_at < REPLY_TIMEOUT);
+        if !self.has_recent_media(now.instant, OFFLINE_TIMEOUT) {
+            StallReason::EncoderStopped
+        } else if is_query {
+            StallReason::Delayed
+        } else if timeline.is_awaiting_old_keyframe(now) {
+            StallReason::AwaitingKeyframe
+        } else if timeline.find_awaited(now).is_none() {
+            StallReason::Delayed
+        } else if is_receiving {
+            StallReason::SlowConnection
+        } else {
+            StallReason::RelaysBusy
+        }
+    }
+
+    /// Explains the lack of new headers. Only a relay that carries the channel shows that there are none.
+    fn explain_silent_channel(&self, now: Instant, evidence: &Evidence) -> Option<StallReason> {
+        let Evidence {
+            state,
+            control,
+            has_records,
+            pool,
+            ..
+        } = *evidence;
+        let count_refusals = |reason| pool.count_links(|link| link.feed.refusal == Some(reason));
+        let carrier_count = pool.count_links(|link| link.is_media() && link.feed.is_carrier);
+        let is_confirmed = has_records
+            && count_refusals(ReferralReason::Full) <= carrier_count
+            && self
+                .carried_since
+                .is_some_and(|since| now - since >= OFFLINE_TIMEOUT);
+        let connected_count = pool.count_links(|link| link.advertisement.is_some());
+        Some(match &self.newest {
+            _ if has_records
+                && count_refusals(ReferralReason::NotAdmitted) * 2 > connected_count =>
+            {
+                StallReason::NotAdmitted
+            }
+            None if state == ViewerState::Revoked => StallReason::Revoked,
+            Some(newest) if is_confirmed && newest.flags.is_end => StallReason::Ended,
+            Some(_) if is_confirmed => StallReason::StreamerOffline,
+            None if is_confirmed && control.floor() > 0 => StallReason::Revoked,
+            None if is_confirmed => StallReason::NotLiveYet,
+            _ if state == ViewerState::Starting => return None,
+            // The relays have just connected or accepted, and have yet to show whether there is a broadcast.
+            _ if has_records && count_refusals(ReferralReason::Full) < carrier_count
+                || now - self.isolated_at < REPLY_TIMEOUT && !self.has_busy_relay(now) =>
+            {
+                return self
+                    .reason
+                    .filter(|&reason| reason != StallReason::Unreachable);
+            }
+            _ => StallReason::RelaysBusy,
+        })
+    }
+}
+
+/// Returns the seconds by which the nearest relay clock is ahead, if every one is out of tolerance.
+fn find_clock_offset(now: Now, pool: &Pool) -> Option<i64> {
+    let offsets = pool
+        .links
+        .iter()
+        .filter_map(|link| link.get_clock_offset_ms(now));
+    let offset_seconds = offsets.min_by_key(|offset| offset.unsigned_abs())? / 1000;
+    (offset_seconds.unsigned_abs() > CLOCK_TOLERANCE_SECONDS).then_some(offset_seconds)
+}

@@ -1,0 +1,144 @@
+//! The stated reason for no video, and the range that can be played.
+
+use gust_log::{PartDraft, PartFlags, Payload};
+use gust_viewer::{AvailableRange, Playback, StallReason, ViewerEvent, ViewerState};
+use gust_wire::{LiveMessage, Message, ReferralReason};
+
+use crate::delivery::{append_end, delay_parts};
+use crate::harness::{BASE, Harness, create_parts, create_revocation, get_channel};
+use crate::relay::{PART_MS, Relay};
+
+fn refuse_subscriptions(relay: &mut Relay, reason: ReferralReason) {
+    relay.parts.clear();
+    relay.filter = Some(Box::new(move |message| match message {
+        Message::Live(LiveMessage::Subscribed { .. }) => {
+            let referral = LiveMessage::Referral {
+                channel: get_channel(),
+                reason,
+                relays: Vec::new(),
+                retry_after_ms: 1000,
+            };
+            vec![(0, referral.into())]
+        }
+        message => vec![(0, message)],
+    }));
+}
+
+fn list_reasons(harness: &Harness) -> Vec<StallReason> {
+    let events = harness.events.iter();
+    events
+        .filter_map(|(_, event)| match event {
+            ViewerEvent::Stall(reason) => Some(*reason),
+            _ => None,
+        })
+        .collect()
+}
+
+/// A reason, and the change to every relay that causes it.
+type Case = (StallReason, fn(&mut Relay));
+
+#[test]
+fn new_visitor_is_given_the_true_reason_and_no_other() {
+    let cases: [Case; 10] = [
+        (StallReason::NotLiveYet, |relay| relay.parts.clear()),
+        (StallReason::Ended, |relay| {
+            relay.parts = append_end(create_parts(1, 0..=5, 0))
+        }),
+        (StallReason::StreamerOffline, |relay| {
+            relay.parts.truncate(30)
+        }),
+        (StallReason::Revoked, |relay| {
+            relay.parts.clear();
+            relay.records.push(create_revocation(2));
+        }),
+        (StallReason::Retired, |relay| {
+            relay.records.push(create_revocation(u64::MAX))
+        }),
+        (StallReason::NotAdmitted, |relay| {
+            refuse_subscriptions(relay, ReferralReason::NotAdmitted)
+        }),
+        (StallReason::RelaysBusy, |relay| {
+            refuse_subscriptions(relay, ReferralReason::Full)
+        }),
+        (StallReason::Unreachable, |relay| relay.is_frozen = true),
+        (StallReason::Delayed, |relay| relay.feed_delay_ms = 8000),
+        (StallReason::SlowConnection, |relay| {
+            relay.filter = delay_parts(|index| Some(3000 + index * PART_MS * 4))
+        }),
+    ];
+    for (expected, change_relay) in cases {
+        let mut harness = Harness::new(5, |config| config.playback = Playback::Paced);
+        harness.relays.iter_mut().for_each(change_relay);
+        harness.watch_for(5000);
+        assert_eq!(harness.viewer.stall_reason(), Some(expected));
+        harness.run_for(25_000);
+        assert_eq!(list_reasons(&harness), [expected]);
+    }
+}
+
+#[test]
+fn reason_follows_an_outage_of_the_relays_while_the_streamer_is_offline() {
+    let mut harness = Harness::start_live(|config| config.playback = Playback::Paced);
+    assert_eq!(harness.viewer.stall_reason(), None);
+    harness.set_parts(&create_parts(1, 0..=23, 0));
+    harness.run_for(8000);
+    (0..5).for_each(|index| harness.kill_relay(index));
+    harness.run_for(8000);
+    for relay in &mut harness.relays {
+        relay.is_frozen = false;
+    }
+    harness.run_for(6000);
+    use StallReason::{StreamerOffline, Unreachable};
+    assert_eq!(
+        list_reasons(&harness),
+        [StreamerOffline, Unreachable, StreamerOffline]
+    );
+}
+
+#[test]
+fn empty_parts_of_a_stopped_encoder_are_not_live() {
+    let mut harness = Harness::new(5, |_| {});
+    harness.set_drafts((10_000..50_000).step_by(PART_MS as usize).map(|time_ms| {
+        let has_media = time_ms < 24_000;
+        PartDraft {
+            flags: PartFlags {
+                is_keyframe: has_media && time_ms % 1000 == 0,
+                is_last: time_ms % 1000 == 800,
+                ..Default::default()
+            },
+            capture_time_ms: BASE * 1000 + time_ms,
+            payload: Payload::new(vec![0; usize::from(has_media)]),
+            init: Some(Payload::new(vec![0])),
+        }
+    }));
+    harness.watch_for(3000);
+    assert_eq!(harness.viewer.state(), ViewerState::Live);
+    harness.run_for(5300);
+    assert_eq!(harness.viewer.state(), ViewerState::Stalled);
+    assert_eq!(list_reasons(&harness), [StallReason::EncoderStopped]);
+}
+
+#[test]
+fn range_of_an_ended_show_covers_its_earlier_broadcasts() {
+    let mut harness = Harness::new(5, |_| {});
+    harness.set_parts(
+        &[
+            create_parts(2, 0..=3, 0),
+            append_end(create_parts(1, 8..=9, 0)),
+        ]
+        .concat(),
+    );
+    // The keys have long expired, and one relay lies about its oldest segment.
+    harness.elapsed_ms = 3_600_000;
+    harness.relays[1].parts.drain(..20);
+    harness.watch_for(3000);
+    let expected = AvailableRange {
+        first_sequence: BASE,
+        last_sequence: BASE + 10,
+        broadcast_sequence: BASE + 8,
+        last_capture_time_ms: (BASE + 10) * 1000,
+        has_ended: true,
+    };
+    assert_eq!(harness.viewer.available_range(), Some(expected));
+    assert_eq!(harness.viewer.stall_reason(), Some(StallReason::Ended));
+}
