@@ -160,7 +160,7 @@ impl Witness {
             };
             match header {
                 Some(header) if usize::from(*rank) < RANK_COUNT => {
-                    self.accept_entry(environment, sender, &header, HOME_RANKS);
+                    self.accept_entry(environment, sender, &header, 1 << rank);
                 }
                 Some(_) => {}
                 None => wanted_indices.push(index),

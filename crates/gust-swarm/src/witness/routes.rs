@@ -16,9 +16,7 @@ use super::offers::{Item, OfferQueue};
 /// Ranks that can be witnesses: the homes, and three substitutes for each.
 pub(super) const RANK_COUNT: usize = 4 * HOME_COUNT;
 /// Up to this size a network is one group.
-const MAX_GROUP_SIZE: usize = 188;
-/// Members of a committee to which each relay offers its headers.
-const CONTACT_COUNT: usize = 4;
+const MAX_GROUP_SIZE: usize = 64;
 /// Shortest interval between offers to one hop, apart from those that complete or continue one.
 const OFFER_INTERVAL: Duration = Duration::from_millis(750);
 /// Covers a dial and an answer on the longest path.
@@ -43,8 +41,7 @@ pub(super) struct Routes {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum HopId {
     Witness(RelayId),
-    /// A committee, and the index of the contact in it.
-    Group(u32, usize),
+    Group(u32),
 }
 
 #[derive(Debug)]
@@ -81,35 +78,28 @@ impl Routes {
         rank: usize,
     ) -> bool {
         let own = environment.control.advertisement();
-        let Some(home) = self.find_witness(environment, header.channel, rank % HOME_COUNT) else {
-            return false;
-        };
-        let committee = u32::from(header.channel.0[1]) & self.group_mask;
-        let is_member = get_salt(own) & self.group_mask == committee;
-        let mut ids = Vec::new();
-        if rank < CONTACT_COUNT {
-            ids.push((HopId::Group(committee, rank), rank));
-        }
-        // Only the homes can compare a chain end or an old header. About eight members send it.
-        let is_old = header.position.sequence + 30 < environment.now.unix_ms / 1000;
-        if is_member
-            && self.group_mask > 0
-            && rank < HOME_COUNT
-            && home.id() != own.id()
-            && (is_old || !gust_wire::is_anchor(header))
-            && self.rng.u32(..24) == 0
-        {
-            ids.push((HopId::Witness(home.id()), RANK_COUNT));
-        }
-        for (id, rank) in ids {
+        for rank in (rank..RANK_COUNT).step_by(HOME_COUNT) {
+            let Some(witness) = self.find_witness(environment, header.channel, rank) else {
+                break;
+            };
+            if witness.id() == own.id() {
+                return true;
+            }
+            let id = match get_salt(&witness) & self.group_mask {
+                group if group == get_salt(own) & self.group_mask => HopId::Witness(witness.id()),
+                group => HopId::Group(group),
+            };
             let hop = self.hops.entry(id).or_insert_with(Hop::new);
             hop.queue.push_item(Item {
                 header: header.clone(),
                 rank: rank as u8,
                 queued_at: environment.now.instant,
             });
+            if !hop.is_silent {
+                break;
+            }
         }
-        is_member && rank < HOME_COUNT
+        false
     }
 
     pub fn handle_want(&mut self, now: Instant, connection: ConnectionId, indices: &[u16]) {
@@ -138,7 +128,7 @@ impl Routes {
                 }
                 // A witness answers once it runs again, so its offer stands as long as its link.
                 if let Some(connection) = hop.connection.take_if(|connection| {
-                    matches!(id, HopId::Group(..)) || !environment.is_link_open(*connection)
+                    matches!(id, HopId::Group(_)) || !environment.is_link_open(*connection)
                 }) {
                     self.pending.remove(&connection);
                     hop.relay = None;
@@ -227,22 +217,17 @@ fn choose_relay(
     let roster = environment.control.records().roster();
     let relay = match id {
         HopId::Witness(relay) => roster.get(relay),
-        HopId::Group(group, _) => {
-            let own = environment.control.advertisement().id();
-            rng.choice(
-                roster
-                    .iter_group(group_mask, group)
-                    .filter(|relay| relay.id() != own)
-                    .collect::<Vec<_>>(),
-            )
-        }
+        HopId::Group(group) => rng.choice(roster.iter_group(group_mask, group).collect::<Vec<_>>()),
     };
     relay.map(|relay| relay.id())
 }
 
-/// Returns the number of committees.
+/// Returns a power of two near the square root, which minimizes the links of a relay.
 fn count_groups(relay_count: usize) -> u32 {
-    relay_count.div_ceil(MAX_GROUP_SIZE).next_power_of_two() as u32
+    if relay_count <= MAX_GROUP_SIZE {
+        return 1;
+    }
+    (relay_count as u32 / 2).isqrt().next_power_of_two()
 }
 
 /// The authority chooses it, so a relay cannot choose its group.
