@@ -271,8 +271,7 @@ impl Witness {
             }
             Task::Offer(header, ranks) => {
                 let ranks = ranks & !self.history.get_offered_ranks(header);
-                let age = (environment.now.unix_ms / 1000).abs_diff(header.position.sequence);
-                let needs_reads = age > MAX_CURRENT_AGE_SECONDS
+                let needs_reads = !is_current(environment, header)
                     && (is_anchor(header)
                         || self
                             .history
@@ -342,7 +341,9 @@ impl Witness {
             (environment.now.unix_ms / 1000).saturating_sub(SUCCESSOR_TIMEOUT.as_secs());
         let stored_end = environment.archive.head(header.channel, floor).cloned();
         let stored_end = stored_end.filter(|end| end.position.sequence < ended_sequence);
-        for tip in stored_end.iter().chain([header]) {
+        // The successor of an old header has left memory, so a replay would look like an end.
+        let offered_end = is_current(environment, header).then_some(header);
+        for tip in stored_end.iter().chain(offered_end) {
             self.spread_tip(environment, None, tip);
         }
     }
@@ -370,4 +371,8 @@ impl Witness {
                 .broadcast(holders, message, Priority::Control);
         }
     }
+}
+
+fn is_current(environment: &Environment, header: &SignedHeader) -> bool {
+    (environment.now.unix_ms / 1000).abs_diff(header.position.sequence) <= MAX_CURRENT_AGE_SECONDS
 }

@@ -65,14 +65,12 @@ fn old_rival_overtakes_a_flood_from_a_thousand_connections() {
 }
 
 #[test]
-fn rival_behind_a_flood_on_its_own_connection_is_claimed_later() {
+fn rival_behind_a_flood_on_its_own_connection_is_found() {
     let mut network = TestNetwork::new(12);
     let (mut encoder, rival) = start_stream(&mut network, 40);
     let mut flood = sign_headers(&network, FIRST_SEQUENCE - 80..FIRST_SEQUENCE);
     flood[399] = rival;
     show_headers(&mut network, 11, &flood, 200);
-    network.stream_for(&mut encoder, 3);
-    assert_eq!(network.count_compromised(), 0);
     network.stream_for(&mut encoder, 3);
     assert_eq!(network.count_compromised(), 12);
 }

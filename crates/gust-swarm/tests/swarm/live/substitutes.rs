@@ -6,7 +6,7 @@ use gust_log::SignedHeader;
 use gust_wire::{LiveMessage, Start, SubscriptionMode, is_checkpoint};
 
 use super::checkpoints::{show_header, sign_old_headers};
-use super::network::TestNetwork;
+use super::network::{Client, TestNetwork};
 
 const MEETING_DEADLINE: Duration = Duration::from_secs(10);
 /// What remains of it after the longest wait for a checkpoint.
@@ -15,6 +15,21 @@ const CHECKPOINT_DEADLINE: Duration = Duration::from_secs(5);
 /// Cuts the homes off from the other relays.
 fn isolate_homes(network: &mut TestNetwork) {
     network.is_reachable = |from, to| (from < 5) == (to < 5);
+}
+
+/// Ends every outage, and asserts that every relay has the proof by the deadline.
+fn assert_proof_after_outage(network: &mut TestNetwork) {
+    network.heal_partition();
+    network.paused.clear();
+    network.run_for(MEETING_DEADLINE);
+    assert_eq!(network.count_compromised(), network.relays.len());
+}
+
+/// Returns a viewer of the relay at `rank` that has shown `header`.
+fn add_holder(network: &mut TestNetwork, rank: usize, header: &SignedHeader) -> Client {
+    let viewer = network.subscribe_client(rank, SubscriptionMode::Control, Start::Keyframe, false);
+    network.send_message(viewer, LiveMessage::Witness(header.clone()));
+    viewer
 }
 
 /// Returns the headers of the first 6 s of branch `variant`.
@@ -56,11 +71,14 @@ fn branches_meet_in_a_partition_without_homes() {
 }
 
 #[test]
-fn branches_meet_among_the_last_ranks_of_64_relays() {
-    assert_eq!(
-        count_proofs_in_partition(64, |from, to| (from < 56) == (to < 56)),
-        8
-    );
+fn branches_on_a_side_without_witnesses_meet_after_the_partition() {
+    let mut network = TestNetwork::new(64);
+    let rivals = sign_rivals(&mut network);
+    network.is_reachable = |from, to| (from < 56) == (to < 56);
+    show_header(&mut network, 63, &rivals[0]);
+    show_header(&mut network, 62, &rivals[1]);
+    network.run_for(Duration::from_secs(60));
+    assert_proof_after_outage(&mut network);
 }
 
 #[test]
@@ -87,7 +105,7 @@ fn branches_meet_when_their_relays_reach_disjoint_homes() {
 }
 
 #[test]
-fn substitutes_receive_a_checkpoint_from_before_the_outage() {
+fn rival_of_a_checkpoint_from_before_the_outage_is_found_after_it() {
     let mut network = TestNetwork::new(12);
     let [_, rival] = sign_rivals(&mut network);
     let mut encoder = network.add_encoder(0..5, 0);
@@ -102,23 +120,22 @@ fn substitutes_receive_a_checkpoint_from_before_the_outage() {
     isolate_homes(&mut network);
     show_header(&mut network, 10, &rival);
     network.run_for(MEETING_DEADLINE);
-    assert_eq!(network.count_compromised(), 7);
+    assert_proof_after_outage(&mut network);
 }
 
 #[test]
-fn claim_is_repeated_after_an_outage_that_the_overlay_does_not_detect() {
+fn offer_is_repeated_after_an_outage() {
     let mut network = TestNetwork::new(300);
     let [_, rival] = sign_rivals(&mut network);
     let mut encoder = network.add_encoder(0..5, 0);
     network.stream_for(&mut encoder, 6);
     network.run_for(Duration::from_secs(20));
-    isolate_homes(&mut network);
-    show_header(&mut network, 299, &rival);
+    // Contacts hold the true header too, so the relay is cut off from all of them.
+    network.is_reachable = |from, to| (from == 298) == (to == 298);
+    show_header(&mut network, 298, &rival);
     network.run_for(Duration::from_secs(30));
     assert_eq!(network.count_compromised(), 0);
-    network.heal_partition();
-    network.run_for(MEETING_DEADLINE);
-    assert_eq!(network.count_compromised(), 300);
+    assert_proof_after_outage(&mut network);
 }
 
 #[test]
@@ -132,11 +149,7 @@ fn branches_meet_whenever_the_outage_starts() {
             isolate_homes(&mut network);
             show_header(&mut network, relay_count - 2, &rivals[1]);
             network.run_for(CHECKPOINT_DEADLINE);
-            assert_eq!(
-                network.count_compromised(),
-                relay_count - 5,
-                "delay {delay_ms} ms"
-            );
+            assert_proof_after_outage(&mut network);
         }
     }
 }
@@ -145,16 +158,11 @@ fn branches_meet_whenever_the_outage_starts() {
 fn end_of_a_short_branch_reaches_the_viewers_of_another_relay_once() {
     for relay_count in [12, 100] {
         let mut network = TestNetwork::new(relay_count as u64);
-        let [checkpoint, _] = sign_rivals(&mut network);
+        let branch = sign_branch(&mut network, 0);
         let rival = sign_branch(&mut network, 1).remove(2);
+        let checkpoint = branch[3..].iter().find(|header| is_checkpoint(header));
         isolate_homes(&mut network);
-        let viewer = network.subscribe_client(
-            relay_count - 1,
-            SubscriptionMode::Control,
-            Start::Keyframe,
-            false,
-        );
-        show_header(&mut network, relay_count - 1, &checkpoint);
+        let viewer = add_holder(&mut network, relay_count - 1, checkpoint.unwrap());
         show_header(&mut network, relay_count - 2, &rival);
         let expected = LiveMessage::Witness(rival);
         for _ in 0..2 {
@@ -170,7 +178,7 @@ fn end_of_a_short_branch_reaches_the_viewers_of_another_relay_once() {
 }
 
 #[test]
-fn branches_meet_when_a_paused_relay_resumes_before_the_homes() {
+fn branches_meet_when_the_homes_resume_after_a_paused_relay() {
     let mut network = TestNetwork::new(40);
     let rivals = sign_rivals(&mut network);
     show_header(&mut network, 39, &rivals[0]);
@@ -180,14 +188,15 @@ fn branches_meet_when_a_paused_relay_resumes_before_the_homes() {
     network.run_for(Duration::from_secs(40));
     network.paused.remove(&39);
     network.run_for(MEETING_DEADLINE);
-    assert_eq!(network.count_compromised(), 35);
+    assert_proof_after_outage(&mut network);
 }
 
 #[test]
 fn headers_are_not_shared_while_every_home_answers() {
     let mut network = TestNetwork::new(12);
-    let viewer = network.subscribe_client(11, SubscriptionMode::Control, Start::Keyframe, false);
-    for header in sign_branch(&mut network, 0) {
+    let branch = sign_branch(&mut network, 0);
+    let viewer = add_holder(&mut network, 11, &branch[0]);
+    for header in branch {
         show_header(&mut network, 10, &header);
     }
     network.run_for(MEETING_DEADLINE);
@@ -198,11 +207,15 @@ fn headers_are_not_shared_while_every_home_answers() {
 #[test]
 fn flood_during_an_outage_sends_a_viewer_at_most_four_headers_a_second() {
     let mut network = TestNetwork::new(12);
-    let viewer = network.subscribe_client(11, SubscriptionMode::Control, Start::Keyframe, false);
     isolate_homes(&mut network);
     let mut encoder = network.add_encoder([], 0);
-    for _ in 0..1000 {
-        let header = encoder.sign_part(network.now).header;
+    let headers: Vec<_> = (0..2001)
+        .map(|_| encoder.sign_part(network.now).header)
+        .collect();
+    let viewer = add_holder(&mut network, 11, &headers[2000]);
+    network.run_for(CHECKPOINT_DEADLINE);
+    // No header links to another, so each ends a chain.
+    for header in headers.into_iter().step_by(2).take(1000) {
         show_header(&mut network, 10, &header);
         network.run_for(Duration::from_millis(10));
     }
@@ -214,7 +227,7 @@ fn flood_during_an_outage_sends_a_viewer_at_most_four_headers_a_second() {
 }
 
 #[test]
-fn branches_meet_on_a_side_without_any_relay_of_the_groups_of_the_homes() {
+fn branches_meet_after_an_outage_of_the_groups_of_the_homes() {
     let mut network = TestNetwork::new(70);
     let get_group = |rank: usize| network.relays[rank].advertisement().certificate.rank_salt % 8;
     let (cut_off, side): (Vec<_>, Vec<_>) = (0..70)
@@ -225,7 +238,7 @@ fn branches_meet_on_a_side_without_any_relay_of_the_groups_of_the_homes() {
     show_header(&mut network, side[0], &rivals[0]);
     show_header(&mut network, side[1], &rivals[1]);
     network.run_for(CHECKPOINT_DEADLINE);
-    assert_eq!(network.count_compromised(), side.len());
+    assert_proof_after_outage(&mut network);
 }
 
 #[test]
@@ -240,7 +253,7 @@ fn rival_of_a_sequence_that_the_homes_lack_reaches_the_relay_that_holds_it() {
 }
 
 #[test]
-fn end_that_only_the_homes_were_shown_is_shared_when_a_later_header_is() {
+fn end_that_only_the_homes_were_shown_meets_its_rival_after_their_outage() {
     let mut network = TestNetwork::new(12);
     let [end, rival] = [0, 1].map(|variant| sign_branch(&mut network, variant).remove(1));
     let later = sign_branch(&mut network, 1).remove(4);
@@ -250,16 +263,17 @@ fn end_that_only_the_homes_were_shown_is_shared_when_a_later_header_is() {
     show_header(&mut network, 10, &rival);
     show_header(&mut network, 10, &later);
     network.run_for(CHECKPOINT_DEADLINE);
-    assert_eq!(network.count_compromised(), 7);
+    assert_proof_after_outage(&mut network);
 }
 
 #[test]
 fn replays_do_not_keep_a_recent_header_from_a_viewer() {
     let mut network = TestNetwork::new(12);
-    let viewer = network.subscribe_client(11, SubscriptionMode::Control, Start::Keyframe, false);
     let rival = sign_branch(&mut network, 1).remove(2);
     let replays = sign_old_headers(&network);
+    let later = sign_branch(&mut network, 0).remove(10);
     isolate_homes(&mut network);
+    let viewer = add_holder(&mut network, 11, &later);
     for (index, batch) in replays.chunks(12).take(32).enumerate() {
         if index == 16 {
             show_header(&mut network, 10, &rival);
