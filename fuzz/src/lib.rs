@@ -56,6 +56,7 @@ impl Fixture {
                     .iter()
                     .map(|(_, relay)| Contact::from_relay(relay))
                     .collect(),
+                ..Network::default()
             },
             identity,
             session_key,

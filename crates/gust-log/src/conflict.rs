@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::rejection::ensure;
 use crate::{
-    ChannelId, FORMAT_VERSION, PartHeader, Rejection, Signed, SignedHeader, VerifiedHeader,
+    ChannelId, FORMAT_VERSION, NetworkId, PartHeader, Rejection, Signed, SignedHeader,
+    VerifiedHeader,
 };
 
 /// The first bytes of a proof file. The format version follows.
@@ -35,16 +36,17 @@ pub fn is_conflict(first: &Signed<PartHeader>, second: &Signed<PartHeader>) -> b
 impl ConflictProof {
     /// Returns the proof if the headers conflict.
     pub fn from_headers(first: &VerifiedHeader, second: &VerifiedHeader) -> Option<Self> {
-        is_conflict(first, second).then(|| Self {
+        let proof = is_conflict(first, second).then(|| Self {
             first: first.to_signed(),
             second: second.to_signed(),
-        })
+        });
+        proof.filter(Self::has_common_network)
     }
 
     /// Checks the proof against the identity key of `channel` alone.
     pub fn verify(&self, channel: ChannelId) -> Result<(), Rejection> {
         ensure(
-            is_conflict(&self.first, &self.second),
+            is_conflict(&self.first, &self.second) && self.has_common_network(),
             Rejection::NoConflict,
         )?;
         self.first.verify(channel)?;
@@ -52,6 +54,17 @@ impl ConflictProof {
             .delegation
             .copy_verification(&self.first.delegation);
         self.second.verify(channel)
+    }
+
+    /// Checks that both keys are valid on `network`. A fork elsewhere marks nothing there.
+    pub fn check_network(&self, network: NetworkId) -> Result<(), Rejection> {
+        self.first.delegation.check_network(network)?;
+        self.second.delegation.check_network(network)
+    }
+
+    /// Each network has its own log, so a simulcast is no conflict.
+    fn has_common_network(&self) -> bool {
+        (self.first.delegation.network()).is_none_or(|network| self.check_network(network).is_ok())
     }
 
     /// Returns whether this build understands every added field of both headers.

@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::rejection::ensure;
 use crate::{
-    ATTRIBUTE_KIND_COUNT, Advertisement, ChannelAttribute, ChannelGrant, ChannelId, ConflictProof,
-    Delegated, Delegation, Denial, NetworkAttribute, PublicKey, Record, Rejection, SessionRecord,
-    Signed,
+    ATTRIBUTE_KIND_COUNT, Advertisement, ChannelAttribute, ChannelGrant, ChannelId,
+    ChannelVerifier, ConflictProof, Delegated, Delegation, Denial, NetworkAttribute, NetworkId,
+    PublicKey, Record, Rejection, SessionRecord, Signed,
 };
 
 /// Revokes every delegation whose serial is below `floor`. Signed by the identity key.
@@ -61,7 +61,7 @@ pub struct RecordKey {
 pub enum RecordKind {
     /// The deny-list entry. The version is its serial.
     Denial,
-    /// The channel grant. The version is 1.
+    /// The channel grant. The version is its serial.
     Grant,
     /// The revocation floor. The version is the floor.
     Floor,
@@ -120,7 +120,7 @@ impl ControlRecord {
             Self::Revocation(revocation) => revocation.floor,
             Self::Delegation(delegation) => delegation.revocation_floor,
             Self::Conflict(proof) => proof.lower_serial(),
-            Self::Grant(_) => 1,
+            Self::Grant(grant) => grant.serial(),
             Self::Denial(denial) => denial.serial,
             Self::Advertisement(advertisement) => advertisement.serial,
             Self::ChannelAttribute(attribute) => attribute.version(),
@@ -132,6 +132,20 @@ impl ControlRecord {
     pub fn channel(&self) -> Option<ChannelId> {
         let RecordKey { subject, kind } = self.key();
         matches!(kind, RecordKind::Floor | RecordKind::Conflict).then(|| subject.into())
+    }
+
+    /// Returns the authority whose key the record depends on, if it is a membership record.
+    pub fn authority(&self) -> Option<PublicKey> {
+        match self {
+            Self::Grant(grant) => Some(grant.authority),
+            Self::Denial(denial) => Some(denial.authority),
+            Self::Advertisement(relay) => Some(relay.certificate.authority),
+            Self::NetworkAttribute(attribute) => Some(attribute.authority),
+            Self::Revocation(_)
+            | Self::Delegation(_)
+            | Self::Conflict(_)
+            | Self::ChannelAttribute(_) => None,
+        }
     }
 
     /// Checks the signatures. `authorities` is used only for membership records.
@@ -153,6 +167,7 @@ impl ControlRecord {
 #[derive(Clone, Debug)]
 pub struct ChannelControl {
     channel: ChannelId,
+    network: Option<NetworkId>,
     floor: u64,
     floor_record: Option<ControlRecord>,
     proof: Option<ConflictProof>,
@@ -163,9 +178,21 @@ impl ChannelControl {
     pub fn new(channel: ChannelId) -> Self {
         Self {
             channel,
+            network: None,
             floor: 0,
             floor_record: None,
             proof: None,
+        }
+    }
+
+    /// Ignores proofs about keys of a network other than `network`. Revocations apply everywhere.
+    #[must_use]
+    pub fn with_network(mut self, network: NetworkId) -> Self {
+        self.proof
+            .take_if(|proof| proof.check_network(network).is_err());
+        Self {
+            network: Some(network),
+            ..self
         }
     }
 
@@ -183,6 +210,11 @@ impl ChannelControl {
         if Some(record.version()) <= current_version {
             return Ok(false);
         }
+        if let (ControlRecord::Conflict(proof), Some(network)) = (record, self.network)
+            && proof.check_network(network).is_err()
+        {
+            return Ok(false);
+        }
         record.verify(&[])?;
         if let ControlRecord::Conflict(proof) = record {
             self.proof = Some(proof.clone());
@@ -191,6 +223,14 @@ impl ChannelControl {
             self.floor_record = Some(record.clone());
         }
         Ok(true)
+    }
+
+    /// Returns a verifier for the same channel and network.
+    pub fn create_verifier(&self) -> ChannelVerifier {
+        let verifier = ChannelVerifier::new(self.channel);
+        self.network
+            .into_iter()
+            .fold(verifier, ChannelVerifier::with_network)
     }
 
     /// Returns the channel.

@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::rejection::ensure;
 use crate::{
-    CLOCK_TOLERANCE_SECONDS, ChannelId, Hash, MAX_SEQUENCE, PublicKey, Record, Rejection, Signed,
+    CLOCK_TOLERANCE_SECONDS, ChannelId, Field, Hash, MAX_SEQUENCE, NetworkId, PublicKey, Record,
+    Rejection, SecretKey, SessionKey, Signed,
 };
 
 /// Most sequences in one delegation: 24 hours, plus the clock tolerance at both ends.
@@ -32,6 +33,22 @@ pub struct Delegation {
 
 impl Record for Delegation {
     const DOMAIN_TAG: &'static str = "gust/delegation";
+    const KNOWN_FIELDS: &'static [u8] = &[NetworkId::NUMBER, IdentityFreshness::NUMBER];
+}
+
+/// Restricts a delegation to one network. Without it, the delegation is valid on all.
+impl Field for NetworkId {
+    type Record = Delegation;
+    const NUMBER: u8 = 1;
+}
+
+/// States that the publisher signs freshness with the identity key, so the session key may not.
+#[derive(Serialize, Deserialize)]
+pub struct IdentityFreshness;
+
+impl Field for IdentityFreshness {
+    type Record = Delegation;
+    const NUMBER: u8 = 2;
 }
 
 impl Delegation {
@@ -53,6 +70,24 @@ impl Signed<Delegation> {
         self.check_known_fields()
     }
 
+    /// Returns the only network on which the key is valid, if there is one.
+    pub fn network(&self) -> Option<NetworkId> {
+        self.get_field().ok().flatten()
+    }
+
+    /// Returns whether the key's freshness statements count.
+    pub fn may_sign_freshness(&self) -> bool {
+        matches!(self.get_field::<IdentityFreshness>(), Ok(None))
+    }
+
+    /// Checks that the key is valid on `network`.
+    pub fn check_network(&self, network: NetworkId) -> Result<(), Rejection> {
+        let is_valid = self
+            .get_field::<NetworkId>()?
+            .is_none_or(|bound| bound == network);
+        ensure(is_valid, Rejection::WrongNetwork)
+    }
+
     /// Like [`Self::verify`], but ignores added fields, so that every version agrees.
     pub(crate) fn verify_origin(&self, channel: ChannelId) -> Result<(), Rejection> {
         ensure(self.channel == channel, Rejection::WrongChannel)?;
@@ -68,6 +103,21 @@ impl Signed<Delegation> {
         )?;
         self.verify_signature(channel)
     }
+}
+
+/// Adds `restriction`, such as a [`NetworkId`], to `key`, which `identity` has delegated.
+pub fn restrict_key(
+    key: SessionKey,
+    identity: &SecretKey,
+    restriction: &impl Field<Record = Delegation>,
+) -> SessionKey {
+    let fields = key
+        .delegation
+        .added_fields()
+        .clone()
+        .with_field(restriction);
+    let delegation = Signed::sign_with_fields(key.delegation.content().clone(), fields, identity);
+    SessionKey { delegation, ..key }
 }
 
 /// Content that a session key signs.

@@ -43,6 +43,10 @@ pub struct ChannelId(pub [u8; 32]);
 #[derive(Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub struct RelayId(pub [u8; 32]);
 
+/// A network: by default the key of its first authority, and unchanged when that key is replaced.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub struct NetworkId(pub [u8; 32]);
+
 /// Why text is not a key or channel ID.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the error messages document the variants")]
@@ -229,6 +233,9 @@ pub(crate) use {impl_hex_text, impl_text_serde};
 impl_hex_text!(PublicKey);
 impl_hex_text!(RelayId);
 impl_text_serde!(PublicKey);
+impl_hex_text!(NetworkId);
+impl_text_serde!(NetworkId);
+impl_key_conversions!(NetworkId);
 impl_text_serde!(RelayId);
 impl_text_serde!(ChannelId);
 impl_key_conversions!(RelayId);

@@ -31,7 +31,7 @@ pub use attribute::{
 };
 pub use conflict::{ConflictProof, PROOF_FILE_MAGIC, is_conflict};
 pub use control::{ChannelControl, ControlRecord, RecordKey, RecordKind, Revocation};
-pub use delegation::{Delegated, Delegation, SessionRecord};
+pub use delegation::{Delegated, Delegation, IdentityFreshness, SessionRecord, restrict_key};
 pub use field::{AddedFields, Field, MAX_ADDED_FIELDS_LENGTH};
 pub use freshness::{FreshnessStatement, MAX_PATH_LENGTH, NonceTree, PathStep, compute_root};
 pub use hash::Hash;
@@ -39,16 +39,16 @@ pub use header::{
     BroadcastId, Continuity, Link, MAX_INIT_LENGTH, MAX_PART_LENGTH, MAX_PARTS_PER_SEGMENT,
     MAX_SEQUENCE, PartFlags, PartHeader, Position, SignedHeader,
 };
-pub use keys::{ChannelId, KeyParseError, PublicKey, RelayId, SecretKey};
+pub use keys::{ChannelId, KeyParseError, NetworkId, PublicKey, RelayId, SecretKey};
 pub use membership::{
     Advertisement, ChannelGrant, Denial, MAX_ADDRESS_LENGTH, RelayAdvertisement, RelayCertificate,
-    is_valid_address,
+    SoftwareVersion, is_valid_address,
 };
 pub use notice::{RaidNotice, StorageReceipt};
 pub use part::{Part, Payload};
 pub use placement::{
     HOME_COUNT, MAX_RANK_WEIGHT_MBIT, RankKey, SAVED_DOMAIN_COUNT, compute_rank_order,
-    compute_storage_order, count_domains,
+    compute_sample_rank, compute_storage_order, count_domains,
 };
 pub use rejection::Rejection;
 pub use session_key::{IDENTITY_SERIAL, SessionKey, delegate_key};

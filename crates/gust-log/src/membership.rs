@@ -1,11 +1,14 @@
 //! Records that admit relays and channels to a network.
 
+use std::fmt;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use crate::rejection::ensure;
-use crate::{ChannelId, PublicKey, Record, Rejection, RelayId, Signed};
+use crate::{
+    AddedFields, ChannelId, Field, PublicKey, Record, Rejection, RelayId, SecretKey, Signed,
+};
 
 /// Longest failure-domain name, in bytes.
 const MAX_DOMAIN_LENGTH: usize = 64;
@@ -107,6 +110,73 @@ impl<T> Signed<T> {
     }
 }
 
+/// Issue time in Unix milliseconds, so that a new authority's grant replaces an old one's.
+#[derive(Serialize, Deserialize)]
+struct GrantSerial(u64);
+
+impl Field for GrantSerial {
+    type Record = ChannelGrant;
+    const NUMBER: u8 = 1;
+}
+
+impl ChannelGrant {
+    /// Signs the grant that admits `channel`, and replaces those with a lower `serial`.
+    pub fn sign(authority: &SecretKey, channel: ChannelId, serial: u64) -> Signed<Self> {
+        let grant = Self {
+            authority: authority.public_key(),
+            channel,
+        };
+        let fields = AddedFields::default().with_field(&GrantSerial(serial));
+        Signed::sign_with_fields(grant, fields, authority)
+    }
+}
+
+impl Signed<ChannelGrant> {
+    /// Returns the serial, which is 1 if the grant has none.
+    pub fn serial(&self) -> u64 {
+        let serial = self.get_field::<GrantSerial>().ok().flatten();
+        serial.map_or(1, |serial| serial.0)
+    }
+}
+
+/// What a relay runs. It is the relay's own claim, for operators.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SoftwareVersion {
+    /// Major, minor and patch numbers.
+    pub numbers: [u16; 3],
+}
+
+impl Field for SoftwareVersion {
+    type Record = RelayAdvertisement;
+    const NUMBER: u8 = 1;
+}
+
+impl SoftwareVersion {
+    /// The version of this build.
+    pub const CURRENT: Self = {
+        const fn parse_number(text: &str) -> u16 {
+            match u16::from_str_radix(text, 10) {
+                Ok(number) => number,
+                Err(_) => panic!("a version number exceeds 65535"),
+            }
+        }
+        Self {
+            numbers: [
+                parse_number(env!("CARGO_PKG_VERSION_MAJOR")),
+                parse_number(env!("CARGO_PKG_VERSION_MINOR")),
+                parse_number(env!("CARGO_PKG_VERSION_PATCH")),
+            ],
+        }
+    };
+}
+
+impl fmt::Display for SoftwareVersion {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [major, minor, patch] = self.numbers;
+        write!(formatter, "{major}.{minor}.{patch}")
+    }
+}
+
 impl RelayCertificate {
     /// Returns whether the certificate has expired at `unix_ms`.
     pub fn is_expired(&self, unix_ms: u64) -> bool {
@@ -138,6 +208,11 @@ impl RelayAdvertisement {
 }
 
 impl Advertisement {
+    /// Returns the version that the relay runs. A relay of 0.4.0 or earlier states none.
+    pub fn software_version(&self) -> Option<SoftwareVersion> {
+        self.get_field().ok().flatten()
+    }
+
     /// Checks the field limits, the certificate and the relay's signature, but not expiry.
     pub fn verify(&self, authorities: &[PublicKey]) -> Result<(), Rejection> {
         let mut addresses = self.browser_url.iter().chain([&self.address]);

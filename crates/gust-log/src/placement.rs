@@ -75,6 +75,11 @@ pub fn compute_storage_order(channel: ChannelId, relays: &[RankKey], count: usiz
     order
 }
 
+/// Returns the rank of the relay with `rank_salt` in the uniform order of `key`. The lowest is first.
+pub fn compute_sample_rank(key: u64, rank_salt: u64) -> u64 {
+    mix_bits(key ^ rank_salt)
+}
+
 /// Returns the number of distinct failure domains in `domains`.
 pub fn count_domains<'a>(domains: impl Iterator<Item = &'a Arc<str>>) -> usize {
     let mut domains: SmallVec<[_; 16]> = domains.collect();

@@ -3,7 +3,7 @@
 use std::ops::Deref;
 
 use crate::rejection::ensure;
-use crate::{ChannelId, MAX_INIT_LENGTH, Part, Payload, Rejection, SignedHeader};
+use crate::{ChannelId, MAX_INIT_LENGTH, NetworkId, Part, Payload, Rejection, SignedHeader};
 
 /// Headers remembered per channel: 1.6 s of 200 ms parts, which covers the delay between a
 /// header from a standby and the same header from the source.
@@ -24,6 +24,7 @@ pub struct VerifiedPart(Part);
 #[derive(Clone, Debug)]
 pub struct ChannelVerifier {
     channel: ChannelId,
+    network: Option<NetworkId>,
     cache: [Option<SignedHeader>; HEADER_CACHE_SIZE],
     next_cache_index: usize,
 }
@@ -33,8 +34,18 @@ impl ChannelVerifier {
     pub fn new(channel: ChannelId) -> Self {
         Self {
             channel,
+            network: None,
             cache: Default::default(),
             next_cache_index: 0,
+        }
+    }
+
+    /// Also rejects keys that were delegated for a network other than `network`.
+    #[must_use]
+    pub fn with_network(self, network: NetworkId) -> Self {
+        Self {
+            network: Some(network),
+            ..self
         }
     }
 
@@ -75,6 +86,9 @@ impl ChannelVerifier {
     }
 
     fn check_header(&mut self, header: &SignedHeader) -> Result<(), Rejection> {
+        if let Some(network) = self.network {
+            header.delegation.check_network(network)?;
+        }
         if !header.record.is_verified() {
             for cached in self.cache.iter().flatten() {
                 header.record.copy_verification(&cached.record);

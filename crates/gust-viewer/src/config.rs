@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use gust_log::PublicKey;
-use gust_wire::{Contact, Network, Transport};
+use gust_log::{NetworkId, PublicKey};
+use gust_wire::{Contact, KnownPeers, Network, Transport};
 
 /// With a fifth of the relays malicious, 0.03% of viewers draw five malicious ones.
 const DEFAULT_CONTROL_RELAY_COUNT: u8 = 5;
@@ -14,6 +14,10 @@ const DEFAULT_CONTROL_RELAY_COUNT: u8 = 5;
 pub struct ViewerConfig {
     /// Keys that certify relays.
     pub authorities: Arc<[PublicKey]>,
+    /// The network, on which a channel's keys must be valid.
+    pub network_id: NetworkId,
+    /// Relays from the peer cache and the seeds, which are preferred to `bootstrap`.
+    pub known_peers: KnownPeers,
     /// Relays to contact first. Those that do not use `transport` are ignored.
     pub bootstrap: Vec<Contact>,
     /// How relays are reached. With [`Transport::WebSocket`], only browser URLs are dialled.
@@ -64,6 +68,8 @@ impl ViewerConfig {
     pub fn new(network: &Network) -> Self {
         Self {
             authorities: network.authorities.clone(),
+            network_id: network.id(),
+            known_peers: KnownPeers::default(),
             bootstrap: network.bootstrap.clone(),
             transport: Transport::default(),
             is_pinned: false,
@@ -79,6 +85,7 @@ impl ViewerConfig {
     pub fn with_only_relay(self, relay: Contact) -> Self {
         Self {
             transport: relay.transport(),
+            known_peers: KnownPeers::default(),
             bootstrap: vec![relay],
             is_pinned: true,
             ..self

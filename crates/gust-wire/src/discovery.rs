@@ -82,9 +82,11 @@ pub fn merge_relays(
 ) -> Result<bool, Rejection> {
     relays.truncate(MAX_RELAYS_PER_MESSAGE);
     relays.retain(|relay| {
-        known
-            .iter()
-            .all(|entry| entry.id() != relay.id() || entry.serial < relay.serial)
+        // While a network changes its authority, honest relays know one that the client does not.
+        authorities.contains(&relay.certificate.authority)
+            && known
+                .iter()
+                .all(|entry| entry.id() != relay.id() || entry.serial < relay.serial)
     });
     for relay in &relays {
         relay.verify(authorities)?;

@@ -6,6 +6,7 @@
 mod chain_ends;
 mod discovery;
 mod frame;
+mod introduction;
 mod link;
 mod message;
 mod network;
@@ -23,7 +24,11 @@ pub use frame::{
     FRAME_PREFIX_LENGTH, FrameError, MAX_FRAME_LENGTH, decode_frame, encode_frame,
     get_frame_length, measure_frame,
 };
-pub use link::{LinkError, ShareLink};
+pub use introduction::{
+    KnownPeers, LOOKUP_LENGTH, Lookup, MAX_CONTACT_COUNT, MAX_SEED_LIST_LENGTH, Seed, SeedError,
+    format_seed_list, parse_seed_list,
+};
+pub use link::{LinkError, MAX_SEED_COUNT, ShareLink};
 pub use message::*;
 pub use network::{Admission, Contact, ContactError, NETWORK_FILE_VERSION, Network, Transport};
 pub use node::{CloseReason, Command, ConnectionId, Input, Node, Outbox, Priority};

@@ -1,24 +1,29 @@
-//! Share links: `gust://CHANNEL?authority=KEY&relay=ADDRESS&relay=ADDRESS`.
+//! Share links: `gust://CHANNEL?authority=KEY&seed=SEED&relay=ADDRESS`.
 
 use std::fmt;
 use std::str::FromStr;
 
-use gust_log::{ChannelId, KeyParseError};
+use data_encoding::BASE32_NOPAD_NOCASE;
+use gust_log::{ChannelId, KeyParseError, PublicKey};
 
-use crate::{Admission, ContactError, Network};
+use crate::{Admission, ContactError, MIN_SEARCH_WIDTH, Network, SeedError, Transport};
 
 const SCHEME: &str = "gust://";
 /// Version of the link format. A link without the `v` parameter has version 1.
 const LINK_VERSION: &str = "1";
 /// Longest link, in bytes. One with ten relays takes about 500.
 const MAX_LINK_LENGTH: usize = 16 * 1024;
+/// Relays for each transport in a link with seeds. They matter only if every seed fails.
+const FALLBACK_RELAY_COUNT: usize = 2;
+/// Most seeds that a client resolves.
+pub const MAX_SEED_COUNT: usize = 8;
 
 /// Everything that a viewer needs to find and verify a channel.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ShareLink {
     /// The channel.
     pub channel: ChannelId,
-    /// The authorities and a sample of relays. A link does not carry the admission policy.
+    /// The authorities, the seeds and a sample of relays. A link does not carry the admission policy.
     pub network: Network,
 }
 
@@ -40,6 +45,52 @@ pub enum LinkError {
     InvalidAuthority(KeyParseError),
     #[error(transparent)]
     InvalidRelay(#[from] ContactError),
+    #[error("invalid network in the share link: {0}")]
+    InvalidNetwork(KeyParseError),
+    #[error(transparent)]
+    InvalidSeed(#[from] SeedError),
+}
+
+impl ShareLink {
+    /// Returns the link to `channel`, with the seeds and a random sample of the bootstrap relays.
+    pub fn create(channel: ChannelId, network: &Network, rng: &mut fastrand::Rng) -> Self {
+        let seeds = rng.choose_multiple(network.seeds.iter().cloned(), MAX_SEED_COUNT);
+        let bootstrap = [Transport::Tls, Transport::WebSocket].map(|transport| {
+            let has_seed = seeds.iter().any(|seed| seed.supports_transport(transport));
+            let contacts = network.bootstrap.iter();
+            rng.choose_multiple(
+                contacts
+                    .filter(|contact| contact.transport() == transport)
+                    .cloned(),
+                if has_seed {
+                    FALLBACK_RELAY_COUNT
+                } else {
+                    MIN_SEARCH_WIDTH
+                },
+            )
+        });
+        let network = Network {
+            bootstrap: bootstrap.concat(),
+            seeds,
+            ..network.clone()
+        };
+        Self { channel, network }
+    }
+}
+
+/// Reads a key in base32, or in the hexadecimal of `network.toml` and of earlier links.
+fn parse_key(text: &str) -> Result<PublicKey, KeyParseError> {
+    let bytes = BASE32_NOPAD_NOCASE.decode(text.as_bytes()).ok();
+    match bytes.and_then(|bytes| bytes.try_into().ok()) {
+        Some(bytes) => Ok(PublicKey(bytes)),
+        None => text.parse(),
+    }
+}
+
+fn format_key(key: impl Into<PublicKey>) -> String {
+    BASE32_NOPAD_NOCASE
+        .encode(&key.into().0)
+        .to_ascii_lowercase()
 }
 
 impl FromStr for ShareLink {
@@ -60,11 +111,16 @@ impl FromStr for ShareLink {
             .parse()
             .map_err(LinkError::InvalidChannel)?;
         let (mut authorities, mut bootstrap) = (Vec::new(), Vec::new());
+        let (mut id, mut seeds) = (None, Vec::new());
         for (name, value) in form_urlencoded::parse(query.as_bytes()) {
             match name.to_ascii_lowercase().as_str() {
                 "authority" => {
-                    authorities.push(value.parse().map_err(LinkError::InvalidAuthority)?)
+                    authorities.push(parse_key(&value).map_err(LinkError::InvalidAuthority)?)
                 }
+                "network" => {
+                    id = Some(parse_key(&value).map_err(LinkError::InvalidNetwork)?.into())
+                }
+                "seed" => seeds.push(value.parse()?),
                 "relay" => bootstrap.push(value.parse()?),
                 "v" if value != LINK_VERSION => {
                     return Err(LinkError::UnsupportedVersion(value.into_owned()));
@@ -76,13 +132,15 @@ impl FromStr for ShareLink {
         if authorities.is_empty() {
             return Err(LinkError::MissingParameter("authority"));
         }
-        if bootstrap.is_empty() {
+        if bootstrap.is_empty() && seeds.is_empty() {
             return Err(LinkError::MissingParameter("relay"));
         }
         let network = Network {
             authorities: authorities.into(),
             admission: Admission::default(),
             bootstrap,
+            id,
+            seeds,
         };
         Ok(Self { channel, network })
     }
@@ -91,12 +149,23 @@ impl FromStr for ShareLink {
 impl fmt::Display for ShareLink {
     /// Omits relay IDs, which would triple the length; each relay proves its certificate instead.
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let id = self
+            .network
+            .id
+            .filter(|&id| id != self.network.get_default_id());
         let query = form_urlencoded::Serializer::new(String::new())
             .extend_pairs(
                 self.network
                     .authorities
                     .iter()
-                    .map(|key| ("authority", key.to_string())),
+                    .map(|key| ("authority", format_key(*key))),
+            )
+            .extend_pairs(id.map(|id| ("network", format_key(id))))
+            .extend_pairs(
+                self.network
+                    .seeds
+                    .iter()
+                    .map(|seed| ("seed", seed.to_string())),
             )
             .extend_pairs(
                 self.network

@@ -4,16 +4,23 @@ use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
 
-use gust_log::{MAX_ADDRESS_LENGTH, PublicKey, RelayAdvertisement, RelayId, is_valid_address};
+use gust_log::{
+    MAX_ADDRESS_LENGTH, NetworkId, PublicKey, RelayAdvertisement, RelayId, is_valid_address,
+};
 use serde::{Deserialize, Serialize};
+
+use crate::Seed;
 
 /// Version of `network.toml`.
 pub const NETWORK_FILE_VERSION: u32 = 1;
 
 /// The content of `network.toml`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Network {
+    /// See [`Self::id`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub id: Option<NetworkId>,
     /// Keys that certify relays and admit channels.
     pub authorities: Arc<[PublicKey]>,
     /// Which channels relays carry.
@@ -22,6 +29,20 @@ pub struct Network {
     /// Relays to contact first.
     #[serde(default)]
     pub bootstrap: Vec<Contact>,
+    /// Sources of many more relays, which clients prefer to `bootstrap`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub seeds: Vec<Seed>,
+}
+
+impl Network {
+    /// Returns the ID that delegations name. Without the `id` key it is the first authority's key.
+    pub fn id(&self) -> NetworkId {
+        self.id.unwrap_or_else(|| self.get_default_id())
+    }
+
+    pub(crate) fn get_default_id(&self) -> NetworkId {
+        NetworkId(self.authorities.first().map_or([0; 32], |key| key.0))
+    }
 }
 
 /// Which channels a network carries.

@@ -96,6 +96,7 @@ fn a_share_link_survives_typing_and_names_what_is_missing() {
         authorities: [derive_key("authority", 0).public_key()].into(),
         admission: Admission::default(),
         bootstrap: bootstrap.into(),
+        ..Network::default()
     };
     let link = ShareLink {
         channel: derive_key("identity", 0).public_key().into(),

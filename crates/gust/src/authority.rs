@@ -61,11 +61,7 @@ impl Authority {
 
     /// Signs the record that admits `channel`.
     pub fn sign_grant(&self, channel: ChannelId) -> ControlRecord {
-        let grant = ChannelGrant {
-            authority: self.public_key(),
-            channel,
-        };
-        ControlRecord::Grant(Signed::sign(grant, &self.secret_key))
+        ControlRecord::Grant(ChannelGrant::sign(&self.secret_key, channel, get_unix_ms()))
     }
 
     /// Signs the record that expels `subject`, or readmits it if `is_denied` is false.

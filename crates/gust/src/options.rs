@@ -15,9 +15,6 @@ use gust_wire::{Contact, LinkError, Network, ShareLink, Transport};
 
 use crate::exit::UsageError;
 
-/// Relays per transport in a share link: as many as a viewer races.
-const LINK_RELAY_COUNT: usize = 5;
-
 /// The `--network` option.
 #[derive(Args, Clone, Debug)]
 pub struct NetworkOption {
@@ -32,8 +29,8 @@ impl NetworkOption {
         let path = resolve_config_path(self.network.clone(), "network.toml", "--network FILE")?;
         let network = Network::read_file(&path)?;
         anyhow::ensure!(
-            !network.bootstrap.is_empty(),
-            "{} lists no bootstrap relays",
+            !network.bootstrap.is_empty() || !network.seeds.is_empty(),
+            "{} lists no bootstrap relays or seeds",
             path.display()
         );
         Ok(network)
@@ -119,24 +116,7 @@ impl FromStr for ChannelArgument {
 
 /// Returns a link with a random sample of the network's bootstrap relays.
 pub fn create_share_link(channel: ChannelId, network: &Network) -> ShareLink {
-    let sample_contacts = |transport: Transport| {
-        let contacts = network
-            .bootstrap
-            .iter()
-            .filter(|contact| contact.transport() == transport);
-        fastrand::choose_multiple(contacts.cloned(), LINK_RELAY_COUNT)
-    };
-    let bootstrap = [Transport::Tls, Transport::WebSocket]
-        .into_iter()
-        .flat_map(sample_contacts)
-        .collect();
-    ShareLink {
-        channel,
-        network: Network {
-            bootstrap,
-            ..network.clone()
-        },
-    }
+    ShareLink::create(channel, network, &mut fastrand::Rng::new())
 }
 
 /// Returns `path`, or else `file_name` in the XDG config directories. `option` names the missing

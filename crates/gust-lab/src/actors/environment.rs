@@ -128,6 +128,7 @@ impl Environment {
                 .into_iter()
                 .map(|relay| self.get_contact(relay))
                 .collect(),
+            ..Network::default()
         }
     }
 

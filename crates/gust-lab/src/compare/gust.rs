@@ -54,6 +54,7 @@ impl<'a> Relays<'a> {
             authorities: [authority.public_key()].into(),
             admission: Admission::Open,
             bootstrap: Vec::new(),
+            ..Network::default()
         };
         let browser_endpoint = Endpoint::create(harness)?;
         for index in 0..relay_count {

@@ -42,6 +42,7 @@ async fn start_relay(directory: &Path, behaviours: &str) -> (Child, Network) {
         authorities: [authority.public_key()].into(),
         admission: Admission::Open,
         bootstrap: Vec::new(),
+        ..Network::default()
     };
     config.write_file(&directory.join("relay.toml")).unwrap();
     RelayKeyFile { secret_key }

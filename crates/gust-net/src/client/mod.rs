@@ -2,6 +2,7 @@
 
 mod fetch;
 mod journal_files;
+mod peers;
 mod publish;
 mod state_directory;
 mod submit;
@@ -9,6 +10,7 @@ mod watch;
 
 pub use fetch::Fetch;
 pub use journal_files::read_journal;
+pub use peers::{PeerCache, discover_peers};
 pub use publish::Publication;
 pub use state_directory::{OpenError, get_channel_directory};
 pub use submit::{DeliveryError, query_network_time, send_raid_notice, submit_record};

@@ -8,6 +8,7 @@ use gust_viewer::{
     ViewerEvent, ViewerState, ViewerWarning,
 };
 
+use super::PeerCache;
 use crate::random::generate_seed;
 use crate::{ConnectionFailure, Driver, DriverOptions};
 
@@ -18,11 +19,13 @@ use crate::{ConnectionFailure, Driver, DriverOptions};
 /// awaiting events, so that it still learns of revocations.
 ///
 /// ```no_run
-/// use gust_net::client::Watcher;
+/// use gust_net::client::{Watcher, discover_peers};
 /// use gust_viewer::{StartAt, ViewerConfig, ViewerEvent, ViewerState};
 ///
 /// # async fn run(link: gust_wire::ShareLink) -> std::io::Result<()> {
-/// let mut watcher = Watcher::new(ViewerConfig::new(&link.network))?;
+/// let mut config = ViewerConfig::new(&link.network);
+/// config.known_peers = discover_peers(&link.network, None).await;
+/// let mut watcher = Watcher::new(config)?;
 /// watcher.watch(link.channel, StartAt::Live);
 /// loop {
 ///     match watcher.next_event().await {
@@ -35,6 +38,7 @@ use crate::{ConnectionFailure, Driver, DriverOptions};
 /// ```
 pub struct Watcher {
     driver: Driver<Viewer>,
+    peer_cache: Option<PeerCache>,
 }
 
 /// Why [`query_status`] has no result.
@@ -58,7 +62,15 @@ impl Watcher {
     /// Like [`Watcher::new`], with another clock or dialer.
     pub fn with_options(config: ViewerConfig, options: DriverOptions) -> io::Result<Self> {
         let driver = Driver::new(Viewer::new(config, generate_seed()?), options);
-        Ok(Self { driver })
+        Ok(Self {
+            driver,
+            peer_cache: None,
+        })
+    }
+
+    /// Saves the relays that the watcher finds in `cache`.
+    pub fn set_peer_cache(&mut self, cache: PeerCache) {
+        self.peer_cache = Some(cache);
     }
 
     /// Starts a session, ending the current one. Connections and revocation state are kept.
@@ -70,6 +82,11 @@ impl Watcher {
     /// Performs I/O until there is an event. Cancel-safe.
     pub async fn next_event(&mut self) -> ViewerEvent {
         loop {
+            if let Some(cache) = &self.peer_cache
+                && let Some(sample) = self.driver.node_mut().take_peer_sample()
+            {
+                cache.save_sample(&sample);
+            }
             if let Some(event) = self.driver.node_mut().poll_event() {
                 return event;
             }

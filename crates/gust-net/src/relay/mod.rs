@@ -15,10 +15,11 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use gust_log::{RelayAdvertisement, RelayId, Signed};
+use gust_log::{AddedFields, RelayAdvertisement, RelayId, Signed, SoftwareVersion};
 use gust_store::{
     ControlStore, ControlStoreError, FileSystem, OsFileSystem, SegmentStoreError, StoreOptions,
 };
+use gust_swarm::control::RecordSet;
 use gust_swarm::{ChannelPolicy, Relay, RelaySettings};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
@@ -196,7 +197,7 @@ impl<N: RelayNode> RunningRelay<N> {
         } = environment;
         let (segments, recovered) =
             host::PendingSegmentStore::open(&config.data_directory, store_options)?;
-        let records = control_store.load_records()?.into_iter().collect();
+        let records = RecordSet::from_stored(control_store.load_records()?, &identity.network);
         let now = server_options.clock.now();
         let mut settings = build_settings(config, &identity, &sockets.addresses, now.unix_ms)?;
         settings.retention = retention;
@@ -327,7 +328,11 @@ fn build_settings(
         address: addresses.address.clone(),
         browser_url: addresses.browser_url.clone(),
     };
-    let advertisement = Signed::sign(advertisement, &key);
+    let advertisement = Signed::sign_with_fields(
+        advertisement,
+        AddedFields::default().with_field(&SoftwareVersion::CURRENT),
+        &key,
+    );
     let seed = generate_short_seed().map_err(RelayError::wrap_io("cannot generate a seed"))?;
     let mut settings = RelaySettings::new(key, advertisement, network, seed);
     settings.bandwidth_mbit = config

@@ -63,6 +63,7 @@ impl Installation {
             authorities: [authority.public_key()].into(),
             admission: Admission::Open,
             bootstrap,
+            ..Network::default()
         };
         network.write_file(&config.network).unwrap();
         Self { config, directory }

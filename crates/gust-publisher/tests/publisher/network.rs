@@ -123,6 +123,7 @@ impl TestNetwork {
                 .take(self.bootstrap_count)
                 .map(|relay| Contact::from_relay(&relay.advertisement))
                 .collect(),
+            ..Network::default()
         }
     }
 

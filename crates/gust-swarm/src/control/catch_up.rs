@@ -9,6 +9,7 @@ use gust_wire::{ConnectionId, ControlMessage, Instant, Now, Outbox};
 
 use super::overlay::Overlay;
 use super::{ControlEvent, ControlPlane};
+use crate::Budgets;
 
 /// A tick that is this late means that the process was paused and may have missed records.
 const PAUSE_THRESHOLD: Duration = Duration::from_secs(1);
@@ -24,12 +25,17 @@ const MAX_PROGRESS_EXTENSION: Duration = Duration::from_secs(60);
 const ISOLATION_TIMEOUT: Duration = Duration::from_millis(2500);
 /// Most channels fetched ahead of the whole set. Further ones wait for it.
 const MAX_REQUESTED_CHANNELS: usize = 4096;
+/// Answers with new records after which a catch-up is long, and channels are fetched ahead of it.
+/// A short one, as after a pause, ends as soon as those requests would be answered.
+const LONG_CATCH_UP_ANSWER_COUNT: usize = 16;
 
 /// The state of an unsynchronized relay.
 #[derive(Debug)]
 pub(super) struct CatchUp {
     started_at: Instant,
     pub was_isolated: bool,
+    /// Answers that have supplied new records.
+    progress_count: usize,
     /// The neighbours whose whole set has been pulled.
     pub whole_set: Quorum,
     pub requested_channels: BTreeMap<ChannelId, Quorum>,
@@ -71,7 +77,22 @@ impl ControlPlane {
             catch_up
                 .requested_channels
                 .insert(channel, Quorum::default());
-            self.broadcast_message(outbox, ControlMessage::GetChannel(channel));
+            if catch_up.is_long() {
+                self.broadcast_message(outbox, ControlMessage::GetChannel(channel));
+            }
+        }
+    }
+
+    /// Records that a neighbour's answer supplied new records.
+    pub(super) fn record_progress(&mut self, now: Now, outbox: &mut Outbox) {
+        let Some(catch_up) = &mut self.catch_up else {
+            return;
+        };
+        catch_up.record_progress(now.instant);
+        if catch_up.progress_count == LONG_CATCH_UP_ANSWER_COUNT {
+            for channel in catch_up.iter_fetched_channels().collect::<Vec<_>>() {
+                self.broadcast_message(outbox, ControlMessage::GetChannel(channel));
+            }
         }
     }
 
@@ -102,14 +123,21 @@ impl ControlPlane {
         for connection in self.overlay.established_connections().collect::<Vec<_>>() {
             self.begin_reconciliation(now, outbox, connection);
         }
-        self.update_catch_up(now, outbox);
+        self.schedule_update(now);
+    }
+
+    /// Makes [`Self::update_catch_up`] run before the next tick.
+    pub(super) fn schedule_update(&mut self, now: Now) {
+        self.next_update_at.get_or_insert(now.instant);
     }
 
     /// Dials first, so that the quorum waits for neighbours that a grown roster has revealed.
-    pub(super) fn update_catch_up(&mut self, now: Now, outbox: &mut Outbox) {
+    pub(super) fn update_catch_up(&mut self, now: Now, outbox: &mut Outbox, budgets: &mut Budgets) {
+        self.next_update_at = None;
         self.overlay.maintain_links(
             now.instant,
             outbox,
+            budgets,
             &self.advertisement,
             self.records.roster(),
         );
@@ -147,6 +175,7 @@ impl CatchUp {
         Self {
             started_at: now,
             was_isolated,
+            progress_count: 0,
             whole_set: Quorum::default(),
             requested_channels: BTreeMap::new(),
             synchronized_channels: BTreeSet::new(),
@@ -159,8 +188,21 @@ impl CatchUp {
             && overlay.responsive_connections().next().is_none()
     }
 
+    /// Returns the channels for which every neighbour is asked.
+    pub fn iter_fetched_channels(&self) -> impl Iterator<Item = ChannelId> {
+        self.requested_channels
+            .keys()
+            .copied()
+            .filter(|_| self.is_long())
+    }
+
+    fn is_long(&self) -> bool {
+        self.progress_count >= LONG_CATCH_UP_ANSWER_COUNT
+    }
+
     /// Restarts the grace period, since a neighbour is still supplying new records.
-    pub fn record_progress(&mut self, now: Instant) {
+    fn record_progress(&mut self, now: Instant) {
+        self.progress_count += 1;
         if let Some(grace_started_at) = &mut self.whole_set.grace_started_at
             && now - self.started_at < MAX_PROGRESS_EXTENSION
         {

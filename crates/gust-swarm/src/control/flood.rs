@@ -11,6 +11,7 @@ use gust_wire::{
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::record_set::is_valid_on;
 use super::{ControlEvent, ControlPlane};
 
 /// One key is forwarded at most this often. Later versions are coalesced, never dropped.
@@ -220,16 +221,9 @@ impl ControlPlane {
 
     /// Ignores the deny list, which changes over time: the set must not depend on arrival order.
     fn check_admission(&self, record: &ControlRecord) -> Result<(), SubmitRefusal> {
-        // A later version may be able to judge the proof, so its sender is not at fault.
-        if matches!(record, ControlRecord::Conflict(proof) if !proof.has_only_known_fields()) {
-            return Err(SubmitRefusal::NotAdmitted);
-        }
-        let RecordKey { subject, kind } = record.key();
-        let needs_grant = matches!(
-            kind,
-            RecordKind::Floor | RecordKind::Conflict | RecordKind::ChannelAttribute(_)
-        );
-        if !needs_grant || self.records.is_granted(subject.into()) {
+        if !is_valid_on(record, &self.network) {
+            Err(SubmitRefusal::OtherNetwork)
+        } else if !self.records.lacks_grant(record) {
             Ok(())
         } else if self.network.admission == Admission::Granted {
             Err(SubmitRefusal::NotAdmitted)
@@ -243,6 +237,24 @@ impl ControlPlane {
     }
 
     pub(super) fn accept_record(
+        &mut self,
+        now: Now,
+        outbox: &mut Outbox,
+        record: ControlRecord,
+        source: Option<ConnectionId>,
+        arrival: Arrival,
+    ) {
+        let admitted_records = match &record {
+            ControlRecord::Grant(grant) => self.records.take_ungranted(grant.channel),
+            _ => Vec::new(),
+        };
+        self.store_and_forward(now, outbox, record, source, arrival);
+        for record in admitted_records {
+            self.store_and_forward(now, outbox, record, None, arrival);
+        }
+    }
+
+    fn store_and_forward(
         &mut self,
         now: Now,
         outbox: &mut Outbox,

@@ -20,8 +20,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use gust_log::{
-    Advertisement, ChannelId, ControlRecord, RecordKind, Rejection, RelayAdvertisement, RelayId,
-    SecretKey, Signed,
+    Advertisement, ChannelId, ControlRecord, NetworkId, RecordKind, Rejection, RelayAdvertisement,
+    RelayId, SecretKey, Signed,
 };
 use gust_wire::{
     Admission, ConnectionId, ControlMessage, Input, Instant, MAX_RECORDS_PER_MESSAGE,
@@ -37,6 +37,8 @@ use persist::PersistQueue;
 use postponed::{PostponedProofs, get_pulled_tree};
 pub use record_set::RecordSet;
 pub use roster::Roster;
+
+use crate::Budgets;
 
 /// Period of link maintenance.
 const TICK_INTERVAL: Duration = Duration::from_millis(250);
@@ -110,6 +112,7 @@ pub struct ControlPlane {
     shared_answer_budget: TokenBucket,
     events: VecDeque<ControlEvent>,
     rng: fastrand::Rng,
+    next_update_at: Option<Instant>,
     next_tick_at: Instant,
     next_digest_at: Instant,
     next_dormant_digest_at: Instant,
@@ -141,6 +144,7 @@ impl ControlPlane {
             shared_answer_budget: TokenBucket::new(SHARED_ANSWER_RATE, SHARED_ANSWER_RATE),
             events: VecDeque::new(),
             rng,
+            next_update_at: None,
             next_tick_at: now.instant,
             next_digest_at: now.instant,
             next_dormant_digest_at: now.instant,
@@ -149,6 +153,11 @@ impl ControlPlane {
         // No link exists yet, so nothing is sent.
         plane.publish_advertisement(now, &mut Outbox::default());
         plane
+    }
+
+    /// Returns the network, on which a channel's keys must be valid.
+    pub fn network_id(&self) -> NetworkId {
+        self.network.id()
     }
 
     /// Returns the record set.
@@ -245,7 +254,7 @@ impl ControlPlane {
                 self.remove_connection(connection);
                 // Redial at once, or a quorum would not wait for this neighbour.
                 if is_dialled && self.catch_up.is_some() {
-                    self.update_catch_up(now, outbox);
+                    self.schedule_update(now);
                 }
             }
             _ => {}
@@ -261,10 +270,13 @@ impl ControlPlane {
     }
 
     /// Runs the timers that are due.
-    pub fn handle_timeout(&mut self, now: Now, outbox: &mut Outbox) {
+    pub fn handle_timeout(&mut self, now: Now, outbox: &mut Outbox, budgets: &mut Budgets) {
         self.detect_pause(now, outbox);
         self.verify_postponed_proofs(now, outbox);
         if now.instant < self.next_tick_at {
+            if self.next_update_at.is_some() {
+                self.update_catch_up(now, outbox, budgets);
+            }
             return;
         }
         self.next_tick_at = now.instant + TICK_INTERVAL;
@@ -275,8 +287,11 @@ impl ControlPlane {
             self.next_expiry_at = now.instant + EXPIRY_INTERVAL;
             self.records.update_expiry(now.unix_ms);
         }
-        for connection in self.overlay.expire_links(now.instant) {
-            self.close_link(outbox, connection);
+        // A late relay's neighbours are not silent: their digests wait in its own queues.
+        if !budgets.is_late(now.instant) {
+            for connection in self.overlay.expire_links(now.instant) {
+                self.close_link(outbox, connection);
+            }
         }
         let connections: Vec<ConnectionId> = self.overlay.responsive_connections().collect();
         self.is_isolated =
@@ -285,7 +300,7 @@ impl ControlPlane {
             self.advance_reconciliation(now, outbox, connection);
         }
         self.forward_coalesced(now.instant, outbox);
-        self.update_catch_up(now, outbox);
+        self.update_catch_up(now, outbox, budgets);
         if now.instant >= self.next_digest_at {
             self.next_digest_at = now.instant + DIGEST_INTERVAL;
             self.publish_advertisement(now, outbox);
@@ -301,7 +316,10 @@ impl ControlPlane {
             .postponed
             .iter()
             .map(|postponed| postponed.next_batch_at);
-        batches.chain([self.next_tick_at]).min()
+        batches
+            .chain(self.next_update_at)
+            .chain([self.next_tick_at])
+            .min()
     }
 
     /// Returns the next event.
@@ -409,6 +427,7 @@ impl ControlPlane {
             RelayQuery::RandomBrowser => {
                 roster.sample_relays(&mut self.rng, count, |relay| relay.browser_url.is_some())
             }
+            RelayQuery::Sample { key, is_browser } => roster.sample_order(key, count, is_browser),
             RelayQuery::StorageOrder { channel, offset } => {
                 let depth = (usize::from(offset) + count).min(MAX_STORAGE_ORDER_DEPTH);
                 roster
@@ -429,12 +448,13 @@ impl ControlPlane {
                 serial: held.serial,
                 ..self.advertisement.content().clone()
             };
-            if content == *held.content() {
+            let fields = self.advertisement.added_fields();
+            if content == *held.content() && fields == held.added_fields() {
                 self.advertisement = held.clone();
                 return;
             }
             content.serial = self.advertisement.serial.max(held.serial.saturating_add(1));
-            self.advertisement = Signed::sign(content, &self.key);
+            self.advertisement = Signed::sign_with_fields(content, fields.clone(), &self.key);
         }
         let record = ControlRecord::Advertisement(self.advertisement.clone());
         self.accept_record(now, outbox, record, None, Arrival::Pushed);

@@ -79,10 +79,10 @@ impl ControlPlane {
         if self.is_isolated {
             return self.begin_catch_up(now, outbox);
         }
-        for &channel in self
+        for channel in self
             .catch_up
             .iter()
-            .flat_map(|catch_up| catch_up.requested_channels.keys())
+            .flat_map(|catch_up| catch_up.iter_fetched_channels())
         {
             outbox.send_control(connection, ControlMessage::GetChannel(channel));
         }
@@ -166,9 +166,8 @@ impl ControlPlane {
         }
         if let RecordAnswer::Records { records, .. } = answer
             && self.receive_records(now, outbox, connection, records, Arrival::Reconciled)
-            && let Some(catch_up) = &mut self.catch_up
         {
-            catch_up.record_progress(now.instant);
+            self.record_progress(now, outbox);
         }
         // After `Busy`, the next tick continues.
         if !matches!(answer, RecordAnswer::Busy) {
@@ -243,7 +242,7 @@ impl ControlPlane {
                 domain,
                 completed.is_peer_synchronized,
             );
-            self.update_catch_up(now, outbox);
+            self.schedule_update(now);
         }
     }
 
@@ -257,10 +256,7 @@ impl ControlPlane {
     ) {
         self.events
             .push_back(ControlEvent::Rejected { connection, reason });
-        if let Some(link) = self.overlay.links.get(&connection) {
-            if let Some(relay) = link.contact.id {
-                self.overlay.ban_relay(now.instant, relay);
-            }
+        for connection in self.overlay.ban_neighbour(now.instant, connection) {
             self.close_link(outbox, connection);
         }
     }

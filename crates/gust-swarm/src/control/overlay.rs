@@ -7,8 +7,9 @@ use std::time::Duration;
 use gust_log::{Advertisement, RelayId};
 use gust_wire::{ConnectionId, Contact, ControlMessage, Instant, Outbox, TokenBucket, Transport};
 
-use super::Roster;
 use super::reconcile::Reconciliation;
+use super::{Roster, TICK_INTERVAL};
+use crate::Budgets;
 
 /// Neighbours that a relay dials. As many dial it, which gives a mean degree of 16.
 const OUTBOUND_COUNT: usize = 8;
@@ -26,14 +27,15 @@ const DORMANT_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_DORMANT_COUNT: usize = 2;
 /// Covers a handshake and a first answer, three round trips, on a 600 ms path.
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
-/// The same for a substitute once the search budget is spent: the relays may be overloaded rather
+/// The same for a substitute in a long search: the relays may be overloaded rather
 /// than unreachable, and an abandoned handshake only adds to their load.
 const LONG_DIAL_TIMEOUT: Duration = Duration::from_secs(10);
-/// Substitutes dialled at full width, and per second after that.
-const SEARCH_BURST: u64 = 256;
-const SEARCH_RATE: u64 = 2;
-/// Shortest time between two dials of one address.
-const REDIAL_INTERVAL: Duration = Duration::from_secs(1);
+/// Substitutes dialled at full width. A search that needs more is long.
+const WIDE_SEARCH_LENGTH: usize = 256;
+/// Longest random delay between the dials of a long search, which leaves the retry budget to live delivery.
+const LONG_SEARCH_WINDOW: Duration = Duration::from_secs(1);
+/// Longest random delay between two dials of one address.
+const REDIAL_WINDOW: Duration = DIAL_TIMEOUT;
 /// How long a relay that sent an invalid record is neither dialled nor accepted.
 const BAN_DURATION: Duration = Duration::from_secs(60);
 /// Records a second that each neighbour can always pull, whatever the others request.
@@ -112,11 +114,14 @@ pub(super) struct Overlay {
     bootstrap: Vec<Contact>,
     preferred: Vec<Contact>,
     roster_generation: Option<u64>,
-    dialled_at: BTreeMap<Arc<str>, Instant>,
+    redial_at: BTreeMap<Arc<str>, Instant>,
     banned_at: BTreeMap<RelayId, Instant>,
     /// Failed dials since the relay last had all its outbound links.
     failure_count: usize,
-    search_budget: TokenBucket,
+    /// Substitutes dialled since then.
+    search_length: usize,
+    next_search_at: Instant,
+    rng: fastrand::Rng,
     /// Roster index of the next substitute.
     cursor: usize,
 }
@@ -135,10 +140,12 @@ impl Overlay {
             bootstrap,
             preferred: Vec::new(),
             roster_generation: None,
-            dialled_at: BTreeMap::new(),
+            redial_at: BTreeMap::new(),
             banned_at: BTreeMap::new(),
             failure_count: 0,
-            search_budget: TokenBucket::new(SEARCH_RATE, SEARCH_BURST),
+            search_length: 0,
+            next_search_at: Instant::default(),
+            rng: rng.fork(),
             cursor: rng.u32(..) as usize,
         }
     }
@@ -238,8 +245,17 @@ impl Overlay {
         Some(link)
     }
 
-    pub fn ban_relay(&mut self, now: Instant, relay: RelayId) {
-        self.banned_at.insert(relay, now);
+    /// Bans the relay at the other end of `connection`, and returns all its links.
+    pub fn ban_neighbour(&mut self, now: Instant, connection: ConnectionId) -> Vec<ConnectionId> {
+        let relay = self.links.get(&connection).and_then(|link| link.contact.id);
+        self.banned_at.extend(relay.map(|relay| (relay, now)));
+        let links = self.links.iter();
+        links
+            .filter(|&(&other, link)| {
+                other == connection || relay.is_some() && link.contact.id == relay
+            })
+            .map(|(&other, _)| other)
+            .collect()
     }
 
     /// Removes a bootstrap address that turned out to be this relay's own.
@@ -250,7 +266,7 @@ impl Overlay {
 
     /// Makes every address dialable at once.
     pub fn reset_backoff(&mut self) {
-        self.dialled_at.clear();
+        self.redial_at.clear();
     }
 
     /// Dials the preferred neighbours, and substitutes until enough relays answer.
@@ -258,22 +274,21 @@ impl Overlay {
         &mut self,
         now: Instant,
         outbox: &mut Outbox,
+        budgets: &mut Budgets,
         own: &Advertisement,
         roster: &Roster,
     ) {
-        self.dialled_at
-            .retain(|_, &mut dialled_at| now - dialled_at < REDIAL_INTERVAL);
+        self.redial_at.retain(|_, &mut redial_at| now < redial_at);
         self.banned_at
             .retain(|_, &mut banned_at| now - banned_at < BAN_DURATION);
         self.update_preferred(own.id(), roster);
         for index in 0..self.preferred.len() {
-            self.dial_contact(
-                now,
-                outbox,
-                own,
-                self.preferred[index].clone(),
-                LinkKind::Preferred,
-            );
+            let contact = &self.preferred[index];
+            if self.is_dialable(own, contact) {
+                // Control records come first, so these few dials proceed even on an empty budget.
+                budgets.try_retry(now);
+                self.dial_contact(now, outbox, own, contact.clone(), LinkKind::Preferred);
+            }
         }
         let outbound = || {
             self.links
@@ -282,7 +297,7 @@ impl Overlay {
         };
         let established_count = outbound().filter(|link| link.is_established()).count();
         if established_count >= OUTBOUND_COUNT {
-            self.failure_count = 0;
+            (self.failure_count, self.search_length) = (0, 0);
             return self.close_substitutes(outbox, established_count - OUTBOUND_COUNT);
         }
         // Each round of failures multiplies the search width, and silent neighbours are the first.
@@ -295,10 +310,10 @@ impl Overlay {
             .min(MAX_PENDING_DIALS)
             .saturating_sub(outbound().count() - established_count);
         if silent_count + self.failure_count > OUTBOUND_COUNT / 2 {
-            self.dial_own_domain(now, outbox, own, roster);
+            self.dial_own_domain(now, outbox, budgets, own, roster);
         }
         for _ in 0..roster.len() + self.bootstrap.len() {
-            if dial_count == 0 || self.search_budget.available_at(1) > now {
+            if dial_count == 0 || now < self.next_search_at {
                 break;
             }
             self.cursor = (self.cursor + 1) % (roster.len() + self.bootstrap.len());
@@ -306,8 +321,7 @@ impl Overlay {
                 Some(relay) => Contact::from_relay(relay),
                 None => self.bootstrap[self.cursor - roster.len()].clone(),
             };
-            dial_count -=
-                usize::from(self.dial_contact(now, outbox, own, contact, LinkKind::Substitute));
+            dial_count -= usize::from(self.dial_substitute(now, outbox, budgets, own, contact));
         }
     }
 
@@ -316,6 +330,7 @@ impl Overlay {
         &mut self,
         now: Instant,
         outbox: &mut Outbox,
+        budgets: &mut Budgets,
         own: &Advertisement,
         roster: &Roster,
     ) {
@@ -328,13 +343,52 @@ impl Overlay {
         let mut link_count = relays.filter(|relay| is_local(relay)).count();
         let (first, second) = roster.relays().split_at(self.cursor % (roster.len() + 1));
         for relay in second.iter().chain(first).filter(|relay| is_local(relay)) {
-            if link_count >= OWN_DOMAIN_LINK_COUNT || self.search_budget.available_at(1) > now {
+            if link_count >= OWN_DOMAIN_LINK_COUNT || now < self.next_search_at {
                 return;
             }
             let contact = Contact::from_relay(relay);
-            link_count +=
-                usize::from(self.dial_contact(now, outbox, own, contact, LinkKind::Substitute));
+            link_count += usize::from(self.dial_substitute(now, outbox, budgets, own, contact));
         }
+    }
+
+    fn dial_substitute(
+        &mut self,
+        now: Instant,
+        outbox: &mut Outbox,
+        budgets: &mut Budgets,
+        own: &Advertisement,
+        contact: Contact,
+    ) -> bool {
+        if !self.is_dialable(own, &contact) {
+            return false;
+        }
+        if !budgets.try_retry(now) {
+            self.next_search_at = now + TICK_INTERVAL;
+            return false;
+        }
+        self.search_length += 1;
+        let is_long_search = self.search_length > WIDE_SEARCH_LENGTH;
+        if is_long_search {
+            self.next_search_at = now + LONG_SEARCH_WINDOW.mul_f64(self.rng.f64());
+        }
+        let link = self.dial_contact(now, outbox, own, contact, LinkKind::Substitute);
+        if is_long_search {
+            link.dial_timeout = LONG_DIAL_TIMEOUT;
+        }
+        true
+    }
+
+    fn is_dialable(&self, own: &Advertisement, contact: &Contact) -> bool {
+        let is_same_relay = |link: &Link| {
+            link.contact.address == contact.address
+                || (link.is_established() && link.contact.id == contact.id)
+        };
+        contact
+            .id
+            .is_none_or(|id| id != own.id() && !self.banned_at.contains_key(&id))
+            && !self.redial_at.contains_key(&contact.address)
+            && !(self.links.values())
+                .any(|link| link.is_outbound() && !link.is_dormant && is_same_relay(link))
     }
 
     fn dial_contact(
@@ -344,34 +398,12 @@ impl Overlay {
         own: &Advertisement,
         contact: Contact,
         kind: LinkKind,
-    ) -> bool {
-        let is_same_relay = |link: &Link| {
-            link.contact.address == contact.address
-                || (link.is_established() && link.contact.id == contact.id)
-        };
-        if contact
-            .id
-            .is_some_and(|id| id == own.id() || self.banned_at.contains_key(&id))
-            || self
-                .links
-                .values()
-                .any(|link| link.is_outbound() && !link.is_dormant && is_same_relay(link))
-            || self.dialled_at.contains_key(&contact.address)
-        {
-            return false;
-        }
+    ) -> &mut Link {
         let connection = outbox.connect(contact.clone());
         outbox.send_control(connection, ControlMessage::JoinOverlay(own.clone()));
-        self.dialled_at.insert(contact.address.clone(), now);
-        let mut link = Link::new(now, kind, contact);
-        if kind == LinkKind::Substitute
-            && self.search_budget.try_acquire(now, 1)
-            && self.search_budget.available_at(OUTBOUND_COUNT as u64) > now
-        {
-            link.dial_timeout = LONG_DIAL_TIMEOUT;
-        }
-        self.links.insert(connection, link);
-        true
+        let redial_at = now + REDIAL_WINDOW.mul_f64(self.rng.f64());
+        self.redial_at.insert(contact.address.clone(), redial_at);
+        (self.links.entry(connection)).or_insert(Link::new(now, kind, contact))
     }
 
     fn close_substitutes(&mut self, outbox: &mut Outbox, count: usize) {

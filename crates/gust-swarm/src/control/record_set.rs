@@ -1,12 +1,12 @@
 //! The network-wide state that every relay holds.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use gust_log::{
     AttributeValue, ChannelId, ControlRecord, NetworkAttribute, PublicKey, RecordKey, RecordKind,
 };
-use gust_wire::Digest;
+use gust_wire::{Admission, Digest, Network};
 
 use super::Roster;
 use super::tree::RecordTree;
@@ -18,12 +18,34 @@ pub struct RecordSet {
     roster: Arc<Roster>,
     /// Relays that have a deny-list entry, lifted ones included.
     listed_relays: BTreeSet<PublicKey>,
+    /// Stored records of channels whose grant has gone with its authority. They stay out of the
+    /// digests, since a new relay would refuse them, and return with the next grant.
+    ungranted: BTreeMap<PublicKey, Vec<ControlRecord>>,
     record_count: usize,
     /// The time at which certificate expiry was last evaluated.
     expiry_time_ms: u64,
 }
 
 impl RecordSet {
+    /// Collects the records on a relay's disk that are valid on `network` as it is now configured.
+    pub fn from_stored(mut records: Vec<ControlRecord>, network: &Network) -> Self {
+        records.retain(|record| is_valid_on(record, network));
+        // A grant precedes the records that need it.
+        records.sort_by_cached_key(ControlRecord::key);
+        let mut set = Self::default();
+        for record in records {
+            if network.admission == Admission::Granted && set.lacks_grant(&record) {
+                set.ungranted
+                    .entry(record.key().subject)
+                    .or_default()
+                    .push(record);
+            } else {
+                set.insert_verified(record);
+            }
+        }
+        set
+    }
+
     /// Stores a record that the caller has verified, and returns whether it improved the set.
     pub fn insert_verified(&mut self, record: ControlRecord) -> bool {
         if !self.is_improved_by(&record) {
@@ -123,6 +145,16 @@ impl RecordSet {
         }
     }
 
+    /// Returns whether `record` is a channel's own, and no authority has admitted that channel.
+    pub(super) fn lacks_grant(&self, record: &ControlRecord) -> bool {
+        record.authority().is_none() && !self.is_granted(record.key().subject.into())
+    }
+
+    /// Removes the stored records that waited for a grant of `channel`.
+    pub(super) fn take_ungranted(&mut self, channel: ChannelId) -> Vec<ControlRecord> {
+        self.ungranted.remove(&channel.into()).unwrap_or_default()
+    }
+
     pub(super) fn iter_relay_denials(&self) -> impl Iterator<Item = &ControlRecord> {
         self.listed_relays
             .iter()
@@ -187,6 +219,20 @@ impl RecordSet {
         } else {
             Arc::make_mut(&mut self.roster).insert(relay);
         }
+    }
+}
+
+/// Returns whether `record` can count on `network`. An honest relay may hold one that cannot: it has
+/// a later version, or another list of authorities while that list changes.
+pub(super) fn is_valid_on(record: &ControlRecord, network: &Network) -> bool {
+    match record {
+        ControlRecord::Conflict(proof) => {
+            proof.has_only_known_fields() && proof.check_network(network.id()).is_ok()
+        }
+        ControlRecord::ChannelAttribute(attribute) => {
+            attribute.delegation.check_network(network.id()).is_ok()
+        }
+        _ => (record.authority()).is_none_or(|authority| network.authorities.contains(&authority)),
     }
 }
 

@@ -484,9 +484,11 @@ impl Node for Relay {
 
     fn handle_timeout(&mut self, now: Now) {
         self.advance_time(now);
-        self.context
-            .control
-            .handle_timeout(now, &mut self.context.outbox);
+        self.context.control.handle_timeout(
+            now,
+            &mut self.context.outbox,
+            &mut self.context.budgets,
+        );
         self.process_events();
         if now.instant >= self.next_tick_at {
             self.next_tick_at = now.instant + TICK_INTERVAL;

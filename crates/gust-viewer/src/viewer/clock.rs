@@ -252,6 +252,7 @@ impl Proof {
         let head = slots.clone().next_back();
         self.is_from_identity
             || head.is_some_and(|head| head.header.delegation_hash == statement.delegation_hash)
+                && statement.delegation.may_sign_freshness()
                 && !slots.any(|slot| self.is_refuted_by(slot.seen_at, &slot.header))
     }
 

@@ -5,13 +5,15 @@
 
 use std::time::Duration;
 
-use gust_log::Advertisement;
+use gust_log::{Advertisement, Rejection};
 use gust_wire::{
     CHECKPOINT_INTERVAL, ConnectionId, Contact, Instant, Now, RelayQuery, SessionMessage, Transport,
 };
 
+use super::introduction::Introduction;
 use super::link::{AddressKey, Link};
 use super::pool::{Pool, REDIAL_DELAY};
+use crate::ViewerConfig;
 
 /// An idle link is pinged with every third checkpoint. The two in between reveal a restarted relay.
 const PING_INTERVAL: Duration = Duration::from_secs(3 * CHECKPOINT_INTERVAL - 2);
@@ -35,6 +37,12 @@ const MAX_DISCOVERED_COUNT: usize = 8;
 
 #[derive(Debug, Default)]
 pub(super) struct ControlLinks {
+    /// Present until the bootstrap relays have been replaced by the viewer's own sample.
+    introduction: Option<Box<Introduction>>,
+    /// The replaced bootstrap relays. They are dialled again only while the viewer is starved.
+    introducers: Vec<Contact>,
+    /// A sample that the application has yet to put in its peer cache.
+    unsaved_sample: Option<Vec<Contact>>,
     /// Bootstrap relays dialled so far. The next index is this count modulo their number.
     bootstrap_dial_count: usize,
     /// Unverified entries from the relays' random samples.
@@ -53,6 +61,24 @@ pub(super) struct ControlLinks {
 }
 
 impl ControlLinks {
+    /// Makes `config.bootstrap` the relays to contact, in order, from every source that it names.
+    pub fn new(config: &mut ViewerConfig, rng: &mut fastrand::Rng) -> Self {
+        let peers = std::mem::take(&mut config.known_peers);
+        config.bootstrap = peers.order_contacts(&config.bootstrap, config.transport, rng);
+        let has_introducer =
+            (config.bootstrap.iter()).any(|contact| !peers.cached.contains(contact));
+        let introduction = (has_introducer && !config.is_pinned)
+            .then(|| Box::new(Introduction::new(peers, config.transport, rng)));
+        Self {
+            introduction,
+            ..Self::default()
+        }
+    }
+
+    pub fn take_sample(&mut self) -> Option<Vec<Contact>> {
+        self.unsaved_sample.take()
+    }
+
     pub fn handle_closed(&mut self, link: &Link, target: usize) {
         self.discovery
             .take_if(|(asked, _)| *asked == link.connection);
@@ -138,10 +164,20 @@ impl Pool {
     /// Closes unresponsive links, pings idle ones and replaces lost control links.
     pub fn maintain_links(&mut self, now: Now, is_awaiting_record: bool, is_starved: bool) {
         self.close_overdue_links(now.instant);
+        self.finish_introduction(now.instant);
         if is_awaiting_record {
             self.ping_idle_links(now.instant, URGENT_PING_INTERVAL);
         } else if now.instant - self.control_links.shown_at >= QUIET_PING_INTERVAL {
             self.ping_idle_links(now.instant, QUIET_PING_INTERVAL);
+        }
+        if let Some(introduction) = &self.control_links.introduction
+            && self.control_links.bootstrap_dial_count >= self.config.bootstrap.len()
+        {
+            introduction.extend_contacts(
+                &mut self.config.bootstrap,
+                self.config.transport,
+                &mut self.rng,
+            );
         }
         // While no relay answers, one dial at a time tests whether the network is back.
         let has_untried = self.control_links.bootstrap_dial_count < self.config.bootstrap.len();
@@ -228,8 +264,9 @@ impl Pool {
             .chain(others)
             .filter(|_| !self.config.is_pinned)
             .filter_map(|relay| Contact::from_advertisement(relay, self.config.transport));
+        let introducers = self.control_links.introducers.iter().filter(|_| is_urgent);
         let mut contacts: Vec<Contact> = Vec::new();
-        for contact in bootstrap.cloned().chain(relays) {
+        for contact in bootstrap.cloned().chain(relays).chain(introducers.cloned()) {
             let address = AddressKey::new(&contact.address);
             if self.count_links(|link| link.address == address && link.is_responsive(now)) == 0
                 && contacts
@@ -314,8 +351,76 @@ impl Pool {
                 * (askable_count as u32).max(1 << self.control_links.discovery_doublings);
     }
 
+    /// Sends the lookup to the link at `index`, if it is one of the first contacts.
+    pub fn request_introduction(&mut self, index: usize) {
+        let link = &self.links[index];
+        if let Some(introduction) = self
+            .control_links
+            .introduction
+            .as_ref()
+            .filter(|_| link.is_bootstrap)
+        {
+            self.outbox
+                .send_control(link.connection, introduction.create_request());
+        }
+    }
+
+    /// Makes the sample the bootstrap relays. The earlier links become substitutes, which close as
+    /// the new ones start to work.
+    fn finish_introduction(&mut self, now: Instant) {
+        let target = self.control_link_target();
+        let control_links = &mut *self.control_links;
+        let Some(introduction) = control_links
+            .introduction
+            .take_if(|introduction| introduction.is_due(now))
+        else {
+            return;
+        };
+        let mut introducers = std::mem::take(&mut self.config.bootstrap);
+        let dialled_count = control_links.bootstrap_dial_count.min(introducers.len());
+        let bootstrap = introduction.choose_relays(&introducers[..dialled_count], target);
+        let is_kept = |address| {
+            (bootstrap.iter()).any(|contact| AddressKey::new(&contact.address) == address)
+        };
+        for link in self.links.iter_mut().filter(|link| link.is_control()) {
+            link.is_bootstrap = is_kept(link.address);
+        }
+        introducers.retain(|contact| !is_kept(AddressKey::new(&contact.address)));
+        introducers.shrink_to_fit();
+        control_links.introducers = introducers;
+        control_links.unsaved_sample = Some(introduction.to_sample());
+        (
+            control_links.bootstrap_dial_count,
+            control_links.reconnect_count,
+        ) = (0, 0);
+        self.config.bootstrap = bootstrap;
+    }
+
+    /// Handles the answer to `query` from the link at `index`.
+    pub fn handle_relays(
+        &mut self,
+        now: Now,
+        index: usize,
+        query: RelayQuery,
+        relays: Vec<Advertisement>,
+    ) -> Result<(), Rejection> {
+        let (link, target) = (&self.links[index], self.control_link_target());
+        match &mut self.control_links.introduction {
+            Some(introduction) if introduction.is_own_query(query) && link.is_bootstrap => {
+                introduction.add_answer(now, link.address, &relays, &self.config.authorities)?;
+                // A session may end before the move.
+                if introduction.answer_count() >= target.min(self.config.bootstrap.len()) {
+                    self.control_links.unsaved_sample = Some(introduction.to_sample());
+                }
+            }
+            _ if matches!(query, RelayQuery::Sample { .. }) => {}
+            _ => self.store_substitutes(link.connection, relays),
+        }
+        Ok(())
+    }
+
     /// Stores a requested sample. Entries are verified only when they are dialled.
-    pub fn handle_relays(&mut self, connection: ConnectionId, relays: Vec<Advertisement>) {
+    fn store_substitutes(&mut self, connection: ConnectionId, relays: Vec<Advertisement>) {
         if let Some((_, count)) = self
             .control_links
             .discovery

@@ -16,6 +16,7 @@ mod downlink;
 mod events;
 mod handover;
 mod header_history;
+mod introduction;
 mod link;
 mod pace;
 mod pool;
@@ -38,7 +39,7 @@ use std::collections::BTreeMap;
 
 use gust_log::{ChannelControl, ChannelId, ControlRecord, Hash, Rejection};
 use gust_wire::{
-    CloseReason, Command, Input, Instant, LiveMessage, Message, Node, Now, SessionMessage,
+    CloseReason, Command, Contact, Input, Instant, LiveMessage, Message, Node, Now, SessionMessage,
 };
 
 use self::clock::PublisherClock;
@@ -90,6 +91,7 @@ impl Viewer {
         self.end_session();
         let control = self.controls.remove(&channel);
         let control = control.map_or_else(|| ChannelControl::new(channel), |control| *control);
+        let control = control.with_network(self.pool.config.network_id);
         self.secret = Hash::compute(&self.secret.0);
         let clock = PublisherClock::new(now, self.secret);
         let timeline = Timeline::new(now, clock, self.pool.config.playback, start);
@@ -140,6 +142,11 @@ impl Viewer {
     /// Returns the next event.
     pub fn poll_event(&mut self) -> Option<ViewerEvent> {
         self.events.pop()
+    }
+
+    /// Returns relays for [`gust_wire::KnownPeers::cached`] of a later viewer, if there are new ones.
+    pub fn take_peer_sample(&mut self) -> Option<Vec<Contact>> {
+        self.pool.control_links.take_sample()
     }
 
     /// Returns the channel of the current session.
@@ -294,9 +301,8 @@ fn handle_message(
         Message::Control(message) => {
             session.handle_control_message(now, index, message, pool, events)?
         }
-        Message::Session(SessionMessage::Relays { relays, .. }) => {
-            let connection = link.connection;
-            pool.handle_relays(connection, relays);
+        Message::Session(SessionMessage::Relays { query, relays, .. }) => {
+            pool.handle_relays(now, index, query, relays)?;
         }
         Message::Session(SessionMessage::Draining) if !pool.config.is_pinned => {
             pool.close_link(now.instant, index, REJECTION_BACKOFF);

@@ -34,7 +34,7 @@ const MAX_BACKOFF_COUNT: usize = 64;
 /// The open links, and the relays that can replace them.
 #[derive(Debug)]
 pub(super) struct Pool {
-    pub config: ViewerConfig,
+    pub config: Box<ViewerConfig>,
     pub outbox: Outbox,
     pub links: Vec<Link>,
     pub rng: fastrand::Rng,
@@ -55,17 +55,13 @@ pub(super) struct Pool {
 
 impl Pool {
     pub fn new(mut config: ViewerConfig, mut rng: fastrand::Rng) -> Self {
-        let transport = config.transport;
-        config
-            .bootstrap
-            .retain(|contact| contact.transport() == transport);
-        rng.shuffle(&mut config.bootstrap);
+        let control_links = Box::new(ControlLinks::new(&mut config, &mut rng));
         Self {
-            config,
+            config: Box::new(config),
             outbox: Outbox::default(),
             links: Vec::new(),
             rng,
-            control_links: Box::default(),
+            control_links,
             former_sources: Vec::new(),
             budget: RetryBudget::new(RETRY_RATE, RETRY_BURST),
             local_health: LocalHealth::default(),
@@ -86,11 +82,11 @@ impl Pool {
             .filter_map(|relay| Contact::from_advertisement(relay, self.config.transport))
             .collect();
         if self.config.is_pinned || bootstrap.len() < self.control_link_target() {
-            return self.config.clone();
+            return (*self.config).clone();
         }
         ViewerConfig {
             bootstrap,
-            ..self.config.clone()
+            ..(*self.config).clone()
         }
     }
 
@@ -212,6 +208,7 @@ impl Pool {
     pub fn handle_connected(&mut self, now: Instant, index: usize, peer: Option<RelayId>) {
         self.handshake_duration = (now - self.links[index].dialled_at).min(REPLY_TIMEOUT);
         self.links[index].handle_connected(now, peer);
+        self.request_introduction(index);
     }
 
     /// Returns the disconnected relays that once delivered parts.

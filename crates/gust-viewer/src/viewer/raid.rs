@@ -136,6 +136,7 @@ impl Session {
         if is_superseded || notice.target == self.channel() {
             return Ok(());
         }
+        notice.delegation.check_network(pool.config.network_id)?;
         notice.verify(self.channel())?;
         if self.control.is_revoked(notice.serial()) {
             return Err(Rejection::Revoked);

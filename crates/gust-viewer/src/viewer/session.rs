@@ -101,7 +101,7 @@ impl Session {
         rng: &mut fastrand::Rng,
     ) -> Self {
         Self {
-            verifier: ChannelVerifier::new(control.channel()),
+            verifier: control.create_verifier(),
             supply: Supply::new(control.channel()),
             control,
             timeline,

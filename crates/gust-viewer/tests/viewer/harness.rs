@@ -119,8 +119,11 @@ impl Harness {
                 .take(5)
                 .map(|relay| Contact::from_relay(relay))
                 .collect(),
+            ..Network::default()
         });
         configure(&mut config);
+        // The relays are the viewer's own sample, as in a peer cache, so it keeps them.
+        config.known_peers.cached = config.bootstrap.clone();
         Self {
             viewer: Viewer::new(config, [7; 32]),
             relays: relays.collect(),

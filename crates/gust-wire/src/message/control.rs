@@ -87,4 +87,6 @@ pub enum SubmitRefusal {
     Overloaded,
     #[error("the relay could not write the record to disk")]
     StorageFailed,
+    #[error("the relay does not list the record's authority, or is on another network")]
+    OtherNetwork,
 }

@@ -52,6 +52,8 @@ pub enum RelayQuery {
     /// The channel's storage order, from index `offset`. A client merges the answers of several
     /// relays and computes the order itself.
     StorageOrder { channel: ChannelId, offset: u16 },
+    /// The first relays in the uniform order of `key`, for a [`crate::Lookup`].
+    Sample { key: u64, is_browser: bool },
 }
 
 impl Welcome {

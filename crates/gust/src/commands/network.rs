@@ -132,6 +132,7 @@ pub async fn run_network_command(command: NetworkCommand) -> anyhow::Result<()> 
                 authorities: [authority.public_key()].into(),
                 admission,
                 bootstrap,
+                ..Network::default()
             }
             .create_file(&network_path)?;
             eprintln!(

@@ -510,6 +510,7 @@ impl VirtualNetwork {
             authorities: [derive_key("authority", 0).public_key()].into(),
             admission: Admission::Open,
             bootstrap: Vec::new(),
+            ..Network::default()
         }
     }
 }

@@ -7,6 +7,7 @@ use gust_log::fixtures::{create_relay, create_session_key, create_stream, derive
 use gust_log::{ChannelId, ConflictProof, ControlRecord, Revocation, Signed};
 use gust_wire::*;
 
+use crate::Budgets;
 use crate::control::*;
 
 const STEP: Duration = Duration::from_millis(50);
@@ -46,6 +47,7 @@ pub fn create_config(index: usize, admission: Admission) -> ControlConfig {
         authorities: [authority.public_key()].into(),
         admission,
         bootstrap: vec!["relay-0:1".parse().unwrap()],
+        ..Network::default()
     };
     ControlConfig {
         key,
@@ -58,6 +60,7 @@ pub fn create_config(index: usize, admission: Admission) -> ControlConfig {
 pub struct TestRelay {
     pub plane: ControlPlane,
     pub outbox: Outbox,
+    pub budgets: Budgets,
     pub is_paused: bool,
     pub drops_records: bool,
     /// Relays on different sides lose each other's messages.
@@ -76,6 +79,7 @@ impl TestRelay {
         Self {
             plane: ControlPlane::new(create_config(index, Admission::Open), records, now),
             outbox: Outbox::default(),
+            budgets: Budgets::default(),
             is_paused: false,
             drops_records: false,
             side: 0,
@@ -112,7 +116,8 @@ impl TestRelay {
             }
             self.plane.handle_input(now, &mut self.outbox, input);
         }
-        self.plane.handle_timeout(now, &mut self.outbox);
+        self.plane
+            .handle_timeout(now, &mut self.outbox, &mut self.budgets);
         while self.plane.poll_event().is_some() {}
     }
 }

@@ -1,3 +1,4 @@
+mod evolution;
 mod harness;
 mod overlay;
 mod record_set;

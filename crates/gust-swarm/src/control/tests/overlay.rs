@@ -5,6 +5,7 @@ use gust_log::{ChannelGrant, ControlRecord, Revocation, Signed};
 use gust_wire::*;
 
 use super::harness::*;
+use crate::Budgets;
 use crate::control::*;
 
 fn is_revoked_everywhere(network: &TestNetwork, floor: u64) -> bool {
@@ -118,7 +119,13 @@ fn a_relay_that_reaches_no_neighbour_dials_its_own_domain() {
         while let Some(&connection) = overlay.links.keys().next() {
             overlay.remove_link(connection);
         }
-        overlay.maintain_links(now, &mut outbox, &own, records.roster());
+        overlay.maintain_links(
+            now,
+            &mut outbox,
+            &mut Budgets::default(),
+            &own,
+            records.roster(),
+        );
     }
     let expected = Some(create_member(1).id());
     assert!(
@@ -316,7 +323,7 @@ fn start_single_relay(admission: Admission) -> (ControlPlane, Outbox) {
         ControlPlane::new(create_config(0, admission), RecordSet::default(), START),
         Outbox::default(),
     );
-    plane.handle_timeout(START, &mut outbox);
+    plane.handle_timeout(START, &mut outbox, &mut Budgets::default());
     assert!(drain_events(&mut plane, &mut outbox, true).contains(&ControlEvent::Synchronized));
     (plane, outbox)
 }
@@ -339,7 +346,11 @@ fn a_submission_is_acknowledged_only_once_durable() {
 
     send_submission(&mut plane, &mut outbox, 1, create_revocation(0, 4));
     assert_eq!(poll_reply(&mut outbox), None);
-    plane.handle_timeout(START + Duration::from_secs(1), &mut outbox);
+    plane.handle_timeout(
+        START + Duration::from_secs(1),
+        &mut outbox,
+        &mut Budgets::default(),
+    );
     drain_events(&mut plane, &mut outbox, true);
     assert_eq!(
         poll_reply(&mut outbox),
@@ -444,4 +455,48 @@ fn cleared_proofs_do_not_delay_a_catch_up_and_are_sent_only_if_valid() {
     }
     assert_eq!(count_proofs(&network), 199);
     assert_eq!(network.relays[1].plane.neighbour_count(), 0);
+}
+
+#[test]
+fn requested_channels_add_no_traffic_after_a_pause_of_all_relays() {
+    let [quiet_bytes, busy_bytes] = [0, 200].map(|channel_count| {
+        let mut network = TestNetwork::start(20);
+        network.now = network.now + Duration::from_secs(10);
+        for TestRelay {
+            plane,
+            outbox,
+            received_bytes,
+            ..
+        } in &mut network.relays
+        {
+            *received_bytes = 0;
+            (0..channel_count)
+                .for_each(|index| plane.request_channel(network.now, outbox, get_channel(index)));
+        }
+        network.run_until(|network| {
+            network
+                .relays
+                .iter()
+                .all(|relay| relay.plane.is_synchronized(network.now))
+        });
+        network.relays[0].received_bytes
+    });
+    assert!(
+        busy_bytes <= quiet_bytes * 11 / 10,
+        "{quiet_bytes} {busy_bytes}"
+    );
+}
+
+#[test]
+fn a_relay_that_is_itself_late_replaces_no_neighbour() {
+    let mut network = TestNetwork::start(40);
+    (network.relays[1].input_delay, network.relays[1].dial_count) = (Duration::from_secs(5), 0);
+    for _ in 0..30 {
+        let now = network.now.instant;
+        network.relays[1]
+            .budgets
+            .record_wakeup(now, now - Duration::from_millis(500));
+        network.run_for(Duration::from_millis(250));
+    }
+    assert_eq!(network.relays[1].dial_count, 0);
 }

@@ -82,6 +82,7 @@ impl TestNetwork {
             authorities: [authority.public_key()].into(),
             admission: Admission::Open,
             bootstrap: Vec::new(),
+            ..Network::default()
         };
         let now = Now {
             instant: Instant::from_micros(1_000_000),

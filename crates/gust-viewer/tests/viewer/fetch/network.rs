@@ -94,6 +94,7 @@ pub fn configure_fetch(sequences: RangeInclusive<u64>) -> FetchConfig {
             .iter()
             .map(|relay| Contact::from_relay(relay))
             .collect(),
+        ..Network::default()
     };
     FetchConfig::new(&ViewerConfig::new(&network), get_channel(), sequences)
 }

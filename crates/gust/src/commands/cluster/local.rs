@@ -77,6 +77,7 @@ impl LocalCluster {
             authorities: [authority.public_key()].into(),
             admission: Admission::Open,
             bootstrap: relays.iter().flat_map(LocalRelay::get_contacts).collect(),
+            ..Network::default()
         };
         network.write_file(&directory.join(RELAY_NETWORK_FILE_NAME))?;
         let processes = relays

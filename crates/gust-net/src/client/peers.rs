@@ -1,0 +1,120 @@
+//! Resolves a network's seeds, and keeps the peer cache.
+
+use std::io;
+use std::net::ToSocketAddrs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use gust_log::NetworkId;
+use gust_wire::{
+    Contact, KnownPeers, MAX_CONTACT_COUNT, MAX_SEED_COUNT, MAX_SEED_LIST_LENGTH, Network, Seed,
+    format_seed_list, parse_seed_list,
+};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout_at};
+use ureq::tls::TlsConfig;
+
+use crate::files::{Overwrite, write_atomically};
+
+/// Longest wait for a seed if there is no other address.
+const SEED_TIMEOUT: Duration = Duration::from_secs(10);
+/// The same if the network names bootstrap relays: a DNS query, a handshake and a request.
+const FALLBACK_TIMEOUT: Duration = Duration::from_millis(1500);
+/// Longest wait for further seeds once a seed or the cache has supplied addresses.
+const GRACE_PERIOD: Duration = Duration::from_millis(250);
+
+/// The relays that this client's earlier lookups found on one network.
+#[derive(Clone, Debug)]
+pub struct PeerCache {
+    path: PathBuf,
+    contacts: Vec<Contact>,
+}
+
+impl PeerCache {
+    /// Reads the cache of `network` under `state_directory`. An unreadable one is empty.
+    pub fn open(state_directory: &Path, network: NetworkId) -> Self {
+        let path = state_directory.join(format!("peers/{network}.txt"));
+        let contacts = parse_seed_list(&std::fs::read_to_string(&path).unwrap_or_default());
+        Self { path, contacts }
+    }
+
+    /// Writes `sample` ahead of the entries that were read, on another thread. A failure is logged.
+    pub(super) fn save_sample(&self, sample: &[Contact]) {
+        let older = self
+            .contacts
+            .iter()
+            .filter(|contact| !sample.contains(contact));
+        let text = format_seed_list(sample.iter().chain(older).take(MAX_CONTACT_COUNT));
+        let path = self.path.clone();
+        tokio::task::spawn_blocking(move || {
+            if let Err(error) = write_atomically(&path, text.as_bytes(), 0o600, Overwrite::Allow) {
+                tracing::debug!(%error, "cannot write the peer cache {}", path.display());
+            }
+        });
+    }
+}
+
+/// Resolves the seeds of `network` at once. A seed that fails or is slow is left out.
+pub async fn discover_peers(network: &Network, cache: Option<&PeerCache>) -> KnownPeers {
+    let mut peers = KnownPeers {
+        cached: cache.map_or_else(Vec::new, |cache| cache.contacts.clone()),
+        seeded: Vec::new(),
+    };
+    let (sender, mut receiver) = mpsc::unbounded_channel();
+    for seed in network.seeds.iter().take(MAX_SEED_COUNT).cloned() {
+        let sender = sender.clone();
+        // A runtime would wait at its shutdown for a blocking task that is still resolving.
+        std::thread::spawn(move || sender.send((resolve_seed(&seed), seed)));
+    }
+    drop(sender);
+    let timeout = match (peers.cached.is_empty(), network.bootstrap.is_empty()) {
+        (false, _) => GRACE_PERIOD,
+        (true, false) => FALLBACK_TIMEOUT,
+        (true, true) => SEED_TIMEOUT,
+    };
+    let mut deadline = Instant::now() + timeout;
+    while let Ok(Some((result, seed))) = timeout_at(deadline, receiver.recv()).await {
+        match result {
+            Ok(contacts) if contacts.is_empty() => tracing::warn!("the seed {seed} names no relay"),
+            Ok(contacts) => {
+                peers.seeded.push(contacts.into());
+                deadline = deadline.min(Instant::now() + GRACE_PERIOD);
+            }
+            Err(error) => tracing::warn!("cannot resolve the seed {seed}: {error}"),
+        }
+    }
+    peers
+}
+
+fn resolve_seed(seed: &Seed) -> io::Result<Vec<Contact>> {
+    match seed {
+        Seed::Name(name) => Ok((name.to_socket_addrs()?)
+            .map(|address| Contact {
+                id: None,
+                address: address.to_string().into(),
+            })
+            .collect()),
+        Seed::List(url) => {
+            let text = download_text(url).map_err(ureq::Error::into_io)?;
+            Ok(parse_seed_list(&text))
+        }
+    }
+}
+
+fn download_text(url: &str) -> Result<String, ureq::Error> {
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let agent = ureq::Agent::config_builder()
+        .timeout_global(Some(SEED_TIMEOUT))
+        .tls_config(
+            TlsConfig::builder()
+                .unversioned_rustls_crypto_provider(provider)
+                .build(),
+        )
+        .build()
+        .new_agent();
+    let body = agent.get(url).call()?.into_body();
+    (body.into_with_config().limit(MAX_SEED_LIST_LENGTH as u64))
+        .lossy_utf8(true)
+        .read_to_string()
+}

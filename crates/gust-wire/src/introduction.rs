@@ -1,0 +1,239 @@
+//! First contact: from the addresses that every holder of a link shares, to relays of a client's own.
+//!
+//! See `journal/first-contact.md`.
+
+use std::fmt;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use gust_log::{
+    Advertisement, MAX_ADDRESS_LENGTH, PublicKey, Rejection, compute_sample_rank, is_valid_address,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{Contact, MIN_SEARCH_WIDTH, RelayQuery, SessionMessage, Transport};
+
+/// Contacts that are drawn from the cache, the seeds and the bootstrap list in turn.
+pub const MAX_CONTACT_COUNT: usize = 16;
+/// Longest seed list in bytes, which holds about 30,000 addresses.
+pub const MAX_SEED_LIST_LENGTH: usize = 1 << 20;
+/// Relays that a [`Lookup`] finds: the control links, and replacements for those that are down.
+pub const LOOKUP_LENGTH: usize = 8;
+/// Cached peers among the first contacts. The other one comes from elsewhere, so that colluders who
+/// once filled a cache do not keep it.
+const FIRST_CACHED_COUNT: usize = MIN_SEARCH_WIDTH - 1;
+
+/// An untrusted source of relay addresses that costs no relay any work.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub enum Seed {
+    /// `HOST:PORT`, where each address of the DNS name is a relay.
+    Name(Arc<str>),
+    /// The HTTP or HTTPS URL of a list that [`parse_seed_list`] reads.
+    List(Arc<str>),
+}
+
+/// Text that is not a [`Seed`].
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("invalid seed {0:?}: expected DNS_NAME:PORT or the https:// URL of a seed list")]
+pub struct SeedError(String);
+
+/// What a driver has learned about a network's relays, beyond its bootstrap list.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct KnownPeers {
+    /// Results of this client's earlier lookups, the newest first.
+    pub cached: Vec<Contact>,
+    /// The addresses that each seed named.
+    pub seeded: Vec<Arc<[Contact]>>,
+}
+
+/// A uniform sample of the roster: the relays that rank first for a random key.
+///
+/// A relay can omit entries but cannot forge a rank, so with one honest answer the colluders
+/// cannot bias the sample.
+#[derive(Clone, Debug)]
+pub struct Lookup {
+    key: u64,
+    transport: Transport,
+    /// The rank and address of each relay, in order of rank.
+    relays: Vec<(u64, Contact)>,
+}
+
+impl Seed {
+    /// Returns whether a client that uses `transport` can resolve the seed. Browsers have no DNS API.
+    pub fn supports_transport(&self, transport: Transport) -> bool {
+        transport == Transport::Tls || matches!(self, Self::List(_))
+    }
+}
+
+impl FromStr for Seed {
+    type Err = SeedError;
+
+    fn from_str(text: &str) -> Result<Self, SeedError> {
+        let create_error = || SeedError(text.chars().take(MAX_ADDRESS_LENGTH).collect());
+        let seed = match text.trim().split_once("://") {
+            Some((scheme, location)) => {
+                let scheme = scheme.to_ascii_lowercase();
+                (matches!(&*scheme, "http" | "https") && !location.is_empty())
+                    .then(|| Self::List(format!("{scheme}://{location}").into()))
+            }
+            None => (text.parse::<Contact>().ok())
+                .filter(|contact| contact.id.is_none())
+                .map(|contact| Self::Name(contact.address)),
+        };
+        seed.filter(|seed| is_valid_address(&seed.to_string()))
+            .ok_or_else(create_error)
+    }
+}
+
+impl fmt::Display for Seed {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (Self::Name(text) | Self::List(text)) = self;
+        formatter.write_str(text)
+    }
+}
+
+impl TryFrom<String> for Seed {
+    type Error = SeedError;
+
+    fn try_from(text: String) -> Result<Self, SeedError> {
+        text.parse()
+    }
+}
+
+impl From<Seed> for String {
+    fn from(seed: Seed) -> Self {
+        seed.to_string()
+    }
+}
+
+/// Reads a seed list or peer cache: one [`Contact`] on each line. Every other line is skipped, so
+/// comments and the lines of later versions do no harm.
+pub fn parse_seed_list(text: &str) -> Vec<Contact> {
+    let lines = text.trim_start_matches('\u{feff}').lines();
+    lines
+        .filter(|line| !line.trim_start().starts_with('#'))
+        .filter_map(|line| line.parse().ok())
+        .collect()
+}
+
+/// Writes the text that [`parse_seed_list`] reads.
+pub fn format_seed_list<'a>(contacts: impl IntoIterator<Item = &'a Contact>) -> String {
+    let lines = contacts.into_iter().map(|contact| format!("{contact}\n"));
+    String::from("# Gust relays, version 1\n") + &lines.collect::<String>()
+}
+
+impl KnownPeers {
+    /// Returns the relays to contact over `transport`, in the order in which to try them.
+    ///
+    /// The first ones come from the cache and the seeds if there are any, since every holder of a
+    /// link has the same `bootstrap`. After those each source has an equal share, however long it is.
+    /// The rest of `bootstrap` comes last.
+    pub fn order_contacts(
+        &self,
+        bootstrap: &[Contact],
+        transport: Transport,
+        rng: &mut fastrand::Rng,
+    ) -> Vec<Contact> {
+        let is_usable = |contact: &&Contact| contact.transport() == transport;
+        // Each source is a stack.
+        let mut sources: Vec<Vec<&Contact>> = (self
+            .seeded
+            .iter()
+            .map(|list| (&list[..], MAX_CONTACT_COUNT)))
+        .chain([(bootstrap, bootstrap.len())])
+        .map(|(list, count)| {
+            let mut sample = rng.choose_multiple(list.iter().filter(is_usable), count);
+            rng.shuffle(&mut sample);
+            sample
+        })
+        .collect();
+        let seed_count = self.seeded.len();
+        rng.shuffle(&mut sources[..seed_count]);
+        let mut cached: Vec<_> = self.cached.iter().filter(is_usable).rev().collect();
+        let mut contacts = Vec::new();
+        take_in_turn(
+            std::slice::from_mut(&mut cached),
+            FIRST_CACHED_COUNT,
+            &mut contacts,
+        );
+        take_in_turn(&mut sources[..seed_count], MIN_SEARCH_WIDTH, &mut contacts);
+        sources.rotate_right(1);
+        sources.push(cached);
+        take_in_turn(&mut sources, MAX_CONTACT_COUNT, &mut contacts);
+        take_in_turn(&mut sources[..1], usize::MAX, &mut contacts);
+        contacts.shrink_to_fit();
+        contacts
+    }
+}
+
+/// Pops from each of `sources` in turn until `contacts` has `length` distinct addresses.
+fn take_in_turn(sources: &mut [Vec<&Contact>], length: usize, contacts: &mut Vec<Contact>) {
+    while contacts.len() < length && sources.iter().any(|source| !source.is_empty()) {
+        for source in sources.iter_mut() {
+            if contacts.len() < length
+                && let Some(contact) = source.pop()
+                && contacts
+                    .iter()
+                    .all(|known| known.address != contact.address)
+            {
+                contacts.push(contact.clone());
+            }
+        }
+    }
+}
+
+impl Lookup {
+    /// Starts a lookup among the relays that offer `transport`. `key` must be random.
+    pub fn new(key: u64, transport: Transport) -> Self {
+        Self {
+            key,
+            transport,
+            relays: Vec::new(),
+        }
+    }
+
+    /// Returns the query that each introducer is asked, and that its answer repeats.
+    pub fn query(&self) -> RelayQuery {
+        RelayQuery::Sample {
+            key: self.key,
+            is_browser: self.transport == Transport::WebSocket,
+        }
+    }
+
+    /// Returns the request for an introducer.
+    pub fn create_request(&self) -> SessionMessage {
+        SessionMessage::GetRelays {
+            query: self.query(),
+            count: LOOKUP_LENGTH as u16,
+        }
+    }
+
+    /// Merges one answer. Only entries that enter the sample cost a signature check.
+    pub fn add_relays(
+        &mut self,
+        relays: &[Advertisement],
+        authorities: &[PublicKey],
+        unix_ms: u64,
+    ) -> Result<(), Rejection> {
+        for relay in relays.iter().take(LOOKUP_LENGTH) {
+            let rank = compute_sample_rank(self.key, relay.certificate.rank_salt);
+            if let Err(index) = self.relays.binary_search_by_key(&rank, |entry| entry.0)
+                && index < LOOKUP_LENGTH
+                && let Some(contact) = Contact::from_advertisement(relay, self.transport)
+                && authorities.contains(&relay.certificate.authority)
+                && !relay.certificate.is_expired(unix_ms)
+            {
+                relay.verify(authorities)?;
+                self.relays.truncate(LOOKUP_LENGTH - 1);
+                self.relays.insert(index, (rank, contact));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the sample so far, in order of rank.
+    pub fn to_contacts(&self) -> Vec<Contact> {
+        self.relays.iter().map(|entry| entry.1.clone()).collect()
+    }
+}
