@@ -7,7 +7,8 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use gust_log::{
-    Advertisement, MAX_ADDRESS_LENGTH, PublicKey, Rejection, compute_sample_rank, is_valid_address,
+    Advertisement, MAX_ADDRESS_LENGTH, NetworkId, PublicKey, Rejection, compute_sample_rank,
+    is_valid_address,
 };
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +20,7 @@ pub const MAX_CONTACT_COUNT: usize = 16;
 pub const MAX_SEED_LIST_LENGTH: usize = 1 << 20;
 /// Relays that a [`Lookup`] finds: the control links, and replacements for those that are down.
 pub const LOOKUP_LENGTH: usize = 8;
+const SEED_LIST_HEADER: &str = "# Gust seed list, version 1, network ";
 /// Cached peers among the first contacts. The other one comes from elsewhere, so that colluders who
 /// once filled a cache do not keep it.
 const FIRST_CACHED_COUNT: usize = MIN_SEARCH_WIDTH - 1;
@@ -55,6 +57,7 @@ pub struct KnownPeers {
 pub struct Lookup {
     key: u64,
     transport: Transport,
+    length: usize,
     /// The rank and address of each relay, in order of rank.
     relays: Vec<(u64, Contact)>,
 }
@@ -108,9 +111,15 @@ impl From<Seed> for String {
 }
 
 /// Reads a seed list or peer cache: one [`Contact`] on each line. Every other line is skipped, so
-/// comments and the lines of later versions do no harm.
-pub fn parse_seed_list(text: &str) -> Vec<Contact> {
+/// comments and the lines of later versions do no harm. A list that names another network is empty.
+pub fn parse_seed_list(network: NetworkId, text: &str) -> Vec<Contact> {
     let lines = text.trim_start_matches('\u{feff}').lines();
+    let mut ids = lines
+        .clone()
+        .filter_map(|line| line.strip_prefix(SEED_LIST_HEADER));
+    if ids.any(|id| id.parse() != Ok(network)) {
+        return Vec::new();
+    }
     lines
         .filter(|line| !line.trim_start().starts_with('#'))
         .filter_map(|line| line.parse().ok())
@@ -118,9 +127,12 @@ pub fn parse_seed_list(text: &str) -> Vec<Contact> {
 }
 
 /// Writes the text that [`parse_seed_list`] reads.
-pub fn format_seed_list<'a>(contacts: impl IntoIterator<Item = &'a Contact>) -> String {
+pub fn format_seed_list<'a>(
+    network: NetworkId,
+    contacts: impl IntoIterator<Item = &'a Contact>,
+) -> String {
     let lines = contacts.into_iter().map(|contact| format!("{contact}\n"));
-    String::from("# Gust relays, version 1\n") + &lines.collect::<String>()
+    format!("{SEED_LIST_HEADER}{network}\n") + &lines.collect::<String>()
 }
 
 impl KnownPeers {
@@ -189,8 +201,15 @@ impl Lookup {
         Self {
             key,
             transport,
+            length: LOOKUP_LENGTH,
             relays: Vec::new(),
         }
+    }
+
+    /// Finds `length` relays, at most [`crate::MAX_RELAYS_PER_MESSAGE`], instead of [`LOOKUP_LENGTH`].
+    #[must_use]
+    pub fn with_length(self, length: usize) -> Self {
+        Self { length, ..self }
     }
 
     /// Returns the query that each introducer is asked, and that its answer repeats.
@@ -205,7 +224,7 @@ impl Lookup {
     pub fn create_request(&self) -> SessionMessage {
         SessionMessage::GetRelays {
             query: self.query(),
-            count: LOOKUP_LENGTH as u16,
+            count: self.length as u16,
         }
     }
 
@@ -216,16 +235,16 @@ impl Lookup {
         authorities: &[PublicKey],
         unix_ms: u64,
     ) -> Result<(), Rejection> {
-        for relay in relays.iter().take(LOOKUP_LENGTH) {
+        for relay in relays.iter().take(self.length) {
             let rank = compute_sample_rank(self.key, relay.certificate.rank_salt);
             if let Err(index) = self.relays.binary_search_by_key(&rank, |entry| entry.0)
-                && index < LOOKUP_LENGTH
+                && index < self.length
                 && let Some(contact) = Contact::from_advertisement(relay, self.transport)
                 && authorities.contains(&relay.certificate.authority)
                 && !relay.certificate.is_expired(unix_ms)
             {
                 relay.verify(authorities)?;
-                self.relays.truncate(LOOKUP_LENGTH - 1);
+                self.relays.truncate(self.length - 1);
                 self.relays.insert(index, (rank, contact));
             }
         }

@@ -92,12 +92,13 @@ fn one_honest_answer_gives_the_true_sample_whatever_colluders_send() {
 
 #[test]
 fn a_seed_list_survives_an_editor() {
-    let contacts = create_network().bootstrap;
-    let text = format_seed_list(&contacts).replace('\n', " \r\n");
+    let (id, contacts) = (create_network().id(), create_network().bootstrap);
+    let text = format_seed_list(id, &contacts).replace('\n', " \r\n");
     assert_eq!(
-        parse_seed_list(&format!("\u{feff}{text}#old:1\r\n\r\n<html>")),
+        parse_seed_list(id, &format!("\u{feff}{text}#old:1\r\n\r\n<html>")),
         contacts
     );
+    assert_eq!(parse_seed_list(gust_log::NetworkId([1; 32]), &text), []);
     assert_eq!(
         "HTTPS://a.example/Seeds ".parse(),
         Ok(Seed::List("https://a.example/Seeds".into()))

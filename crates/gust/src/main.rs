@@ -53,6 +53,9 @@ enum Command {
     /// Create a network, and admit or expel its relays and channels
     #[command(subcommand)]
     Network(commands::network::NetworkCommand),
+    /// Export the browser player for a web server
+    #[command(subcommand)]
+    Player(commands::player::PlayerCommand),
     /// Run a local network of relay processes
     #[command(subcommand)]
     Cluster(commands::cluster::ClusterCommand),
@@ -89,6 +92,7 @@ async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Relay(command) => commands::relay::run_relay_command(command).await,
         Command::Demo(args) => commands::demo::run_demo(args).await,
         Command::Network(command) => commands::network::run_network_command(command).await,
+        Command::Player(command) => commands::player::run_player_command(command).await,
         Command::Cluster(command) => commands::cluster::run_cluster_command(command).await,
         Command::Completions { shell } => {
             clap_complete::generate(shell, &mut Cli::command(), "gust", &mut std::io::stdout());

@@ -7,11 +7,12 @@ use std::time::Duration;
 use anyhow::Context;
 use clap::Args;
 use gust_log::ChannelId;
+use gust_net::client::{PeerCache, discover_peers};
 use gust_net::files::TomlFile;
 use gust_net::{Clock, SystemClock};
 use gust_publisher::MAX_KEY_LIFETIME;
 use gust_viewer::ViewerConfig;
-use gust_wire::{Contact, LinkError, Network, ShareLink, Transport};
+use gust_wire::{Contact, KnownPeers, LinkError, Network, ShareLink, Transport};
 
 use crate::exit::UsageError;
 
@@ -34,6 +35,17 @@ impl NetworkOption {
             path.display()
         );
         Ok(network)
+    }
+
+    /// Like [`Self::read_network`], with the relays of the seeds and the peer cache in `bootstrap`.
+    pub async fn discover_network(&self) -> anyhow::Result<Network> {
+        add_known_peers(self.read_network()?).await
+    }
+
+    /// Reads the given network file, or the default one if it exists.
+    pub fn find_network(&self) -> anyhow::Result<Option<Network>> {
+        let path = resolve_config_path(self.network.clone(), "network.toml", "").ok();
+        Ok(path.map(|path| Network::read_file(&path)).transpose()?)
     }
 }
 
@@ -71,11 +83,14 @@ pub struct ViewerOptions {
 
 impl ViewerOptions {
     /// Returns the link and the viewer settings that the options select.
-    pub fn resolve_config(&self) -> anyhow::Result<(ShareLink, ViewerConfig)> {
+    pub async fn resolve_config(&self) -> anyhow::Result<(ShareLink, ViewerConfig)> {
         let link = self.channel.resolve_link()?;
-        let config = ViewerConfig::new(&link.network);
+        let mut config = ViewerConfig::new(&link.network);
         match &self.only_relay {
-            None => Ok((link, config)),
+            None => {
+                config.known_peers = find_known_peers(&link.network).await?;
+                Ok((link, config))
+            }
             Some(relay) if relay.transport() == Transport::Tls => {
                 Ok((link, config.with_only_relay(relay.clone())))
             }
@@ -112,6 +127,34 @@ impl FromStr for ChannelArgument {
             link => Ok(Self::Link(link?)),
         }
     }
+}
+
+/// Returns the peer cache of `network`, unless there is no home directory.
+pub fn open_peer_cache(network: &Network) -> Option<PeerCache> {
+    Some(PeerCache::open(&get_state_home().ok()?, network.id()))
+}
+
+/// Returns `network` with the relays of its seeds and of the peer cache in `bootstrap`.
+pub async fn add_known_peers(network: Network) -> anyhow::Result<Network> {
+    let peers = find_known_peers(&network).await?;
+    let bootstrap = peers.order_contacts(
+        &network.bootstrap,
+        Transport::Tls,
+        &mut fastrand::Rng::new(),
+    );
+    Ok(Network {
+        bootstrap,
+        ..network
+    })
+}
+
+async fn find_known_peers(network: &Network) -> anyhow::Result<KnownPeers> {
+    let peers = discover_peers(network, open_peer_cache(network).as_ref()).await;
+    anyhow::ensure!(
+        !network.bootstrap.is_empty() || peers != KnownPeers::default(),
+        "no relay is known: no seed could be resolved, and the network names no bootstrap relay"
+    );
+    Ok(peers)
 }
 
 /// Returns a link with a random sample of the network's bootstrap relays.

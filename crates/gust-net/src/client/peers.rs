@@ -28,6 +28,7 @@ const GRACE_PERIOD: Duration = Duration::from_millis(250);
 #[derive(Clone, Debug)]
 pub struct PeerCache {
     path: PathBuf,
+    network: NetworkId,
     contacts: Vec<Contact>,
 }
 
@@ -35,8 +36,13 @@ impl PeerCache {
     /// Reads the cache of `network` under `state_directory`. An unreadable one is empty.
     pub fn open(state_directory: &Path, network: NetworkId) -> Self {
         let path = state_directory.join(format!("peers/{network}.txt"));
-        let contacts = parse_seed_list(&std::fs::read_to_string(&path).unwrap_or_default());
-        Self { path, contacts }
+        let contacts =
+            parse_seed_list(network, &std::fs::read_to_string(&path).unwrap_or_default());
+        Self {
+            path,
+            network,
+            contacts,
+        }
     }
 
     /// Writes `sample` ahead of the entries that were read, on another thread. A failure is logged.
@@ -45,7 +51,10 @@ impl PeerCache {
             .contacts
             .iter()
             .filter(|contact| !sample.contains(contact));
-        let text = format_seed_list(sample.iter().chain(older).take(MAX_CONTACT_COUNT));
+        let text = format_seed_list(
+            self.network,
+            sample.iter().chain(older).take(MAX_CONTACT_COUNT),
+        );
         let path = self.path.clone();
         tokio::task::spawn_blocking(move || {
             if let Err(error) = write_atomically(&path, text.as_bytes(), 0o600, Overwrite::Allow) {
@@ -63,9 +72,9 @@ pub async fn discover_peers(network: &Network, cache: Option<&PeerCache>) -> Kno
     };
     let (sender, mut receiver) = mpsc::unbounded_channel();
     for seed in network.seeds.iter().take(MAX_SEED_COUNT).cloned() {
-        let sender = sender.clone();
+        let (sender, id) = (sender.clone(), network.id());
         // A runtime would wait at its shutdown for a blocking task that is still resolving.
-        std::thread::spawn(move || sender.send((resolve_seed(&seed), seed)));
+        std::thread::spawn(move || sender.send((resolve_seed(&seed, id), seed)));
     }
     drop(sender);
     let timeout = match (peers.cached.is_empty(), network.bootstrap.is_empty()) {
@@ -76,7 +85,9 @@ pub async fn discover_peers(network: &Network, cache: Option<&PeerCache>) -> Kno
     let mut deadline = Instant::now() + timeout;
     while let Ok(Some((result, seed))) = timeout_at(deadline, receiver.recv()).await {
         match result {
-            Ok(contacts) if contacts.is_empty() => tracing::warn!("the seed {seed} names no relay"),
+            Ok(contacts) if contacts.is_empty() => {
+                tracing::warn!("the seed {seed} names no relay of this network")
+            }
             Ok(contacts) => {
                 peers.seeded.push(contacts.into());
                 deadline = deadline.min(Instant::now() + GRACE_PERIOD);
@@ -87,7 +98,7 @@ pub async fn discover_peers(network: &Network, cache: Option<&PeerCache>) -> Kno
     peers
 }
 
-fn resolve_seed(seed: &Seed) -> io::Result<Vec<Contact>> {
+fn resolve_seed(seed: &Seed, network: NetworkId) -> io::Result<Vec<Contact>> {
     match seed {
         Seed::Name(name) => Ok((name.to_socket_addrs()?)
             .map(|address| Contact {
@@ -97,7 +108,7 @@ fn resolve_seed(seed: &Seed) -> io::Result<Vec<Contact>> {
             .collect()),
         Seed::List(url) => {
             let text = download_text(url).map_err(ureq::Error::into_io)?;
-            Ok(parse_seed_list(&text))
+            Ok(parse_seed_list(network, &text))
         }
     }
 }

@@ -62,6 +62,10 @@ impl Publication {
         state_directory: Option<&Path>,
         options: DriverOptions,
     ) -> Result<Self, OpenError> {
+        if let gust_publisher::Credentials::Session(key) = &config.credentials {
+            (key.delegation.check_network(config.network.id()))
+                .map_err(|_| OpenError::WrongNetwork)?;
+        }
         let (disk, stored) = match state_directory {
             None => (Disk::Memory(MemoryDisk::default()), StoredState::default()),
             Some(root) => {

@@ -4,7 +4,7 @@ use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use gust_log::{ChannelId, ChannelVerifier, Part, Position, PublicKey};
+use gust_log::{ChannelId, ChannelVerifier, Part, Position};
 use gust_publisher::{
     DiskRequest, DiskResponse, MemoryDisk, PublisherState, SpooledSegment, StoredState,
 };
@@ -32,6 +32,10 @@ pub enum OpenError {
     Locked(PathBuf),
     #[error("cannot use the state directory {}", .0.display())]
     StateDirectory(PathBuf, #[source] io::Error),
+    #[error(
+        "the session key was delegated for another network; run `gust key delegate` with this network's file"
+    )]
+    WrongNetwork,
     #[error("cannot read the system's random source")]
     Random(#[source] io::Error),
 }
@@ -64,8 +68,7 @@ impl StateDirectory {
         let create_error = |error| OpenError::StateDirectory(root.to_owned(), error);
         let channel_directory = get_channel_directory(root, channel);
         // Media spooled for a private network must never be offered to another one.
-        let authority = network.authorities.first().unwrap_or(&PublicKey([0; 32]));
-        let spool_directory = channel_directory.join(format!("spool-{authority:.16}"));
+        let spool_directory = channel_directory.join(format!("spool-{:.16}", network.id()));
         OsFileSystem
             .create_directory(&spool_directory, 0o700)
             .map_err(create_error)?;

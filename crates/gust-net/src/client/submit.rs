@@ -110,7 +110,7 @@ pub async fn query_network_time(network: &Network, channel: ChannelId) -> io::Re
     }
 }
 
-fn explain_unreachable(driver: &Driver<impl Node>) -> DeliveryError {
+pub(super) fn explain_unreachable(driver: &Driver<impl Node>) -> DeliveryError {
     DeliveryError::Unreachable(
         driver
             .last_failure()

@@ -28,6 +28,9 @@ impl Carrier<'_> {
         if Some(notice.sequence) <= self.feed.raid_sequence {
             return Ok(None);
         }
+        notice
+            .delegation
+            .check_network(self.context.control.network_id())?;
         notice.verify(self.channel)?;
         if notice.serial() < self.feed.floor {
             return Err(Rejection::Revoked);

@@ -195,6 +195,13 @@ impl Relay {
     /// Passes every header to fork detection, since no other handler has to accept it.
     fn handle_message(&mut self, connection: ConnectionId, message: Message) {
         let header = message.header().cloned();
+        let network = self.context.control.network_id();
+        if let Some(Err(reason)) = header
+            .as_ref()
+            .map(|header| header.delegation.check_network(network))
+        {
+            return self.context.record_result(connection, Err(reason));
+        }
         let handle_header = match &message {
             Message::Live(LiveMessage::Witness(_)) if self.context.links.contains(connection) => {
                 Witness::handle_tip

@@ -145,6 +145,9 @@ impl Witness {
         for (index, OfferEntry { rank, header }) in (0..).zip(entries) {
             let header = match header {
                 OfferedHeader::Whole(header) => {
+                    header
+                        .delegation
+                        .check_network(environment.control.network_id())?;
                     self.compare_header(environment, sender, header)?;
                     Some(header.clone())
                 }

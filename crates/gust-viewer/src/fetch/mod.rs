@@ -83,8 +83,8 @@ impl RangeFetcher {
     /// Starts the fetch that `config` describes.
     pub fn new(now: Now, config: FetchConfig, seed: u64, outbox: &mut Outbox) -> Self {
         let mut fetcher = Self {
-            verifier: ChannelVerifier::new(config.channel),
-            control: ChannelControl::new(config.channel),
+            verifier: ChannelVerifier::new(config.channel).with_network(config.network_id),
+            control: ChannelControl::new(config.channel).with_network(config.network_id),
             cursor: *config.sequences.start(),
             last_sequence: MAX_SEQUENCE.min(*config.sequences.end()),
             downlink: Downlink::new(config.mode),

@@ -37,9 +37,12 @@ pub(super) struct Search {
 
 impl Search {
     pub fn new(now: Instant, mut config: FetchConfig, seed: u64) -> Self {
-        let mut unused_bootstrap = std::mem::take(&mut config.bootstrap);
-        unused_bootstrap.retain(|contact| contact.transport() == config.transport);
-        fastrand::Rng::with_seed(seed).shuffle(&mut unused_bootstrap);
+        let mut unused_bootstrap = config.known_peers.order_contacts(
+            &std::mem::take(&mut config.bootstrap),
+            config.transport,
+            &mut fastrand::Rng::with_seed(seed),
+        );
+        unused_bootstrap.reverse();
         Self {
             first_sequence: *config.sequences.start(),
             order: StorageOrder::new(config.channel, config.authorities.clone()),

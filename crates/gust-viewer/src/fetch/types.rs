@@ -4,8 +4,8 @@ use std::fmt;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use gust_log::{ChannelId, PublicKey, RelayId, Statement, VerifiedPart};
-use gust_wire::{Contact, SegmentId, Transport};
+use gust_log::{ChannelId, NetworkId, PublicKey, RelayId, Statement, VerifiedPart};
+use gust_wire::{Contact, KnownPeers, SegmentId, Transport};
 
 use crate::ViewerConfig;
 
@@ -21,6 +21,10 @@ pub struct FetchConfig {
     pub sequences: RangeInclusive<u64>,
     /// Keys that certify relays.
     pub authorities: Arc<[PublicKey]>,
+    /// The network, on which the channel's keys must be valid.
+    pub network_id: NetworkId,
+    /// Relays from the peer cache and the seeds, which are added to `bootstrap`.
+    pub known_peers: KnownPeers,
     /// Relays to contact first.
     pub bootstrap: Vec<Contact>,
     /// How relays are reached.
@@ -55,6 +59,8 @@ impl FetchConfig {
             channel,
             sequences,
             authorities: viewer.authorities.clone(),
+            network_id: viewer.network_id,
+            known_peers: viewer.known_peers.clone(),
             bootstrap: viewer.bootstrap.clone(),
             transport: viewer.transport,
             is_pinned: viewer.is_pinned,

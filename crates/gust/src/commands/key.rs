@@ -8,6 +8,7 @@ use anyhow::ensure;
 use clap::{Args, Subcommand};
 use gust_log::{
     CLOCK_TOLERANCE_SECONDS, ChannelId, ControlRecord, Revocation, SecretKey, Signed, delegate_key,
+    restrict_key,
 };
 use gust_net::client::{get_channel_directory, query_status};
 use gust_net::files::{TomlFile, generate_secret_key};
@@ -38,6 +39,8 @@ pub enum KeyCommand {
 pub struct DelegateArgs {
     #[command(flatten)]
     identity: IdentityOption,
+    #[command(flatten)]
+    network: NetworkOption,
     /// Lifetime of the key from now, at most 24h
     #[arg(long, default_value = "4h", value_name = "DURATION", value_parser = parse_key_lifetime)]
     valid_for: Duration,
@@ -94,14 +97,17 @@ fn run_delegate(args: DelegateArgs) -> anyhow::Result<()> {
     let last_sequence = sequence + args.valid_for.as_secs();
     // The range starts early in case this machine's clock is fast.
     let sequences = sequence.saturating_sub(CLOCK_TOLERANCE_SECONDS)..=last_sequence;
-    write_session_key(
-        &args.output,
-        delegate_key(&identity, generate_secret_key()?, sequences, serial, 0),
-    )?;
+    let mut key = delegate_key(&identity, generate_secret_key()?, sequences, serial, 0);
+    let mut scope = "on every network; pass --network FILE to restrict it".to_owned();
+    if let Some(network) = args.network.find_network()? {
+        key = restrict_key(key, &identity, &network.id());
+        scope = format!("on network {:.16}", network.id());
+    }
+    write_session_key(&args.output, key)?;
     record_serial(channel, serial);
     let expiry = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(last_sequence));
     eprintln!(
-        "Wrote {}: key serial {serial}, valid until {expiry}",
+        "Wrote {}: key serial {serial}, valid until {expiry} {scope}",
         args.output.display()
     );
     Ok(())
@@ -110,7 +116,7 @@ fn run_delegate(args: DelegateArgs) -> anyhow::Result<()> {
 async fn run_revoke(args: RevokeArgs) -> anyhow::Result<()> {
     let identity = args.identity.read_identity()?;
     let channel = ChannelId::from(identity.public_key());
-    let network = args.network.read_network()?;
+    let network = args.network.discover_network().await?;
     if args.retire_channel {
         return submit_revocation(&identity, &network, u64::MAX).await;
     }

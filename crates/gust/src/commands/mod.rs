@@ -5,6 +5,7 @@ pub mod demo;
 pub mod fetch;
 pub mod key;
 pub mod network;
+pub mod player;
 pub mod publish;
 pub mod raid;
 pub mod relay;

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, ensure};
 use clap::Args;
-use gust_log::{RaidNotice, SessionKey, VerifiedHeader, delegate_key};
+use gust_log::{NetworkId, RaidNotice, SessionKey, VerifiedHeader, delegate_key, restrict_key};
 use gust_net::DriverOptions;
 use gust_net::client::{query_status, send_raid_notice};
 use gust_net::files::generate_secret_key;
@@ -11,7 +11,7 @@ use gust_viewer::{ChannelState, ViewerConfig};
 
 use crate::credentials::CredentialOptions;
 use crate::exit::UsageError;
-use crate::options::ChannelOptions;
+use crate::options::{ChannelOptions, add_known_peers};
 
 #[derive(Args)]
 pub struct RaidArgs {
@@ -24,7 +24,8 @@ pub struct RaidArgs {
 pub async fn run_raid(args: RaidArgs) -> anyhow::Result<()> {
     let credentials = args.credentials.read_credentials()?;
     let channel = credentials.channel();
-    let link = args.target.resolve_link()?;
+    let mut link = args.target.resolve_link()?;
+    link.network = add_known_peers(link.network).await?;
     let target = link.channel;
     ensure!(
         target != channel,
@@ -37,7 +38,12 @@ pub async fn run_raid(args: RaidArgs) -> anyhow::Result<()> {
     let head = head.with_context(|| {
         format!("your channel {channel} is not live; raid before you stop publishing")
     })?;
-    let key = select_key(credentials, &head, status.revocation_floor)?;
+    let key = select_key(
+        credentials,
+        &head,
+        status.revocation_floor,
+        link.network.id(),
+    )?;
     let notice = key.sign_record(RaidNotice {
         channel,
         delegation_hash: key.delegation.hash(),
@@ -53,17 +59,21 @@ fn select_key(
     credentials: Credentials,
     head: &VerifiedHeader,
     floor: u64,
+    network: NetworkId,
 ) -> anyhow::Result<SessionKey> {
     let sequence = head.position.sequence;
     match credentials {
         // It shares the live key's serial, so that any revocation treats both alike.
-        Credentials::Identity(identity) => Ok(delegate_key(
-            &identity,
-            generate_secret_key()?,
-            sequence..=sequence,
-            head.serial(),
-            floor,
-        )),
+        Credentials::Identity(identity) => {
+            let key = delegate_key(
+                &identity,
+                generate_secret_key()?,
+                sequence..=sequence,
+                head.serial(),
+                floor,
+            );
+            Ok(restrict_key(key, &identity, &network))
+        }
         Credentials::Session(key) => {
             ensure!(key.delegation.serial >= floor, PublishError::KeyRevoked);
             ensure!(

@@ -27,7 +27,7 @@ pub async fn run_status(args: StatusArgs) -> anyhow::Result<()> {
     if let Some(path) = &args.proof_output {
         check_not_key_file(path).with_context(|| format!("cannot write {}", path.display()))?;
     }
-    let (link, config) = args.viewer.resolve_config()?;
+    let (link, config) = args.viewer.resolve_config().await?;
     let status = query_status(config, link.channel).await?;
     let head_sequence = status.head.as_ref().map(|head| head.position.sequence);
     let first_sequence = status.available_range.map(|range| range.first_sequence);

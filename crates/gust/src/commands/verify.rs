@@ -51,7 +51,8 @@ pub async fn run_verify(args: VerifyArgs) -> anyhow::Result<()> {
         let network = NetworkOption {
             network: args.network,
         }
-        .read_network()?;
+        .discover_network()
+        .await?;
         status = Some(query_status(ViewerConfig::new(&network), channel).await?);
     }
     if magic == PROOF_FILE_MAGIC {

@@ -51,7 +51,7 @@ pub async fn run_fetch(args: FetchArgs) -> anyhow::Result<()> {
             args.from, args.to
         )));
     }
-    let (link, config) = args.viewer.resolve_config()?;
+    let (link, config) = args.viewer.resolve_config().await?;
     let config = FetchConfig {
         allows_proxy: !args.no_proxy,
         ..FetchConfig::new(&config, link.channel, args.from..=args.to)

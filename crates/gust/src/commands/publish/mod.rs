@@ -23,7 +23,9 @@ use self::report::Reporter;
 use self::source::Source;
 use crate::credentials::CredentialOptions;
 use crate::events::EventWriter;
-use crate::options::{NetworkOption, create_share_link, get_state_home, parse_key_lifetime};
+use crate::options::{
+    NetworkOption, add_known_peers, create_share_link, get_state_home, parse_key_lifetime,
+};
 use crate::shutdown::ShutdownSignal;
 
 /// Time in which a first home must accept the channel.
@@ -78,11 +80,12 @@ pub struct PublishArgs {
 pub async fn run_publish(args: PublishArgs) -> anyhow::Result<()> {
     let mut shutdown = ShutdownSignal::new()?;
     let credentials = args.credentials.read_credentials()?;
+    let network = args.network.read_network()?;
     let config = PublisherConfig {
         key_lifetime: args.key_lifetime,
         max_spool_bytes: args.spool_mib << 20,
         connect_timeout: Some(CONNECT_TIMEOUT),
-        ..PublisherConfig::new(args.network.read_network()?, credentials)
+        ..PublisherConfig::new(add_known_peers(network.clone()).await?, credentials)
     };
     let state_directory = args
         .state_directory
@@ -102,7 +105,7 @@ pub async fn run_publish(args: PublishArgs) -> anyhow::Result<()> {
     };
     eprintln!(
         "Share link: {}",
-        create_share_link(config.credentials.channel(), &config.network)
+        create_share_link(config.credentials.channel(), &network)
     );
     let result = forward_source(source, &mut publication, &mut reporter, &mut shutdown).await;
     let status = publication.publisher().status();

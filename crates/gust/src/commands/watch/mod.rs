@@ -17,7 +17,7 @@ use self::hls::HlsOutput;
 use self::output::{Output, WriteOutcome};
 use self::report::Reporter;
 use crate::listener::EPHEMERAL_ADDRESS;
-use crate::options::ViewerOptions;
+use crate::options::{ViewerOptions, open_peer_cache};
 use crate::shutdown::ShutdownSignal;
 
 #[derive(Args, Debug)]
@@ -50,7 +50,7 @@ pub async fn run_watch(args: WatchArgs) -> anyhow::Result<()> {
     if let Some(address) = &args.web {
         return serve_player(address, &args.viewer).await;
     }
-    let (link, config) = args.viewer.resolve_config()?;
+    let (link, config) = args.viewer.resolve_config().await?;
     let mut shutdown = ShutdownSignal::new()?;
     let mut reporter = Reporter::new(args.events.as_deref())?;
     let mut output = match (&args.output, &args.hls) {
@@ -62,6 +62,9 @@ pub async fn run_watch(args: WatchArgs) -> anyhow::Result<()> {
         None => None,
     };
     let mut watcher = Watcher::new(config)?;
+    if let Some(cache) = open_peer_cache(&link.network) {
+        watcher.set_peer_cache(cache);
+    }
     watcher.watch(link.channel, args.from.unwrap_or_default());
     loop {
         watcher.set_paused(output.is_writing());

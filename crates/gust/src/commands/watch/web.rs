@@ -5,9 +5,11 @@ use axum::Router;
 use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use axum::response::Redirect;
 use axum::routing::get;
-use gust_wire::{Contact, ShareLink, Transport};
+use gust_net::client::sample_roster;
+use gust_wire::{Contact, ShareLink, Transport, format_seed_list};
 
 use crate::listener::spawn_http_server;
+use crate::options::add_known_peers;
 
 macro_rules! embed_asset {
     ($name:literal, $content_type:literal) => {
@@ -24,7 +26,7 @@ macro_rules! embed_asset {
 }
 
 /// The name, content type and content of each file in `web/dist`.
-const ASSETS: [(&str, &str, &[u8]); 6] = [
+pub const ASSETS: [(&str, &str, &[u8]); 6] = [
     embed_asset!("gust-player.js", "text/javascript"),
     embed_asset!("gust-player.wasm", "application/wasm"),
     embed_asset!("icon.svg", "image/svg+xml"),
@@ -33,6 +35,9 @@ const ASSETS: [(&str, &str, &[u8]); 6] = [
     embed_asset!("page.js", "text/javascript"),
 ];
 
+/// The seed list that the player reads from its own directory.
+pub const SEED_LIST_NAME: &str = "seeds.txt";
+
 /// Serves the player for `link` until the process exits, and returns its URL.
 pub async fn spawn_player_server(
     address: &str,
@@ -40,17 +45,29 @@ pub async fn spawn_player_server(
     only_relay: Option<&Contact>,
 ) -> anyhow::Result<String> {
     let relays = only_relay.map_or(&link.network.bootstrap[..], std::slice::from_ref);
+    // The player works with the link's own relays too, so a failure only matters without them.
+    let roster = match only_relay {
+        None => sample_roster(&add_known_peers(link.network.clone()).await?)
+            .await
+            .unwrap_or_default(),
+        Some(_) => Vec::new(),
+    };
     ensure!(
         relays
             .iter()
+            .chain(&roster)
             .any(|relay| relay.transport() == Transport::WebSocket),
-        "a browser needs a relay with a ws:// or wss:// URL, and none was given; use --hls instead"
+        "a browser needs a relay with a ws:// or wss:// URL, and none was found; use --hls instead"
     );
     let query = form_urlencoded::Serializer::new(String::new())
         .extend_pairs(only_relay.map(|relay| ("only-relay", relay.to_string())))
         .finish();
     let redirect = Redirect::temporary(&format!("/index.html?{query}#{link}"));
-    let mut router = Router::new().route("/", get(redirect));
+    let seed_list = format_seed_list(link.network.id(), &roster);
+    let mut router = Router::new().route("/", get(redirect)).route(
+        &format!("/{SEED_LIST_NAME}"),
+        get(([(CACHE_CONTROL, "no-cache")], seed_list)),
+    );
     for (name, content_type, content) in ASSETS {
         let headers = [(CONTENT_TYPE, content_type), (CACHE_CONTROL, "no-cache")];
         router = router.route(&format!("/{name}"), get((headers, content)));
