@@ -5,7 +5,8 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::rejection::ensure;
-use crate::{ChannelId, Delegated, Hash, Record, Rejection, SessionRecord, Signed};
+use crate::rendition::Slices;
+use crate::{ChannelId, Delegated, Field, Hash, Record, Rejection, SessionRecord, Signed};
 
 /// Largest payload of one part: a write costs about the same up to this size.
 pub const MAX_PART_LENGTH: usize = 64 * 1024;
@@ -156,6 +157,7 @@ impl PartHeader {
 
 impl Record for PartHeader {
     const DOMAIN_TAG: &'static str = "gust/part-header";
+    const KNOWN_FIELDS: &'static [u8] = &[Slices::NUMBER];
 }
 
 impl SessionRecord for PartHeader {

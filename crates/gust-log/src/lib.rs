@@ -15,11 +15,13 @@ mod freshness;
 mod hash;
 mod header;
 mod keys;
+mod manifest;
 mod membership;
 mod notice;
 mod part;
 mod placement;
 mod rejection;
+mod rendition;
 mod session_key;
 mod signed;
 mod statement;
@@ -40,6 +42,7 @@ pub use header::{
     MAX_SEQUENCE, PartFlags, PartHeader, Position, SignedHeader,
 };
 pub use keys::{ChannelId, KeyParseError, NetworkId, PublicKey, RelayId, SecretKey};
+pub use manifest::{Manifest, Rendition};
 pub use membership::{
     Advertisement, ChannelGrant, Denial, MAX_ADDRESS_LENGTH, RelayAdvertisement, RelayCertificate,
     SoftwareVersion, is_valid_address,
@@ -51,6 +54,7 @@ pub use placement::{
     compute_sample_rank, compute_storage_order, count_domains,
 };
 pub use rejection::Rejection;
+pub use rendition::{MAX_RENDITION_COUNT, RenditionChunk, RenditionSet};
 pub use session_key::{IDENTITY_SERIAL, SessionKey, delegate_key};
 pub use signed::{FORMAT_VERSION, Record, Signed};
 pub use statement::{MAX_VOUCH_LENGTH, Seal, Statement, StatementSet, Vouch};

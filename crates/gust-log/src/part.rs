@@ -7,6 +7,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::rendition::Slices;
 use crate::{Hash, SignedHeader};
 
 /// An unverified part. It is self-contained, so one encoding serves every connection and no
@@ -29,6 +30,8 @@ pub struct Payload(Arc<Inner>);
 struct Inner {
     bytes: Bytes,
     hash: OnceLock<Hash>,
+    /// The slices that the bytes are known to match.
+    slices: OnceLock<Slices>,
 }
 
 impl Payload {
@@ -36,13 +39,32 @@ impl Payload {
     pub fn new(bytes: impl Into<Bytes>) -> Self {
         Self(Arc::new(Inner {
             bytes: bytes.into(),
-            hash: OnceLock::new(),
+            ..Inner::default()
         }))
     }
 
     /// Returns the bytes.
     pub fn bytes(&self) -> &Bytes {
         &self.0.bytes
+    }
+
+    pub(crate) fn with_slices(bytes: Bytes, slices: Slices) -> Self {
+        let payload = Self::new(bytes);
+        payload.0.slices.get_or_init(|| slices);
+        payload
+    }
+
+    pub(crate) fn slices(&self) -> Option<&Slices> {
+        self.0.slices.get()
+    }
+
+    /// Returns whether the bytes are a subset of `slices`. Clones share a positive result.
+    pub(crate) fn matches_slices(&self, slices: Slices) -> bool {
+        let is_match = self.slices() == Some(&slices) || slices.matches_payload(self.bytes());
+        if is_match {
+            self.0.slices.get_or_init(|| slices);
+        }
+        is_match
     }
 
     /// Returns the BLAKE3 hash of the bytes.

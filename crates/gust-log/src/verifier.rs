@@ -3,7 +3,10 @@
 use std::ops::Deref;
 
 use crate::rejection::ensure;
-use crate::{ChannelId, MAX_INIT_LENGTH, NetworkId, Part, Payload, Rejection, SignedHeader};
+use crate::rendition::Slices;
+use crate::{
+    ChannelId, MAX_INIT_LENGTH, NetworkId, Part, Payload, Rejection, RenditionSet, SignedHeader,
+};
 
 /// Headers remembered per channel: 1.6 s of 200 ms parts, which covers the delay between a
 /// header from a standby and the same header from the source.
@@ -60,16 +63,31 @@ impl ChannelVerifier {
         Ok(VerifiedHeader(header))
     }
 
-    /// Verifies a part's header, delegation, payload and codec init.
+    /// Verifies a part's header, delegation, payload and codec init. It must have every rendition.
     pub fn verify_part(&mut self, part: Part) -> Result<VerifiedPart, Rejection> {
+        let part = self.verify_partial_part(part)?;
+        ensure(
+            part.renditions() == RenditionSet::ALL,
+            Rejection::AlteredPayload,
+        )?;
+        Ok(part)
+    }
+
+    /// Verifies a part that may carry only some of its renditions.
+    pub fn verify_partial_part(&mut self, part: Part) -> Result<VerifiedPart, Rejection> {
         let Part {
             header,
             init,
             payload,
         } = &part;
         self.check_header(header)?;
+        if let Some(slices) = header.get_field::<Slices>()? {
+            slices.check_fields(header)?;
+            ensure(payload.matches_slices(slices), Rejection::AlteredPayload)?;
+        }
         ensure(
-            payload.len() == header.length as usize && payload.hash() == header.payload_hash,
+            part.renditions() != RenditionSet::ALL
+                || payload.len() == header.length as usize && payload.hash() == header.payload_hash,
             Rejection::AlteredPayload,
         )?;
         ensure(
@@ -116,6 +134,11 @@ impl VerifiedPart {
     /// Returns the part for sending.
     pub fn to_part(&self) -> Part {
         self.0.clone()
+    }
+
+    /// Returns the part with only `renditions`, or `None` if it lacks one of them.
+    pub fn select_renditions(&self, renditions: RenditionSet) -> Option<Self> {
+        self.0.select_renditions(renditions).map(Self)
     }
 
     /// Returns the part's header.

@@ -2,8 +2,8 @@
 
 use crate::rejection::ensure;
 use crate::{
-    BroadcastId, Link, MAX_INIT_LENGTH, Part, PartFlags, PartHeader, Payload, Position, Rejection,
-    SessionKey, SessionRecord, Signed,
+    AddedFields, BroadcastId, Delegated, Link, MAX_INIT_LENGTH, Part, PartFlags, PartHeader,
+    Payload, Position, Rejection, SessionKey, SessionRecord, Signed,
 };
 
 /// The input for one part.
@@ -97,7 +97,15 @@ impl LogWriter {
             init_hash: init.as_ref().map(Payload::hash),
         };
         header.check_fields()?;
-        let header = key.sign_record(header);
+        let mut fields = AddedFields::default();
+        if let Some(slices) = payload.slices() {
+            slices.check_fields(&header)?;
+            fields = fields.with_field(slices);
+        }
+        let header = Delegated {
+            record: Signed::sign_with_fields(header, fields, &key.secret_key),
+            delegation: key.delegation.clone(),
+        };
         *self = Self::from_head(&header);
         Ok(Part {
             init: init.filter(|_| header.carries_init()),

@@ -2,5 +2,6 @@
 
 mod evolution;
 mod placement;
+mod renditions;
 mod vectors;
 mod verification;
