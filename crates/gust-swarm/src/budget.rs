@@ -20,8 +20,8 @@ const MIN_RETRY_RATE: u64 = 24;
 /// Unused retries are saved for this long, which pays for replacing every upstream once.
 const RETRY_BURST: Duration = Duration::from_secs(4);
 
-/// A relay that stays late for this long applies its timeouts again, since a peer may really be dead.
-const MAX_GRACE_DURATION: Duration = Duration::from_secs(5);
+/// A late relay extends a timeout by at most this much, since the peer may really be dead.
+const MAX_EXTENSION: Duration = Duration::from_secs(3);
 
 /// Work that yields to established delivery, highest priority first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,8 +61,8 @@ impl WorkClass {
 #[derive(Debug)]
 pub struct Budgets {
     health: LocalHealth,
-    /// When the current or last period of lateness began.
-    late_since: Instant,
+    /// When the relay last resumed from a pause.
+    resumed_at: Instant,
     retries: RetryBudget,
     /// Indexed by [`WorkClass`]. Each holds one second of its current rate.
     buckets: [TokenBucket; WorkClass::ALL.len()],
@@ -73,7 +73,7 @@ impl Default for Budgets {
     fn default() -> Self {
         Self {
             health: LocalHealth::default(),
-            late_since: Instant::default(),
+            resumed_at: Instant::default(),
             retries: RetryBudget::new(MIN_RETRY_RATE, MIN_RETRY_RATE * RETRY_BURST.as_secs()),
             buckets: WorkClass::ALL
                 .map(|_| TokenBucket::new(MAX_OPERATION_RATE, MAX_OPERATION_RATE)),
@@ -85,10 +85,9 @@ impl Default for Budgets {
 impl Budgets {
     /// Records that the relay ran at `now` for work that was due at `due_at`.
     pub fn record_wakeup(&mut self, now: Instant, due_at: Instant) {
-        let was_late = self.is_late(due_at);
         self.health.record_wakeup(now, due_at);
-        if self.is_late(now) && (!was_late || now - due_at > MAX_GRACE_DURATION) {
-            self.late_since = now;
+        if now - due_at >= MAX_EXTENSION / 2 {
+            self.resumed_at = now;
         }
     }
 
@@ -108,11 +107,10 @@ impl Budgets {
         self.health.is_late(now)
     }
 
-    /// Returns the time before which no timeout counts against a peer.
-    pub fn grace_until(&self) -> Instant {
-        self.health
-            .late_until()
-            .min(self.late_since + MAX_GRACE_DURATION)
+    /// Returns when a timeout at `deadline` counts against a peer.
+    pub fn extend_deadline(&self, deadline: Instant) -> Instant {
+        let limit = deadline.max(self.resumed_at) + MAX_EXTENSION;
+        deadline.max(self.health.late_until().min(limit))
     }
 
     /// Returns the share of the CPU that the relay's established connections use.

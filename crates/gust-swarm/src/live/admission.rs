@@ -215,13 +215,13 @@ impl Channel {
             }
             None => self.has_room_for_failover(context, peer),
         };
-        let is_admitted = has_capacity && self.try_start_feed(context);
+        let is_admitted = has_capacity && self.try_start_feed(context, true);
         is_admitted.then_some(()).ok_or(ReferralReason::Full)
     }
 
     /// Stalled viewers and publishers ask every relay that they know. If each started a feed, an
     /// outage would end with every relay carrying every channel.
-    pub fn try_start_feed(&mut self, context: &mut Context) -> bool {
+    pub fn try_start_feed(&mut self, context: &mut Context, is_for_subscriber: bool) -> bool {
         if self
             .feed
             .as_deref()
@@ -231,13 +231,14 @@ impl Channel {
         }
         self.placement.update(&context.control, self.id, HOME_COUNT);
         let now = context.now.instant;
-        context
-            .load
-            .has_room_for_channel(!self.subscribers.is_empty())
-            && (self.placement.is_home()
-                || context
-                    .budgets
-                    .try_acquire(now, WorkClass::Join, FEED_OPERATION_COUNT))
+        context.load.has_room_for_channel(
+            self.placement.is_home(),
+            self.placement.is_home() && self.subscribers.len() > 1
+                || is_for_subscriber && !self.placement.is_home(),
+        ) && (self.placement.is_home()
+            || context
+                .budgets
+                .try_acquire(now, WorkClass::Join, FEED_OPERATION_COUNT))
     }
 
     fn has_room_for_viewer(&self, context: &Context, peer: Peer, is_insisting: bool) -> bool {

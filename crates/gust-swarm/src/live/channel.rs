@@ -1,12 +1,13 @@
 //! What a relay holds for each channel that a peer has named.
 
 use gust_log::ChannelId;
-use gust_wire::Instant;
+use gust_wire::{IngestMessage, Instant, Priority, ReferralReason};
 
 use super::feed::{Carrier, Feed};
 use super::load::Usage;
 use super::placement::Placement;
-use super::subscribers::Subscribers;
+use super::referral::get_retry_after_ms;
+use super::subscribers::{Role, Subscribers};
 use crate::ChannelStats;
 use crate::relay::Context;
 
@@ -48,6 +49,34 @@ impl Channel {
             self.feed = None;
         }
         self.regroup_viewers(context);
+    }
+
+    /// Refuses every publisher and subscriber, and stops carrying the channel.
+    pub fn drop_feed(&mut self, context: &mut Context, reason: ReferralReason) {
+        let publishers = self.feed.iter().flat_map(|feed| &feed.publishers);
+        let refusal = IngestMessage::Refused {
+            channel: self.id,
+            reason,
+            retry_after_ms: get_retry_after_ms(reason),
+        };
+        context.outbox.broadcast(
+            publishers.map(|publisher| publisher.connection).collect(),
+            refusal,
+            Priority::Control,
+        );
+        for (connection, subscriber) in Vec::from_iter(self.subscribers.iter()) {
+            if subscriber.receives_media() || reason == ReferralReason::NotAdmitted {
+                self.refer_connection(
+                    context,
+                    connection,
+                    subscriber.role == Role::Viewer,
+                    reason,
+                    subscriber.is_browser,
+                );
+            }
+        }
+        self.start_carrying(context).detach_upstreams();
+        self.feed = None;
     }
 
     /// Returns the carrier, if the channel has a feed.

@@ -47,6 +47,10 @@ impl CpuLoad {
         self.scale_percent(compute_work(work))
     }
 
+    pub(super) fn is_saturated(&self) -> bool {
+        u64::from(self.utilization_percent) >= FULL_UTILIZATION_PERCENT.midpoint(100)
+    }
+
     fn scale_percent(&self, scaled_work: u64) -> u64 {
         u64::from(self.utilization_percent) * 100 * scaled_work
             / (FULL_UTILIZATION_PERCENT * self.mean_work).max(1)

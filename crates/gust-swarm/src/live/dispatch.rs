@@ -270,7 +270,7 @@ impl Live {
         !context.is_draining
             && self.has_room_for(id)
             && self.update_channel(context, id, |channel, context| {
-                channel.try_start_feed(context)
+                channel.try_start_feed(context, false)
             })
     }
 

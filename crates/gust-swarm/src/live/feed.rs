@@ -27,6 +27,8 @@ const LINGER_DURATION: Duration = Duration::from_secs(2);
 const PAYLOAD_LINGER_DURATION: Duration = Duration::from_millis(900);
 /// Period of eviction, rate measurement and the review of upstreams.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
+/// Time for a publisher to start and for its rate to be measured.
+const START_DURATION: Duration = Duration::from_secs(3);
 /// The recent rate covers the usual keyframe interval.
 const RECENT_SPAN_MS: u64 = 2000;
 /// A channel counts with at least this share of its recent rate, so that a rise takes effect at
@@ -60,6 +62,9 @@ pub(super) struct Feed {
     /// The measured media rate.
     pub bytes_per_second: Option<u64>,
     pub advice: Advice,
+    pub created_at: Instant,
+    /// The feed is so new that its load cannot be measured, and is assumed.
+    pub is_starting: bool,
     /// When the timers next run.
     pub wake_at: Instant,
     reviewed_at: Instant,
@@ -97,6 +102,8 @@ impl Feed {
             bytes_per_second: None,
             wake_at: now + REVIEW_INTERVAL,
             advice: Advice::new(now),
+            created_at: now,
+            is_starting: true,
             reviewed_at: now,
             needed_at: now,
             payloads_needed_at: now,
@@ -247,6 +254,7 @@ impl Carrier<'_> {
             }
         }
         feed.reviewed_at = now;
+        feed.is_starting &= now - feed.created_at < START_DURATION;
         feed.expected_viewers
             .take_if(|(_, deadline)| now >= *deadline);
         let recent_rate = feed

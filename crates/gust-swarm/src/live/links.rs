@@ -8,6 +8,7 @@ use gust_log::{Advertisement, ChannelId, RelayId};
 use gust_wire::{ConnectionId, Contact, Instant, LiveMessage, Outbox, SessionMessage};
 use rustc_hash::FxHashMap;
 
+use crate::Budgets;
 use crate::dial_budget::DialBudget;
 
 /// Silence after which a link is probed.
@@ -296,12 +297,11 @@ impl Links {
         link.channels
     }
 
-    /// Probes silent links and closes unused ones. Returns those that have timed out, which
-    /// none does before `grace_until`.
+    /// Probes silent links and closes unused ones. Returns those that have timed out.
     pub(super) fn check_liveness(
         &mut self,
         now: Instant,
-        grace_until: Instant,
+        budgets: &Budgets,
         outbox: &mut Outbox,
     ) -> Vec<ConnectionId> {
         self.suspicions
@@ -316,7 +316,9 @@ impl Links {
                 return false;
             }
             match link.probed_at {
-                Some(probed_at) if now - probed_at >= link.reply_timeout && now >= grace_until => {
+                Some(probed_at)
+                    if now >= budgets.extend_deadline(probed_at + link.reply_timeout) =>
+                {
                     self.dial_budget.record_timeout(now, link.relay);
                     timed_out.push(connection);
                 }

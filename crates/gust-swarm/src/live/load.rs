@@ -30,11 +30,14 @@ const MIN_LOAD_DIFFERENCE_PERCENT: u64 = 1;
 const FEED_WORK: usize = 8;
 /// With fewer viewers, or feeds, a busy CPU has another cause, which refusing them would not relieve.
 const MIN_VIEWER_COUNT: usize = 16;
-const MIN_FEED_COUNT: usize = 32;
+const MIN_FEED_COUNT: usize = 16;
 /// The loads up to which feeds are added, for a channel that has no subscriber and for one that has,
 /// while feeds are most of the work. The rest is left to their viewers.
 const NEW_CHANNEL_PERCENT: u64 = 87;
 const REQUESTED_CHANNEL_PERCENT: u64 = 93;
+
+/// Share of the downlink that is left to keyframes, headers and repair.
+const INGRESS_HEADROOM_PERCENT: u64 = 15;
 
 /// What one channel takes of a relay's resources.
 #[derive(Clone, Copy, Debug, Default)]
@@ -44,8 +47,10 @@ pub(crate) struct Usage {
     /// The rate at which parts enter the cache.
     pub fetched_bytes_per_second: u64,
     pub feed_count: usize,
-    /// Feeds that hold a recent header.
+    /// Feeds of a broadcast that has not ended.
     pub active_feed_count: usize,
+    /// New feeds that have received nothing yet.
+    pub starting_feed_count: usize,
     pub viewer_count: usize,
     pub child_count: usize,
 }
@@ -71,7 +76,7 @@ impl Usage {
 
     /// Returns the work once every admitted feed delivers.
     fn count_admitted_work(&self) -> usize {
-        self.viewer_count + self.child_count + FEED_WORK * self.feed_count
+        self.count_active_work() + FEED_WORK * self.starting_feed_count
     }
 
     pub(super) fn measure(subscribers: &Subscribers, feed: Option<&Feed>) -> Self {
@@ -80,14 +85,21 @@ impl Usage {
         let standby_count = subscribers.group_size(Group::StandbyViewers)
             + subscribers.group_size(Group::StandbyRelays);
         let rate = get_rate(feed);
+        let is_starting = feed.is_some_and(|feed| feed.is_starting);
+        let is_active = feed
+            .and_then(|feed| feed.window.head())
+            .is_some_and(|head| !head.flags.is_end);
         Self {
             bytes_per_second: rate * (viewer_count + child_count) as u64
                 + HEADER_BYTES_PER_SECOND * (viewer_count + child_count + standby_count) as u64,
             cache_bytes: feed.map_or(0, |feed| feed.window.payload_bytes()),
             fetched_bytes_per_second: rate
-                * u64::from(feed.is_some_and(|feed| feed.window.payload_bytes() > 0)),
+                * u64::from(
+                    is_starting || feed.is_some_and(|feed| feed.window.payload_bytes() > 0),
+                ),
             feed_count: feed.is_some_and(Feed::is_attached).into(),
-            active_feed_count: feed.is_some_and(|feed| feed.window.head().is_some()).into(),
+            active_feed_count: is_active.into(),
+            starting_feed_count: (is_starting && !is_active).into(),
             viewer_count,
             child_count,
         }
@@ -119,6 +131,8 @@ impl Load {
             feed_count: total.feed_count + new.feed_count - old.feed_count,
             active_feed_count: total.active_feed_count + new.active_feed_count
                 - old.active_feed_count,
+            starting_feed_count: total.starting_feed_count + new.starting_feed_count
+                - old.starting_feed_count,
             viewer_count: total.viewer_count + new.viewer_count - old.viewer_count,
             child_count: total.child_count + new.child_count - old.child_count,
         };
@@ -140,7 +154,7 @@ impl Load {
     }
 
     /// Returns whether the CPU and the downlink can take another feed.
-    pub(super) fn has_room_for_channel(&self, is_requested: bool) -> bool {
+    pub(super) fn has_room_for_channel(&self, is_home: bool, is_requested: bool) -> bool {
         let total = &self.total;
         let work = total.count_admitted_work();
         let percent = if is_requested {
@@ -148,19 +162,41 @@ impl Load {
         } else {
             NEW_CHANNEL_PERCENT
         };
-        let cpu_limit = if FEED_WORK * total.feed_count * 2 > work {
+        let feed_count = total.active_feed_count + total.starting_feed_count;
+        let cpu_limit = if FEED_WORK * feed_count * 2 > work {
             percent
         } else {
             100
         };
-        let mean_rate = total
+        let rate = total
             .fetched_bytes_per_second
-            .checked_div(total.active_feed_count as u64)
+            .checked_div(feed_count as u64)
             .unwrap_or(0);
-        let pending_count = total.feed_count.saturating_sub(total.active_feed_count) as u64;
-        (total.feed_count < MIN_FEED_COUNT || self.cpu.extrapolate_percent(work) <= cpu_limit)
-            && total.fetched_bytes_per_second + mean_rate * (pending_count + 1)
-                <= self.get_capacity_share(percent)
+        // On average a home sends the other homes as much as it receives.
+        let egress = self.estimate_egress_peak() + rate * total.starting_feed_count as u64;
+        (feed_count < if is_home { MIN_FEED_COUNT } else { 2 }
+            || self.cpu.extrapolate_percent(work) <= cpu_limit)
+            && total.fetched_bytes_per_second + rate
+                <= self.get_capacity_share(percent - INGRESS_HEADROOM_PERCENT)
+            && (is_requested || egress <= self.get_capacity_share(100))
+    }
+
+    /// Returns how many feeds exceed the capacity of the CPU or of the downlink.
+    pub(super) fn count_excess_feeds(&self) -> usize {
+        let feed_count = self.total.active_feed_count;
+        let ingress = self.total.fetched_bytes_per_second;
+        let excess =
+            ingress.saturating_sub(self.get_capacity_share(100 - INGRESS_HEADROOM_PERCENT));
+        let egress_excess = self
+            .total
+            .bytes_per_second
+            .saturating_sub(self.get_capacity_share(100));
+        let by_bandwidth =
+            (feed_count as u64 * excess.max(egress_excess)).div_ceil(ingress.max(1)) as usize;
+        // A saturated CPU does not show by how much it is exceeded.
+        let by_cpu = feed_count.saturating_sub(MIN_FEED_COUNT).div_ceil(4)
+            * usize::from(self.cpu.is_saturated());
+        by_bandwidth.max(by_cpu)
     }
 
     pub(super) fn forecast_cpu_percent(&self) -> u64 {

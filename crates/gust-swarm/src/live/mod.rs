@@ -31,9 +31,7 @@ use std::collections::BinaryHeap;
 use std::time::Duration;
 
 use gust_log::{ChannelId, ControlRecord, SignedHeader};
-use gust_wire::{
-    ConnectionId, ControlMessage, IngestMessage, Instant, LiveMessage, Priority, ReferralReason,
-};
+use gust_wire::{ConnectionId, ControlMessage, Instant, LiveMessage, Priority, ReferralReason};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -48,6 +46,10 @@ pub(crate) use load::Load;
 pub(crate) use peer_loads::PeerLoads;
 pub(crate) use subscribers::Peer;
 
+/// A feed is never dropped for lack of capacity once it is this old.
+const PROBATION_DURATION: Duration = Duration::from_secs(20);
+/// An overload must last this long before feeds are dropped, and again before more are.
+const OVERLOAD_DURATION: Duration = Duration::from_millis(750);
 /// Timers of one channel run at most this often.
 const TIMER_GRANULARITY: Duration = Duration::from_millis(1);
 
@@ -60,6 +62,8 @@ pub(crate) struct Live {
     timers: BinaryHeap<Reverse<(Instant, ChannelId)>>,
     deferred: Deferred,
     shedding: balance::Shedding,
+    /// When the load last fitted the capacity, or channels were last shed.
+    fitted_at: Instant,
 }
 
 impl Live {
@@ -117,17 +121,18 @@ impl Live {
         context
             .budgets
             .set_channel_count(context.load.total.feed_count);
-        for connection in context.links.check_liveness(
-            context.now.instant,
-            context.budgets.grace_until(),
-            &mut context.outbox,
-        ) {
+        for connection in
+            context
+                .links
+                .check_liveness(context.now.instant, &context.budgets, &mut context.outbox)
+        {
             self.close_link(context, connection, LinkFailure::Unreachable);
         }
         context
             .archive
             .grant_reader_allowance(context.load.compute_reader_allowance(interval));
         self.shed_load(context);
+        self.shed_channels(context);
         self.expire_deferred(context);
     }
 
@@ -252,31 +257,43 @@ impl Live {
                     carrier.update_floor();
                 }
             } else if !context.control.is_admitted(id) {
-                let reason = ReferralReason::NotAdmitted;
-                context.outbox.broadcast(
-                    publishers.collect(),
-                    IngestMessage::Refused {
-                        channel: id,
-                        reason,
-                        retry_after_ms: 0,
-                    },
-                    Priority::Control,
-                );
-                for connection in subscribers {
-                    channel.refer_subscriber(
-                        context,
-                        Peer {
-                            connection,
-                            relay: None,
-                        },
-                        reason,
-                        false,
-                    );
-                }
-                channel.start_carrying(context).detach_upstreams();
-                channel.feed = None;
+                channel.drop_feed(context, ReferralReason::NotAdmitted);
             }
         });
+    }
+
+    /// Admission works from estimates. When they were too low, the newest feeds without viewers go.
+    fn shed_channels(&mut self, context: &mut Context) {
+        let (now, excess_count) = (context.now.instant, context.load.count_excess_feeds());
+        if excess_count > 0 && now - self.fitted_at < OVERLOAD_DURATION {
+            return;
+        }
+        self.fitted_at = now;
+        if excess_count == 0 {
+            return;
+        }
+        let unwatched = self.channels.values().filter(|channel| {
+            channel
+                .subscribers
+                .group_size(subscribers::Group::PushViewers)
+                == 0
+        });
+        let mut newest: Vec<_> = unwatched
+            .filter_map(|channel| {
+                let feed = channel
+                    .feed
+                    .as_ref()
+                    .filter(|feed| !feed.publishers.is_empty() || channel.placement.is_home())?;
+                Some((now - feed.created_at, channel.id))
+                    .filter(|&(age, _)| age < PROBATION_DURATION)
+            })
+            .collect();
+        newest.sort_unstable();
+        for (_, id) in newest.into_iter().take(excess_count) {
+            self.update_channel(context, id, |channel, context| {
+                channel.drop_feed(context, ReferralReason::Full)
+            });
+        }
     }
 
     fn get_feed(&self, id: ChannelId) -> Option<&Feed> {

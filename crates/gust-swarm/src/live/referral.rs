@@ -1,7 +1,7 @@
 //! Chooses the relays to which a viewer is sent.
 
 use gust_log::{Advertisement, HOME_COUNT};
-use gust_wire::{LiveMessage, ReferralReason, SubscriptionMode};
+use gust_wire::{ConnectionId, LiveMessage, ReferralReason, SubscriptionMode};
 
 use super::admission::{MIN_CARRIER_VIEWER_COUNT, NEW_VIEWER_PERCENT};
 use super::channel::Channel;
@@ -32,18 +32,35 @@ impl Channel {
         reason: ReferralReason,
         is_browser: bool,
     ) {
-        let role = if peer.relay.is_some() {
-            Role::Passive
-        } else {
+        self.refer_connection(
+            context,
+            peer.connection,
+            peer.relay.is_none(),
+            reason,
+            is_browser,
+        );
+    }
+
+    pub fn refer_connection(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        is_viewer: bool,
+        reason: ReferralReason,
+        is_browser: bool,
+    ) {
+        let role = if is_viewer {
             Role::Viewer
+        } else {
+            Role::Passive
         };
         let is_sampled = self
             .subscribers
-            .get(peer.connection)
+            .get(connection)
             .is_some_and(|subscriber| subscriber.is_sampled);
         self.subscribers.insert(
             context.now.instant,
-            peer.connection,
+            connection,
             Subscriber {
                 start: Default::default(),
                 role,
@@ -63,7 +80,7 @@ impl Channel {
             .load
             .record_backlog(relays.len() as u64 * ADVERTISEMENT_BYTES);
         context.outbox.send_control(
-            peer.connection,
+            connection,
             LiveMessage::Referral {
                 channel: self.id,
                 reason,
@@ -84,8 +101,15 @@ impl Channel {
         let mut width = self.estimate_width(context);
         let (mut relays, mut size) = (Vec::new(), REFERRAL_SIZE);
         if reason == ReferralReason::Full {
-            size = FULL_REFERRAL_SIZE;
             relays = self.choose_known_relays(context);
+            let is_futile = context
+                .peer_loads
+                .is_network_overloaded(context.now.instant);
+            size = if is_futile {
+                relays.len().max(MIN_REFERRAL_SIZE)
+            } else {
+                FULL_REFERRAL_SIZE
+            };
             relays.retain(|relay| !is_browser || relay.browser_url.is_some());
         }
         loop {

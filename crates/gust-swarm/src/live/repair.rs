@@ -68,12 +68,14 @@ impl Carrier<'_> {
             }
             let plan = self.plan_request(slot, &missing);
             let is_timeout = self.get_responsible(slot, *missing.start()).is_some();
-            let earliest = if is_timeout {
-                self.context.budgets.grace_until()
-            } else {
-                self.now
+            let extend = |deadline| {
+                if is_timeout {
+                    self.context.budgets.extend_deadline(deadline)
+                } else {
+                    deadline
+                }
             };
-            match plan.map(|(deadline, supplier)| (deadline.max(earliest), supplier)) {
+            match plan.map(|(deadline, supplier)| (extend(deadline), supplier)) {
                 Some((deadline, supplier)) if deadline <= self.now => {
                     self.request_parts(index, missing, supplier)
                 }

@@ -105,6 +105,10 @@ impl Subscriber {
 }
 
 impl Subscribers {
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.entries.is_empty()
     }

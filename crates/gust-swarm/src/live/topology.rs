@@ -100,18 +100,14 @@ impl Carrier<'_> {
         if !self.feed.search.is_started {
             return;
         }
-        let grace_until = self.context.budgets.grace_until();
+
         let starved_at = self.feed.health.starved_at();
         if self.now >= starved_at {
             self.feed.search.unhealthy_at = self.now;
         }
-        if self.now < grace_until {
-            return self.feed.wake_by(grace_until);
-        }
-        if self.now < starved_at
-            && !self.feed.challenges.is_overdue(self.now)
-            && !self.depends_on_requests()
-        {
+        let starved_at = self.context.budgets.extend_deadline(starved_at);
+        let is_degraded = self.feed.challenges.is_overdue(self.now) || self.depends_on_requests();
+        if self.now < starved_at && (!is_degraded || self.context.budgets.is_late(self.now)) {
             self.feed.wake_by(starved_at);
             let search = &self.feed.search;
             if self.now - search.attempted_at.max(search.unhealthy_at) >= TRIAL_DURATION {
