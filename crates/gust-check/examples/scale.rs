@@ -158,10 +158,12 @@ fn build_setup() -> Setup {
         channels: vec![
             ChannelInfo {
                 site: 0,
+                witnesses: Vec::new(),
                 mbit_s: 2.0
             };
             CHANNEL_COUNT as usize
         ],
+        seed_relays: Vec::new(),
         watched_channel_count: CHANNEL_COUNT as usize,
         link_mbit_s: vec![20.0],
     }

@@ -20,6 +20,8 @@ pub struct ChannelLog {
     pub signs: Vec<(Time, Sign)>,
     pub delegations: FxHashMap<(KeySerial, Digest), Delegation>,
     pub revocations: Vec<Revocation>,
+    /// For the last header of a segment, when it was vouched for and by which key.
+    pub vouches: FxHashMap<Digest, Vec<(Time, KeySerial)>>,
     /// The start of each leak (`true`) or equivocation (`false`).
     pub attacks: Vec<(Time, bool)>,
     /// When the encoder is stopped.
@@ -59,6 +61,8 @@ pub struct Knowledge {
     pub floors: Vec<(Time, KeySerial)>,
     pub proofs: Vec<(Time, [Digest; 2])>,
     pub marks: Vec<Time>,
+    /// The floor and the mark with which a relay started, each time.
+    pub restorations: Vec<(Time, KeySerial, bool)>,
 }
 
 #[derive(Default)]
@@ -133,6 +137,46 @@ impl ChannelLog {
                 .get(&self.signs[index].1.part.previous)
                 .copied()
         })
+    }
+
+    /// Returns the time and the key of each vouch that covers `sign`.
+    pub fn iter_vouches(&self, sign: &Sign) -> impl Iterator<Item = (Time, KeySerial)> {
+        let (first, header) = (sign.part.position, sign.part.header);
+        let last = Position {
+            part: Position::END_OF_SEGMENT,
+            ..first
+        };
+        let ends = self
+            .get_signs_between(first, last)
+            .iter()
+            .map(|(_, end)| end.part);
+        ends.filter_map(move |end| {
+            let vouches = self.vouches.get(&end.header)?;
+            let index = self
+                .iter_chain(end.header)
+                .nth((end.position.part - first.part) as usize)?;
+            (self.signs[index].1.part.header == header).then_some(vouches)
+        })
+        .flatten()
+        .copied()
+    }
+
+    /// Returns whether, by `time`, a key that `floor` does not revoke has vouched for `sign`.
+    pub fn is_vouched(&self, sign: &Sign, floor: KeySerial, time: Time) -> bool {
+        self.iter_vouches(sign)
+            .any(|(vouch_time, key)| vouch_time <= time && key >= floor)
+    }
+
+    /// Returns the highest floor that the owner has asked for by `time`.
+    pub fn find_floor(&self, time: Time) -> KeySerial {
+        let earlier = self
+            .revocations
+            .iter()
+            .filter(|revocation| revocation.time <= time);
+        earlier
+            .map(|revocation| revocation.floor)
+            .max()
+            .unwrap_or(0)
     }
 
     /// Returns the parts of `run` as indices into `signs`, or `None` unless all were signed.

@@ -62,8 +62,12 @@ pub struct Criteria {
     pub outage_max_s: f64,
     /// From the first honest holder of two rivals to the last node's proof (P3).
     pub proof_max_s: f64,
-    /// From connected nodes holding one branch each to one node holding both (P3).
+    /// From two nodes holding one branch each, and reaching one honest witness, to one node holding both (P3).
     pub fork_detect_max_s: f64,
+    /// The same, from the time at which a witness becomes reachable if none was at first.
+    /// The default is three times `fork_detect_max_s`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub fork_rejoin_max_s: Option<f64>,
     /// From the request to the last node's revocation (P6).
     pub revocation_max_s: f64,
     /// From a segment's last offer to `saved` (P4).
@@ -102,6 +106,7 @@ impl Default for Criteria {
             outage_max_s: 5.0,
             proof_max_s: 10.0,
             fork_detect_max_s: 10.0,
+            fork_rejoin_max_s: None,
             revocation_max_s: 10.0,
             save_max_s: 10.0,
             saved_share_min: 0.999,

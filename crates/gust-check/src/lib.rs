@@ -14,6 +14,7 @@ mod setup;
 mod topology;
 
 pub use check::check_history;
+pub use check::coverage::{Check, Excuse};
 pub use criteria::{Criteria, Goals, Property};
 pub use history::*;
 pub use report::Report;

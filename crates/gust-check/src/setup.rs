@@ -1,6 +1,6 @@
 //! What the checker must know about a run besides its history.
 
-use crate::{ChannelRank, Criteria, Goals, SiteIndex, Time};
+use crate::{ChannelRank, Criteria, Goals, RelayIndex, SiteIndex, Time};
 
 /// The fixed facts of a run.
 #[derive(Clone, Debug)]
@@ -33,6 +33,8 @@ pub struct Setup {
     pub sites: Vec<String>,
     /// Relays, by index.
     pub relays: Vec<RelayInfo>,
+    /// The relays that the network's seeds name.
+    pub seed_relays: Vec<RelayIndex>,
     /// Channels, in rank order.
     pub channels: Vec<ChannelInfo>,
     /// The number of channels that can have viewers. Those after them belong to `go_live` events.
@@ -55,16 +57,18 @@ pub struct RelayInfo {
 }
 
 /// One channel of a [`Setup`].
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct ChannelInfo {
     /// Its streamer's site.
     pub site: SiteIndex,
     /// Its mean media rate.
     pub mbit_s: f64,
+    /// The relays through which its forks must meet. Only needed for a leak or an equivocation.
+    pub witnesses: Vec<RelayIndex>,
 }
 
 impl Setup {
-    pub(crate) fn get_channel(&self, rank: ChannelRank) -> ChannelInfo {
-        self.channels[rank as usize - 1]
+    pub(crate) fn get_channel(&self, rank: ChannelRank) -> &ChannelInfo {
+        &self.channels[rank as usize - 1]
     }
 }

@@ -19,6 +19,8 @@ pub struct Topology {
     pub relays: Vec<RelayStatus>,
     /// For each pair of sites, when traffic flows both ways.
     links: Vec<Vec<IntervalSet>>,
+    /// For each site, when it can reach an honest relay that the seeds name.
+    seed_access: Vec<IntervalSet>,
     viewers: FxHashMap<SessionIndex, ViewerFaults>,
     no_viewer_faults: ViewerFaults,
 }
@@ -29,7 +31,7 @@ pub struct RelayStatus {
     /// When it is started, not crashed and not paused.
     pub running: IntervalSet,
     pub crashes: Vec<(Time, CrashMode)>,
-    disk_full: IntervalSet,
+    pub disk_full: IntervalSet,
 }
 
 #[derive(Default)]
@@ -55,6 +57,7 @@ impl Topology {
         let mut topology = Self {
             relays: relays.collect(),
             links: vec![vec![IntervalSet::all(); site_count]; site_count],
+            seed_access: Vec::new(),
             viewers: FxHashMap::default(),
             no_viewer_faults: ViewerFaults::default(),
         };
@@ -63,6 +66,14 @@ impl Topology {
             topology.apply_network_fault(period.clone(), &fault.kind);
             topology.apply_viewer_fault(period, &fault.kind);
         }
+        let compute_seed_access = |site| {
+            let mut access = IntervalSet::default();
+            for &relay in &setup.seed_relays {
+                access.extend(topology.compute_reachability(site, relay).iter());
+            }
+            access
+        };
+        topology.seed_access = topology.iter_sites().map(compute_seed_access).collect();
         topology
     }
 
@@ -112,7 +123,7 @@ impl Topology {
             }
             FaultKind::ClockStep { targets, .. } => {
                 update_viewers(&targets.sessions, &|viewer, period| {
-                    viewer.clock_stepped.insert(period.start..END_OF_TIME)
+                    viewer.clock_stepped.insert(period)
                 })
             }
             FaultKind::Degrade {
@@ -167,14 +178,68 @@ impl Topology {
 
     /// Returns when, within `period`, the viewer can reach an honest relay that it was given or has used.
     pub fn compute_access(&self, session: &SessionLog, period: Range<Time>) -> IntervalSet {
-        let faults = self.get_viewer_faults(session.info.session);
         let given = session
             .info
             .bootstrap_relays
             .iter()
             .map(|&relay| (period.start, relay));
+        let known = given.chain(session.sources.iter().copied());
+        let mut access = self.unite_reachability(
+            session,
+            known.map(|(time, relay)| (relay, time..period.end)),
+        );
+        if session.info.follows_link {
+            let stopped = &self.get_viewer_faults(session.info.session).stopped;
+            access.extend(
+                self.seed_access[session.info.site as usize]
+                    .subtract(stopped)
+                    .iter_within(period),
+            );
+        }
+        access
+    }
+
+    /// Returns when control records can reach the viewer: during [`Self::compute_access`] or any working
+    /// connection to an honest relay. A viewer that came through a link leaves the relays that it was
+    /// given, and is out of reach while every connection that it has is malicious.
+    pub fn compute_control_access(&self, session: &SessionLog, period: Range<Time>) -> IntervalSet {
+        let openings = session.links.iter().enumerate().filter(|(_, link)| link.2);
+        let connections = openings.map(|(index, &(time, relay, _))| {
+            let closing = session.links[index..]
+                .iter()
+                .find(|link| link.1 == relay && !link.2);
+            let end_time = closing.map_or(period.end, |link| link.0);
+            (
+                relay,
+                time..end_time.min(self.get_relay(relay).find_incarnation(time).end),
+            )
+        });
+        let mut access = self.compute_access(session, period.clone());
+        if session.info.follows_link {
+            let [honest, malicious]: [IntervalSet; 2] = [true, false].map(|is_honest| {
+                let kind = connections
+                    .clone()
+                    .filter(|&(relay, _)| self.get_relay(relay).is_honest == is_honest);
+                kind.map(|(_, period)| period).collect()
+            });
+            access = access.subtract(&malicious.subtract(&honest));
+        }
+        access.extend(
+            self.unite_reachability(session, connections)
+                .iter_within(period),
+        );
+        access
+    }
+
+    /// Returns when the viewer can reach any of `relays` during the period given with it.
+    fn unite_reachability(
+        &self,
+        session: &SessionLog,
+        relays: impl Iterator<Item = (RelayIndex, Range<Time>)>,
+    ) -> IntervalSet {
+        let faults = self.get_viewer_faults(session.info.session);
         let mut access = IntervalSet::default();
-        for (known_since, relay) in given.chain(session.sources.iter().copied()) {
+        for (relay, period) in relays {
             let eclipses = faults
                 .eclipses
                 .iter()
@@ -183,7 +248,7 @@ impl Topology {
             let reachable = self
                 .compute_reachability(session.info.site, relay)
                 .subtract(&blocked);
-            access.extend(reachable.iter_within(known_since..period.end));
+            access.extend(reachable.iter_within(period));
         }
         access.subtract(&faults.stopped)
     }

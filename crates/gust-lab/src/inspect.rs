@@ -1,8 +1,9 @@
 //! Finds the media inside a message.
 
-use gust_log::{Part, SignedHeader};
+use gust_log::{ControlRecord, Part, SignedHeader};
 use gust_wire::{
-    ArchiveMessage, CheckpointMessage, IngestMessage, LiveMessage, Message, OfferedHeader,
+    ArchiveMessage, CheckpointMessage, ControlMessage, IngestMessage, LiveMessage, Message,
+    OfferedHeader,
 };
 
 /// Expands to the same match for a shared and for a mutable reference.
@@ -72,4 +73,14 @@ pub(crate) fn is_background_protocol(message: &Message) -> bool {
         message,
         Message::Session(_) | Message::Control(_) | Message::Live(_) | Message::Ingest(_)
     )
+}
+
+/// Returns the control records that `message` pushes, or gives for one channel.
+pub(crate) fn get_records(message: &Message) -> &[ControlRecord] {
+    match message {
+        Message::Control(
+            ControlMessage::Records(records) | ControlMessage::Channel { records, .. },
+        ) => records,
+        _ => &[],
+    }
 }

@@ -3,10 +3,12 @@
 use std::path::Path;
 
 use anyhow::Context;
-use gust_check::{ChannelInfo, History, RelayInfo, Report, Setup, Time};
+use gust_check::{ChannelInfo, ChannelRank, History, RelayIndex, RelayInfo, Report, Setup, Time};
+use gust_log::{HOME_COUNT, RankKey, compute_storage_order};
 
+use crate::actors::{derive_certificate, derive_key};
 use crate::scenario::{convert_milliseconds, convert_seconds};
-use crate::workload::Plan;
+use crate::workload::{Party, Plan};
 
 /// Checks the `history` that `backend` recorded for `plan`. `clock_uncertainty` is the
 /// disagreement between the clocks of the hosts, and 0 on one machine.
@@ -21,6 +23,11 @@ pub fn check_run(plan: &Plan, backend: &str, clock_uncertainty: Time, history: H
     let channels = plan.channels.iter().map(|channel| ChannelInfo {
         site: channel.site,
         mbit_s: channel.mbit_s,
+        witnesses: if channel.is_contested {
+            list_witnesses(plan, channel.rank)
+        } else {
+            Vec::new()
+        },
     });
     let setup = Setup {
         name: scenario.name.clone(),
@@ -43,11 +50,39 @@ pub fn check_run(plan: &Plan, backend: &str, clock_uncertainty: Time, history: H
         clock_uncertainty,
         sites: scenario.network.sites.clone(),
         relays: relays.collect(),
+        seed_relays: plan.get_seed_relays().to_vec(),
         channels: channels.collect(),
         watched_channel_count: scenario.channels.count as usize,
         link_mbit_s: scenario.viewers.link_mbit_s.clone(),
     };
     gust_check::check_history(&setup, history)
+}
+
+/// Returns the relays that are homes of a channel both at the start and once every relay has joined.
+fn list_witnesses(plan: &Plan, rank: ChannelRank) -> Vec<RelayIndex> {
+    let channel = derive_key(plan, Party::Streamer(rank)).public_key().into();
+    let [initial, last] = [0, Time::MAX].map(|time| {
+        let started = (0..)
+            .zip(&plan.relays)
+            .filter(|(_, relay)| relay.start_time <= time);
+        let (relays, keys): (Vec<RelayIndex>, Vec<RankKey>) = started
+            .map(|(index, _)| {
+                (
+                    index,
+                    RankKey::from(derive_certificate(plan, index).content()),
+                )
+            })
+            .unzip();
+        let homes = compute_storage_order(channel, &keys, HOME_COUNT);
+        homes
+            .into_iter()
+            .map(|index| relays[index])
+            .collect::<Vec<_>>()
+    });
+    initial
+        .into_iter()
+        .filter(|relay| last.contains(relay))
+        .collect()
 }
 
 /// Writes `report.json` and `report.html` into `output_directory`, creating it if needed.

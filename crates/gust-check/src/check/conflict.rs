@@ -10,7 +10,7 @@ use super::{Context, format_time};
 use crate::channel_log::is_conflict;
 use crate::distribution::Distribution;
 use crate::interval::{END_OF_TIME, IntervalSet};
-use crate::{Author, Digest, KeySerial, Property, Time};
+use crate::{Author, Check, Digest, KeySerial, Property, Time};
 
 /// The conflicts whose lower key serial is `key`. One revocation ends them all.
 struct Fork {
@@ -24,13 +24,8 @@ struct Fork {
 
 pub fn check_conflicts(context: &Context, nodes: &[Node], summary: &mut Summary) {
     let forks = find_forks(context, summary);
-    let first_conflict_time = forks
-        .iter()
-        .map(|fork| fork.start_time)
-        .min()
-        .unwrap_or(END_OF_TIME);
     for node in nodes {
-        check_soundness(context, node, first_conflict_time, summary);
+        check_soundness(context, node, &forks, summary);
     }
     for fork in forks
         .iter()
@@ -98,23 +93,23 @@ fn find_forks(context: &Context, summary: &mut Summary) -> Vec<Fork> {
     forks.into_values().collect()
 }
 
-fn check_soundness(
-    context: &Context,
-    node: &Node,
-    first_conflict_time: Time,
-    summary: &mut Summary,
-) {
+fn check_soundness(context: &Context, node: &Node, forks: &[Fork], summary: &mut Summary) {
     let slack = context.setup.clock_uncertainty;
-    for &time in node
-        .marks
-        .iter()
-        .filter(|&&time| time + slack < first_conflict_time)
-    {
+    let is_justified = |time: Time| {
+        let floors = node.floors.iter().filter(|&&(learn_time, _)| {
+            learn_time < time && node.find_incarnation(time).contains(&learn_time)
+        });
+        let floor = floors.map(|&(_, floor)| floor).max().unwrap_or(0);
+        forks
+            .iter()
+            .any(|fork| fork.start_time <= time + slack && fork.key >= floor)
+    };
+    for &time in node.marks.iter().filter(|&&time| !is_justified(time)) {
         summary.add_violation(node.build_violation(
             context,
             Property::P3,
             time,
-            "marked the channel although no conflicting parts were signed",
+            "marked the channel although no conflicting parts were signed by unrevoked keys",
         ));
     }
     for &(time, headers) in &node.proofs {
@@ -166,7 +161,7 @@ fn find_time_holding_both(node: &Node, fork: &Fork) -> Option<Time> {
     fork.pairs.iter().filter_map(find_pair_time).min()
 }
 
-/// Checks that the branches meet once connected honest nodes hold one each.
+/// Checks that the branches meet once two honest nodes hold one each and reach one honest witness.
 fn check_detection(
     context: &Context,
     nodes: &[Node],
@@ -188,18 +183,53 @@ fn check_detection(
             }
         }
     }
-    let mut split = IntervalSet::default();
-    for [left, right] in &fork.pairs {
-        for (reach, held) in holders[left]
-            .compute_reach(topology)
+    let (mut split, mut first_held_time) = (IntervalSet::default(), END_OF_TIME);
+    let witnesses = &context.setup.get_channel(context.channel.rank).witnesses;
+    for pair in &fork.pairs {
+        let [left, right] = pair.map(|header| holders[&header].compute_reach(topology));
+        let find_start = |reach: &[IntervalSet]| {
+            reach
+                .iter()
+                .filter_map(|times| Some(times.iter().next()?.start))
+                .min()
+                .unwrap_or(END_OF_TIME)
+        };
+        first_held_time = first_held_time.min(find_start(&left).max(find_start(&right)));
+        for witness in witnesses
             .iter()
-            .zip(&holders[right].0)
+            .map(|&relay| topology.get_relay(relay))
+            .filter(|relay| relay.is_honest)
         {
-            split.extend(reach.intersect(held).iter());
+            let site = witness.site as usize;
+            split.extend(
+                left[site]
+                    .intersect(&right[site])
+                    .intersect(&witness.running)
+                    .iter(),
+            );
         }
     }
-    let bound = context.convert_bound(context.setup.criteria.fork_detect_max_s);
+    let criteria = &context.setup.criteria;
+    let rejoin_max_s = criteria
+        .fork_rejoin_max_s
+        .unwrap_or(3.0 * criteria.fork_detect_max_s);
+    let get_bound = |start: Time| {
+        context.convert_bound(if start <= first_held_time {
+            criteria.fork_detect_max_s
+        } else {
+            rejoin_max_s
+        })
+    };
+    let mut obligations =
+        split.iter_within(-END_OF_TIME..fork.revocation_time.min(context.setup.end_time));
+    summary.mark_exercised(
+        Check::ForkDetection,
+        obligations.any(|period| {
+            period.start <= detection_time && period.end - period.start > get_bound(period.start)
+        }),
+    );
     for period in split.iter_within(-END_OF_TIME..fork.revocation_time.min(detection_time + 1)) {
+        let bound = get_bound(period.start);
         let delay = (detection_time < END_OF_TIME).then(|| detection_time - period.start);
         let is_missed = period.end - period.start > bound;
         if is_missed || period.contains(&detection_time) {
@@ -207,7 +237,7 @@ fn check_detection(
         }
         if is_missed {
             let message = format!(
-                "connected honest nodes held rival branches from {}, and one held both {}",
+                "honest nodes that reach one honest witness held rival branches from {}, and one held both {}",
                 format_time(period.start),
                 describe_delay(delay)
             );
@@ -239,6 +269,7 @@ fn check_delivery(
         (!connected.is_empty()).into(),
     );
 
+    summary.mark_exercised(Check::ProofSpread, !connected.trim(bound, 0).is_empty());
     let mark_times = list_mark_times(context, node, fork);
     let proof_miss = node.find_missed_deadline(
         &connected,

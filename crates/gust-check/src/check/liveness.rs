@@ -4,10 +4,10 @@ use std::ops::Range;
 
 use super::playback::{Playback, ROUNDING_TOLERANCE};
 use super::summary::{Cohort, Counter, Summary, WorstCases};
-use super::{Context, format_time, storage};
+use super::{Context, format_time, rewind};
 use crate::interval::{END_OF_TIME, IntervalSet};
 use crate::report::WorstCase;
-use crate::{MAX_RESUME_DELAY, Property, SessionLog, Time, to_seconds};
+use crate::{Excuse, MAX_RESUME_DELAY, Property, SessionLog, Time, to_seconds};
 
 pub fn check_liveness(
     context: &Context,
@@ -29,7 +29,12 @@ pub fn check_liveness(
         summary.get_bucket(time).viewer_count += 1;
     }
 
-    let path = compute_honest_path(context, session, &access);
+    let honest_path = compute_honest_path(context, session, &access);
+    let stepped = &context
+        .topology
+        .get_viewer_faults(session.info.session)
+        .clock_stepped;
+    let path = honest_path.subtract(stepped);
     let excused = context.compute_excused(session.info.site, &access);
     let max_lag = context.convert_bound(context.setup.criteria.live_lag_max_s);
     let check = SessionCheck {
@@ -47,16 +52,37 @@ pub fn check_liveness(
     };
     let fresh = check.compute_fresh();
     check.check_reported_state(&fresh, summary);
-    if session.info.is_rewind {
-        check.check_rewind(summary);
-    } else {
-        check.check_outages(&fresh, summary);
-        check.check_join(summary);
-        check.measure_latency(summary);
+    if let Some(sequence) = session.info.rewind_sequence {
+        return rewind::check_rewind(context, session, playback, sequence, &check.path, summary);
+    }
+    let live = playback.live.intersect(&fresh).subtract(&playback.skipped);
+    check.check_outages(&live, summary);
+    check.check_join(summary);
+    check.measure_latency(&path, summary);
+    let excuses = [
+        (
+            Excuse::Warmup,
+            (-END_OF_TIME..context.setup.warmup_end_time).into(),
+        ),
+        (
+            Excuse::NoHonestPath,
+            IntervalSet::all().subtract(&honest_path),
+        ),
+        (Excuse::SteppedClock, stepped.clone()),
+        (Excuse::LeakOrFork, excused),
+        (Excuse::NewPath, IntervalSet::all()),
+    ];
+    let mut unjudged = IntervalSet::from(check.period).subtract(&check.judged);
+    for (excuse, times) in excuses {
+        let covered = unjudged.intersect(&times);
+        let experience = summary.excuses.entry(excuse).or_default();
+        experience.judged_time += covered.sum_durations();
+        experience.outage_time += covered.subtract(&live).sum_durations();
+        unjudged = unjudged.subtract(&times);
     }
 }
 
-/// Returns when the viewer has an honest path and an unstepped clock.
+/// Returns when the viewer has an honest path.
 fn compute_honest_path(
     context: &Context,
     session: &SessionLog,
@@ -82,7 +108,6 @@ fn compute_honest_path(
             setup.link_mbit_s[info.link_class as usize],
             setup.get_channel(channel.rank).mbit_s,
         ))
-        .subtract(&faults.clock_stepped)
 }
 
 fn list_cohorts(context: &Context, session: &SessionLog) -> Vec<Cohort> {
@@ -185,7 +210,7 @@ impl SessionCheck<'_> {
             self.period.start..self.playback.started_time.unwrap_or(self.period.end),
         );
         let duration = starting.subtract(stopped).sum_durations();
-        if duration > self.max_lag && !self.session.info.is_rewind {
+        if duration > self.max_lag && self.session.info.rewind_sequence.is_none() {
             let message = format!("reported `starting` for {}", format_time(duration));
             summary.add_violation(self.context.build_viewer_violation(
                 Property::P5a,
@@ -197,19 +222,14 @@ impl SessionCheck<'_> {
     }
 
     /// P5b.
-    fn check_outages(&self, fresh: &IntervalSet, summary: &mut Summary) {
+    fn check_outages(&self, live: &IntervalSet, summary: &mut Summary) {
         let (setup, judged) = (self.context.setup, &self.judged);
-        let live = self
-            .playback
-            .live
-            .intersect(fresh)
-            .subtract(&self.playback.skipped);
-        let outages = judged.subtract(&live);
+        let outages = judged.subtract(live);
         // Recovery gets no grace after the path returns, but a joiner gets its time to start.
         let present = self
             .path
             .clip(self.period.start + self.max_lag..END_OF_TIME);
-        summary.audience.add_viewer(&present, &live);
+        summary.audience.add_viewer(&present, live);
         if let Some(first) = live.iter().next() {
             let established = first.start..END_OF_TIME;
             summary.established.judged_time += judged.clip(established.clone()).sum_durations();
@@ -296,26 +316,6 @@ impl SessionCheck<'_> {
         }
     }
 
-    /// P4 for a rewind, which is a fetch of a saved segment. A revoked segment must not play.
-    fn check_rewind(&self, summary: &mut Summary) {
-        let bound = self
-            .context
-            .convert_bound(self.context.setup.criteria.fetch_max_s);
-        let window = self.period.start..self.period.start + bound;
-        if self.has_waited(bound)
-            && self.context.channel.revocations.is_empty()
-            && storage::is_within_fault_budget(self.context, 0, window)
-        {
-            let message = format!("rewound but played nothing within {}", format_time(bound));
-            summary.add_violation(self.context.build_viewer_violation(
-                Property::P4,
-                self.period.start,
-                self.session,
-                &message,
-            ));
-        }
-    }
-
     /// Returns whether the viewer spent its first `duration` on an honest path without a play.
     fn has_waited(&self, duration: Time) -> bool {
         let deadline = self.period.start + duration;
@@ -337,14 +337,15 @@ impl SessionCheck<'_> {
     }
 
     /// Measures every part that is offered on an honest path that lasts another `max_lag`.
-    fn measure_latency(&self, summary: &mut Summary) {
+    /// `unexcused_path` also has the time that a leak or fork excuses.
+    fn measure_latency(&self, unexcused_path: &IntervalSet, summary: &mut Summary) {
         let (setup, media) = (self.context.setup, &self.context.channel.media);
         let plays = &self.playback.plays;
         let first_play_time = self.playback.first_play_time.unwrap_or(END_OF_TIME);
         let mut latencies = Vec::new();
         let mut slowest = None;
-        for window in self
-            .path
+        let measured = self.path.trim(0, self.max_lag);
+        for window in unexcused_path
             .trim(0, self.max_lag)
             .iter_within(setup.warmup_end_time..END_OF_TIME)
         {
@@ -356,6 +357,10 @@ impl SessionCheck<'_> {
                     .and_then(|index| plays.binary_search_by_key(&index, |&(index, _)| index).ok());
                 let latency = play_index.map(|index| plays[index].1 - capture_time);
                 let offer_time = capture_time + setup.offer_duration;
+                summary.unexcused_latency.record(latency);
+                if !measured.contains(offer_time) {
+                    continue;
+                }
                 summary
                     .get_bucket(offer_time)
                     .experience

@@ -1,11 +1,13 @@
 //! Groups a history by channel, runs every check, and merges the results.
 
 mod conflict;
+pub(crate) mod coverage;
 mod liveness;
 mod playback;
 mod raid;
 pub(crate) mod recovery;
 mod revocation;
+mod rewind;
 mod spread;
 mod storage;
 pub(crate) mod summary;
@@ -66,6 +68,8 @@ pub fn check_history(setup: &Setup, history: History) -> Report {
         let nodes = spread::collect_nodes(context);
         conflict::check_conflicts(context, &nodes, summary);
         revocation::check_revocations(context, &nodes, summary);
+        revocation::check_restarts(context, summary);
+        revocation::check_vouches(context, summary);
         storage::check_storage(
             context,
             &save_quorums[context.streamer_site as usize],
@@ -388,6 +392,25 @@ impl Grouper {
                 .get_knowledge(channel, relay)
                 .proofs
                 .push((time, headers)),
+            Record::Restored {
+                relay,
+                channel,
+                floor,
+                is_marked,
+            } => self
+                .get_knowledge(channel, relay)
+                .restorations
+                .push((time, floor, is_marked)),
+            Record::Vouch {
+                channel,
+                key,
+                headers,
+            } => {
+                let vouches = &mut self.get_channel(channel).vouches;
+                headers
+                    .into_iter()
+                    .for_each(|header| vouches.entry(header).or_default().push((time, key)));
+            }
             Record::Mark { relay, channel } => self.get_knowledge(channel, relay).marks.push(time),
             Record::Ack {
                 relay,

@@ -5,7 +5,7 @@ use super::{Context, format_time};
 use crate::history::PlayRun;
 use crate::interval::IntervalSet;
 use crate::{
-    Author, Entry, KeySerial, MILLISECOND, Position, Property, SessionLog, Sign, Time,
+    Author, Check, Entry, KeySerial, MILLISECOND, Position, Property, SessionLog, Sign, Time,
     ViewerRecord, ViewerState,
 };
 
@@ -33,7 +33,8 @@ pub struct DisplayedPart {
     pub display_time: Time,
     pub capture_time: Time,
     release_time: Time,
-    key: KeySerial,
+    /// The part's index into the signing log.
+    index: usize,
 }
 
 pub fn replay_session(context: &Context, session: &SessionLog, summary: &mut Summary) -> Playback {
@@ -135,18 +136,26 @@ impl<'a> Replay<'a> {
             .delegations
             .get(&(key, sign.session_key))
             .filter(|delegation| delegation.sequences.contains(&position.sequence));
-        // P5a bounds the age of the streamer's own parts. A thief can sign at any time.
+        // A part that was signed just before the expiry stays live for the lag bound, on either clock.
         let expiry_tolerance =
             self.context.convert_bound(setup.criteria.live_lag_max_s) + 2 * setup.clock_error;
-        let is_live_rival = sign.author != Author::Streamer && self.live_since.is_some();
+        let is_vouched = || {
+            self.context
+                .channel
+                .is_vouched(sign, self.floor, time + setup.clock_uncertainty)
+        };
         let (property, problem) = match delegation {
             None => (Property::P1, "that no delegation covers"),
             Some(_) if sign_time > time + setup.clock_uncertainty => {
                 (Property::P1, "before it was signed")
             }
+            Some(_) if (key < self.floor || self.is_compromised(key)) && is_vouched() => {
+                return self.summary.mark_exercised(Check::VouchedPlay, true);
+            }
             Some(_) if key < self.floor => (Property::P1, "after learning that the key is revoked"),
             Some(delegation)
-                if is_live_rival && time > delegation.expiry_time + expiry_tolerance =>
+                if self.live_since.is_some()
+                    && time > delegation.expiry_time + expiry_tolerance =>
             {
                 (Property::P1, "as live after the key expired")
             }
@@ -171,11 +180,13 @@ impl<'a> Replay<'a> {
 
     fn check_order(&mut self, time: Time, sign: &'a Sign) {
         let position = sign.part.position;
-        // Leaving a revoked key's chain is explicit if the player was flushed. It may lead to a
-        // lower position, but only if a rival had signed the higher one.
-        let abandoned = self
-            .last_played
-            .filter(|last| self.has_flush && last.part.key < self.floor);
+        // Leaving a revoked key's chain needs a flush, and must show as a gap or as a step back.
+        // It may lead to a lower position only if a rival had signed the higher one.
+        let abandoned = self.last_played.filter(|last| {
+            self.has_flush
+                && last.part.key < self.floor
+                && (self.gap_end.is_some() || position <= last.part.position)
+        });
         if let Some(expected) = self.find_mismatch(position) {
             if position > expected || abandoned.is_none_or(|last| last.author == Author::Streamer) {
                 self.report(
@@ -189,7 +200,7 @@ impl<'a> Replay<'a> {
             .filter(|last| last.part.header != sign.part.previous)
         {
             let is_restart = sign.is_discontinuity && sign.author == last.author;
-            if !(self.gap_end.is_some() || is_restart || abandoned.is_some()) {
+            if !(self.gap_end.is_some() || is_restart) {
                 self.report(
                     Property::P2,
                     time,
@@ -234,7 +245,7 @@ impl<'a> Replay<'a> {
             display_time,
             capture_time: capture_time.min(self.get_capture_limit(release_time, sign)),
             release_time,
-            key: sign.part.key,
+            index,
         });
         if sign.author != Author::Streamer {
             self.rival_capture_times.push(capture_time);
@@ -259,6 +270,10 @@ impl<'a> Replay<'a> {
             ViewerRecord::Flush => self.handle_flush(time),
             ViewerRecord::State(state) => self.handle_state(time, state),
             ViewerRecord::Learn { floor } => {
+                let is_playing = self
+                    .last_played
+                    .is_some_and(|last| (self.floor..floor).contains(&last.part.key));
+                self.summary.mark_exercised(Check::RevokedKey, is_playing);
                 self.floor = self.floor.max(floor);
                 self.learned_floors.push((time, floor));
             }
@@ -360,15 +375,17 @@ impl<'a> Replay<'a> {
                 part.release_time <= time
                     && (time + ROUNDING_TOLERANCE..leave_time).contains(&part.display_time)
             };
-            if let Some(&DisplayedPart {
-                key, display_time, ..
-            }) = self
+            let channel = self.context.channel;
+            let mut buffered = self
                 .playback
                 .displayed
                 .iter()
                 .filter(was_buffered)
-                .find(|part| part.key < floor)
-            {
+                .map(|part| (part.display_time, &channel.signs[part.index].1));
+            if let Some((display_time, sign)) = buffered.find(|&(time, sign)| {
+                sign.part.key < floor && !channel.is_vouched(sign, floor, time)
+            }) {
+                let key = sign.part.key;
                 self.report(
                     Property::P1,
                     display_time,

@@ -2,7 +2,7 @@
 
 use super::Context;
 use super::summary::{Counter, Summary};
-use crate::{Property, SECOND, Time};
+use crate::{Check, Property, SECOND, Time};
 
 /// The length of the baseline before a raid, and of the tail after it.
 const MARGIN: Time = 10 * SECOND;
@@ -10,11 +10,14 @@ const MARGIN: Time = 10 * SECOND;
 pub fn check_raids(context: &Context, summary: &mut Summary) {
     let channel = context.channel;
     for &time in &channel.streamer_contacts {
-        summary.add_violation(context.build_violation(
-            Property::P7,
-            time,
-            "the streamer accepted a connection".to_owned(),
-        ));
+        summary.add_violation(
+            context.build_violation(
+                Property::P7,
+                time,
+                "the streamer accepted a connection, or a viewer dialled a host that is no relay"
+                    .to_owned(),
+            ),
+        );
     }
     for &(start, end) in &channel.raids {
         let costs = measure_cost(context, start - MARGIN, start).zip(measure_cost(
@@ -32,6 +35,7 @@ pub fn check_raids(context: &Context, summary: &mut Summary) {
         let growth = during / before;
         summary.add_count(Counter::Checks(Property::P7), 1);
         summary.streamer_growths.push(growth);
+        summary.mark_exercised(Check::StreamerGrowth, true);
         if growth > context.setup.criteria.streamer_growth_max {
             let message = format!(
                 "the streamer's traffic per byte offered grew {growth:.2} times, from {before:.2} to {during:.2}"

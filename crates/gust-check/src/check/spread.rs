@@ -76,6 +76,7 @@ impl<'a> Node<'a> {
             floors: Vec::new(),
             proofs: Vec::new(),
             marks: Vec::new(),
+            restorations: Vec::new(),
         };
         let knowledge = context.channel.relays.get(&index).unwrap_or(&NOTHING);
         Self {
@@ -96,7 +97,7 @@ impl<'a> Node<'a> {
             site: session.info.site,
             online: context
                 .topology
-                .compute_access(session, context.get_session_period(session)),
+                .compute_control_access(session, context.get_session_period(session)),
             headers: &session.received_headers,
             floors: Vec::new(),
             proofs: Vec::new(),

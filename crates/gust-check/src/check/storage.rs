@@ -9,8 +9,8 @@ use crate::channel_log::SegmentLog;
 use crate::interval::IntervalSet;
 use crate::topology::SAVE_DOMAIN_COUNT;
 use crate::{
-    Author, CrashMode, Digest, Fetch, FetchWarning, Position, Property, RelayIndex, SECOND, Sign,
-    Time,
+    Author, Check, CrashMode, Digest, Fetch, FetchWarning, Position, Property, RelayIndex, SECOND,
+    SessionInfo, Sign, SiteIndex, Time,
 };
 
 /// Saved segments survive the loss of this many relays at once.
@@ -154,6 +154,17 @@ fn check_fetch(context: &Context, end_time: Time, fetch: &Fetch, summary: &mut S
     };
     let window = start_time..start_time + context.convert_bound(context.setup.criteria.fetch_max_s);
     let saved_header = find_saved_header(context, sequence, segment);
+    let ackers = list_ackers(segment, start_time);
+    let is_vouch_due =
+        is_vouch_promised(context, fetch.site, saved_header, &ackers, window.clone());
+    let is_lost = |(&relay, &time): (&RelayIndex, &Time)| {
+        let status = context.topology.get_relay(relay);
+        status.is_honest
+            && !(status.running.covers(window.clone())
+                && has_copy(context, relay, time..window.end))
+    };
+    summary.mark_exercised(Check::Fetch, true);
+    summary.mark_exercised(Check::FetchAfterLoss, ackers.iter().any(is_lost));
     let contains_sign = |payloads: Option<&Vec<Digest>>, predicate: &dyn Fn(&Sign) -> bool| {
         payloads.is_some_and(|payloads| {
             list_matching_chains(context, sequence, payloads)
@@ -176,8 +187,9 @@ fn check_fetch(context: &Context, end_time: Time, fetch: &Fetch, summary: &mut S
             && (fetch.warning == FetchWarning::Disputed
                 || is_revoked(sign) && !contains_sign(payloads, &is_revoked))
     };
-    // A cold client cannot always tell which of two signed branches was saved.
-    let is_ambiguous = !contains_sign(payloads, &is_saved)
+    // Without a vouch, a cold client cannot tell which of two signed branches was saved.
+    let is_ambiguous = !is_vouch_due
+        && !contains_sign(payloads, &is_saved)
         && contains_sign(payloads, &|sign| sign.author != Author::Streamer)
         && fetch
             .rival_results
@@ -196,16 +208,13 @@ fn check_fetch(context: &Context, end_time: Time, fetch: &Fetch, summary: &mut S
     let problem = match &fetch.result {
         Ok(_) if !is_exact => "returned other bytes than were saved".to_owned(),
         Ok(_) if end_time > window.end => format!("took {}", format_time(end_time - start_time)),
+        Ok(_) if is_vouch_due && fetch.warning != FetchWarning::None => {
+            "distrusted it although the streamer had vouched for it".to_owned()
+        }
         Ok(_) => return,
         Err(error) => format!("failed ({error})"),
     };
     summary.add_count(Counter::LostSegments, 1);
-    let ackers: BTreeMap<RelayIndex, Time> = segment
-        .acks
-        .iter()
-        .filter(|&&(time, ..)| time <= start_time)
-        .map(|&(time, relay, _)| (relay, time))
-        .collect();
     let message = format!(
         "the fetch of saved segment {sequence} {problem}; ackers [{}], bootstrap relays [{}]",
         context.describe_relays(ackers.keys().copied(), start_time),
@@ -225,7 +234,15 @@ fn check_fetch(context: &Context, end_time: Time, fetch: &Fetch, summary: &mut S
             .iter()
             .any(|rival| contains_sign(Some(rival), &is_saved));
     let is_wrong = fetch.result.is_ok() && !is_exact && !is_remaining_rival;
-    if is_wrong || is_fetch_promised(context, fetch, &ackers, window) {
+    if is_wrong
+        || is_fetch_promised(
+            context,
+            fetch.site,
+            &fetch.bootstrap_relays,
+            &ackers,
+            window,
+        )
+    {
         summary.add_violation(violation);
     } else {
         summary
@@ -265,32 +282,104 @@ fn list_matching_chains<'a>(
         .collect()
 }
 
+/// Returns the relays that had acknowledged `segment` by `time`, and when.
+fn list_ackers(segment: &SegmentLog, time: Time) -> BTreeMap<RelayIndex, Time> {
+    let acks = segment
+        .acks
+        .iter()
+        .filter(|&&(ack_time, ..)| ack_time <= time);
+    acks.map(|&(time, relay, _)| (relay, time)).collect()
+}
+
+/// Returns whether `sequence` was saved before `window`, and a viewer must be able to play it.
+pub fn is_play_promised(
+    context: &Context,
+    viewer: &SessionInfo,
+    sequence: u64,
+    window: Range<Time>,
+) -> bool {
+    let channel = context.channel;
+    let Some(segment) = channel.segments.get(&sequence) else {
+        return false;
+    };
+    let retained = window.end - context.setup.retention..=window.start;
+    let (header, ackers) = (
+        find_saved_header(context, sequence, segment),
+        list_ackers(segment, window.start),
+    );
+    let sign = header.and_then(|header| channel.find_sign(header));
+    let is_unrevoked =
+        sign.is_some_and(|(_, sign)| sign.part.key >= channel.find_floor(window.end));
+    segment
+        .saved_time
+        .is_some_and(|time| retained.contains(&time))
+        && (is_unrevoked
+            || is_vouch_promised(context, viewer.site, header, &ackers, window.clone()))
+        && is_fetch_promised(
+            context,
+            viewer.site,
+            &viewer.bootstrap_relays,
+            &ackers,
+            window,
+        )
+}
+
+/// Returns whether an unrevoked vouch for the segment that ends in `header` has had the time of a
+/// save to get to an honest acker, which is reachable from `site` throughout `window`.
+fn is_vouch_promised(
+    context: &Context,
+    site: SiteIndex,
+    header: Option<Digest>,
+    ackers: &BTreeMap<RelayIndex, Time>,
+    window: Range<Time>,
+) -> bool {
+    let (channel, topology) = (context.channel, context.topology);
+    let bound = context.convert_bound(context.setup.criteria.save_max_s);
+    let is_held = |delivery: Range<Time>, relay, ack_time| {
+        let reachable = topology.compute_reachability(context.streamer_site, relay);
+        let usable = reachable
+            .subtract(&topology.get_relay(relay).disk_full)
+            .subtract(&channel.stopped);
+        usable.covers(delivery)
+            && has_copy(context, relay, ack_time..window.end)
+            && topology
+                .compute_reachability(site, relay)
+                .covers(window.clone())
+    };
+    let vouches = header.and_then(|header| channel.vouches.get(&header));
+    vouches.into_iter().flatten().any(|&(time, key)| {
+        key >= channel.find_floor(window.end)
+            && time + bound <= window.start
+            && ackers
+                .iter()
+                .any(|(&relay, &ack_time)| is_held(time..time + bound, relay, ack_time))
+    })
+}
+
 /// Returns whether an honest acker was reachable, or three of them suffered only tolerated losses.
 fn is_fetch_promised(
     context: &Context,
-    fetch: &Fetch,
+    site: SiteIndex,
+    bootstrap_relays: &[RelayIndex],
     ackers: &BTreeMap<RelayIndex, Time>,
     window: Range<Time>,
 ) -> bool {
     let topology = context.topology;
     let is_reachable = |relay| {
         topology
-            .compute_reachability(fetch.site, relay)
+            .compute_reachability(site, relay)
             .covers(window.clone())
     };
-    let honest_count = ackers
-        .keys()
-        .filter(|&&relay| topology.get_relay(relay).is_honest)
-        .count();
-    let first_ack_time = ackers.values().copied().min().unwrap_or(0);
-    fetch
-        .bootstrap_relays
+    let honest: Vec<_> = ackers
         .iter()
-        .any(|&relay| is_reachable(relay))
-        && (ackers.iter().any(|(&relay, &time)| {
+        .map(|(&relay, &time)| (relay, time))
+        .filter(|&(relay, _)| topology.get_relay(relay).is_honest)
+        .collect();
+    bootstrap_relays.iter().any(|&relay| is_reachable(relay))
+        && (honest.iter().any(|&(relay, time)| {
             is_reachable(relay) && has_copy(context, relay, time..window.end)
-        }) || (honest_count >= SAVE_DOMAIN_COUNT
-            && is_within_fault_budget(context, first_ack_time, window.clone())))
+        }) || honest.len() >= SAVE_DOMAIN_COUNT
+            && is_within_fault_budget(context, site, &honest, window.clone()))
 }
 
 /// Returns whether `relay` kept its disk through `period`, which starts at its ack.
@@ -301,22 +390,48 @@ fn has_copy(context: &Context, relay: RelayIndex, period: Range<Time>) -> bool {
     })
 }
 
-/// Returns whether `window` has no partition, and relays were lost from `since` to its end no
-/// faster than repair must keep up with.
-pub fn is_within_fault_budget(context: &Context, since: Time, window: Range<Time>) -> bool {
-    let topology = context.topology;
-    let stop_times = topology
-        .relays
+/// Returns whether copies were lost no faster than repair must keep up with. Any relay may hold a
+/// repaired copy, so from the first loss of one of the `ackers` on, every relay counts that is
+/// down, cut off from `site` or without its old disk at some time in `window`.
+fn is_within_fault_budget(
+    context: &Context,
+    site: SiteIndex,
+    ackers: &[(RelayIndex, Time)],
+    window: Range<Time>,
+) -> bool {
+    let find_loss_time = |relay: RelayIndex, since: Time| {
+        let status = context.topology.get_relay(relay);
+        let reachable = status
+            .running
+            .intersect(context.topology.get_link(site, status.site));
+        let outages = IntervalSet::all().subtract(&reachable);
+        let outage = outages
+            .iter()
+            .find(|outage| outage.start >= since && outage.end > window.start);
+        let destructions = status
+            .crashes
+            .iter()
+            .filter(|&&(time, mode)| mode == CrashMode::Destroy && time >= since);
+        let times = destructions
+            .map(|&(time, _)| time)
+            .chain(outage.map(|outage| outage.start));
+        times.filter(|&time| time < window.end).min()
+    };
+    let ack_time = ackers.iter().map(|&(_, time)| time).min().unwrap_or(0);
+    // An acker without a later loss was already cut off from `site` when it acknowledged.
+    let acker_loss_times = ackers
         .iter()
-        .flat_map(|relay| relay.running.iter().map(|period| period.end));
-    let mut loss_times: Vec<Time> = stop_times
-        .filter(|time| (since..window.end).contains(time))
+        .map(|&(relay, _)| find_loss_time(relay, ack_time - SECOND).unwrap_or(ack_time));
+    let since = acker_loss_times.min().unwrap_or(0);
+    let relays = 0..context.topology.relays.len() as RelayIndex;
+    let mut loss_times: Vec<Time> = relays
+        .filter_map(|relay| {
+            find_loss_time(relay, since)
+                .or(ackers.iter().any(|acker| acker.0 == relay).then_some(since))
+        })
         .collect();
     loss_times.sort_unstable();
     loss_times
         .windows(TOLERATED_LOSS_COUNT + 1)
         .all(|times| times[TOLERATED_LOSS_COUNT] - times[0] >= REPAIR_TIME)
-        && topology
-            .iter_sites()
-            .all(|site| topology.get_link(0, site).covers(window.clone()))
 }

@@ -6,7 +6,7 @@ use super::recovery::Audience;
 use crate::distribution::Distribution;
 use crate::interval::IntervalSet;
 use crate::report::{Violation, WorstCase};
-use crate::{Property, RelayIndex, SECOND, Setup, SiteIndex, Time};
+use crate::{Check, Excuse, Property, RelayIndex, SECOND, Setup, SiteIndex, Time};
 
 /// The report lists the earliest violations of each property, and counts the rest.
 const MAX_LISTED_VIOLATIONS: usize = 20;
@@ -69,6 +69,12 @@ pub enum Counter {
     /// Opportunities to violate the property that were examined.
     Checks(Property),
     Violations(Property),
+    /// Opportunities for the check to fail.
+    Exercised(Check),
+    /// Sessions on a channel with a fork or a revocation, and those that reached no honest relay for
+    /// as long as a revocation may take.
+    ContestedSessions,
+    IsolatedSessions,
     Sessions,
     SessionsWithoutHonestRelay,
     OfferedBytes,
@@ -99,6 +105,10 @@ pub struct Summary {
     /// What viewers experienced after they were first live.
     pub established: Experience,
     pub steady_latency: Distribution,
+    /// The time that each excuse covers, and the part of it that was not live.
+    pub excuses: BTreeMap<Excuse, Experience>,
+    /// The latency on honest paths, with the time that a leak or fork excuses.
+    pub unexcused_latency: Distribution,
     pub save: Distribution,
     pub fetch: Distribution,
     pub revocation: Distribution,
@@ -127,6 +137,10 @@ impl Summary {
 
     pub fn add_count(&mut self, counter: Counter, amount: u64) {
         *self.counters.entry(counter).or_default() += amount;
+    }
+
+    pub fn mark_exercised(&mut self, check: Check, is_exercised: bool) {
+        self.add_count(Counter::Exercised(check), is_exercised.into());
     }
 
     pub fn get_count(&self, counter: Counter) -> u64 {
@@ -194,6 +208,10 @@ impl Summary {
         self.audience.merge(other.audience);
         self.established.merge(&other.established);
         self.steady_latency.merge(&other.steady_latency);
+        self.unexcused_latency.merge(&other.unexcused_latency);
+        for (excuse, experience) in &other.excuses {
+            self.excuses.entry(*excuse).or_default().merge(experience);
+        }
         self.save.merge(&other.save);
         self.fetch.merge(&other.fetch);
         self.revocation.merge(&other.revocation);

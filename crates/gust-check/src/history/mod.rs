@@ -88,7 +88,7 @@ pub struct Part {
     pub position: Position,
     /// The session key that signed it.
     pub key: KeySerial,
-    /// The digest of the payload bytes themselves, never of the hash that the header claims.
+    /// The digest of the payload and codec init themselves, never of the hashes that the header claims.
     pub payload: Digest,
     /// The digest of its header hash. It identifies the signed content.
     pub header: Digest,
@@ -127,7 +127,7 @@ pub struct Sign {
     pub length: u32,
     /// The part is the last of its segment.
     pub is_last: bool,
-    /// The part is flagged as a discontinuity, or starts a broadcast.
+    /// The part starts a broadcast, so it need not link to the part before it.
     pub is_discontinuity: bool,
     /// The part ends the broadcast.
     pub is_end: bool,
@@ -242,7 +242,7 @@ pub enum Record {
     /// A streamer's bytes, sent plus received, since its previous such record; about one a
     /// second. Only needed for raided channels.
     StreamerTraffic { channel: ChannelRank, bytes: u64 },
-    /// A streamer accepted a connection.
+    /// A streamer accepted a connection, or a viewer of its channel dialled something other than a relay.
     StreamerContact { channel: ChannelRank },
     /// CPU time that a relay process used since its previous such record.
     RelayCpu { relay: RelayIndex, cpu_time: Time },
@@ -256,6 +256,20 @@ pub enum Record {
     Note { text: String },
     /// What a node sent and computed.
     Work(Box<WorkLog>),
+    /// The streamer countersigned, with `key`, the segments that end in these headers. Only needed
+    /// for channels with a leak, an equivocation or a revocation.
+    Vouch {
+        channel: ChannelRank,
+        key: KeySerial,
+        headers: Vec<Digest>,
+    },
+    /// What a relay loaded from its disk when it started, before any input.
+    Restored {
+        relay: RelayIndex,
+        channel: ChannelRank,
+        floor: KeySerial,
+        is_marked: bool,
+    },
 }
 
 /// The records of one shard, or of a whole run after [`History::merge`].

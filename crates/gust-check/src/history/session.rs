@@ -29,13 +29,15 @@ pub struct SessionInfo {
     pub link_class: u8,
     /// The session is part of a raid.
     pub is_raider: bool,
-    /// The session plays from a saved segment instead of the live edge.
-    pub is_rewind: bool,
+    /// The saved segment from which the session plays, instead of the live edge.
+    pub rewind_sequence: Option<u64>,
     /// The client writes to a file, so a part counts as displayed when it is released.
     #[serde(default)]
     pub is_lossless: bool,
     /// The scheduled time of joining, before any lookup or connection.
     pub join_time: Time,
+    /// The client came through a share link, so it was also given the seed relays.
+    pub follows_link: bool,
     /// The relays that the client was given.
     pub bootstrap_relays: Vec<RelayIndex>,
 }
@@ -79,6 +81,8 @@ pub enum ViewerRecord {
     Proof { headers: [Digest; 2] },
     /// The session ended. Without this record it lasts to the end of load.
     Leave,
+    /// A connection to `relay` opened or closed. Only needed for channels that an event names.
+    Link { relay: RelayIndex, is_open: bool },
 }
 
 /// The compressed records of one session.
@@ -87,9 +91,10 @@ pub struct SessionLog {
     /// The session's fixed attributes.
     pub info: SessionInfo,
     pub(crate) entries: Vec<(Time, Entry)>,
-    /// `Source` and `Got` records are kept apart, so that they do not split play runs.
+    /// `Source`, `Link` and `Got` records are kept apart, so that they do not split play runs.
     pub(crate) sources: Vec<(Time, RelayIndex)>,
     pub(crate) received_headers: Vec<(Time, Digest)>,
+    pub(crate) links: Vec<(Time, RelayIndex, bool)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -117,6 +122,7 @@ impl SessionLog {
             entries: Vec::new(),
             sources: Vec::new(),
             received_headers: Vec::new(),
+            links: Vec::new(),
         }
     }
 
@@ -125,6 +131,7 @@ impl SessionLog {
         match record {
             ViewerRecord::Play(part) => self.record_play(time, part),
             ViewerRecord::Got { header } => self.received_headers.push((time, header)),
+            ViewerRecord::Link { relay, is_open } => self.links.push((time, relay, is_open)),
             ViewerRecord::Source { relay } => {
                 if self.sources.last().is_none_or(|&(_, last)| last != relay) {
                     self.sources.push((time, relay));

@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 
 use super::text::{describe_cohort, describe_fault};
 use super::{
-    CohortResult, FaultMark, Figures, GoalResult, PropertyResult, Report, TimelinePoint,
-    ViewerFigures, Violation, WorkResult,
+    CohortResult, ExcusedTime, FaultMark, Figures, GoalResult, PropertyResult, Report,
+    TimelinePoint, ViewerFigures, Violation, WorkResult,
 };
 use crate::check::summary::{Bucket, Cohort, Counter, Experience, RelayUsage, Summary};
 use crate::check::work::WorkLedger;
-use crate::{Fault, FaultKind, Property, RelayIndex, SECOND, Setup, Time, to_seconds};
+use crate::{Check, Fault, FaultKind, Property, RelayIndex, SECOND, Setup, Time, to_seconds};
 
 /// A run whose load generator is later than this at p99 is void.
 const MAX_GENERATOR_LATENESS_MS: f64 = 100.0;
@@ -91,6 +91,11 @@ impl Report {
             seed: setup.seed,
             passed: violations.is_empty() && summary.void_reasons.is_empty(),
             properties: properties.into(),
+            not_exercised: Check::ALL
+                .into_iter()
+                .filter(|&check| summary.get_count(Counter::Exercised(check)) == 0)
+                .collect(),
+            excused: list_excused_times(&summary),
             violations,
             goals: judge_goals(setup, &figures),
             figures,
@@ -169,6 +174,11 @@ fn build_figures(
             .filter_map(|cohort| cohort.latency.get_quantile_ms(0.99))
             .reduce(f64::max),
         steady_latency_p99_ms: summary.steady_latency.get_quantile_ms(0.99),
+        unexcused_latency_p99_ms: summary.unexcused_latency.get_quantile_ms(0.99),
+        isolated_viewer_share: compute_ratio(
+            summary.get_count(Counter::IsolatedSessions),
+            summary.get_count(Counter::ContestedSessions),
+        ),
         missing_part_share: compute_ratio(all.latency.count_infinite(), all.latency.count_values()),
         missing_at_join_share: compute_ratio(
             summary.get_count(Counter::PartsBeforeFirstPlay),
@@ -251,6 +261,26 @@ fn measure_goodput(
             .then(|| compute_mbit_s(buckets) / peak_mbit_s)
     });
     (peak_mbit_s, shares.reduce(f64::min))
+}
+
+fn list_excused_times(summary: &Summary) -> Vec<ExcusedTime> {
+    let experiences = summary
+        .excuses
+        .values()
+        .chain(summary.cohorts.get(&Cohort::All));
+    let total_time: Time = experiences.map(|experience| experience.judged_time).sum();
+    let excuses = summary
+        .excuses
+        .iter()
+        .filter(|(_, experience)| experience.judged_time > 0);
+    excuses
+        .map(|(&reason, experience)| ExcusedTime {
+            reason,
+            viewer_s: to_seconds(experience.judged_time),
+            share: experience.judged_time as f64 / total_time as f64,
+            live_share: ViewerFigures::from(experience).live_share,
+        })
+        .collect()
 }
 
 fn sum_honest_usage(faults: &[(Time, Fault)], summary: &Summary) -> RelayUsage {

@@ -35,6 +35,7 @@ impl Report {
                     div.columns { @for plot in self.render_plots() { (plot) } }
                     div.columns { div { (self.render_properties()) } div { (self.render_faults()) (self.render_goals()) } }
                     (self.render_cohorts())
+                    (render_table("Not judged", &[], self.list_caveats().iter().map(|caveat| html! { td { (caveat) } })))
                     (render_worst_cases("Longest outages", &self.worst_outages))
                     (render_worst_cases("Slowest joins", &self.worst_joins))
                     (render_worst_cases("Highest latencies", &self.worst_latencies))

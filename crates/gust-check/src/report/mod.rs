@@ -12,7 +12,9 @@ use serde::Serialize;
 
 pub use text::format_figure;
 
-use crate::{ChannelRank, NodeRole, Property, RelayIndex, SessionIndex, Time, to_seconds};
+use crate::{
+    ChannelRank, Check, Excuse, NodeRole, Property, RelayIndex, SessionIndex, Time, to_seconds,
+};
 
 /// The result of [`crate::check_history`].
 #[derive(Clone, Debug, Serialize)]
@@ -32,6 +34,10 @@ pub struct Report {
     pub figures: Figures,
     /// The verdict on each property.
     pub properties: Vec<PropertyResult>,
+    /// The checks that had no chance to fail in this run.
+    pub not_exercised: Vec<Check>,
+    /// The time of live sessions to which P5b was not applied.
+    pub excused: Vec<ExcusedTime>,
     /// The earliest violations of each judged property.
     pub violations: Vec<Violation>,
     /// The scenario's goals. They do not decide the run.
@@ -67,6 +73,7 @@ pub struct Figures {
     pub latency_p99_ms: Option<f64>,
     pub worst_cohort_latency_p99_ms: Option<f64>,
     pub steady_latency_p99_ms: Option<f64>,
+    pub unexcused_latency_p99_ms: Option<f64>,
     pub missing_part_share: Option<f64>,
     pub missing_at_join_share: Option<f64>,
     pub join_p50_ms: Option<f64>,
@@ -83,6 +90,7 @@ pub struct Figures {
     pub proof_max_ms: Option<f64>,
     pub fork_detect_max_ms: Option<f64>,
     pub rival_played_max_s: f64,
+    pub isolated_viewer_share: Option<f64>,
     pub save_p99_ms: Option<f64>,
     pub saved_share: Option<f64>,
     pub unsaved_share: Option<f64>,
@@ -110,6 +118,19 @@ pub struct PropertyResult {
     pub check_count: u64,
     /// All violations, listed or not.
     pub violation_count: u64,
+}
+
+/// The viewer time that one excuse covers.
+#[derive(Clone, Debug, Serialize)]
+pub struct ExcusedTime {
+    /// The excuse.
+    pub reason: Excuse,
+    /// The time.
+    pub viewer_s: f64,
+    /// Its share of the time of all live sessions.
+    pub share: f64,
+    /// The share of it in which viewers were live anyway.
+    pub live_share: Option<f64>,
 }
 
 /// One breach of a property.

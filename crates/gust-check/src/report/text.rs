@@ -52,6 +52,10 @@ impl Report {
                 "p99 after first play",
                 format_milliseconds(figures.steady_latency_p99_ms),
             ),
+            (
+                "p99 with excused time",
+                format_milliseconds(figures.unexcused_latency_p99_ms),
+            ),
             ("missing parts", format_share(figures.missing_part_share)),
             ("join p99", format_milliseconds(figures.join_p99_ms)),
             ("live share", format_share(figures.live_share)),
@@ -91,6 +95,23 @@ impl Report {
                 format_milliseconds(figures.generator_lateness_p99_ms),
             ),
         ]
+    }
+
+    /// Returns one line for each excuse that was used, and one for the checks that could not fail.
+    pub(super) fn list_caveats(&self) -> Vec<String> {
+        let excuses = self.excused.iter().map(|excused| {
+            let (share, live_share) = (
+                format_share(Some(excused.share)),
+                format_share(excused.live_share),
+            );
+            format!(
+                "excused by {:?}: {share} of viewer time, {live_share} of it live",
+                excused.reason
+            )
+        });
+        let checks = (!self.not_exercised.is_empty())
+            .then(|| format!("not exercised: {:?}", self.not_exercised));
+        excuses.chain(checks).collect()
     }
 
     pub(super) fn describe_run(&self) -> String {
@@ -137,6 +158,9 @@ impl Display for Report {
         }
         for reason in &self.void_reasons {
             writeln!(formatter, "void: {reason}")?;
+        }
+        for caveat in self.list_caveats() {
+            writeln!(formatter, "{caveat}")?;
         }
         for (label, value) in self.list_main_figures() {
             writeln!(formatter, "{label:<24}{value}")?;

@@ -102,10 +102,12 @@ impl Run {
             channels: vec![
                 ChannelInfo {
                     site: 0,
-                    mbit_s: 2.0
+                    mbit_s: 2.0,
+                    witnesses: vec![0, 1, 2]
                 };
                 2
             ],
+            seed_relays: Vec::new(),
             watched_channel_count: 2,
             link_mbit_s: vec![20.0],
         };

@@ -37,19 +37,19 @@ impl Role for Auditor {
     }
 
     fn advance(&mut self, now: Now, recorder: &mut Recorder) -> Option<Time> {
-        let (fetch, environment) = (self.fetch.as_mut()?, recorder.environment.clone());
+        let fetch = self.fetch.as_mut()?;
         let digest_payloads = |segment: &FetchedSegment| {
             let parts = segment.parts.iter();
-            parts
-                .map(|part| environment.digest_payload(&part.payload))
-                .collect()
+            parts.map(|part| recorder.digest_media(part)).collect()
         };
         match self.fetcher.poll_item(now)? {
             FetchItem::Segment(segment) => {
                 fetch.result = Ok(digest_payloads(&segment));
                 fetch.rival_results = segment.rivals.iter().map(digest_payloads).collect();
                 let control = self.fetcher.control();
-                fetch.warning = if segment.is_disputed {
+                fetch.warning = if segment.voucher_serial.is_some() {
+                    FetchWarning::None
+                } else if segment.is_disputed {
                     FetchWarning::Disputed
                 } else if control.is_compromised() || control.is_revoked(segment.id.serial) {
                     FetchWarning::UntrustedKey

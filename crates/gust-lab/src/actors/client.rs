@@ -25,6 +25,7 @@ pub(super) trait Role: Send {
     /// workload is next due.
     fn advance(&mut self, now: Now, recorder: &mut Recorder) -> Option<Time>;
     fn handle_action(&mut self, _now: Now, _action: ClientAction, _recorder: &mut Recorder) {}
+    fn observe_input(&mut self, _now: Now, _input: &Input, _recorder: &mut Recorder) {}
     fn observe_command(&mut self, _command: &Command, _recorder: &mut Recorder) {}
     fn is_finished(&self) -> bool;
     /// Records what is still open when the run ends.
@@ -225,6 +226,7 @@ impl Node for ClientActor {
         | Input::Closed { connection, .. }) = &mut input;
         if let Some(id) = connection.0.checked_sub(self.connection_offset) {
             connection.0 = id;
+            self.role.observe_input(now, &input, &mut self.recorder);
             self.call_node(now, Some(input));
         }
     }

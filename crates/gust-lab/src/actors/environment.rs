@@ -8,7 +8,7 @@ use gust_log::{
     Advertisement, ChannelId, MAX_SEQUENCE, Payload, PublicKey, RelayAdvertisement,
     RelayCertificate, RelayId, SecretKey, Signed,
 };
-use gust_wire::{Admission, Contact, Instant, Network};
+use gust_wire::{Admission, Contact, Instant, KnownPeers, Network};
 use rand::prelude::*;
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -41,14 +41,17 @@ pub fn derive_key(plan: &Plan, party: Party) -> SecretKey {
     SecretKey::from_seed(derive_rng(plan.scenario.seed, "key", party.to_index()).random())
 }
 
-/// Certifies a relay with its true domain and capacity.
+/// Certifies a relay with its capacity, and with its true domain unless its group names another.
 pub fn derive_certificate(plan: &Plan, relay: RelayIndex) -> Signed<RelayCertificate> {
     let authority = derive_authority_key(plan);
     let planned = &plan.relays[relay as usize];
+    let certified_domain = plan.scenario.relays[planned.group]
+        .certified_domain
+        .as_ref();
     let certificate = RelayCertificate {
         authority: authority.public_key(),
         relay: derive_key(plan, Party::Relay(relay)).public_key().into(),
-        domain: planned.domain.as_str().into(),
+        domain: certified_domain.unwrap_or(&planned.domain).as_str().into(),
         weight_mbit: planned.mbit_s.ceil() as u32,
         // TOML integers are signed.
         rank_salt: derive_rng(plan.scenario.seed, "salt", relay.into()).random::<u64>() >> 1,
@@ -66,6 +69,7 @@ pub struct Environment {
     /// Roster entries with the lowest serial, by [`RelayIndex`].
     pub advertisements: Vec<Advertisement>,
     relay_indices: FxHashMap<RelayId, RelayIndex>,
+    seed_contacts: Arc<[Contact]>,
     channel_ids: Vec<ChannelId>,
     channel_ranks: FxHashMap<ChannelId, ChannelRank>,
     /// The channels that an event names.
@@ -92,6 +96,11 @@ impl Environment {
             .collect();
         Self {
             authorities: [derive_authority_key(&plan).public_key()].into(),
+            seed_contacts: plan
+                .get_seed_relays()
+                .iter()
+                .map(|&relay| Contact::from_relay(&advertisements[relay as usize]))
+                .collect(),
             relay_indices: advertisements
                 .iter()
                 .map(|relay| relay.id())
@@ -120,7 +129,7 @@ impl Environment {
 
     /// Returns the network description that `party` is given.
     pub fn build_network(&self, party: Party) -> Network {
-        let relays = self.plan.draw_bootstrap_relays(party);
+        let relays = self.plan.draw_contacts(party).listed;
         Network {
             authorities: self.authorities.clone(),
             admission: Admission::Open,
@@ -129,6 +138,20 @@ impl Environment {
                 .map(|relay| self.get_contact(relay))
                 .collect(),
             ..Network::default()
+        }
+    }
+
+    /// Returns the peer cache of `party`, and the addresses that its seeds resolve to.
+    pub fn build_known_peers(&self, party: Party) -> KnownPeers {
+        let contacts = self.plan.draw_contacts(party);
+        let has_seeds = contacts.follows_link && !self.seed_contacts.is_empty();
+        KnownPeers {
+            cached: contacts
+                .cached
+                .iter()
+                .map(|&relay| self.get_contact(relay))
+                .collect(),
+            seeded: Vec::from_iter(has_seeds.then(|| self.seed_contacts.clone())),
         }
     }
 
@@ -145,6 +168,16 @@ impl Environment {
     /// Returns a relay's key and address.
     pub fn get_contact(&self, relay: RelayIndex) -> Contact {
         Contact::from_relay(&self.advertisements[relay as usize])
+    }
+
+    /// Returns whether `contact` has the address of one of the run's relays.
+    pub fn is_relay_address(&self, contact: &Contact) -> bool {
+        let named = contact.id.and_then(|id| self.find_relay(id));
+        let named = named.map(|relay| &self.advertisements[relay as usize]);
+        named
+            .into_iter()
+            .chain(&self.advertisements)
+            .any(|relay| *relay.address == *contact.address)
     }
 
     /// Returns the index of the relay with this key.

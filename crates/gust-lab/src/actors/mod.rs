@@ -89,16 +89,21 @@ impl Recorder {
         self.outputs.push_back(Output::Observation(observation));
     }
 
-    fn describe_part(
-        &self,
-        Part {
-            header, payload, ..
-        }: &Part,
-    ) -> gust_check::Part {
+    /// Hashes the payload and the codec init of `part`.
+    fn digest_media(&self, part: &Part) -> Digest {
+        let init = part
+            .init
+            .as_ref()
+            .map_or(0, |init| Digest::from_bytes(init).0);
+        Digest(self.environment.digest_payload(&part.payload).0 ^ init)
+    }
+
+    fn describe_part(&self, part: &Part) -> gust_check::Part {
+        let header = &part.header;
         gust_check::Part {
             position: convert_position(header.position),
             key: header.serial(),
-            payload: self.environment.digest_payload(payload),
+            payload: self.digest_media(part),
             header: digest_hash(header.hash()),
             previous: header
                 .previous
@@ -124,7 +129,7 @@ impl Recorder {
             signed_capture_time: header.capture_time_ms as Time * gust_check::MILLISECOND,
             length: part.payload.len() as u32,
             is_last: header.flags.is_last,
-            is_discontinuity: header.flags.is_discontinuity || header.is_broadcast_start(),
+            is_discontinuity: header.is_broadcast_start(),
             is_end: header.flags.is_end,
         })
     }

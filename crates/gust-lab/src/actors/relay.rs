@@ -17,7 +17,7 @@ use super::{
     digest_proof,
 };
 use crate::director::{Flow, Observation, RelayAction};
-use crate::inspect::{get_part, iter_headers};
+use crate::inspect::{get_part, get_records, iter_headers};
 use crate::malicious::{AttackSettings, MaliciousRelay};
 use crate::scenario::EventKind;
 use crate::workload::Party;
@@ -50,20 +50,26 @@ struct ObservedChannel {
     is_marked: bool,
 }
 
+impl ObservedChannel {
+    fn new((id, rank): (ChannelId, ChannelRank)) -> Self {
+        Self {
+            id,
+            rank,
+            headers: FxHashSet::default(),
+            floor: 0,
+            proof: None,
+            is_marked: false,
+        }
+    }
+}
+
 impl RelayActor {
     /// Wraps the relay with this `index`, and records the control state that it starts with.
     pub fn new(environment: Arc<Environment>, index: RelayIndex, relay: Relay, now: Now) -> Self {
         let time = convert_to_time(now.instant);
         let channels = environment
             .get_observed_channels()
-            .map(|(id, rank)| ObservedChannel {
-                id,
-                rank,
-                headers: FxHashSet::default(),
-                floor: 0,
-                proof: None,
-                is_marked: false,
-            });
+            .map(ObservedChannel::new);
         let mut actor = Self {
             node: MaliciousRelay::new(relay),
             index,
@@ -77,6 +83,23 @@ impl RelayActor {
             next_sample_time: time + SECOND,
         };
         actor.record_control_state(time);
+        for &ObservedChannel {
+            rank: channel,
+            floor,
+            is_marked,
+            ..
+        } in &actor.channels
+        {
+            actor.recorder.record(
+                time,
+                Record::Restored {
+                    relay: index,
+                    channel,
+                    floor,
+                    is_marked,
+                },
+            );
+        }
         actor
     }
 
@@ -84,7 +107,11 @@ impl RelayActor {
     pub fn handle_action(&mut self, now: Now, action: RelayAction) {
         let environment = &self.recorder.environment;
         let party = Party::Relay(self.index);
-        if let RelayAction::StartAttack { event, colluders } = action
+        if let RelayAction::StartAttack {
+            event,
+            colluders,
+            leaked_keys,
+        } = action
             && let EventKind::Malicious {
                 behaviours,
                 share,
@@ -102,6 +129,7 @@ impl RelayActor {
                     .iter()
                     .map(|&relay| environment.advertisements[relay as usize].clone())
                     .collect(),
+                leaked_keys,
                 key: derive_key(&environment.plan, party),
                 seed: environment.derive_seed(party, convert_to_time(now.instant)),
             });
@@ -136,6 +164,19 @@ impl RelayActor {
             is_relevant |= self.observe_header(time, header).is_some();
         }
         is_relevant
+    }
+
+    /// Starts to observe any other channel against which the relay passes on a proof.
+    fn observe_proofs(&mut self, message: &Message) {
+        for record in get_records(message) {
+            if let ControlRecord::Conflict(_) = record
+                && let Some(id) = record.channel()
+                && self.channels.iter().all(|channel| channel.id != id)
+                && let Some(rank) = self.recorder.environment.find_channel(id)
+            {
+                self.channels.push(ObservedChannel::new((id, rank)));
+            }
+        }
     }
 
     /// A relay holds the segments that it acknowledges and those that it fetches for repair.
@@ -294,6 +335,7 @@ impl Node for RelayActor {
         if let Message::Archive(ArchiveMessage::Receipt(receipt)) = message {
             self.observe_stored(receipt.channel, receipt.last.position.sequence);
         }
+        self.observe_proofs(message);
         if let Some(part) = get_part(message) {
             let channel = self
                 .channels

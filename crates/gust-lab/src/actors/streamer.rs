@@ -4,17 +4,21 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use gust_check::{Author, ChannelRank, MILLISECOND, Record, RelayIndex, SECOND, Time};
-use gust_log::{Delegation, Part};
+use gust_log::{Delegation, Part, Statement};
 use gust_publisher::{
     Chunk, Credentials, MemoryDisk, Publisher, PublisherConfig, PublisherEvent, SegmentHint,
 };
-use gust_wire::{Command, ConnectionId, Node, Now, measure_frame};
+use gust_wire::{Command, ConnectionId, Input, Node, Now, measure_frame};
 
 use super::client::Role;
 use super::key_export::KeyExporter;
 use super::{Environment, Recorder, convert_to_instant, convert_to_time, derive_key, digest_hash};
 use crate::director::{ClientAction, Flow, Observation};
+use crate::scenario::Behaviour;
 use crate::workload::{Offer, Party};
+
+/// Stands for the codec init of a video, which is about this long.
+const CODEC_INIT: bytes::Bytes = bytes::Bytes::from_static(&[0x5a; 1200]);
 
 pub(super) struct Streamer {
     channel: ChannelRank,
@@ -129,12 +133,39 @@ impl Streamer {
             PublisherEvent::Published(part) => self.record_part(time, part, recorder),
             PublisherEvent::KeyChanged(delegation) => {
                 recorder.record(time, describe_delegation(now, channel, &delegation));
+                let key = self
+                    .publisher
+                    .as_ref()
+                    .and_then(|publisher| publisher.session_key());
+                if let Some(key) = key
+                    && recorder
+                        .environment
+                        .plan
+                        .scenario
+                        .has_behaviour(Behaviour::BackdateFreshness)
+                {
+                    recorder.observe(Observation::KeyLeaked {
+                        channel,
+                        key: Box::new(key.clone()),
+                    });
+                }
                 if self.observer.is_some() {
                     recorder.observe(Observation::KeyUsed {
                         channel,
                         serial: delegation.serial,
                     });
                 }
+            }
+            PublisherEvent::Stated(Statement::Vouch(vouch)) if self.observer.is_some() => {
+                let headers = vouch.last_hashes.iter().copied().map(digest_hash).collect();
+                recorder.record(
+                    time,
+                    Record::Vouch {
+                        channel,
+                        key: vouch.serial(),
+                        headers,
+                    },
+                );
             }
             PublisherEvent::Receipt(receipt) => {
                 let (sequence, header) = (
@@ -277,6 +308,16 @@ impl Role for Streamer {
         }
     }
 
+    fn observe_input(&mut self, now: Now, input: &Input, recorder: &mut Recorder) {
+        if matches!(input, Input::Accepted { .. }) {
+            let channel = self.channel;
+            recorder.record(
+                convert_to_time(now.instant),
+                Record::StreamerContact { channel },
+            );
+        }
+    }
+
     fn observe_command(&mut self, command: &Command, recorder: &mut Recorder) {
         let Some(observer) = &mut self.observer else {
             return;
@@ -326,6 +367,7 @@ impl Role for Streamer {
 fn build_chunk(environment: &Environment, offer: &Offer) -> Chunk {
     Chunk {
         is_keyframe: offer.is_keyframe,
+        init: (!environment.plan.scenario.channels.byte_stream).then_some(CODEC_INIT),
         segment_hint: if offer.is_last {
             SegmentHint::Ends
         } else {

@@ -2,16 +2,19 @@
 
 use std::collections::VecDeque;
 
-use gust_check::{Digest, SECOND, SessionIndex, SessionLog, Time, ViewerRecord};
-use gust_log::{ChannelId, RelayId};
+use gust_check::{
+    Digest, Record, RelayIndex, SECOND, SessionIndex, SessionLog, Time, ViewerRecord,
+};
+use gust_log::{ChannelId, RecordKey, RecordKind, RelayId};
 use gust_viewer::{Playback, StartAt, Viewer, ViewerConfig, ViewerEvent, ViewerState};
-use gust_wire::{Node, Now};
+use gust_wire::{Command, ConnectionId, Input, Message, Node, Now};
 
 use super::client::Role;
 use super::{
     Environment, Output, Recorder, convert_position, convert_to_time, digest_hash, digest_proof,
 };
 use crate::director::ClientAction;
+use crate::inspect::{get_records, iter_headers};
 use crate::workload::Party;
 
 /// How long a rewind session waits for the director to name its segment before it starts live.
@@ -34,6 +37,12 @@ pub(super) struct ViewingClient {
     /// When the raid notice arrived that starts the next session.
     notice_time: Option<Time>,
     is_crashed: bool,
+    /// The session's channel, if an event names it.
+    observed_channel: Option<ChannelId>,
+    /// The established connections.
+    links: Vec<(ConnectionId, RelayIndex)>,
+    /// The time of the latest call.
+    time: Time,
     /// A restarted viewer remembers nothing, so the checker must see a new client.
     restart_time: Option<Time>,
 }
@@ -51,6 +60,9 @@ impl ViewingClient {
             recent_headers: VecDeque::new(),
             notice_time: None,
             is_crashed: false,
+            observed_channel: None,
+            links: Vec::new(),
+            time: 0,
             restart_time: None,
         }
     }
@@ -102,13 +114,31 @@ impl ViewingClient {
             .viewer
             .get_or_insert_with(|| create_viewer(environment, info.client, now));
         viewer.watch(now, environment.get_channel_id(info.channel), start);
-        info.is_rewind = start != StartAt::Live;
+        if let StartAt::Sequence(sequence) = start {
+            info.rewind_sequence = Some(sequence);
+        }
         info.join_time = self.notice_time.take().unwrap_or(info.join_time);
         if let Some(restart_time) = self.restart_time {
             info.join_time = info.join_time.max(restart_time);
             info.client = !info.client;
         }
-        self.log = Some(SessionLog::new(info));
+        let channel = environment.get_channel_id(info.channel);
+        self.observed_channel = environment.find_observed_channel(channel).map(|_| channel);
+        let log = self.log.insert(SessionLog::new(info));
+        self.time = convert_to_time(now.instant);
+        for &(_, relay) in self
+            .links
+            .iter()
+            .filter(|_| self.observed_channel.is_some())
+        {
+            log.record(
+                self.time,
+                ViewerRecord::Link {
+                    relay,
+                    is_open: true,
+                },
+            );
+        }
         self.source = None;
         self.recent_headers.clear();
     }
@@ -118,6 +148,62 @@ impl ViewingClient {
         if let Some(mut log) = self.log.take() {
             recorder.record_viewer(&mut log, time, ViewerRecord::Leave);
             recorder.outputs.push_back(Output::Session(Box::new(log)));
+        }
+    }
+
+    /// Records the revocations and headers in `message`, whatever the viewer makes of them.
+    fn record_receipt(&mut self, time: Time, message: &Message, recorder: &mut Recorder) {
+        let Some((log, channel)) = self.log.as_mut().zip(self.observed_channel) else {
+            return;
+        };
+        for record in get_records(message) {
+            if record.key()
+                == (RecordKey {
+                    subject: channel.into(),
+                    kind: RecordKind::Floor,
+                })
+                && record.verify(&[]).is_ok()
+            {
+                recorder.record_viewer(
+                    log,
+                    time,
+                    ViewerRecord::Learn {
+                        floor: record.version(),
+                    },
+                );
+            }
+        }
+        let is_contested = recorder
+            .environment
+            .plan
+            .get_channel(log.info.channel)
+            .is_contested;
+        for header in
+            iter_headers(message).filter(|header| is_contested && header.channel == channel)
+        {
+            let header = digest_hash(header.hash());
+            if !self.recent_headers.contains(&header) {
+                self.recent_headers.truncate(RECENT_HEADER_COUNT - 1);
+                self.recent_headers.push_front(header);
+                recorder.record_viewer(log, time, ViewerRecord::Got { header });
+            }
+        }
+    }
+
+    fn record_link(&mut self, time: Time, relay: RelayIndex, is_open: bool) {
+        if let Some(log) = self
+            .log
+            .as_mut()
+            .filter(|_| self.observed_channel.is_some())
+        {
+            log.record(time, ViewerRecord::Link { relay, is_open });
+        }
+    }
+
+    fn remove_link(&mut self, time: Time, connection: ConnectionId) {
+        if let Some(index) = self.links.iter().position(|link| link.0 == connection) {
+            let (_, relay) = self.links.swap_remove(index);
+            self.record_link(time, relay, false);
         }
     }
 
@@ -158,15 +244,7 @@ impl ViewingClient {
                 ViewerEvent::Conflict(proof) => ViewerRecord::Proof {
                     headers: digest_proof(&proof),
                 },
-                ViewerEvent::Header(header) => {
-                    let header = digest_hash(header.hash());
-                    if self.recent_headers.contains(&header) {
-                        continue;
-                    }
-                    self.recent_headers.truncate(RECENT_HEADER_COUNT - 1);
-                    self.recent_headers.push_front(header);
-                    ViewerRecord::Got { header }
-                }
+                ViewerEvent::Header(_) => continue,
                 ViewerEvent::Raid { target } => {
                     if is_notice_awaited(&recorder.environment, log.info.session, target) {
                         self.notice_time = Some(time);
@@ -189,6 +267,7 @@ impl Role for ViewingClient {
 
     fn advance(&mut self, now: Now, recorder: &mut Recorder) -> Option<Time> {
         let time = convert_to_time(now.instant);
+        self.time = time;
         if time >= self.deadline {
             self.follow_plan(now, recorder);
         }
@@ -210,11 +289,40 @@ impl Role for ViewingClient {
             ClientAction::Crash => {
                 self.end_session(time, recorder);
                 (self.viewer, self.is_crashed) = (None, true);
+                self.links.clear();
             }
             ClientAction::Restart => (self.restart_time, self.is_crashed) = (Some(time), false),
             _ => {}
         }
         self.deadline = time;
+    }
+
+    fn observe_input(&mut self, now: Now, input: &Input, recorder: &mut Recorder) {
+        let time = convert_to_time(now.instant);
+        match *input {
+            Input::Message { ref message, .. } => self.record_receipt(time, message, recorder),
+            Input::Connected { connection, peer } => {
+                if let Some(relay) = peer.and_then(|id| recorder.environment.find_relay(id)) {
+                    self.links.push((connection, relay));
+                    self.record_link(time, relay, true);
+                }
+            }
+            Input::Closed { connection, .. } => self.remove_link(time, connection),
+            _ => {}
+        }
+    }
+
+    fn observe_command(&mut self, command: &Command, recorder: &mut Recorder) {
+        match (command, &self.log) {
+            (Command::Close { connection }, _) => self.remove_link(self.time, *connection),
+            (Command::Connect { contact, .. }, Some(log))
+                if !recorder.environment.is_relay_address(contact) =>
+            {
+                let channel = log.info.channel;
+                recorder.record(self.time, Record::StreamerContact { channel });
+            }
+            _ => {}
+        }
     }
 
     fn is_finished(&self) -> bool {
@@ -251,8 +359,9 @@ fn create_viewer(environment: &Environment, client: u32, now: Now) -> Viewer {
             Playback::Paced
         },
         is_pinned: plan.is_pinned(party),
-        reports_headers: is_contested,
+
         keeps_headers: is_contested,
+        known_peers: environment.build_known_peers(party),
         ..ViewerConfig::new(&environment.build_network(party))
     };
     Viewer::new(

@@ -75,6 +75,7 @@ impl Director {
                     RelayAction::StartAttack {
                         event,
                         colluders: relays.clone(),
+                        leaked_keys: self.leaked_keys.values().cloned().collect(),
                     }
                 } else {
                     RelayAction::StopAttack

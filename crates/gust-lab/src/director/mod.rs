@@ -36,6 +36,8 @@ pub struct Director {
     newest_serials: BTreeMap<ChannelRank, KeySerial>,
     /// Each channel's highest stolen or duplicated serial.
     exported_serials: BTreeMap<ChannelRank, KeySerial>,
+    /// Each channel's newest session key, if relays are to backdate freshness statements.
+    leaked_keys: BTreeMap<ChannelRank, gust_log::SessionKey>,
     auditor_count: u32,
     actions: VecDeque<Action>,
     history: History,
@@ -60,6 +62,7 @@ impl Director {
             saved_sequences: vec![Vec::new(); plan.channels.len()],
             newest_serials: BTreeMap::new(),
             exported_serials: BTreeMap::new(),
+            leaked_keys: BTreeMap::new(),
             auditor_count: 0,
             actions: VecDeque::new(),
             history: History::default(),
@@ -87,7 +90,9 @@ impl Director {
             } => {
                 self.saved_sequences[channel as usize - 1].push(sequence);
                 self.targets.record_saved((channel, sequence), ackers);
-                if let Some(age_s) = self.plan.scenario.late_audit_age_s {
+                if let Some(age_s) = self.plan.scenario.late_audit_age_s
+                    && now <= self.plan.get_end_time()
+                {
                     self.schedule_task(
                         now + convert_seconds(age_s),
                         Task::StartFetch((channel, sequence)),
@@ -97,6 +102,9 @@ impl Director {
             }
             Observation::KeyUsed { channel, serial } => {
                 self.newest_serials.insert(channel, serial);
+            }
+            Observation::KeyLeaked { channel, key } => {
+                self.leaked_keys.insert(channel, *key);
             }
             Observation::Stored {
                 relay,

@@ -27,6 +27,11 @@ pub enum Observation {
         channel: ChannelRank,
         serial: KeySerial,
     },
+    /// A streamer started to use `key`, and the scenario has `backdate_freshness`.
+    KeyLeaked {
+        channel: ChannelRank,
+        key: Box<SessionKey>,
+    },
     /// A relay wrote a segment to its disk. Only for channels that an event names.
     Stored {
         relay: RelayIndex,
@@ -102,6 +107,7 @@ pub enum RelayAction {
     StartAttack {
         event: EventIndex,
         colluders: Vec<RelayIndex>,
+        leaked_keys: Vec<SessionKey>,
     },
     /// Returns to honest behaviour.
     StopAttack,

@@ -16,6 +16,8 @@ pub struct RunFigures {
     pub has_violation: bool,
     latency_p99_ms: f64,
     worst_cohort_latency_p99_ms: f64,
+    /// Without the parts that were offered before a viewer's first play.
+    steady_latency_p99_ms: f64,
     /// The p99 of the worst second over that of the median second.
     latency_spike_ms: f64,
     join_p99_ms: f64,
@@ -40,6 +42,7 @@ impl RunFigures {
             has_violation: !report["violations"][0].is_null(),
             latency_p99_ms: read(&report["latency_p99_ms"]),
             worst_cohort_latency_p99_ms: read(&report["worst_cohort_latency_p99_ms"]),
+            steady_latency_p99_ms: read(&report["steady_latency_p99_ms"]),
             latency_spike_ms: worst_latency - get_quantile(&latencies, 0.5).min(f64::MAX),
             join_p99_ms: read(&report["join_p99_ms"]),
             outage_ppm: 1e6 * (1.0 - report["live_share"].as_f64().unwrap_or(1.0)),
@@ -52,10 +55,11 @@ impl RunFigures {
         }
     }
 
-    fn list_values(&self) -> [(&'static str, f64); 9] {
+    fn list_values(&self) -> [(&'static str, f64); 10] {
         [
             ("latency p99, ms", self.latency_p99_ms),
             ("worst cohort p99, ms", self.worst_cohort_latency_p99_ms),
+            ("p99 after first play, ms", self.steady_latency_p99_ms),
             ("spike in p99, ms", self.latency_spike_ms),
             ("join p99, ms", self.join_p99_ms),
             ("outage, ppm", self.outage_ppm),

@@ -12,6 +12,8 @@ const SITES: [&str; 3] = ["north", "west", "south"];
 const TARGET_CHANNELS: std::ops::RangeInclusive<u32> = 1..=2;
 /// Saved segments are promised to survive two crashes.
 const MAX_PERMANENT_LOSSES: u32 = 2;
+/// Lower seeds use only the behaviours that every release of the lab has, so that it can be a baseline.
+const FIRST_EXTENDED_SEED: u32 = 1_000_000;
 
 /// Returns the text of the scenario for `seed`. It stays within the promises' assumptions: at most
 /// a fifth of the relays are malicious, and at most two disks are lost.
@@ -20,6 +22,7 @@ pub fn generate_scenario(seed: u32, judges_all_properties: bool) -> String {
         rng: derive_rng(seed.into(), "scenario", 0),
         events: Vec::new(),
         loss_count: 0,
+        has_added_behaviours: seed >= FIRST_EXTENDED_SEED && seed.is_multiple_of(3),
         stopped_channels: Vec::new(),
     };
     let group_sizes: Vec<u32> = (0..generator.rng.random_range(4..=6))
@@ -52,6 +55,7 @@ struct Generator {
     rng: SeededRng,
     events: Vec<Table>,
     loss_count: u32,
+    has_added_behaviours: bool,
     stopped_channels: Vec<u32>,
 }
 
@@ -115,9 +119,11 @@ impl Generator {
     fn add_attack(&mut self, count: u32) {
         let at_s = self.draw_seconds(0, 25);
         let behaviour_count = self.choose([1, 2, 4, 16]);
-        let behaviours: Vec<_> = Behaviour::value_variants()
-            .sample(&mut self.rng, behaviour_count)
-            .collect();
+
+        let (drawn, added) =
+            Behaviour::value_variants().split_at(Behaviour::BackdateFreshness as usize);
+        let mut behaviours: Vec<_> = drawn.sample(&mut self.rng, behaviour_count).collect();
+        behaviours.extend(added.iter().filter(|_| self.has_added_behaviours));
         let behaviours = Value::try_from(behaviours).expect("behaviours serialize as strings");
         let (share, delay_s) = (
             self.choose([0.1, 0.5, 1.0]),

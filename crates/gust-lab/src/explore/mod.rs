@@ -17,7 +17,7 @@ use indicatif::ProgressBar;
 use self::figures::{Comparison, RunFigures};
 pub use self::generate::generate_scenario;
 use crate::report::{check_run, write_report};
-use crate::scenario::Scenario;
+use crate::scenario::{Bootstrap, Scenario};
 use crate::simulator::{self, SimulatorOptions};
 use crate::workload::Plan;
 
@@ -36,8 +36,11 @@ pub struct ExploreOptions {
     /// Multiplies the relays, channels and viewers of every kind but `faults`.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..=1000))]
     scale: u32,
+    /// Where the clients of generated scenarios get their first addresses.
+    #[arg(long, default_value = "random")]
+    bootstrap: Bootstrap,
     /// Run this scenario with each seed, instead of generated ones.
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["kind", "scale"])]
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["kind", "scale", "bootstrap"])]
     scenario: Option<PathBuf>,
     /// With `faults`, also judge the 5 s limits of P5b and P8, and P7. Random faults may leave too
     /// little capacity for them.
@@ -140,14 +143,18 @@ fn explore_seed(
     options: &ExploreOptions,
     progress: &ProgressBar,
 ) -> anyhow::Result<(Report, Option<RunFigures>)> {
-    let text = match (&options.scenario, options.kind) {
-        (Some(path), _) => toml::to_string(&Scenario {
-            seed: seed.into(),
-            ..Scenario::load(path)?
-        })?,
-        (None, ScenarioKind::Faults) => generate_scenario(seed, options.all_properties),
-        (None, kind) => diverse::generate_scenario(seed, kind, options.scale),
+    let mut scenario = match (&options.scenario, options.kind) {
+        (Some(path), _) => Scenario::load(path)?,
+        (None, ScenarioKind::Faults) => {
+            Scenario::parse(&generate_scenario(seed, options.all_properties))?
+        }
+        (None, kind) => Scenario::parse(&diverse::generate_scenario(seed, kind, options.scale))?,
     };
+    scenario.seed = seed.into();
+    if options.scenario.is_none() {
+        scenario.viewers.bootstrap = options.bootstrap;
+    }
+    let text = toml::to_string(&scenario)?;
     let simulator_options = SimulatorOptions {
         threads: Some(std::num::NonZeroUsize::MIN),
         ..SimulatorOptions::default()

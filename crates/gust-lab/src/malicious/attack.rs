@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use gust_log::{Advertisement, ChannelId, Part, SecretKey};
+use gust_log::{Advertisement, ChannelId, Part, SecretKey, SessionKey};
 use gust_wire::{Command, ConnectionId, Instant, Message, Now, Priority};
 use rand::prelude::*;
 
@@ -12,13 +12,15 @@ use crate::scenario::Behaviour;
 use crate::workload::SeededRng;
 
 /// The behaviours that apply throughout instead of being drawn per message.
-const STANDING_BEHAVIOURS: [Behaviour; 6] = [
+const STANDING_BEHAVIOURS: [Behaviour; 8] = [
     Behaviour::DropControl,
     Behaviour::AckAndDrop,
     Behaviour::LieDomain,
     Behaviour::Lure,
     Behaviour::Flood,
     Behaviour::SplitView,
+    Behaviour::BackdateFreshness,
+    Behaviour::WithholdLater,
 ];
 
 /// What a malicious relay does.
@@ -28,12 +30,15 @@ pub struct AttackSettings {
     pub behaviours: Vec<Behaviour>,
     /// The share of answers and pushes for which a behaviour is drawn.
     pub share: f64,
-    /// How late [`Behaviour::Delay`] delivers.
+    /// How late [`Behaviour::Delay`] delivers, how far [`Behaviour::BackdateFreshness`] backdates,
+    /// and the age from which [`Behaviour::WithholdLater`] withholds.
     pub delay: Duration,
     /// Messages per second of [`Behaviour::Flood`].
     pub flood_rate_per_s: f64,
     /// The relays that [`Behaviour::Lure`] refers to.
     pub colluders: Vec<Advertisement>,
+    /// The session keys with which [`Behaviour::BackdateFreshness`] signs.
+    pub leaked_keys: Vec<SessionKey>,
     /// The relay's own key.
     pub key: SecretKey,
     /// The seed of every draw.

@@ -35,12 +35,15 @@ pub struct RelayOptions {
     /// The share of answers and pushes that are tampered with, from 0 to 1.
     #[arg(long, default_value = "1", value_parser = parse_share)]
     share: f64,
-    /// How late `delay` delivers.
+    /// The time of `delay`, `backdate_freshness` and `withhold_later`.
     #[arg(long, default_value = "6s", value_parser = humantime::parse_duration)]
     delay: Duration,
     /// Messages per second of `flood`.
     #[arg(long, default_value_t = 1000)]
     rate: u32,
+    /// A leaked session key, with which `backdate_freshness` signs.
+    #[arg(long, value_name = "FILE")]
+    session_key: Option<PathBuf>,
 }
 
 /// The options of `gust-lab equivocate`.
@@ -59,6 +62,15 @@ pub struct EquivocateOptions {
 pub async fn run_relay(options: RelayOptions) -> anyhow::Result<()> {
     let config = RelayConfig::load(&options.config)?;
     let key = RelayIdentity::load(&config)?.key;
+    let leaked_key = options
+        .session_key
+        .as_deref()
+        .map(SessionKey::read_file)
+        .transpose()?;
+    ensure!(
+        leaked_key.is_some() || !options.behaviours.contains(&Behaviour::BackdateFreshness),
+        "backdate_freshness needs --session-key"
+    );
     let mut environment = RelayEnvironment::open(&config)?;
     environment.server_options.broadcast_encoder = super::encode_tampered_frame;
     let mut relay = RunningRelay::start_with(&config, environment, |relay| {
@@ -70,6 +82,7 @@ pub async fn run_relay(options: RelayOptions) -> anyhow::Result<()> {
             delay: options.delay,
             flood_rate_per_s: options.rate.into(),
             colluders,
+            leaked_keys: leaked_key.into_iter().collect(),
             seed: key.public_key().0,
             key,
         });

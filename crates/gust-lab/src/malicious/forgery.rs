@@ -85,12 +85,14 @@ impl Forger {
 
 /// Changes one byte of the payload.
 pub(super) fn alter_part(rng: &mut SeededRng, part: &mut Part) {
-    let mut bytes = part.payload.to_vec();
+    let init = part.init.as_mut().filter(|_| rng.random());
+    let altered = init.unwrap_or(&mut part.payload);
+    let mut bytes = altered.to_vec();
     match bytes.choose_mut(rng) {
         Some(byte) => *byte ^= 1,
         None => bytes.push(0),
     }
-    part.payload = Payload::new(bytes);
+    *altered = Payload::new(bytes);
 }
 
 /// Changes one byte of the signed content.

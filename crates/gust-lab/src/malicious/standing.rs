@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use gust_log::{
-    Advertisement, ChannelId, ControlRecord, Part, Signed, SignedHeader, StorageReceipt,
+    Advertisement, ChannelId, ControlRecord, Delegated, FreshnessStatement, Part, Signed,
+    SignedHeader, StorageReceipt,
 };
 use gust_wire::{
     ArchiveMessage, Command, ConnectionId, ControlMessage, IngestMessage, Input, LiveMessage,
@@ -100,8 +101,19 @@ impl Attack {
         let drops_control = self.has_behaviour(Behaviour::DropControl);
         let lures = self.has_behaviour(Behaviour::Lure);
         let is_stored_part = matches!(message, Message::Archive(_)) && get_part(&message).is_some();
+        let is_old = get_header(&message).is_some_and(|header| {
+            header.capture_time_ms + (self.settings.delay.as_millis() as u64) < self.now.unix_ms
+        });
         match &mut message {
             _ if is_stored_part && self.has_behaviour(Behaviour::AckAndDrop) => return None,
+            _ if is_stored_part && is_old && self.has_behaviour(Behaviour::WithholdLater) => {
+                return None;
+            }
+            Message::Live(LiveMessage::Freshness { statement, .. })
+                if self.has_behaviour(Behaviour::BackdateFreshness) =>
+            {
+                self.backdate_statement(statement);
+            }
             Message::Live(LiveMessage::Witness(_)) | Message::Checkpoint(_) if drops_control => {
                 return None;
             }
@@ -172,6 +184,27 @@ impl Attack {
                 self.send_control(connection, ControlMessage::Records(vec![record]));
             }
         }
+    }
+
+    /// Signs `statement` again with the channel's leaked key and an earlier time.
+    fn backdate_statement(&self, statement: &mut Delegated<FreshnessStatement>) {
+        let mut keys = self.settings.leaked_keys.iter();
+        let Some(key) = keys.find(|key| key.delegation.channel == statement.channel) else {
+            return;
+        };
+        let mut content = FreshnessStatement {
+            delegation_hash: key.delegation.hash(),
+            time_ms: statement
+                .time_ms
+                .saturating_sub(self.settings.delay.as_millis() as u64),
+            ..statement.record.content().clone()
+        };
+        // An expired key can name only a head in its own range.
+        let head = &mut content.head.position;
+        head.sequence = head
+            .sequence
+            .clamp(key.delegation.first_sequence, key.delegation.last_sequence);
+        *statement = key.sign_record(content);
     }
 
     fn sample_colluders(&mut self, count: usize) -> Vec<Advertisement> {

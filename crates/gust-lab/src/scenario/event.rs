@@ -203,6 +203,8 @@ pub enum Behaviour {
     Malformed,
     Flood,
     SplitView,
+    BackdateFreshness,
+    WithholdLater,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -92,6 +92,9 @@ pub struct Network {
     pub jitter_ms: f64,
     #[serde(default)]
     pub loss_percent: f64,
+    /// `None` is 3% of the relays, and at least 5.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub seed_count: Option<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -101,6 +104,9 @@ pub struct RelayGroup {
     pub count: u32,
     pub site: String,
     pub domain: String,
+    /// The domain that the certificates name, if it is not the true one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub certified_domain: Option<String>,
     pub mbit_s: f64,
     pub disk_mib: u64,
     /// `None` is one core per 2 Gbit/s, and at least one.
@@ -158,6 +164,10 @@ pub struct Viewers {
     pub switch_share: f64,
     #[serde(default = "get_default::<5, _>")]
     pub bootstrap_relays: u32,
+    #[serde(default)]
+    pub bootstrap: Bootstrap,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub returning_share: Option<f64>,
     pub link_mbit_s: Vec<f64>,
     pub link_rtt_ms: Vec<f64>,
     pub link_weights: Vec<f64>,
@@ -167,6 +177,17 @@ pub struct Viewers {
     pub lossless_share: f64,
     #[serde(default)]
     pub pinned_share: f64,
+}
+
+/// Where clients get their first addresses.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum Bootstrap {
+    /// From the channel's one share link, or the network file, and the seeds that it names.
+    #[default]
+    Link,
+    /// From a peer cache that holds an independent random draw.
+    Random,
 }
 
 impl Scenario {
@@ -194,6 +215,11 @@ impl Scenario {
             .iter()
             .position(|site| site == name)
             .map(|index| index as SiteIndex)
+    }
+
+    /// Returns whether any `malicious` event has `behaviour`.
+    pub fn has_behaviour(&self, behaviour: Behaviour) -> bool {
+        self.events.iter().any(|event| matches!(&event.kind, EventKind::Malicious { behaviours, .. } if behaviours.contains(&behaviour)))
     }
 
     /// Returns the index of the event whose `id` is `id`.

@@ -154,6 +154,7 @@ impl Scenario {
         check_range("viewers.rewind_share", viewers.rewind_share, SHARE)?;
         check_range("viewers.lossless_share", viewers.lossless_share, SHARE)?;
         check_range("viewers.pinned_share", viewers.pinned_share, SHARE)?;
+        check_each("viewers.returning_share", &viewers.returning_share, SHARE)?;
         check_range(
             "viewers.bootstrap_relays",
             viewers.bootstrap_relays,
@@ -222,9 +223,17 @@ impl Scenario {
             } => {
                 require(!behaviours.is_empty(), "behaviours", "is empty")?;
                 require(
-                    delay_s.is_some() || !behaviours.contains(&Behaviour::Delay),
+                    delay_s.is_some()
+                        || !behaviours.iter().any(|behaviour| {
+                            matches!(
+                                behaviour,
+                                Behaviour::Delay
+                                    | Behaviour::BackdateFreshness
+                                    | Behaviour::WithholdLater
+                            )
+                        }),
                     "delay_s",
-                    "is required with `delay`",
+                    "is required with `delay`, `backdate_freshness` or `withhold_later`",
                 )?;
                 require(
                     rate_per_s.is_some() || !behaviours.contains(&Behaviour::Flood),

@@ -33,7 +33,7 @@ use self::topology::{HostId, Topology, format_address};
 pub use self::trace::TraceFilter;
 use crate::actors::Environment;
 use crate::director::{Action, Director, EventIndex, RelayAction};
-use crate::scenario::convert_seconds;
+
 use crate::workload::{Party, Plan, STREAMER_LEAD_TIME, derive_rng};
 
 /// Relays start within one second from this long before the load, and are ready before streamers.
@@ -135,8 +135,7 @@ impl Simulation {
             shards: (0..shard_count).map(|_| Shard::new(shard_count)).collect(),
             inboxes: (0..shard_count).map(|_| Inbox::default()).collect(),
             control_count: 0,
-            end_time: plan.get_end_time()
-                + plan.scenario.late_audit_age_s.map_or(0, convert_seconds),
+            end_time: plan.get_shutdown_time(),
         };
         simulation.schedule_starts(plan);
         simulation

@@ -4,15 +4,18 @@
 //! and takes its share. Sessions take 40 bytes each; offers, payloads, bootstrap lists and clock
 //! offsets are computed on demand.
 
+mod bootstrap;
 mod channel;
 mod session;
 
 use gust_check::{ChannelRank, Digest, RelayIndex, SessionIndex, SessionInfo, SiteIndex, Time};
 use rand::prelude::*;
 
+pub use bootstrap::Contacts;
 pub use channel::{ChannelPlan, Offer, STREAMER_LEAD_TIME};
 pub use session::SessionPlan;
 
+use self::bootstrap::Directory;
 use crate::scenario::{Scenario, convert_milliseconds, convert_seconds};
 
 /// An operator provides one core for this much link capacity, unless the scenario says otherwise.
@@ -90,28 +93,22 @@ pub struct Plan {
     pub sessions: Vec<SessionPlan>,
     /// For each event, the sessions that its viewer target selects; empty for other events.
     pub viewer_targets: Vec<Vec<SessionIndex>>,
-    /// The relays that run from the start. Bootstrap lists are drawn from them.
-    initial_relays: Vec<RelayIndex>,
+    directory: Directory,
 }
 
 impl Plan {
     /// Draws the workload of a validated `scenario`.
     pub fn new(scenario: Scenario) -> Self {
         let relays = plan_relays(&scenario);
-        let initial_relays = (0..)
-            .zip(&relays)
-            .filter(|(_, relay)| relay.start_time == 0)
-            .map(|(index, _)| index)
-            .collect();
         let channels = channel::plan_channels(&scenario);
         let (sessions, viewer_targets) = session::plan_sessions(&scenario);
         Self {
+            directory: Directory::new(&scenario, &relays, &sessions, &viewer_targets),
             scenario,
             relays,
             channels,
             sessions,
             viewer_targets,
-            initial_relays,
         }
     }
 
@@ -132,22 +129,36 @@ impl Plan {
 
     /// Returns when the relays stop: the end of the drain period, or of the late audit.
     pub fn get_shutdown_time(&self) -> Time {
-        self.get_end_time() + self.scenario.late_audit_age_s.map_or(0, convert_seconds)
+        let scenario = &self.scenario;
+        // A segment may be saved at the end of the drain period, and its fetch then gets its full time.
+        let audit_s = scenario
+            .late_audit_age_s
+            .map(|age_s| age_s + scenario.pass.fetch_max_s + 1.0);
+        self.get_end_time() + audit_s.map_or(0, convert_seconds)
     }
 
-    /// Returns the distinct random relays whose addresses `party` is given.
+    /// Returns the addresses that `party` starts with.
+    pub fn draw_contacts(&self, party: Party) -> Contacts {
+        let Party::Viewer(client) = party else {
+            return self.directory.draw_contacts(party);
+        };
+        let returning_share = self.scenario.viewers.returning_share.unwrap_or(0.0);
+        self.directory.draw_viewer_contacts(
+            client,
+            self.sessions[client as usize].channel,
+            self.is_pinned(party),
+            self.is_in_share(party, "returning", returning_share),
+        )
+    }
+
+    /// Returns the distinct relays that `party` is given, except those that a viewer's seeds name.
     pub fn draw_bootstrap_relays(&self, party: Party) -> Vec<RelayIndex> {
-        let mut rng = derive_rng(self.scenario.seed, "bootstrap", party.to_index());
-        let count = self
-            .initial_relays
-            .len()
-            .min(self.scenario.viewers.bootstrap_relays as usize);
-        let indices = rand::seq::index::sample(&mut rng, self.initial_relays.len(), count);
-        indices
-            .iter()
-            .take(if self.is_pinned(party) { 1 } else { count })
-            .map(|index| self.initial_relays[index])
-            .collect()
+        self.draw_contacts(party).list_relays()
+    }
+
+    /// Returns the relays that the network's seeds name.
+    pub fn get_seed_relays(&self) -> &[RelayIndex] {
+        self.directory.get_seed_relays()
     }
 
     /// Returns whether `party` is a viewer that contacts one relay only.
@@ -180,11 +191,10 @@ impl Plan {
             site,
             link_class,
             is_raider,
-            is_rewind,
             join_time,
             ..
         } = self.sessions[session as usize];
-        let bootstrap_relays = self.draw_bootstrap_relays(Party::Viewer(client));
+        let contacts = self.draw_contacts(Party::Viewer(client));
         SessionInfo {
             session,
             client,
@@ -192,10 +202,11 @@ impl Plan {
             site,
             link_class,
             is_raider,
-            is_rewind,
+            rewind_sequence: None,
             is_lossless: self.is_lossless(Party::Viewer(client)),
             join_time,
-            bootstrap_relays,
+            follows_link: contacts.follows_link,
+            bootstrap_relays: contacts.list_relays(),
         }
     }
 }

@@ -34,6 +34,7 @@ size_weights = [1]
 [viewers]
 count = 40
 site_weights = [0.34, 0.33, 0.33]
+bootstrap = "random"
 stay_median_s = 100000
 bootstrap_relays = 6
 lossless_share = 1

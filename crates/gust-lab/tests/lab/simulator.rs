@@ -24,6 +24,7 @@ channels = { count = 2, zipf_s = 1, site_weights = [1, 0], size_kb = [250], size
 [viewers]
 count = 40
 site_weights = [0, 1]
+bootstrap = "random"
 stay_median_s = 100
 link_mbit_s = [100]
 link_rtt_ms = [0]

@@ -28,6 +28,7 @@ burst_factor = 1.4
 [viewers]
 count = 80
 site_weights = [0.4, 0.4, 0.2]
+bootstrap = "random"
 stay_median_s = 100
 link_mbit_s = [20, 100]
 link_rtt_ms = [40, 10]

@@ -174,14 +174,14 @@ impl Transport {
         let now = scheduler.now;
         let Some(mut queue) = self
             .receive_queue
-            .take_if(|queue| queue.turn_time == Some(now))
+            .take_if(|queue| queue.turn_time.is_some_and(|time| time <= now))
         else {
             return;
         };
         queue.turn_time = None;
         // Writes and timers run between turns. They are live work, and may have used up its share.
         let start_time = self.cpu.get_idle_time().max(now);
-        let other_time = start_time - queue.turn_end_time;
+        let other_time = start_time - queue.turn_end_time.max(now);
         if other_time > 1 {
             queue
                 .scheduler
