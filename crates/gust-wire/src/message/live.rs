@@ -2,7 +2,7 @@
 
 use gust_log::{
     Advertisement, ChannelId, Delegated, FreshnessStatement, Hash, Part, PathStep, Position,
-    RaidNotice, SignedHeader,
+    RaidNotice, RenditionSet, SignedHeader,
 };
 use serde::{Deserialize, Serialize};
 
@@ -77,6 +77,13 @@ define_messages! {
         /// Answers `Cancel`. A transport that queues it removes the range's parts from its queue, so
         /// only parts that were already in flight precede it.
         Cancelled(PartRange) = 15,
+        /// Limits the parts sent from now on, pushed or requested, to `renditions`. It may precede
+        /// `Subscribe`, and lasts until `Unsubscribe`. The default is every rendition.
+        SelectRenditions { channel: ChannelId, renditions: RenditionSet } = 16,
+        /// The relay has room only for the renditions from `first_index` on. It refuses a
+        /// `SelectRenditions`, whose predecessor then stays; or precedes a `Referral` that a lower
+        /// rendition may avoid; or advises a viewer to step down, while its push continues.
+        LimitRenditions { channel: ChannelId, first_index: u8 } = 17,
     }
 }
 
@@ -165,6 +172,8 @@ impl LiveMessage {
             | Self::Subscribed { channel, .. }
             | Self::Referral { channel, .. }
             | Self::Regroup { channel, .. }
+            | Self::SelectRenditions { channel, .. }
+            | Self::LimitRenditions { channel, .. }
             | Self::GetParts { channel, .. }
             | Self::Unavailable { channel, .. }
             | Self::GetHeader { channel, .. }
