@@ -176,6 +176,8 @@ impl<N: Node> Driver<N> {
                     connection,
                     peer: link.connection.peer(),
                 });
+            // No client has a use for a message of a later version, or a rate limit to charge.
+            messages.retain(|message| !matches!(message, gust_wire::Message::Unknown));
             let received = messages.drain(..).map(|message| Input::Message {
                 connection,
                 message,

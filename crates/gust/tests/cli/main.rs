@@ -11,5 +11,6 @@ mod network;
 mod publish;
 mod relay;
 mod storage;
+mod upgrade;
 mod video;
 mod watch;
