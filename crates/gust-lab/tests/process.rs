@@ -81,6 +81,20 @@ fn smoke_scenario_passes_and_exercises_every_property() {
 }
 
 #[test]
+fn relays_recover_from_starvation_and_from_a_pause() {
+    let directory = tempfile::tempdir().unwrap();
+    fs::write(
+        directory.path().join("scenario.toml"),
+        include_str!("../../../scenarios/outage-small.toml"),
+    )
+    .unwrap();
+    assert_succeeds(build_command(
+        directory.path(),
+        "run scenario.toml --backend process --output output",
+    ));
+}
+
+#[test]
 fn hosts_started_by_hand_are_merged_and_an_outside_crash_must_be_declared() {
     let directory = tempfile::tempdir().unwrap();
     let directory = directory.path();

@@ -118,11 +118,11 @@ impl WorkLedger {
         let summarize_role = |(&role, messages): (&NodeRole, &BTreeMap<[_; 2], [u64; 2]>)| {
             let nodes = list_nodes(role);
             let mut baseline = Baseline::measure(&nodes, healthy.clone());
-            if let (NodeRole::Relay, Some(baseline), Some(viewers)) =
-                (role, &mut baseline, &viewer_baseline)
-            {
+            if let (NodeRole::Relay, Some(baseline)) = (role, &mut baseline) {
                 // Readmitting a subscriber or a channel costs a relay what a join costs a viewer.
-                baseline.join = viewers.join;
+                baseline.join = viewer_baseline
+                    .as_ref()
+                    .map_or([0.0; 3], |viewers| viewers.join);
             }
             let find_worst = |quantity| {
                 let baseline = baseline.as_ref().filter(|_| role != NodeRole::Fetcher)?;

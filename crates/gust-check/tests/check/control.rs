@@ -1,6 +1,6 @@
 //! P3 and P6.
 
-use gust_check::Property::{P3, P5b, P6};
+use gust_check::Property::{P1, P3, P5b, P6};
 use gust_check::*;
 
 use crate::fixture::*;
@@ -344,4 +344,174 @@ fn leak_excuses_a_stall_until_ten_seconds_after_the_revocation() {
             .start_s,
         30.0
     );
+}
+
+fn restart_relay(run: &mut Run, mode: CrashMode, floor: KeySerial, is_marked: bool) {
+    let (targets, relay, channel) = (target_relays(&[0]), 0, CHANNEL);
+    run.add_fault(40, Some(41), FaultKind::Crash { targets, mode });
+    run.add_record(
+        41 * SECOND,
+        Record::Restored {
+            relay,
+            channel,
+            floor,
+            is_marked,
+        },
+    );
+}
+
+#[test]
+fn revocation_that_a_restarted_relay_must_learn_again_violates_p6() {
+    for (mode, floor, is_valid) in [
+        (CrashMode::PowerLoss, FLOOR, true),
+        (CrashMode::Destroy, 0, true),
+        (CrashMode::PowerLoss, 0, false),
+    ] {
+        let mut run = build_revocation();
+        deliver_revocation(&mut run, 5, 21);
+        restart_relay(&mut run, mode, floor, false);
+        deliver_revocation(&mut run, 0, 42);
+        match is_valid {
+            true => run.assert_holds(P6),
+            false => drop(run.assert_violates(P6, "restarted without revocation floor")),
+        }
+    }
+}
+
+#[test]
+fn mark_that_a_restarted_relay_must_learn_again_violates_p3() {
+    for is_marked in [true, false] {
+        let mut run = build_proven_fork();
+        deliver_proof(&mut run, 5, 22);
+        restart_relay(&mut run, CrashMode::Kill, 0, is_marked);
+        deliver_proof(&mut run, 0, 42);
+        match is_marked {
+            true => run.assert_holds(P3),
+            false => drop(run.assert_violates(P3, "restarted without its mark")),
+        }
+    }
+}
+
+#[test]
+fn mark_after_the_revocation_of_the_forked_key_violates_p3() {
+    let mut run = build_proven_fork();
+    deliver_proof(&mut run, 5, 22);
+    deliver_revocation(&mut run, 0, 30);
+    run.assert_holds(P3);
+    deliver_proof(&mut run, 0, 31);
+    run.assert_violates(P3, "by unrevoked keys");
+}
+
+#[test]
+fn branches_must_meet_thirty_seconds_after_a_witness_returns() {
+    for (meeting_s, is_valid) in [(59, true), (61, false)] {
+        let mut run = build_fork(3);
+        run.setup.channels[0].witnesses = vec![1];
+        let targets = target_relays(&[1]);
+        run.add_fault(15, Some(30), FaultKind::Pause { targets });
+        deliver_proof(&mut run, 1, meeting_s);
+        let violations = run.check_history().violations;
+        let is_late = violations
+            .iter()
+            .any(|violation| violation.message.contains("rival branches"));
+        assert_eq!(is_late, !is_valid, "{violations:?}");
+    }
+}
+
+#[test]
+fn fork_that_is_revoked_before_its_deadline_is_not_exercised() {
+    let mut run = build_fork(1);
+    assert!(
+        !run.check_history()
+            .not_exercised
+            .contains(&Check::ForkDetection)
+    );
+    let (channel, floor, site, bootstrap_relays) = (CHANNEL, FLOOR, 0, vec![0]);
+    run.add_record(
+        24 * SECOND,
+        Record::Revoke {
+            channel,
+            floor,
+            site,
+            bootstrap_relays,
+        },
+    );
+    let report = run.check_history();
+    assert!(report.to_string().contains("ForkDetection"), "{report}");
+    let mut excuses = report.excused.iter();
+    let excused = excuses.find(|excused| excused.reason == Excuse::LeakOrFork);
+    assert_eq!(excused.unwrap().viewer_s, 14.0);
+}
+
+#[test]
+fn viewer_with_any_honest_connection_must_learn_of_a_revocation() {
+    let mut run = build_revocation();
+    deliver_revocation(&mut run, 5, 21);
+    run.viewer_records.pop();
+    run.add_fault(0, None, FaultKind::Malicious { relays: vec![3, 4] });
+    run.assert_holds(P6);
+    assert_eq!(run.check_history().figures.isolated_viewer_share, Some(1.0));
+    run.add_viewer_record(
+        2 * SECOND,
+        ViewerRecord::Link {
+            relay: 1,
+            is_open: true,
+        },
+    );
+    run.assert_violates(P6, "learned it never");
+}
+
+#[test]
+fn revoked_part_plays_only_under_an_unrevoked_vouch_for_its_segment() {
+    let last_header = build_sign(109).part.header;
+    for (key, header, is_valid) in [
+        (FLOOR, last_header, true),
+        (KEY, last_header, false),
+        (FLOOR, build_sign(104).part.header, false),
+    ] {
+        let mut run = build_revocation();
+        run.add_viewer_record(23 * SECOND, ViewerRecord::Play(build_sign(105).part));
+        run.add_record(
+            22 * SECOND,
+            Record::Vouch {
+                channel: CHANNEL,
+                key,
+                headers: vec![header],
+            },
+        );
+        match is_valid {
+            true => run.assert_holds(P1),
+            false => drop(run.assert_violates(P1, "key is revoked")),
+        }
+    }
+}
+
+#[test]
+fn vouch_for_a_rival_violates_p1() {
+    let mut run = build_fork(1);
+    let headers = vec![build_rival(100).part.header];
+    run.add_record(
+        25 * SECOND,
+        Record::Vouch {
+            channel: CHANNEL,
+            key: FLOOR,
+            headers,
+        },
+    );
+    run.assert_violates(P1, "vouched for a rival");
+}
+
+#[test]
+fn change_of_chain_within_a_segment_needs_a_gap() {
+    let mut run = Run::new();
+    let thief = Sign {
+        author: Author::Thief,
+        ..build_rival(100)
+    };
+    run.add_record(20 * SECOND, Record::Sign(thief));
+    run.replace_play(100, thief.part);
+    let time = get_play_time(100) + 1;
+    run.add_viewer_record(time, ViewerRecord::Learn { floor: FLOOR });
+    run.add_viewer_record(time, ViewerRecord::Flush);
+    run.assert_violates(Property::P2, "does not link");
 }

@@ -257,3 +257,39 @@ fn connection_to_the_streamer_violates_p7() {
     run.add_record(SECOND, Record::StreamerContact { channel: CHANNEL });
     run.assert_violates(P7, "accepted a connection");
 }
+
+#[test]
+fn stepped_clock_excuses_a_stall_only_while_it_lasts() {
+    for end_s in [None, Some(25)] {
+        let mut run = Run::new();
+        run.stop_viewer(20 * SECOND, ViewerState::Stalled);
+        let targets = Targets {
+            relays: Vec::new(),
+            sessions: vec![0],
+        };
+        run.add_fault(
+            20,
+            end_s,
+            FaultKind::ClockStep {
+                targets,
+                offset: 120 * SECOND,
+            },
+        );
+        let report = run.check_history();
+        assert_eq!(report.passed, end_s.is_none(), "{report}");
+        let mut excuses = report.excused.iter();
+        let excused = excuses.find(|excused| excused.reason == Excuse::SteppedClock);
+        assert_eq!(excused.unwrap().live_share, Some(0.0));
+    }
+}
+
+#[test]
+fn honest_seed_is_an_honest_path_for_a_viewer_that_follows_a_link() {
+    let mut run = Run::new();
+    run.stop_viewer(20 * SECOND, ViewerState::Stalled);
+    run.add_fault(0, None, FaultKind::Malicious { relays: vec![3, 4] });
+    run.setup.seed_relays = vec![2];
+    run.assert_passes();
+    run.viewer_info.follows_link = true;
+    run.assert_violates(Property::P5b, "despite an honest path");
+}

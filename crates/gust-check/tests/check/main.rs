@@ -5,4 +5,5 @@ mod fixture;
 mod liveness;
 mod playback;
 mod report;
+mod resilience;
 mod storage;

@@ -248,3 +248,63 @@ fn rival_of_a_segment_lost_outside_the_promise_is_a_loss_only_with_a_warning() {
         run.assert_violates(P4, "returned other bytes");
     }
 }
+
+#[test]
+fn failures_of_relays_that_hold_no_copy_excuse_no_loss() {
+    let mut run = build_fetch(56, Err("unavailable".into()));
+    destroy_relays(&mut run, 5, &[0, 1]);
+    destroy_relays(&mut run, 40, &[2]);
+    let targets = target_relays(&[3, 4, 5]);
+    run.add_fault(41, Some(43), FaultKind::Pause { targets });
+    run.assert_violates(P4, "failed");
+}
+
+#[test]
+fn vouched_segment_must_be_fetched_as_trusted() {
+    let mut run = build_fetch(56, Ok(list_payloads()));
+    if let Some((_, Record::Fetch(fetch))) = run.records.last_mut() {
+        fetch.warning = FetchWarning::UntrustedKey;
+    }
+    run.assert_passes();
+    let headers = vec![build_sign(14).part.header];
+    run.add_record(
+        20 * SECOND,
+        Record::Vouch {
+            channel: CHANNEL,
+            key: KEY + 1,
+            headers,
+        },
+    );
+    run.assert_violates(P4, "had vouched for it");
+}
+
+#[test]
+fn rewind_that_stops_violates_p4_even_after_a_revocation_of_older_keys() {
+    let mut run = Run::new();
+    run.viewer_info.rewind_sequence = Some(SEQUENCE);
+    run.viewer_info.join_time = 20 * SECOND;
+    run.viewer_records.clear();
+    let (channel, site, bootstrap_relays) = (CHANNEL, 0, vec![0]);
+    run.add_record(
+        SECOND,
+        Record::Revoke {
+            channel,
+            floor: KEY,
+            site,
+            bootstrap_relays,
+        },
+    );
+    run.assert_violates(P4, "played nothing of segment 2 ");
+    let add_plays = |run: &mut Run, indices: std::ops::Range<i64>| {
+        for index in indices {
+            run.add_viewer_record(
+                get_play_time(index) + 19 * SECOND,
+                ViewerRecord::Play(build_sign(index).part),
+            );
+        }
+    };
+    add_plays(&mut run, 10..50);
+    run.assert_violates(P4, "played nothing of segment 10 ");
+    add_plays(&mut run, 50..200);
+    run.assert_holds(P4);
+}

@@ -272,3 +272,64 @@ impl Node for ClientActor {
         Some(command)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use gust_check::Record;
+
+    use super::*;
+    use crate::scenario::Scenario;
+    use crate::workload::Plan;
+
+    fn create_environment() -> Environment {
+        let plan =
+            Plan::new(Scenario::parse(include_str!("../../../../scenarios/smoke.toml")).unwrap());
+        let addresses: Vec<_> = (0..plan.relays.len())
+            .map(|index| format!("relay-{index}:1"))
+            .collect();
+        Environment::new(Arc::new(plan), &addresses)
+    }
+
+    fn get_now() -> Now {
+        Now {
+            instant: convert_to_instant(0),
+            unix_ms: 1_800_000_000_000,
+        }
+    }
+
+    fn has_recorded_contact(actor: &mut ClientActor) -> bool {
+        std::iter::from_fn(|| actor.poll_output())
+            .any(|output| matches!(output, Output::Record(_, Record::StreamerContact { .. })))
+    }
+
+    #[test]
+    fn connection_to_a_streamer_is_recorded() {
+        let mut actor = ClientActor::start_streamer(Arc::new(create_environment()), 1, get_now());
+        assert!(!has_recorded_contact(&mut actor));
+        actor.handle_input(
+            get_now(),
+            Input::Accepted {
+                connection: ConnectionId(1),
+                peer: None,
+            },
+        );
+        assert!(has_recorded_contact(&mut actor));
+    }
+
+    #[test]
+    fn dial_of_a_viewer_is_recorded_unless_it_goes_to_a_relay() {
+        for address in ["relay-0:1", "streamer:1"] {
+            let mut actor = ClientActor::start_viewer(Arc::new(create_environment()), 0, get_now());
+            let contact = gust_wire::Contact {
+                id: None,
+                address: address.into(),
+            };
+            let command = Command::Connect {
+                connection: ConnectionId(0),
+                contact,
+            };
+            actor.role.observe_command(&command, &mut actor.recorder);
+            assert_eq!(has_recorded_contact(&mut actor), address == "streamer:1");
+        }
+    }
+}

@@ -6,8 +6,9 @@ const RAID: &str = include_str!("../../../../scenarios/raid.toml");
 
 #[test]
 fn every_scenario_in_the_repository_survives_serialization() {
-    for entry in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios")).unwrap()
-    {
+    let directory = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
+    let directories = [directory.join("resilience"), directory];
+    for entry in directories.iter().flat_map(|path| path.read_dir().unwrap()) {
         let path = entry.unwrap().path();
         if path.is_file() {
             let scenario =

@@ -249,3 +249,119 @@ fn late_audit_fetches_every_saved_segment() {
     // Two channels save one segment a second for 30 s.
     assert!(added_count >= 58, "the audit made {added_count} fetches");
 }
+
+#[test]
+fn late_audit_without_a_drain_period_finishes_its_last_fetches() {
+    let report = simulate(
+        &BASE_SCENARIO
+            .replace("drain_s = 11", "drain_s = 0.3\nlate_audit_age_s = 1")
+            .replace("[[10, 40], [40, 10]]", "[[10, 300], [300, 10]]"),
+    );
+    assert!(report.figures.fetch_count > 50, "{report}");
+    assert_eq!(report.figures.saved_lost_share, Some(0.0), "{report}");
+}
+
+#[test]
+fn input_waits_for_a_starved_processor() {
+    let starve = |share: f64| {
+        let event = format!("[[events]]\nat_s = 10\nkind = 'starve'\nshare = {share}");
+        simulate(&format!("{BASE_SCENARIO}{event}"))
+    };
+    let [healthy, starved] = [1.0, 0.002].map(starve);
+    assert!(healthy.passed && !starved.passed, "{healthy}\n{starved}");
+    let sum_cores = |report: &Report| {
+        report.timeline[15..30]
+            .iter()
+            .map(|point| point.relay_cores)
+            .sum::<f64>()
+            / 15.0
+    };
+    assert!(
+        sum_cores(&starved) <= 15.0 * 0.002 * 1.05 && sum_cores(&healthy) > sum_cores(&starved)
+    );
+}
+
+#[test]
+fn channels_that_go_live_are_saved_until_they_end() {
+    let report = simulate(&format!(
+        "{BASE_SCENARIO}[[events]]\nat_s = 10\nfor_s = 10\nkind = 'go_live'\ncount = 20"
+    ));
+    assert!(report.passed, "{report}");
+    assert_eq!(
+        (report.figures.channel_count, report.figures.unsaved_share),
+        (22, Some(0.0))
+    );
+    let [before, during, after] = [8, 18, 28].map(|second| report.timeline[second].goodput_mbit_s);
+    // Twenty channels of 2 Mbit/s, beside 84 Mbit/s that are played or saved throughout.
+    assert!(
+        (30.0..50.0).contains(&(during - before)) && (after - before).abs() < 10.0,
+        "{before} {during} {after}"
+    );
+}
+
+#[test]
+fn one_operator_with_three_certified_domains_violates_p4() {
+    let mut text = BASE_SCENARIO.to_owned();
+    for name in ["b", "c", "d"] {
+        text = text.replace(
+            &format!("domain = \"{name}\""),
+            &format!("domain = 'a', certified_domain = '{name}'"),
+        );
+    }
+    let report = simulate(&text);
+    assert!(
+        report.violations[0].message.contains("three domains"),
+        "{report}"
+    );
+}
+
+#[test]
+fn backdated_freshness_never_makes_a_delayed_feed_live() {
+    let report = simulate(
+        &format!(
+            "{BASE_SCENARIO}
+        [[events]]
+        at_s = 1
+        id = 'colluders'
+        kind = 'malicious'
+        target = {{ count = 3 }}
+        behaviours = ['delay', 'backdate_freshness']
+        delay_s = 8
+        [[events]]
+        at_s = 5
+        kind = 'eclipse'
+        by = 'colluders'
+        target = {{ count = 20 }}"
+        )
+        .replace("stay_median_s = 100", "stay_median_s = 8"),
+    );
+    assert!(report.passed, "{report}");
+}
+
+#[test]
+fn segments_are_fetched_although_holders_withhold_them_later() {
+    let report = simulate(&format!(
+        "{BASE_SCENARIO}
+        [[events]]
+        at_s = 5
+        kind = 'malicious'
+        target = {{ pick = 'holders', channel = 1, count = 3 }}
+        behaviours = ['withhold_later']
+        delay_s = 5
+        [[events]]
+        at_s = 28
+        kind = 'audit'
+        sample = 30"
+    ));
+    assert!(
+        report.passed && report.figures.saved_lost_share == Some(0.0),
+        "{report}"
+    );
+}
+
+#[test]
+fn loaded_network_recovers_from_a_pause_of_every_relay() {
+    let report = simulate(include_str!("../../../../scenarios/resilience/pause.toml"));
+    assert!(report.figures.recovery_s.unwrap() <= 5.0, "{report}");
+    assert_eq!(report.figures.unsaved_share, Some(0.0), "{report}");
+}

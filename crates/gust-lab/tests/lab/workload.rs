@@ -123,3 +123,30 @@ fn targeted_viewers_stay_past_their_event() {
             .all(|&session| plan.sessions[session as usize].leave_time >= (14 + 25 + 15) * SECOND)
     );
 }
+
+#[test]
+fn cold_viewers_of_a_channel_share_one_link_unless_they_return() {
+    let mut scenario = load_raid();
+    scenario.viewers.returning_share = Some(0.25);
+    scenario.events.clear();
+    let plan = Plan::new(scenario);
+    let clients = plan
+        .sessions
+        .iter()
+        .zip(0..)
+        .filter(|(session, index)| session.client == *index && session.channel == 1);
+    let contacts: Vec<_> = clients
+        .map(|(_, client)| plan.draw_contacts(gust_lab::workload::Party::Viewer(client)))
+        .collect();
+    assert!(
+        contacts
+            .iter()
+            .all(|other| other.follows_link && other.listed == contacts[0].listed)
+    );
+    let returning_count = contacts
+        .iter()
+        .filter(|other| !other.cached.is_empty())
+        .count();
+    assert!((contacts.len() / 8..contacts.len() / 2).contains(&returning_count));
+    assert_eq!(plan.get_seed_relays().len(), 5);
+}
