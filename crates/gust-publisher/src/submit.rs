@@ -9,9 +9,9 @@ use gust_log::{
     Advertisement, ControlRecord, PublicKey, Rejection, RelayId, SAVED_DOMAIN_COUNT, count_domains,
 };
 use gust_wire::{
-    Command, ConnectionId, Contact, ControlMessage, Input, Instant, MAX_RELAYS_PER_MESSAGE,
-    Message, Network, Node, Now, Outbox, RelayQuery, SessionMessage, SubmitRefusal,
-    compute_search_width,
+    Command, ConnectionId, Contact, ControlMessage, Input, Instant, MAX_RECORDS_PER_MESSAGE,
+    MAX_RELAYS_PER_MESSAGE, Message, Network, Node, Now, Outbox, RelayQuery, SessionMessage,
+    SubmitRefusal, compute_search_width,
 };
 
 use crate::discovery::select_tls_contacts;
@@ -89,6 +89,7 @@ enum Attempt {
 #[derive(Debug)]
 pub struct Submitter {
     record: ControlRecord,
+    preceding_records: Vec<ControlRecord>,
     authorities: Arc<[PublicKey]>,
     /// The bootstrap relays come first.
     candidates: Vec<Candidate>,
@@ -147,11 +148,24 @@ impl Candidate {
 impl Submitter {
     /// Starts submitting `record`. `seed` selects the bootstrap relays.
     pub fn new(now: Now, network: &Network, record: ControlRecord, seed: u64) -> Self {
+        Self::with_batch(now, network, Vec::new(), record, seed)
+    }
+
+    /// Also submits `preceding_records`, which must be grants or denials. A relay writes records in
+    /// order and limits the rate of neither kind, so its acknowledgement of `record` covers them.
+    pub fn with_batch(
+        now: Now,
+        network: &Network,
+        preceding_records: Vec<ControlRecord>,
+        record: ControlRecord,
+        seed: u64,
+    ) -> Self {
         let mut contacts = select_tls_contacts(network);
         Rng::with_seed(seed).shuffle(&mut contacts);
         contacts.truncate(MAX_CANDIDATE_COUNT / 2);
         let mut submitter = Self {
             record,
+            preceding_records,
             authorities: network.authorities.clone(),
             bootstrap_count: contacts.len(),
             required_bootstrap_count: TARGET_BOOTSTRAP_COUNT,
@@ -329,6 +343,9 @@ impl Submitter {
                 count: MAX_RELAYS_PER_MESSAGE as u16 / 2,
             },
         );
+        for records in self.preceding_records.chunks(MAX_RECORDS_PER_MESSAGE) {
+            (self.outbox).send_control(connection, ControlMessage::Records(records.to_vec()));
+        }
         self.outbox
             .send_control(connection, ControlMessage::Submit(self.record.clone()));
         candidate.attempt = Attempt::Open {

@@ -8,6 +8,7 @@ mod writer;
 
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
@@ -45,6 +46,7 @@ pub enum SegmentStoreError {
 pub struct SegmentStore {
     writer: mpsc::Sender<DiskRequest>,
     readers: Vec<mpsc::Sender<(u64, Location)>>,
+    quota_bytes: Arc<AtomicU64>,
     /// Declared last, so that the senders are dropped before the threads are joined.
     _threads: JoinedThreads,
 }
@@ -74,10 +76,16 @@ impl SegmentStore {
         let directory = Directory::create(path.clone(), options.file_system)
             .map_err(SegmentStoreError::at_path(&path))?;
         let (recovered, files) = recovery::recover_store(&directory)?;
-        let writer = Writer::new(directory.clone(), files, options.quota_bytes);
-        let store = Self::spawn_threads(writer, &directory, Arc::new(on_response))
+        let quota_bytes = Arc::new(AtomicU64::new(options.quota_bytes));
+        let writer = Writer::new(directory.clone(), files, Arc::clone(&quota_bytes));
+        let store = Self::spawn_threads(writer, quota_bytes, &directory, Arc::new(on_response))
             .map_err(SegmentStoreError::at_path(&path))?;
         Ok((store, recovered))
+    }
+
+    /// Changes the quota. Nothing is evicted.
+    pub fn set_quota(&self, quota_bytes: u64) {
+        self.quota_bytes.store(quota_bytes, Relaxed);
     }
 
     /// Queues `request` without blocking. The archive bounds the requests that are outstanding.
@@ -96,6 +104,7 @@ impl SegmentStore {
 
     fn spawn_threads(
         writer: Writer,
+        quota_bytes: Arc<AtomicU64>,
         directory: &Directory,
         on_response: Arc<dyn Fn(DiskResponse) + Send + Sync>,
     ) -> io::Result<Self> {
@@ -130,6 +139,7 @@ impl SegmentStore {
         Ok(Self {
             writer: sender,
             readers,
+            quota_bytes,
             _threads: threads,
         })
     }

@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::Receiver;
 
 use gust_log::{Part, Statement};
@@ -37,7 +39,7 @@ pub(super) struct Writer {
     closed_files: VecDeque<FileSummary>,
     active_file: Option<ActiveFile>,
     next_file_number: u32,
-    quota_bytes: u64,
+    quota_bytes: Arc<AtomicU64>,
     /// The writes in `active_file` that await fsync.
     unsynced_writes: Vec<(u64, Location)>,
     /// The same for its statements.
@@ -94,7 +96,7 @@ impl Writer {
     pub fn new(
         directory: Directory,
         closed_files: VecDeque<FileSummary>,
-        quota_bytes: u64,
+        quota_bytes: Arc<AtomicU64>,
     ) -> Self {
         Self {
             directory,
@@ -195,10 +197,11 @@ impl Writer {
 
     /// Takes or creates the active file, if the quota has room for `byte_count` more.
     fn take_file(&mut self, byte_count: u64) -> io::Result<ActiveFile> {
-        if self.measure_usage() + byte_count + FILE_OVERHEAD_BYTES > self.quota_bytes {
+        let quota_bytes = self.quota_bytes.load(Relaxed);
+        if self.measure_usage() + byte_count + FILE_OVERHEAD_BYTES > quota_bytes {
             return Err(io::Error::new(
                 ErrorKind::QuotaExceeded,
-                format!("the disk quota of {} bytes is exhausted", self.quota_bytes),
+                format!("the disk quota of {quota_bytes} bytes is exhausted"),
             ));
         }
         self.active_file

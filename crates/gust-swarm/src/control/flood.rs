@@ -20,8 +20,8 @@ const FORWARD_INTERVAL: Duration = Duration::from_millis(500);
 /// one neighbour: at most 1% of a core.
 const VERIFICATION_RATE: u64 = 50;
 const VERIFICATION_BURST: u64 = 256;
-/// Reconciled records forwarded a second. Neighbours pull the rest, so a relay that catches up
-/// does not echo the whole set to relays that have it.
+/// Grants and reconciled records forwarded a second. Neighbours pull the rest, so neither a batch
+/// of grants nor a relay that catches up sends every record on every link.
 const RECONCILED_FORWARD_RATE: u64 = 64;
 /// An open network accepts no new key from an ungranted channel beyond this many records.
 const MAX_OPEN_RECORD_COUNT: usize = 400_000;
@@ -204,7 +204,9 @@ impl ControlPlane {
         {
             return Ok(true);
         }
-        if !is_neighbour || self.flood.recent.contains_key(&key) {
+        // Only an authority can make these, and it sends them by the thousand.
+        let is_limited = !matches!(key.kind, RecordKind::Grant | RecordKind::Denial);
+        if is_limited && (!is_neighbour || self.flood.recent.contains_key(&key)) {
             self.flood.acquire_verification(now.instant, connection)?;
         }
         if let Err(reason) = record.verify(&self.network.authorities) {
@@ -281,7 +283,7 @@ impl ControlPlane {
                 has_newer_version: false,
             },
         );
-        if arrival == Arrival::Pushed
+        if arrival == Arrival::Pushed && key.kind != RecordKind::Grant
             || self
                 .flood
                 .reconciled_forward_budget

@@ -160,6 +160,14 @@ impl ControlPlane {
         self.network.id()
     }
 
+    /// Replaces the relay's certificate and the network's authorities, of which none may be missing.
+    pub fn apply_config(&mut self, now: Now, outbox: &mut Outbox, config: ControlConfig) {
+        self.network.authorities = config.network.authorities;
+        self.advertisement = config.advertisement;
+        self.next_expiry_at = now.instant;
+        self.publish_advertisement(now, outbox);
+    }
+
     /// Returns the record set.
     pub fn records(&self) -> &RecordSet {
         &self.records
@@ -378,6 +386,7 @@ impl ControlPlane {
                     RecordKind::Grant,
                     RecordKind::Floor,
                     RecordKind::Conflict,
+                    RecordKind::Advertisement,
                 ];
                 let records = self.collect_records(channel, &kinds);
                 let is_synchronized = self.is_channel_synchronized(now, channel);

@@ -1,6 +1,6 @@
 //! The protocol on one overlay link: authentication, digests and reconciliation.
 
-use gust_log::{Advertisement, ChannelId, ControlRecord, Rejection, RelayId};
+use gust_log::{Advertisement, ChannelId, ControlRecord, RecordKind, Rejection, RelayId};
 use gust_wire::{ConnectionId, ControlMessage, Digest, Now, Outbox, RecordAnswer, RecordQuery};
 
 use super::flood::Arrival;
@@ -72,6 +72,9 @@ impl ControlPlane {
             return;
         };
         let Some(member) = self.records.roster().get(relay.id()) else {
+            // A relay that was denied while it was away has no other way to learn why.
+            let denials = self.collect_records(ChannelId(relay.id().0), &[RecordKind::Denial]);
+            outbox.send_control(connection, ControlMessage::Records(denials));
             return self.close_link(outbox, connection);
         };
         link.domain = Some(member.domain().clone());

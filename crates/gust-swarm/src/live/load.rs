@@ -118,6 +118,11 @@ impl Load {
         }
     }
 
+    pub fn set_limits(&mut self, bandwidth_mbit: u32, cache_byte_limit: u64) {
+        self.capacity_bytes_per_second = convert_mbit(bandwidth_mbit);
+        self.cache_byte_limit = cache_byte_limit;
+    }
+
     /// Replaces one channel's share of the total.
     pub(super) fn replace_usage(&mut self, old: Usage, new: Usage) {
         self.squared_rate_sum += u128::from(new.bytes_per_second).pow(2);

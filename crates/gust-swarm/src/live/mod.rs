@@ -223,11 +223,22 @@ impl Live {
             ControlRecord::Denial(denial)
                 if denial.subject == context.control.advertisement().id().into() =>
             {
-                for id in self.channels.keys().copied().collect::<Vec<_>>() {
-                    self.apply_record(context, id, record);
-                }
+                self.drop_uncarriable(context)
             }
             _ => self.apply_record(context, record.key().subject.into(), record),
+        }
+    }
+
+    /// Ends delivery of each channel that the network or the operator no longer admits.
+    pub fn drop_uncarriable(&mut self, context: &mut Context) {
+        let ids = self.channels.keys().copied();
+        for id in ids
+            .filter(|&id| !context.is_carriable(id))
+            .collect::<Vec<_>>()
+        {
+            self.update_channel(context, id, |channel, context| {
+                channel.drop_feed(context, ReferralReason::NotAdmitted)
+            });
         }
     }
 

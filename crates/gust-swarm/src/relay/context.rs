@@ -88,6 +88,20 @@ impl Context {
         }
     }
 
+    /// See [`super::Relay::apply_settings`].
+    pub fn apply_settings(&mut self, settings: RelaySettings) {
+        let config = ControlConfig {
+            key: settings.key,
+            advertisement: settings.advertisement,
+            network: settings.network,
+            seed: settings.seed,
+        };
+        (self.control).apply_config(self.now, &mut self.outbox, config);
+        (self.load).set_limits(settings.bandwidth_mbit, settings.cache_bytes);
+        (self.archive).set_channel_policy(settings.channel_policy.clone());
+        self.channel_policy = settings.channel_policy;
+    }
+
     /// Returns the archive with what it borrows during a call.
     pub fn borrow_archive(&mut self) -> (&mut Archive, ArchiveContext<'_>) {
         (

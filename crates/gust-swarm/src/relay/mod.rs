@@ -76,6 +76,15 @@ impl Relay {
         relay
     }
 
+    /// Replaces the certificate, the limits and the channel policy, and adds authorities. The other
+    /// settings must be unchanged or are ignored.
+    pub fn apply_settings(&mut self, now: Now, settings: RelaySettings) {
+        self.advance_time(now);
+        self.context.apply_settings(settings);
+        self.live.drop_uncarriable(&mut self.context);
+        self.process_events();
+    }
+
     /// Returns the next event.
     pub fn poll_event(&mut self) -> Option<RelayEvent> {
         self.events.pop_front()
