@@ -16,9 +16,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::random::generate_seed;
 
-/// Largest file that is read. A network file that lists 6,000 relays takes 600 KB.
-const MAX_FILE_LENGTH: u64 = 4 << 20;
-
 /// A type that is stored as a versioned TOML file.
 pub trait TomlFile: Serialize + DeserializeOwned {
     /// The value of the `format` key.
@@ -27,10 +24,12 @@ pub trait TomlFile: Serialize + DeserializeOwned {
     const VERSION: u32 = 1;
     /// Whether the file is readable by its owner only.
     const IS_SECRET: bool = false;
+    /// Largest file that is read. A network file that lists 6,000 relays takes 600 KB.
+    const MAX_LENGTH: u64 = 4 << 20;
 
     /// Reads the file at `path`.
     fn read_file(path: &Path) -> Result<Self, FileError> {
-        read_text(path)
+        read_text(path, Self::MAX_LENGTH)
             .and_then(|text| Self::parse_text(&text))
             .map_err(|kind| FileError::new::<Self>("read", path, kind))
     }
@@ -96,8 +95,8 @@ pub struct FileError {
 pub enum FileErrorKind {
     #[error(transparent)]
     Io(#[from] io::Error),
-    #[error("it exceeds {MAX_FILE_LENGTH} bytes")]
-    Oversized,
+    #[error("it exceeds {0} bytes")]
+    Oversized(u64),
     #[error("it is a {0} file")]
     WrongFormat(String),
     #[error("its version is {found} and this program reads version {expected}")]
@@ -153,10 +152,10 @@ pub fn write_atomically(
     File::open(directory)?.sync_all()
 }
 
-fn read_text(path: &Path) -> Result<String, FileErrorKind> {
-    let text = io::read_to_string(File::open(path)?.take(MAX_FILE_LENGTH + 1))?;
-    if text.len() as u64 > MAX_FILE_LENGTH {
-        Err(FileErrorKind::Oversized)
+fn read_text(path: &Path, max_length: u64) -> Result<String, FileErrorKind> {
+    let text = io::read_to_string(File::open(path)?.take(max_length + 1))?;
+    if text.len() as u64 > max_length {
+        Err(FileErrorKind::Oversized(max_length))
     } else {
         Ok(text)
     }

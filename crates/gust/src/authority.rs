@@ -1,5 +1,6 @@
 //! A network authority's key, and the records that it signs.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use gust_log::{
@@ -23,6 +24,24 @@ impl TomlFile for Authority {
     const IS_SECRET: bool = true;
 }
 
+/// What a certificate says of its relay, and a renewal keeps.
+pub struct RelayTerms {
+    pub domain: Arc<str>,
+    pub weight_mbit: u32,
+    /// `None` for a relay's first certificate.
+    pub rank_salt: Option<u64>,
+}
+
+impl From<&RelayCertificate> for RelayTerms {
+    fn from(certificate: &RelayCertificate) -> Self {
+        Self {
+            domain: certificate.domain.clone(),
+            weight_mbit: certificate.weight_mbit,
+            rank_salt: Some(certificate.rank_salt),
+        }
+    }
+}
+
 impl Authority {
     /// Generates a new authority key.
     pub fn generate() -> std::io::Result<Self> {
@@ -34,13 +53,12 @@ impl Authority {
         self.secret_key.public_key()
     }
 
-    /// Signs a certificate. The rank salt is a keyed hash of the relay ID, so it is unpredictable
-    /// to the operator and the same at every renewal, with no state to keep.
+    /// Signs a certificate. A new rank salt is a keyed hash of the relay ID, so it is unpredictable
+    /// to the operator and the same at every renewal, even without the ledger.
     pub fn sign_certificate(
         &self,
         relay: RelayId,
-        domain: &str,
-        weight_mbit: u32,
+        terms: RelayTerms,
         lifetime: Duration,
     ) -> Signed<RelayCertificate> {
         let hash =
@@ -48,10 +66,11 @@ impl Authority {
         let certificate = RelayCertificate {
             authority: self.public_key(),
             relay,
-            domain: domain.into(),
-            weight_mbit,
+            domain: terms.domain,
+            weight_mbit: terms.weight_mbit,
             // TOML integers are signed.
-            rank_salt: u64::from_le_bytes(hash.0.as_chunks::<8>().0[0]) >> 1,
+            rank_salt: (terms.rank_salt)
+                .unwrap_or(u64::from_le_bytes(hash.0.as_chunks::<8>().0[0]) >> 1),
             expires_at_seconds: (get_unix_ms() / 1000)
                 .saturating_add(lifetime.as_secs())
                 .min(gust_log::MAX_SEQUENCE),

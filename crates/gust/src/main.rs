@@ -61,6 +61,9 @@ enum Command {
     Cluster(commands::cluster::ClusterCommand),
     /// Print a shell completion script
     Completions { shell: clap_complete::Shell },
+    /// Write a manual page for each command into an existing directory
+    #[command(hide = true)]
+    Manpages { directory: std::path::PathBuf },
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -94,6 +97,7 @@ async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Network(command) => commands::network::run_network_command(command).await,
         Command::Player(command) => commands::player::run_player_command(command).await,
         Command::Cluster(command) => commands::cluster::run_cluster_command(command).await,
+        Command::Manpages { directory } => Ok(clap_mangen::generate_to(Cli::command(), directory)?),
         Command::Completions { shell } => {
             clap_complete::generate(shell, &mut Cli::command(), "gust", &mut std::io::stdout());
             Ok(())

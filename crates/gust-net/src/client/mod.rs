@@ -4,6 +4,7 @@ mod fetch;
 mod journal_files;
 mod peers;
 mod publish;
+mod records;
 mod roster_sample;
 mod state_directory;
 mod submit;
@@ -13,7 +14,10 @@ pub use fetch::Fetch;
 pub use journal_files::read_journal;
 pub use peers::{PeerCache, discover_peers};
 pub use publish::Publication;
+pub use records::query_records;
 pub use roster_sample::sample_roster;
 pub use state_directory::{OpenError, get_channel_directory};
-pub use submit::{DeliveryError, query_network_time, send_raid_notice, submit_record};
+pub use submit::{
+    DeliveryError, query_network_time, send_raid_notice, submit_batch, submit_record,
+};
 pub use watch::{StatusError, Watcher, query_status};

@@ -3,6 +3,8 @@
 use std::io;
 use std::time::Duration;
 
+use futures_util::TryStreamExt;
+use futures_util::stream::FuturesUnordered;
 use gust_log::{ChannelId, ControlRecord, Delegated, RaidNotice};
 use gust_publisher::{ClockQuery, RaidSender, SubmitError, SubmitProgress, Submitter};
 use gust_wire::{Network, Node};
@@ -14,6 +16,9 @@ use crate::{Driver, DriverOptions};
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Time in which three domains must store a record. It outlasts the restart of a relay.
 const SUBMIT_TIMEOUT: Duration = Duration::from_secs(30);
+/// Verifying a batch takes each relay about 50 ms, so this pace costs an eighth of a core.
+const BATCH_LENGTH: usize = 1024;
+const BATCH_INTERVAL: Duration = Duration::from_millis(400);
 /// Longest that a clock check delays a revocation.
 const CLOCK_TIMEOUT: Duration = Duration::from_millis(1500);
 
@@ -38,14 +43,50 @@ pub async fn submit_record(
     network: &Network,
     record: ControlRecord,
     options: DriverOptions,
+    on_progress: impl FnMut(SubmitProgress),
+) -> Result<SubmitProgress, DeliveryError> {
+    let submitter = Submitter::new(options.clock.now(), network, record, generate_short_seed()?);
+    run_submitter(submitter, options, on_progress).await
+}
+
+/// Submits grants and denials in paced batches, each as [`submit_record`] would. `on_progress` gets
+/// the number of records that are stored. Returns the progress of the batch with the fewest holders.
+pub async fn submit_batch(
+    network: &Network,
+    records: &[ControlRecord],
+    options: DriverOptions,
+    mut on_progress: impl FnMut(usize),
+) -> Result<SubmitProgress, DeliveryError> {
+    let batches = records.chunks(BATCH_LENGTH).filter_map(<[_]>::split_last);
+    let mut submissions: FuturesUnordered<_> = (batches.zip(0..))
+        .map(async |((record, preceding), index)| {
+            tokio::time::sleep(BATCH_INTERVAL * index).await;
+            let (now, seed) = (options.clock.now(), generate_short_seed()?);
+            let submitter =
+                Submitter::with_batch(now, network, preceding.to_vec(), record.clone(), seed);
+            let result = run_submitter(submitter, options.clone(), drop).await;
+            result.map(|progress| (progress, preceding.len() + 1))
+        })
+        .collect();
+    let (mut results, mut stored_count) = (Vec::new(), 0);
+    while let Some((progress, record_count)) = submissions.try_next().await? {
+        results.push(progress);
+        stored_count += record_count;
+        on_progress(stored_count);
+    }
+    let lowest = results
+        .into_iter()
+        .min_by_key(|progress| progress.relay_count);
+    Ok(lowest.unwrap_or_default())
+}
+
+async fn run_submitter(
+    submitter: Submitter,
+    options: DriverOptions,
     mut on_progress: impl FnMut(SubmitProgress),
 ) -> Result<SubmitProgress, DeliveryError> {
     let start = options.clock.now();
-    let mut driver = Driver::new(
-        Submitter::new(start, network, record, generate_short_seed()?),
-        options,
-    )
-    .with_priority();
+    let mut driver = Driver::new(submitter, options).with_priority();
     let mut progress = SubmitProgress::default();
     loop {
         let elapsed = driver.now().instant - start.instant;

@@ -7,10 +7,11 @@ use std::thread::{self, JoinHandle};
 
 use gust_log::{ControlRecord, RelayId};
 use gust_store::{ControlStore, SegmentStore, SegmentStoreError, StoreOptions};
-use gust_swarm::archive::Recovered;
-use gust_swarm::{Relay, RelayEvent};
+use gust_swarm::archive::{DiskError, DiskResponse, Recovered};
+use gust_swarm::{Relay, RelayEvent, RelaySettings};
 use gust_wire::{Command, Input, Instant, Node, Now};
 
+use super::limits::Limits;
 use crate::server::{ServedNode, ServerHandle, ServerLoad};
 
 /// A [`Relay`], or a wrapper that observes or alters one.
@@ -28,6 +29,28 @@ pub struct RelayHost<N> {
     control_writer: StoreThread<(u64, Vec<ControlRecord>)>,
     segment_store: SegmentStore,
     record_observer: RecordObserver,
+    status: HostStatus,
+}
+
+/// What the host knows of a relay's condition, and its state machine does not.
+#[derive(Clone, Copy)]
+pub(super) struct HostStatus {
+    pub started_at: Instant,
+    pub limits: Limits,
+    pub is_draining: bool,
+    /// Why the latest write of a segment failed, and the bytes that were stored then.
+    pub write_failure: Option<(DiskError, u64)>,
+}
+
+impl HostStatus {
+    pub fn new(started_at: Instant, limits: Limits) -> Self {
+        Self {
+            started_at,
+            limits,
+            is_draining: false,
+            write_failure: None,
+        }
+    }
 }
 
 /// An open segment store whose responses go to a server that has yet to start.
@@ -46,7 +69,7 @@ impl<N: RelayNode> PendingSegmentStore<N> {
         let (store, recovered) = SegmentStore::open(directory, options, move |response| {
             receiver
                 .wait()
-                .submit_task(|host, now| host.relay_mut().handle_disk_response(now, response));
+                .submit_task(|host, now| host.handle_disk_response(now, response));
         })?;
         Ok((Self { store, handle }, recovered))
     }
@@ -58,6 +81,7 @@ impl<N: RelayNode> RelayHost<N> {
         control_store: ControlStore,
         segments: PendingSegmentStore<N>,
         record_observer: RecordObserver,
+        status: HostStatus,
         handle: &ServerHandle<Self>,
     ) -> Self {
         let handle = segments.handle.get_or_init(|| handle.clone()).clone();
@@ -69,6 +93,7 @@ impl<N: RelayNode> RelayHost<N> {
             control_writer,
             segment_store: segments.store,
             record_observer,
+            status,
         }
     }
 
@@ -80,6 +105,30 @@ impl<N: RelayNode> RelayHost<N> {
     /// The relay.
     pub fn relay_mut(&mut self) -> &mut Relay {
         self.node.borrow_mut()
+    }
+
+    pub(super) fn status(&self) -> HostStatus {
+        self.status
+    }
+
+    pub(super) fn apply_settings(&mut self, now: Now, settings: RelaySettings, limits: Limits) {
+        self.status.limits = limits;
+        self.status.write_failure = None;
+        self.segment_store.set_quota(limits.disk_bytes);
+        self.relay_mut().apply_settings(now, settings);
+    }
+
+    pub(super) fn begin_drain(&mut self, now: Now) {
+        self.status.is_draining = true;
+        self.relay_mut().begin_drain(now);
+    }
+
+    fn handle_disk_response(&mut self, now: Now, response: DiskResponse) {
+        if let DiskResponse::Written { result, .. } = response {
+            let get_stored_bytes = || self.relay().archive_stats().stored_bytes;
+            self.status.write_failure = result.err().map(|error| (error, get_stored_bytes()));
+        }
+        self.relay_mut().handle_disk_response(now, response);
     }
 
     fn dispatch_disk_work(&mut self) {

@@ -3,11 +3,17 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use gust_log::{RelayCertificate, RelayId, SecretKey, Signed};
+use gust_log::{
+    AddedFields, RelayAdvertisement, RelayCertificate, RelayId, SecretKey, Signed, SoftwareVersion,
+};
+use gust_swarm::{ChannelPolicy, RelaySettings};
 use gust_wire::{Contact, Network, Transport};
 
-use super::{BrowserConfig, RelayConfig, RelayError};
+use super::limits::Limits;
+use super::{BrowserConfig, RelayAddresses, RelayConfig, RelayError};
+use crate::client::discover_peers;
 use crate::files::{RelayKeyFile, TomlFile};
+use crate::random::generate_short_seed;
 
 /// The files that make a relay a member of its network, checked against each other.
 #[derive(Clone, Debug)]
@@ -54,6 +60,42 @@ impl RelayIdentity {
             certificate,
             network,
         })
+    }
+
+    /// Returns a sample of the relays that the network's seeds name.
+    pub async fn resolve_seeds(&self) -> Vec<Contact> {
+        let peers = discover_peers(&self.network, None).await;
+        let mut rng = fastrand::Rng::with_seed(generate_short_seed().unwrap_or_default());
+        peers.order_contacts(&[], Transport::Tls, &mut rng)
+    }
+
+    /// Returns the state machine's settings and the host's limits. `serial` orders advertisements.
+    pub(super) fn build_settings(
+        &self,
+        config: &RelayConfig,
+        addresses: &RelayAddresses,
+        serial: u64,
+    ) -> Result<(RelaySettings, Limits), RelayError> {
+        let advertisement = RelayAdvertisement {
+            certificate: self.certificate.clone(),
+            serial,
+            address: addresses.address.clone(),
+            browser_url: addresses.browser_url.clone(),
+        };
+        let fields = AddedFields::default().with_field(&SoftwareVersion::CURRENT);
+        let advertisement = Signed::sign_with_fields(advertisement, fields, &self.key);
+        let seed = generate_short_seed().map_err(RelayError::wrap_io("cannot generate a seed"))?;
+        let limits = Limits::compute(&config.limits, self.certificate.weight_mbit);
+        let settings = RelaySettings {
+            bandwidth_mbit: limits.bandwidth_mbit,
+            cache_bytes: limits.cache_bytes,
+            channel_policy: ChannelPolicy {
+                allowed: config.channels.allow.clone(),
+                blocked: config.channels.block.clone(),
+            },
+            ..RelaySettings::new(self.key.clone(), advertisement, self.network.clone(), seed)
+        };
+        Ok((settings, limits))
     }
 }
 

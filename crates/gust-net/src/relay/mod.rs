@@ -4,24 +4,26 @@ mod admin;
 mod browser_tls;
 mod config;
 mod doctor;
+mod health;
 mod host;
 mod identity;
 mod init;
-mod memory;
+mod limits;
+mod reload;
 
 use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
-use gust_log::{AddedFields, RelayAdvertisement, RelayId, Signed, SoftwareVersion};
+use gust_log::RelayId;
 use gust_store::{
     ControlStore, ControlStoreError, FileSystem, OsFileSystem, SegmentStoreError, StoreOptions,
 };
+use gust_swarm::Relay;
 use gust_swarm::control::RecordSet;
-use gust_swarm::{ChannelPolicy, Relay, RelaySettings};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use gust_wire::Contact;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinSet;
 
@@ -30,17 +32,14 @@ pub use doctor::{Finding, Verdict, diagnose_relay};
 pub use host::{RecordObserver, RelayHost, RelayNode};
 pub use identity::RelayIdentity;
 pub use init::initialize_relay;
+pub use limits::raise_connection_limit;
 
 use crate::files::FileError;
-use crate::random::generate_short_seed;
 use crate::server::{Listener, Server, ServerOptions};
 use crate::transport::socket::bind_listener;
-use config::BYTES_PER_MB;
-use memory::MemoryLimits;
+use host::HostStatus;
+use reload::Reloader;
 
-const BYTES_PER_MBIT: u64 = 125_000;
-/// File descriptors that incoming connections leave for stores, dialling and the admin server.
-const RESERVED_FILE_COUNT: usize = 512;
 const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// Why a relay cannot start or continue.
@@ -95,7 +94,7 @@ pub struct RelayAddresses {
 
 /// What a relay takes from its machine. Tests replace parts of it to inject faults.
 pub struct RelayEnvironment {
-    /// The clock, the dialer and the transport limits.
+    /// The clock, the dialer and the cores. The relay's configuration replaces its limits.
     pub server_options: ServerOptions,
     /// The store of control records.
     pub control_store: ControlStore,
@@ -103,6 +102,8 @@ pub struct RelayEnvironment {
     pub store_options: StoreOptions,
     /// How long segments are kept. Receipts promise the default, so `relay.toml` cannot change it.
     pub retention: Duration,
+    /// Relays to contact besides the network file's `bootstrap`.
+    pub seeded_contacts: Vec<Contact>,
     /// Called on the relay's thread.
     pub record_observer: RecordObserver,
 }
@@ -117,54 +118,25 @@ impl RelayEnvironment {
                 "cannot create {}",
                 directory.display()
             )))?;
+        let mut server_options = ServerOptions::default();
+        server_options.core_count =
+            (config.limits.cores).map_or(server_options.core_count, usize::from);
         Ok(Self {
-            server_options: config.limits.to_server_options(),
+            server_options,
             control_store: ControlStore::open(directory)?,
-            store_options: StoreOptions::new(u64::from(config.limits.disk_mb.get()) * BYTES_PER_MB),
+            store_options: StoreOptions::new(limits::convert_mb(config.limits.disk_mb)),
             retention: gust_swarm::archive::DEFAULT_RETENTION,
+            seeded_contacts: Vec::new(),
             record_observer: Box::new(|_| {}),
         })
     }
-}
-
-impl LimitsConfig {
-    /// Returns server options that enforce these limits. Raises the process's open-file limit.
-    pub fn to_server_options(&self) -> ServerOptions {
-        let defaults = ServerOptions::default();
-        ServerOptions {
-            core_count: self.cores.map_or(defaults.core_count, usize::from),
-            max_connections: self.connections.get().min(raise_connection_limit()),
-            max_connections_per_address: self.connections_per_address.get(),
-            egress_bytes_per_second: self
-                .bandwidth_mbit
-                .map(|mbit| u64::from(mbit.get()) * BYTES_PER_MBIT),
-            ..defaults
-        }
-    }
-}
-
-/// Raises the soft open-file limit to the hard one, and returns the connections that it allows.
-pub fn raise_connection_limit() -> usize {
-    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
-    if let Err(error) = setrlimit(
-        Resource::Nofile,
-        Rlimit {
-            current: maximum,
-            maximum,
-        },
-    ) {
-        tracing::warn!(%error, "cannot raise the open-file limit");
-    }
-    let file_limit = getrlimit(Resource::Nofile)
-        .current
-        .map_or(usize::MAX, |limit| limit as usize);
-    file_limit - RESERVED_FILE_COUNT.min(file_limit / 2)
 }
 
 /// A relay that is serving. Dropping it stops the relay at once, without a drain.
 pub struct RunningRelay<N = Relay> {
     server: Server<RelayHost<N>>,
     addresses: RelayAddresses,
+    reloader: Arc<Mutex<Reloader<N>>>,
     /// The admin server and certificate renewal.
     tasks: JoinSet<()>,
 }
@@ -193,21 +165,30 @@ impl<N: RelayNode> RunningRelay<N> {
             control_store,
             store_options,
             retention,
+            seeded_contacts,
             record_observer,
         } = environment;
         let (segments, recovered) =
             host::PendingSegmentStore::open(&config.data_directory, store_options)?;
         let records = RecordSet::from_stored(control_store.load_records()?, &identity.network);
         let now = server_options.clock.now();
-        let mut settings = build_settings(config, &identity, &sockets.addresses, now.unix_ms)?;
+        let (mut settings, limits) =
+            identity.build_settings(config, &sockets.addresses, now.unix_ms)?;
         settings.retention = retention;
-        let memory = MemoryLimits::compute(&config.limits, settings.bandwidth_mbit);
-        server_options.max_buffered_bytes = memory.buffered_bytes;
-        server_options.max_connections =
-            server_options.max_connections.min(memory.connection_count);
+        settings.network.bootstrap.extend(seeded_contacts);
+        server_options.limits = limits.to_server_limits();
+        let status = HostStatus::new(now.instant, limits);
         let node = wrap_relay(Relay::new(settings, records, recovered, now));
-        let create_host =
-            |handle: &_| RelayHost::new(node, control_store, segments, record_observer, handle);
+        let create_host = |handle: &_| {
+            RelayHost::new(
+                node,
+                control_store,
+                segments,
+                record_observer,
+                status,
+                handle,
+            )
+        };
         let server = Server::start(
             &identity.key,
             sockets.listeners,
@@ -215,15 +196,15 @@ impl<N: RelayNode> RunningRelay<N> {
             create_host,
         )
         .map_err(RelayError::wrap_io("cannot start the server"))?;
-        tasks.spawn(memory::release_freed_memory());
-        tasks.spawn(admin::serve_requests(
-            sockets.admin,
-            server.handle().clone(),
-            server.metrics().clone(),
-        ));
+        let (handle, addresses) = (server.handle().clone(), sockets.addresses);
+        let reloader = Reloader::new(config.clone(), identity, addresses.clone(), handle.clone());
+        tasks.spawn(reload::watch_certificate(Arc::clone(&reloader)));
+        tasks.spawn(limits::release_freed_memory());
+        tasks.spawn(admin::serve_requests(sockets.admin, handle));
         Ok(Self {
             server,
-            addresses: sockets.addresses,
+            addresses,
+            reloader,
             tasks,
         })
     }
@@ -238,6 +219,13 @@ impl<N: RelayNode> RunningRelay<N> {
         &self.server
     }
 
+    /// Applies `config` and the files that it names, without dropping a connection. Returns the
+    /// changes that wait for a restart. After an error nothing has changed.
+    pub fn reload_config(&self, config: &RelayConfig) -> Result<Vec<&'static str>, RelayError> {
+        let reloader = self.reloader.lock();
+        (reloader.unwrap_or_else(PoisonError::into_inner)).apply_config(config)
+    }
+
     /// Waits until the relay fails. Cancel-safe.
     pub async fn wait_for_exit(&mut self) -> Result<(), RelayError> {
         self.server
@@ -250,7 +238,7 @@ impl<N: RelayNode> RunningRelay<N> {
     /// times out.
     pub async fn drain_peers(&self) {
         let handle = self.server.handle();
-        handle.submit_task(|host, now| host.relay_mut().begin_drain(now));
+        handle.submit_task(|host, now| host.begin_drain(now));
         while handle.query_node(|host, _| host.relay().is_drained()).await == Some(false) {
             tokio::time::sleep(DRAIN_POLL_INTERVAL).await;
         }
@@ -304,47 +292,4 @@ impl Sockets {
             addresses,
         })
     }
-}
-
-fn build_settings(
-    config: &RelayConfig,
-    identity: &RelayIdentity,
-    addresses: &RelayAddresses,
-    unix_ms: u64,
-) -> Result<RelaySettings, RelayError> {
-    let RelayIdentity {
-        key,
-        certificate,
-        network,
-    } = identity.clone();
-    if certificate.is_expired(unix_ms) {
-        tracing::error!(
-            "the relay's certificate has expired; ask the network's authority to renew it"
-        );
-    }
-    let advertisement = RelayAdvertisement {
-        certificate,
-        serial: unix_ms,
-        address: addresses.address.clone(),
-        browser_url: addresses.browser_url.clone(),
-    };
-    let advertisement = Signed::sign_with_fields(
-        advertisement,
-        AddedFields::default().with_field(&SoftwareVersion::CURRENT),
-        &key,
-    );
-    let seed = generate_short_seed().map_err(RelayError::wrap_io("cannot generate a seed"))?;
-    let mut settings = RelaySettings::new(key, advertisement, network, seed);
-    settings.bandwidth_mbit = config
-        .limits
-        .bandwidth_mbit
-        .map_or(settings.bandwidth_mbit, u32::from);
-    settings.cache_bytes =
-        MemoryLimits::compute(&config.limits, settings.bandwidth_mbit).cache_bytes;
-    let ChannelsConfig { allow, block } = config.channels.clone();
-    settings.channel_policy = ChannelPolicy {
-        allowed: allow,
-        blocked: block,
-    };
-    Ok(settings)
 }

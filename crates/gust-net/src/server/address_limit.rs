@@ -8,27 +8,20 @@ use std::net::{IpAddr, Ipv6Addr};
 const IPV6_PREFIX_MASK: Ipv6Addr = Ipv6Addr::from_bits(u128::MAX << 64);
 
 /// Counts connections by IPv4 address or IPv6 /64. Loopback is exempt.
+#[derive(Default)]
 pub(super) struct AddressLimiter {
     /// Peers choose the keys, so this map keeps the default collision-resistant hasher.
     counts: HashMap<IpAddr, usize>,
-    limit: usize,
 }
 
 impl AddressLimiter {
-    pub fn new(limit: usize) -> Self {
-        Self {
-            counts: HashMap::new(),
-            limit: limit.max(1),
-        }
-    }
-
-    /// Counts a connection from `address`, unless that would exceed the limit.
-    pub fn try_acquire(&mut self, address: IpAddr) -> bool {
+    /// Counts a connection from `address`, unless that would exceed `limit`.
+    pub fn try_acquire(&mut self, address: IpAddr, limit: usize) -> bool {
         let Some(key) = derive_key(address) else {
             return true;
         };
         let count = self.counts.entry(key).or_default();
-        let is_permitted = *count < self.limit;
+        let is_permitted = *count < limit.max(1);
         *count += usize::from(is_permitted);
         is_permitted
     }
@@ -59,7 +52,7 @@ mod tests {
 
     #[test]
     fn limit_applies_per_ipv4_address_and_ipv6_prefix() {
-        let mut limiter = AddressLimiter::new(1);
+        let mut limiter = AddressLimiter::default();
         for (address, expected) in [
             ("192.0.2.1", true),
             ("::ffff:192.0.2.1", false),
@@ -71,12 +64,12 @@ mod tests {
             ("::ffff:127.0.0.1", true),
         ] {
             assert_eq!(
-                limiter.try_acquire(address.parse().unwrap()),
+                limiter.try_acquire(address.parse().unwrap(), 1),
                 expected,
                 "{address}"
             );
         }
         limiter.release("2001:db8::1".parse().unwrap());
-        assert!(limiter.try_acquire("2001:db8::2".parse().unwrap()));
+        assert!(limiter.try_acquire("2001:db8::2".parse().unwrap(), 1));
     }
 }

@@ -15,11 +15,11 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::acceptor::{Acceptor, Incoming, send_busy_response};
 use super::address_limit::AddressLimiter;
-use super::memory_budget::MemoryBudget;
 use super::pool::{WorkerIndex, WorkerPool};
-use super::rate_limit::EgressLimiter;
 use super::worker::{POLL_INTERVAL, TIME_SLICE, WAKER_TOKEN, Worker, WorkerCommand, WorkerEvent};
-use super::{Listener, ServedNode, ServerHandle, ServerLoad, ServerOptions, TransportMetrics};
+use super::{
+    Listener, ServedNode, ServerHandle, ServerLimits, ServerLoad, ServerOptions, TransportMetrics,
+};
 use crate::schedule::{CpuClass, InputQueue, QueuedInput};
 use crate::transport::{Connection, OutgoingFrame, TransportError, tls};
 
@@ -30,6 +30,7 @@ const LOAD_SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 pub(super) enum Request<N> {
     Task(Task<N>),
     Dialled(ConnectionId, io::Result<std::net::TcpStream>),
+    SetLimits(ServerLimits),
     Close,
     Abort,
 }
@@ -79,11 +80,8 @@ impl<N: ServedNode> MainLoop<N> {
         metrics: TransportMetrics,
         create_node: impl FnOnce(&ServerHandle<N>) -> N,
     ) -> io::Result<Self> {
-        let egress = options
-            .egress_bytes_per_second
-            .map(|rate| EgressLimiter::new(rate, Instant::now()));
-        let memory = MemoryBudget::new(options.max_buffered_bytes);
-        let worker = Worker::new(egress.map(Arc::new), memory, metrics.clone())?;
+        let worker = Worker::new(metrics.clone())?;
+        worker.set_limits(options.limits);
         let acceptor = Acceptor::new(listeners, worker.registry())?;
         let waker = Arc::new(Waker::new(worker.registry(), WAKER_TOKEN)?);
         let (request_sender, requests) = mpsc::channel();
@@ -100,7 +98,7 @@ impl<N: ServedNode> MainLoop<N> {
             routes: FxHashMap::default(),
             node_connections: FxHashSet::default(),
             inputs: InputQueue::default(),
-            address_limiter: AddressLimiter::new(options.max_connections_per_address),
+            address_limiter: AddressLimiter::default(),
             pool: WorkerPool::new(
                 worker,
                 waker,
@@ -132,6 +130,10 @@ impl<N: ServedNode> MainLoop<N> {
                             id,
                             WorkerCommand::Attach(id, stream.map(TcpStream::from_std)),
                         );
+                    }
+                    Request::SetLimits(limits) => {
+                        self.options.limits = limits;
+                        self.pool.local.set_limits(limits);
                     }
                     Request::Close => return self.close_connections(),
                     Request::Abort => return Ok(()),
@@ -255,13 +257,14 @@ impl<N: ServedNode> MainLoop<N> {
 
     /// Assigns `incoming` to a worker, or returns the reason for refusing it.
     fn admit_connection(&mut self, incoming: &Incoming) -> Result<ConnectionId, &'static str> {
-        if self.routes.len() >= self.options.max_connections {
+        if self.routes.len() >= self.options.limits.max_connections {
             return Err("max_connections");
         }
         let connection = incoming
             .create_connection()
             .map_err(|error| error.as_label())?;
-        if !self.address_limiter.try_acquire(incoming.address) {
+        let limit = self.options.limits.max_connections_per_address;
+        if !self.address_limiter.try_acquire(incoming.address, limit) {
             return Err("max_connections_per_address");
         }
         let id = ConnectionId(2 * self.accepted_count + 1);
@@ -386,7 +389,8 @@ impl<N: ServedNode> MainLoop<N> {
             Origin::Accepted(address) => {
                 // Only a proxy on this host is trusted to report the client's address.
                 if let Some(client_address) = forwarded_for.filter(|_| address.is_loopback()) {
-                    if !self.address_limiter.try_acquire(client_address) {
+                    let limit = self.options.limits.max_connections_per_address;
+                    if !self.address_limiter.try_acquire(client_address, limit) {
                         self.record_refusal(client_address, "max_connections_per_address");
                         return self.route_to_worker(connection, WorkerCommand::Close(connection));
                     }

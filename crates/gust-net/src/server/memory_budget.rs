@@ -29,29 +29,30 @@ impl MemoryCharge {
 }
 
 /// One worker's view of the budget.
+#[derive(Default)]
 pub(super) struct MemoryBudget {
-    limit: usize,
     own_bytes: usize,
-    /// The sum over all workers. Each holds one reference.
-    total_bytes: Arc<AtomicUsize>,
+    /// Each worker holds one reference.
+    shared: Arc<SharedBudget>,
+}
+
+#[derive(Default)]
+struct SharedBudget {
+    limit: AtomicUsize,
+    total_bytes: AtomicUsize,
 }
 
 impl MemoryBudget {
-    pub fn new(limit: usize) -> Self {
-        Self {
-            limit,
-            own_bytes: 0,
-            total_bytes: Arc::default(),
-        }
-    }
-
     /// Returns the view of another worker.
     pub fn create_sibling(&self) -> Self {
         Self {
-            limit: self.limit,
             own_bytes: 0,
-            total_bytes: Arc::clone(&self.total_bytes),
+            shared: Arc::clone(&self.shared),
         }
+    }
+
+    pub fn set_limit(&self, limit: usize) {
+        self.shared.limit.store(limit, Relaxed);
     }
 
     /// Records that the connection of `charge` now holds `held_bytes`.
@@ -65,18 +66,18 @@ impl MemoryBudget {
         }
         let change = byte_count.wrapping_sub(charge.byte_count);
         self.own_bytes = self.own_bytes.wrapping_add(change);
-        self.total_bytes.fetch_add(change, Relaxed);
+        self.shared.total_bytes.fetch_add(change, Relaxed);
         charge.byte_count = byte_count;
     }
 
     pub fn get_total_bytes(&self) -> usize {
-        self.total_bytes.load(Relaxed)
+        self.shared.total_bytes.load(Relaxed)
     }
 
     /// Returns whether the total exceeds `percent` of the limit, and this worker its equal share.
     pub fn is_above(&self, percent: usize) -> bool {
-        let threshold = self.limit / 100 * percent;
+        let threshold = self.shared.limit.load(Relaxed) / 100 * percent;
         self.get_total_bytes() > threshold
-            && self.own_bytes > threshold / Arc::strong_count(&self.total_bytes)
+            && self.own_bytes > threshold / Arc::strong_count(&self.shared)
     }
 }

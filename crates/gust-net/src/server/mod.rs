@@ -80,6 +80,13 @@ pub struct ServerOptions {
     pub core_count: usize,
     /// Connections that each thread holds before another thread starts.
     pub connections_per_thread: usize,
+    /// The initial limits.
+    pub limits: ServerLimits,
+}
+
+/// The limits that can change while a server runs.
+#[derive(Clone, Copy, Debug)]
+pub struct ServerLimits {
     /// Open connections beyond which incoming ones are refused as busy.
     pub max_connections: usize,
     /// The same, for one IPv4 address or IPv6 /64. Loopback is exempt.
@@ -100,6 +107,14 @@ impl Default for ServerOptions {
             core_count: thread::available_parallelism().map_or(1, usize::from),
             // Writing a part to this many viewers takes about 5 ms.
             connections_per_thread: 256,
+            limits: ServerLimits::default(),
+        }
+    }
+}
+
+impl Default for ServerLimits {
+    fn default() -> Self {
+        Self {
             max_connections: DEFAULT_MAX_CONNECTIONS,
             max_connections_per_address: DEFAULT_MAX_PER_ADDRESS,
             max_buffered_bytes: 256 << 20,
@@ -193,6 +208,11 @@ impl<N> ServerHandle<N> {
     /// The transport counters.
     pub fn metrics(&self) -> &TransportMetrics {
         &self.metrics
+    }
+
+    /// Replaces the limits. Connections beyond a lowered limit on their number stay open.
+    pub fn set_limits(&self, limits: ServerLimits) {
+        self.send_request(Request::SetLimits(limits));
     }
 
     /// Queues `task` for the node. Tasks run in order; none runs after the server has stopped.

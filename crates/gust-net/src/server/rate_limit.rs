@@ -16,19 +16,24 @@ const MESSAGE_BURST: Duration = Duration::from_secs(1);
 /// therefore holds the backlog above the thresholds of all lower ones, which serves priorities in
 /// order across threads without a lock.
 pub(super) struct EgressLimiter {
-    bytes_per_second: u64,
+    /// 0 if there is no cap.
+    bytes_per_second: AtomicU64,
     origin: Instant,
     /// Nanoseconds after `origin` at which everything written so far has left at the capped rate.
     idle_time: AtomicU64,
 }
 
 impl EgressLimiter {
-    pub fn new(bytes_per_second: u64, now: Instant) -> Self {
+    pub fn new(now: Instant) -> Self {
         Self {
-            bytes_per_second: bytes_per_second.max(1),
+            bytes_per_second: AtomicU64::new(0),
             origin: now,
             idle_time: AtomicU64::new(0),
         }
+    }
+
+    pub fn set_rate(&self, bytes_per_second: Option<u64>) {
+        (self.bytes_per_second).store(bytes_per_second.unwrap_or(0), Relaxed);
     }
 
     /// Returns how long a write of `priority` must wait.
@@ -45,8 +50,11 @@ impl EgressLimiter {
     }
 
     pub fn record_bytes(&self, byte_count: usize, now: Instant) {
+        let rate = self.bytes_per_second.load(Relaxed);
+        let Some(cost) = (byte_count as u64 * 1_000_000_000).checked_div(rate) else {
+            return;
+        };
         let now = now.saturating_duration_since(self.origin).as_nanos() as u64;
-        let cost = byte_count as u64 * 1_000_000_000 / self.bytes_per_second;
         let latest = now + MAX_EGRESS_BACKLOG.as_nanos() as u64;
         self.idle_time.update(Relaxed, Relaxed, |idle_time| {
             (idle_time.max(now) + cost).min(latest)
@@ -84,7 +92,8 @@ mod tests {
     #[test]
     fn saturated_cap_serves_priorities_in_order() {
         let start = Instant::now();
-        let limiter = EgressLimiter::new(1_000_000, start);
+        let limiter = EgressLimiter::new(start);
+        limiter.set_rate(Some(1_000_000));
         // Per millisecond, relays offer 600 bytes; viewers and bulk each offer the whole cap.
         let offers = [
             (Priority::Bulk, 1000),

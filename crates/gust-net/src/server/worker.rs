@@ -17,6 +17,7 @@ use mio::{Events, Interest, Poll, Registry, Token};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
+use super::ServerLimits;
 use super::acceptor::{LISTENER_TOKEN, send_busy_response};
 use super::cpu_load::{BusyTimer, LoadGauge};
 use super::entry::{Entry, PeerKind, ReadState};
@@ -92,16 +93,12 @@ pub(super) struct Worker {
     memory: MemoryBudget,
     received_messages: Vec<Message>,
     events: Vec<(ConnectionId, WorkerEvent)>,
-    egress: Option<Arc<EgressLimiter>>,
+    egress: Arc<EgressLimiter>,
     metrics: TransportMetrics,
 }
 
 impl Worker {
-    pub fn new(
-        egress: Option<Arc<EgressLimiter>>,
-        memory: MemoryBudget,
-        metrics: TransportMetrics,
-    ) -> io::Result<Self> {
+    pub fn new(metrics: TransportMetrics) -> io::Result<Self> {
         Ok(Self {
             poll: Poll::new()?,
             poll_events: Events::with_capacity(EVENT_CAPACITY),
@@ -113,21 +110,27 @@ impl Worker {
             busy_timer: BusyTimer::new(Instant::now()),
             timers: BinaryHeap::new(),
             buffers: Buffers::new(),
-            memory,
+            memory: MemoryBudget::default(),
             received_messages: Vec::new(),
             events: Vec::new(),
-            egress,
+            egress: Arc::new(EgressLimiter::new(Instant::now())),
             metrics,
         })
     }
 
     /// Creates an empty worker that shares this one's limits and metrics.
     pub fn create_sibling(&self) -> io::Result<Self> {
-        Self::new(
-            self.egress.clone(),
-            self.memory.create_sibling(),
-            self.metrics.clone(),
-        )
+        Ok(Self {
+            egress: Arc::clone(&self.egress),
+            memory: self.memory.create_sibling(),
+            ..Self::new(self.metrics.clone())?
+        })
+    }
+
+    /// Sets the limits of this worker and its siblings.
+    pub fn set_limits(&self, limits: ServerLimits) {
+        self.egress.set_rate(limits.egress_bytes_per_second);
+        self.memory.set_limit(limits.max_buffered_bytes);
     }
 
     pub fn registry(&self) -> &Registry {
@@ -220,13 +223,7 @@ impl Worker {
     /// Returns how long the next write of `class` must wait, if there is one.
     fn compute_write_delay(&self, class: CpuClass, now: Instant) -> Option<Duration> {
         let (_, priority) = self.run_queues.find_write_queue(class)?;
-        Some(self.compute_egress_delay(priority, now))
-    }
-
-    fn compute_egress_delay(&self, priority: Priority, now: Instant) -> Duration {
-        self.egress
-            .as_ref()
-            .map_or(Duration::ZERO, |egress| egress.compute_delay(priority, now))
+        Some(self.egress.compute_delay(priority, now))
     }
 
     fn fire_timers(&mut self, now: Instant) {
@@ -540,7 +537,7 @@ impl Worker {
     /// Returns the lowest priority, from `highest` down, that the egress cap lets write now.
     fn find_lowest_permitted(&self, highest: Priority, now: Instant) -> Option<Priority> {
         let mut candidates = PRIORITIES[highest as usize..].iter().copied();
-        candidates.rfind(|&priority| self.compute_egress_delay(priority, now).is_zero())
+        candidates.rfind(|&priority| self.egress.compute_delay(priority, now).is_zero())
     }
 
     fn write_entry(
@@ -568,9 +565,7 @@ impl Worker {
         entry.is_writable = !transfer.is_blocked;
         self.metrics.sent_bytes.add(transfer.byte_count);
         self.metrics.writes.add(1);
-        if let Some(egress) = &self.egress {
-            egress.record_bytes(transfer.byte_count, now);
-        }
+        self.egress.record_bytes(transfer.byte_count, now);
         if entry.connection.is_finished() {
             // Closing with unread input would send a reset that discards the data in flight, so
             // the socket stays open until the peer closes its side.

@@ -66,14 +66,11 @@ async fn connect_after(delay: Duration, address: SocketAddr) -> io::Result<TcpSt
         .await
 }
 
-/// Returns whether this process's sockets use BBR congestion control.
-pub(crate) fn is_bbr_available() -> bool {
-    cfg_select! {
-        target_os = "linux" => create_socket(([0; 4], 0).into())
-            .and_then(|socket| socket.tcp_congestion())
-            .is_ok_and(|name| name.starts_with(b"bbr")),
-        _ => false,
-    }
+/// Returns whether an unprivileged process may use BBR congestion control. Trying it would not tell
+/// root, for whom the kernel loads the module on demand.
+pub(crate) fn is_bbr_permitted() -> bool {
+    std::fs::read_to_string("/proc/sys/net/ipv4/tcp_allowed_congestion_control")
+        .is_ok_and(|names| names.split_whitespace().any(|name| name == "bbr"))
 }
 
 fn create_socket(address: SocketAddr) -> io::Result<Socket> {

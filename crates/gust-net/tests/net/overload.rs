@@ -5,7 +5,7 @@ use std::net::TcpStream;
 use std::time::{Duration, Instant};
 
 use gust_log::fixtures::derive_key;
-use gust_net::server::ServerOptions;
+use gust_net::server::{ServerLimits, ServerOptions};
 use gust_wire::{CloseReason, Input, MAX_FRAME_LENGTH, Priority, SessionMessage};
 
 use crate::probe::{ProbeServer, create_media_message, dial_contact, step_until};
@@ -43,7 +43,10 @@ async fn only_a_certified_key_gets_the_message_rate_of_a_relay() {
 #[tokio::test]
 async fn partial_frames_are_charged_to_the_memory_budget() {
     let server = ProbeServer::start(ServerOptions {
-        max_buffered_bytes: 8 * MAX_FRAME_LENGTH,
+        limits: ServerLimits {
+            max_buffered_bytes: 8 * MAX_FRAME_LENGTH,
+            ..ServerLimits::default()
+        },
         core_count: 2,
         connections_per_thread: 4,
         ..ServerOptions::default()
@@ -94,7 +97,10 @@ async fn pause_of_the_server_is_reported_and_times_out_no_connection() {
 #[tokio::test]
 async fn refusal_over_the_connection_cap_says_when_to_retry() {
     let server = ProbeServer::start(ServerOptions {
-        max_connections: 0,
+        limits: ServerLimits {
+            max_connections: 0,
+            ..ServerLimits::default()
+        },
         ..ServerOptions::default()
     });
     for _ in 0..20 {
@@ -120,7 +126,10 @@ async fn newest_viewers_take_the_whole_shortage_of_bandwidth() {
     const PART_COUNT: usize = 40;
     // Enough for four of the eight viewers.
     let server = ProbeServer::start(ServerOptions {
-        egress_bytes_per_second: Some(4 * 5 * PART_LENGTH as u64),
+        limits: ServerLimits {
+            egress_bytes_per_second: Some(4 * 5 * PART_LENGTH as u64),
+            ..ServerLimits::default()
+        },
         ..ServerOptions::default()
     });
     let mut viewers = Vec::new();

@@ -4,7 +4,7 @@ use std::io::{Read, Write};
 use std::time::{Duration, Instant};
 
 use gust_log::fixtures::derive_key;
-use gust_net::server::ServerOptions;
+use gust_net::server::{ServerLimits, ServerOptions};
 use gust_wire::{CloseReason, Contact, Input, Message, Priority, SessionMessage};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -264,7 +264,10 @@ async fn worker_loses_no_message_while_the_node_is_busy() {
 #[tokio::test]
 async fn egress_cap_limits_the_rate() {
     let options = ServerOptions {
-        egress_bytes_per_second: Some(20 * 65_536),
+        limits: ServerLimits {
+            egress_bytes_per_second: Some(20 * 65_536),
+            ..ServerLimits::default()
+        },
         ..ServerOptions::default()
     };
     let server = ProbeServer::start(options);
@@ -315,7 +318,10 @@ async fn message_burst_above_the_rate_limit_is_delayed_but_complete() {
 #[tokio::test]
 async fn connection_over_the_cap_is_refused_until_another_closes() {
     let server = ProbeServer::start(ServerOptions {
-        max_connections: 1,
+        limits: ServerLimits {
+            max_connections: 1,
+            ..ServerLimits::default()
+        },
         ..ServerOptions::default()
     });
     let first = server.connect_client().await;

@@ -3,7 +3,7 @@
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
-use gust_net::server::ServerOptions;
+use gust_net::server::{ServerLimits, ServerOptions};
 use gust_wire::{CloseReason, PROTOCOL_NAME, SessionMessage, encode_frame};
 use tungstenite::protocol::frame::Frame;
 use tungstenite::protocol::frame::coding::{Data, OpCode};
@@ -87,7 +87,10 @@ async fn invalid_frames_are_reported_to_the_node() {
 #[tokio::test]
 async fn address_cap_applies_to_the_address_that_a_local_proxy_appended() {
     let server = ProbeServer::start(ServerOptions {
-        max_connections_per_address: 1,
+        limits: ServerLimits {
+            max_connections_per_address: 1,
+            ..ServerLimits::default()
+        },
         ..ServerOptions::default()
     });
     let _first = connect_browser(&server, "192.0.2.1");

@@ -2,10 +2,14 @@
 
 use std::io::Write;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use clap::{Args, Subcommand};
-use gust_net::relay::{RelayConfig, RunningRelay, Verdict, diagnose_relay, initialize_relay};
+use gust_net::relay::{
+    RelayConfig, RelayEnvironment, RelayIdentity, RunningRelay, Verdict, diagnose_relay,
+    initialize_relay,
+};
+use tokio::signal::unix::{SignalKind, signal};
 
 use crate::exit::UsageError;
 use crate::shutdown::ShutdownSignal;
@@ -14,9 +18,9 @@ use crate::shutdown::ShutdownSignal;
 pub enum RelayCommand {
     /// Create a relay's key and commented configuration, and print its ID
     Init(InitOptions),
-    /// Run a relay. SIGINT or SIGTERM hands its viewers to other relays, then exits
+    /// Run a relay. SIGHUP reloads its files. SIGINT or SIGTERM hands its viewers to other relays, then exits
     Run(ConfigOption),
-    /// Check a relay's certificates, reachability, clock, disk and limits
+    /// Check a relay's certificates, membership, reachability, clock, disk and limits
     Doctor(ConfigOption),
 }
 
@@ -56,7 +60,7 @@ pub struct InitOptions {
 pub async fn run_relay_command(command: RelayCommand) -> anyhow::Result<()> {
     match command {
         RelayCommand::Init(options) => create_relay_files(options),
-        RelayCommand::Run(file) => run_relay(&RelayConfig::load(&file.config)?).await,
+        RelayCommand::Run(file) => run_relay(&file.config).await,
         RelayCommand::Doctor(file) => print_diagnosis(&RelayConfig::load(&file.config)?).await,
     }
 }
@@ -99,9 +103,15 @@ fn create_relay_files(options: InitOptions) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn run_relay(config: &RelayConfig) -> anyhow::Result<()> {
+async fn run_relay(config_path: &Path) -> anyhow::Result<()> {
     let mut shutdown = ShutdownSignal::new()?;
-    let mut relay = RunningRelay::start(config)?;
+    let mut hangup = signal(SignalKind::hangup())?;
+    let config = RelayConfig::load(config_path)?;
+    let environment = RelayEnvironment {
+        seeded_contacts: RelayIdentity::load(&config)?.resolve_seeds().await,
+        ..RelayEnvironment::open(&config)?
+    };
+    let mut relay = RunningRelay::start_with(&config, environment, |relay| relay)?;
     let addresses = relay.addresses();
     writeln!(std::io::stdout(), "{}", serde_json::to_string(addresses)?)?;
     tracing::info!(
@@ -110,15 +120,31 @@ async fn run_relay(config: &RelayConfig) -> anyhow::Result<()> {
         addresses.address,
         addresses.admin_address
     );
-    tokio::select! {
-        result = relay.wait_for_exit() => return Ok(result?),
-        () = shutdown.recv() => tracing::info!("handing peers to other relays; signal again to stop now"),
+    loop {
+        tokio::select! {
+            result = relay.wait_for_exit() => return Ok(result?),
+            _ = hangup.recv() => reload_config(&relay, config_path),
+            () = shutdown.recv() => break,
+        }
     }
+    tracing::info!("handing peers to other relays; signal again to stop now");
     tokio::select! {
         () = relay.drain_peers() => {}
         () = shutdown.recv() => {}
     }
     Ok(relay.close().await?)
+}
+
+fn reload_config(relay: &RunningRelay, config_path: &Path) {
+    let config = RelayConfig::load(config_path).map_err(Into::into);
+    match config.and_then(|config| relay.reload_config(&config)) {
+        Ok(pending) if pending.is_empty() => tracing::info!("reloaded the configuration"),
+        Ok(pending) => tracing::warn!(
+            "reloaded the configuration, except what needs a restart: {}",
+            pending.join(", ")
+        ),
+        Err(error) => tracing::error!("keeping the previous configuration: {error}"),
+    }
 }
 
 async fn print_diagnosis(config: &RelayConfig) -> anyhow::Result<()> {

@@ -3,6 +3,9 @@
 use std::path::Path;
 use std::process::Output;
 
+use gust_log::{ChannelId, RelayCertificate, Signed, fixtures};
+use gust_net::files::TomlFile;
+use serde_json::Value;
 use tempfile::TempDir;
 use tokio::net::TcpSocket;
 
@@ -20,6 +23,18 @@ fn run_line(directory: &Path, line: &str) -> Output {
 
 fn spawn_line(directory: &Path, name: &str, line: &str) -> Process {
     Process::spawn(directory, name, &line.split(' ').collect::<Vec<_>>())
+}
+
+fn reserve_port() -> TcpSocket {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_reuseaddr(true).unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    socket
+}
+
+fn list_ledger(directory: &Path, authority: &str) -> Value {
+    let output = run_line(directory, &format!("network list --json {authority}"));
+    serde_json::from_str(&assert_success(output)).unwrap()
 }
 
 fn start_relay(directory: &Path, name: &str, port: &TcpSocket) -> Process {
@@ -53,12 +68,7 @@ fn start_relay(directory: &Path, name: &str, port: &TcpSocket) -> Process {
 fn a_closed_network_carries_granted_channels_and_admits_a_new_relay() {
     let directory = TempDir::new().unwrap();
     let directory = directory.path();
-    let ports = [(); 4].map(|()| {
-        let socket = TcpSocket::new_v4().unwrap();
-        socket.set_reuseaddr(true).unwrap();
-        socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
-        socket
-    });
+    let ports = [(); 4].map(|()| reserve_port());
     assert_success(run_line(
         directory,
         &format!(
@@ -93,6 +103,10 @@ fn a_closed_network_carries_granted_channels_and_admits_a_new_relay() {
     let deny = format!("network deny {channel} {AUTHORITY} --network network.toml");
     assert_success(run_line(directory, &deny));
     assert_failure(run_line(directory, PUBLISH), 1, "grant");
+    let grant = format!("network grant {channel} {AUTHORITY} --network network.toml");
+    assert_failure(run_line(directory, &grant), 1, "deny --undo");
+    let mistyped = deny.replace(&channel, &"ab".repeat(32));
+    assert_failure(run_line(directory, &mistyped), 1, "check the ID");
     assert_success(run_line(directory, &format!("{deny} --undo")));
     assert_success(run_line(directory, PUBLISH));
 }
@@ -166,4 +180,114 @@ fn the_receipts_of_a_denied_relay_stop_counting() {
                 .all(|receipt| receipt["relay"] != relay)
         );
     }
+}
+
+#[test]
+fn one_command_grants_thousands_of_channels_while_a_bootstrap_relay_is_down() {
+    const CHANNEL_COUNT: u64 = 3000;
+    let cluster = Cluster::start(6, 6);
+    cluster.kill_relay(5);
+    let channels =
+        (0..CHANNEL_COUNT).map(|index| fixtures::derive_key("channel", index).public_key());
+    let lines: String = channels
+        .map(|key| format!(" {} # a streamer\r\n", ChannelId::from(key)))
+        .collect();
+    std::fs::write(cluster.path("channels.txt"), format!("\u{feff}{lines}\r\n")).unwrap();
+    let (directory, authority) = (cluster.path("."), "--authority cluster-authority.key");
+    let grant = format!("network grant --file channels.txt {authority} --network network.toml");
+    assert_success(run_line(&directory, &grant));
+    let grants = list_ledger(&directory, authority)["grants"].take();
+    assert_eq!(grants.as_array().unwrap().len() as u64, CHANNEL_COUNT);
+
+    // The acknowledged relays hold them on disk, and the one that was down catches up.
+    let mut cluster = cluster;
+    (0..5).for_each(|index| cluster.kill_relay(index));
+    (0..6).for_each(|index| cluster.restart_relay(index));
+    let expected = format!("\ngust_control_records {}\n", CHANNEL_COUNT + 6);
+    wait_until("every relay holds every grant", TIMEOUT, || {
+        (0..6).all(|index| {
+            cluster
+                .request_admin(index, "/metrics")
+                .is_ok_and(|text| text.contains(&expected))
+        })
+    });
+
+    std::fs::write(
+        cluster.path("channels.txt"),
+        format!("{lines}did:key:oops\n"),
+    )
+    .unwrap();
+    assert_failure(run_line(&directory, &grant), 1, "line 3001");
+}
+
+#[test]
+fn renewal_and_a_new_authority_key_keep_what_the_ledger_lists() {
+    let directory = TempDir::new().unwrap();
+    let directory = directory.path();
+    let run = |line: String| assert_success(run_line(directory, &line));
+    run("network init --bootstrap relay.example.org:4100".into());
+    let [kept, denied] = ["ab", "cd"].map(|digits| digits.repeat(32));
+    let channel = run("key generate --output identity.key".into());
+    let first_certificate = format!("network certify {kept} {AUTHORITY} --output first.toml");
+    assert_failure(run_line(directory, &first_certificate), 2, "--domain");
+    run(format!("{first_certificate} --domain a --weight-mbit 250"));
+    run(format!(
+        "network certify {kept} {AUTHORITY} --output renewed.toml"
+    ));
+    run(format!(
+        "network certify {denied} {AUTHORITY} --domain b --output other.toml"
+    ));
+    run(format!(
+        "network deny {denied} {AUTHORITY} --output denial.toml"
+    ));
+    run(format!(
+        "network grant {channel} {AUTHORITY} --output grant.toml"
+    ));
+
+    run("network init --replace network.toml --directory new".into());
+    let new_authority = "--authority new/authority.key";
+    run(format!("network reissue {new_authority} --output reissued"));
+    let read_toml = |name: &str| -> toml::Table {
+        std::fs::read_to_string(directory.join(name))
+            .unwrap()
+            .parse()
+            .unwrap()
+    };
+    let (old, new) = (read_toml("network.toml"), read_toml("new/network.toml"));
+    assert!(old["id"] == new["id"] && old["bootstrap"] == new["bootstrap"]);
+    let read_terms = |name: &str| {
+        let certificate = Signed::<RelayCertificate>::read_file(&directory.join(name)).unwrap();
+        let RelayCertificate {
+            authority,
+            domain,
+            weight_mbit,
+            rank_salt,
+            ..
+        } = certificate.content().clone();
+        (authority.to_string(), (domain, weight_mbit, rank_salt))
+    };
+    let (signer, terms) = read_terms(&format!("reissued/{kept}.toml"));
+    assert_eq!(Some(&*signer), new["authorities"][0].as_str());
+    assert_eq!(
+        ["first.toml", "renewed.toml"].map(|name| read_terms(name).1),
+        [terms.clone(), terms]
+    );
+    assert!(!directory.join(format!("reissued/{denied}.toml")).exists());
+    assert_eq!(
+        read_toml("reissued/records.toml")["records"]
+            .as_array()
+            .unwrap()
+            .len(),
+        2
+    );
+
+    let listing = run(format!("network list {new_authority}"));
+    assert!(
+        listing.contains(&format!("{kept}  valid"))
+            && listing.contains(&format!("{denied}  denied"))
+    );
+    assert_eq!(
+        list_ledger(directory, new_authority)["grants"][0]["id"],
+        *channel
+    );
 }

@@ -1,5 +1,6 @@
 //! `gust relay`.
 
+use std::fs;
 use std::net::TcpListener;
 
 use tempfile::TempDir;
@@ -65,4 +66,161 @@ fn terminating_the_source_twice_leaves_no_gap() {
     );
     assert!(viewer.read_events("gap").is_empty());
     assert!(viewer.read_stdout() == expected);
+}
+
+const AUTHORITY: [&str; 2] = ["--authority", "cluster-authority.key"];
+
+/// Waits until `/readyz`, the status page, the log and `doctor` all report the problem.
+#[track_caller]
+fn wait_for_problem(cluster: &Cluster, index: usize, label: &str, text: &str, status: &str) {
+    wait_until(label, TIMEOUT, || {
+        let readiness = cluster.request_admin(index, "/readyz").unwrap_or_default();
+        readiness.contains(&format!("\n{label}: ")) && readiness.contains(status)
+    });
+    let page = cluster.request_admin(index, "/").unwrap();
+    assert!(page.contains(text) && !page.contains("<strong>Ready</strong>"));
+    assert!(page.contains(env!("CARGO_PKG_VERSION")));
+    let metric = format!("gust_problem{{problem=\"{label}\"}} 1");
+    assert!(
+        cluster
+            .request_admin(index, "/metrics")
+            .unwrap()
+            .contains(&metric)
+    );
+    wait_for_log(cluster, index, text);
+    let output = cluster.run(&["relay", "doctor", "--config", &cluster.relays[index].config]);
+    let diagnosis = String::from_utf8_lossy(&output.stdout);
+    assert!(
+        diagnosis
+            .lines()
+            .any(|line| line.starts_with("FAILED") && line.contains(text)),
+        "{diagnosis}"
+    );
+    assert_failure(output, 1, "checks failed");
+}
+
+#[track_caller]
+fn wait_for_log(cluster: &Cluster, index: usize, text: &str) {
+    let path = cluster.path(&format!("relay-{index}/relay.log"));
+    wait_until(text, TIMEOUT, || {
+        fs::read_to_string(&path).unwrap().contains(text)
+    });
+}
+
+#[track_caller]
+fn wait_until_healthy(cluster: &Cluster, index: usize) {
+    wait_until("no problem", TIMEOUT, || {
+        let readiness = cluster.request_admin(index, "/readyz").unwrap_or_default();
+        readiness.ends_with("\r\nready\n")
+    });
+}
+
+fn reload_config(cluster: &Cluster, index: usize, old_text: &str, new_text: &str) {
+    let path = &cluster.relays[index].config;
+    let text = fs::read_to_string(path).unwrap();
+    assert!(text.contains(old_text));
+    fs::write(path, text.replace(old_text, new_text)).unwrap();
+    cluster.signal_relay(index, Signal::HUP);
+}
+
+#[test]
+fn denied_relay_says_so_even_after_losing_its_disk() {
+    let mut cluster = Cluster::start(6, 6);
+    let id = cluster.relays[0].id.clone();
+    let deny = [
+        &["network", "deny", &id, "--network", "network.toml"][..],
+        &AUTHORITY,
+    ]
+    .concat();
+    assert_success(cluster.run(&deny));
+    wait_for_problem(&cluster, 0, "denied", "has denied this relay", " 503 ");
+
+    cluster.kill_relay(0);
+    fs::remove_dir_all(&cluster.relays[0].data_directory).unwrap();
+    let diagnosis = cluster.run(&["relay", "doctor", "--config", &cluster.relays[0].config]);
+    assert_failure(diagnosis, 1, "1 of");
+    cluster.restart_relay(0);
+    wait_for_problem(&cluster, 0, "denied", "has denied this relay", " 503 ");
+
+    assert_success(cluster.run(&[&deny[..], &["--undo"]].concat()));
+    wait_until_healthy(&cluster, 0);
+}
+
+#[test]
+fn expired_relay_says_so_and_uses_a_renewed_certificate_without_a_restart() {
+    let cluster = Cluster::start(3, 3);
+    let certify = |lifetime| {
+        let id = &cluster.relays[0].id;
+        let arguments = [
+            "network",
+            "certify",
+            id,
+            "--output",
+            "relay-0/certificate.toml",
+        ];
+        assert_success(
+            cluster.run(&[&arguments[..], &AUTHORITY, &["--valid-for", lifetime]].concat()),
+        );
+    };
+    certify("1s");
+    wait_for_problem(&cluster, 0, "expired", "certificate has expired", " 503 ");
+    certify("100d");
+    wait_until_healthy(&cluster, 0);
+    // With three domains, nothing is saved unless the others have readmitted the relay.
+    let mut publisher = cluster.spawn_publisher("publisher", &["--synthetic", "--duration", "2s"]);
+    assert_eq!(publisher.wait_for_exit(), Some(0));
+}
+
+#[test]
+fn relay_without_any_peer_is_cut_off_until_one_returns() {
+    let mut cluster = Cluster::start(3, 3);
+    cluster.kill_relay(1);
+    cluster.signal_relay(2, Signal::STOP);
+    wait_for_problem(
+        &cluster,
+        0,
+        "cut_off",
+        "cut off from every other relay",
+        " 503 ",
+    );
+    cluster.signal_relay(2, Signal::CONT);
+    cluster.restart_relay(1);
+    wait_until_healthy(&cluster, 0);
+}
+
+#[test]
+fn full_relay_stays_ready_and_reloads_its_configuration_under_a_viewer() {
+    let cluster = Cluster::start(5, 5);
+    let _publisher = cluster.spawn_publisher("publisher", &["--synthetic"]);
+    let viewer = cluster.spawn_viewer("viewer", &["--only-relay", &cluster.relays[0].address]);
+    viewer.wait_for_events("play", 1);
+
+    reload_config(&cluster, 0, "disk_mb = 100000", "disk_gb = 1");
+    wait_for_log(&cluster, 0, "keeping the previous configuration");
+    reload_config(&cluster, 0, "disk_gb = 1", "disk_mb = 1\ncores = 1");
+    wait_for_log(&cluster, 0, "needs a restart: limits.cores");
+    wait_for_problem(&cluster, 0, "storage_full", "storage is full", " 200 ");
+
+    let count_receipts = || {
+        let metrics = cluster.request_admin(0, "/metrics").unwrap();
+        let value = metrics
+            .lines()
+            .find_map(|line| line.strip_prefix("gust_receipts_total "));
+        value.unwrap().parse::<u64>().unwrap()
+    };
+    let receipt_count = count_receipts();
+    reload_config(&cluster, 0, "disk_mb = 1\n", "disk_mb = 1000\n");
+    wait_until("new receipts", TIMEOUT, || {
+        count_receipts() > receipt_count + 4
+    });
+    viewer.wait_for_state("live", TIMEOUT);
+    assert!(viewer.read_events("gap").is_empty());
+
+    reload_config(
+        &cluster,
+        0,
+        "block = []",
+        &format!("block = [{:?}]", cluster.channel),
+    );
+    viewer.wait_for_state("stalled", TIMEOUT);
 }

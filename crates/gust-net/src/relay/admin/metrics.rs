@@ -1,23 +1,27 @@
 //! The list of a relay's metrics, and their Prometheus text format.
 
-use super::Snapshot;
+use super::{Monitor, Snapshot};
+use crate::relay::health::Problem;
 use crate::schedule::CpuClass;
 
-pub(super) struct Metric {
+struct Metric {
     /// Without the `gust_` prefix. A name that ends in `_total` is a counter; any other, a gauge.
-    pub name: &'static str,
-    pub help: &'static str,
+    name: &'static str,
+    help: &'static str,
     /// The name of the label that distinguishes the samples, or empty.
-    pub label: &'static str,
-    pub samples: Vec<(String, f64)>,
+    label: &'static str,
+    samples: Vec<(String, f64)>,
 }
 
 /// Lists every metric.
 #[rustfmt::skip]
-pub(super) fn list_metrics(snapshot: &Snapshot) -> Vec<Metric> {
-    let Snapshot { advertisement, is_ready, stats, archive, transport, .. } = snapshot;
+fn list_metrics(snapshot: &Snapshot, monitor: &Monitor) -> Vec<Metric> {
+    let Snapshot { advertisement, limits, stats, archive, transport, .. } = snapshot;
     let plain = [
-        ("ready", "Whether the relay is synchronized and not draining", u64::from(*is_ready)),
+        ("ready", "Whether /readyz succeeds", u64::from(snapshot.is_ready())),
+        ("bandwidth_limit_bytes_per_second", "Egress up to which subscriptions are admitted", limits.get_bytes_per_second()),
+        ("disk_limit_bytes", "Quota of the stored segments", limits.disk_bytes),
+        ("connection_limit", "Open connections beyond which incoming ones are refused", limits.connection_count as u64),
         ("viewers", "Viewers that receive payloads", stats.viewer_count as u64),
         ("child_relays", "Relay subscriptions that receive payloads", stats.child_count as u64),
         ("channels", "Channels carried", stats.channel_count as u64),
@@ -74,7 +78,12 @@ pub(super) fn list_metrics(snapshot: &Snapshot) -> Vec<Metric> {
     let by_class = Metric { name: "work_seconds_total", help: "Elapsed time of all threads' work", label: "class", samples: work_times.into() };
     let delay = vec![(String::new(), transport.input_delay_ms.get() as f64 / 1e3)];
     let delay = Metric { name: "input_delay_seconds", help: "How late the relay was when it last ran", label: "", samples: delay };
-    plain.into_iter().chain(by_reason).chain(by_type).chain([by_class, delay]).collect()
+    let problems = list_samples(Problem::ALL.map(|problem| (problem.as_label(), snapshot.problems.contains(&problem).into())));
+    let problems = Metric { name: "problem", help: "Whether the relay has this problem", label: "problem", samples: problems };
+    let version = Metric { name: "build_info", help: "The relay's version", label: "version", samples: list_samples([(env!("CARGO_PKG_VERSION"), 1)]) };
+    let protocol = Metric { name: "protocol_info", help: "The relay's wire protocol", label: "protocol", samples: list_samples([(gust_wire::PROTOCOL_NAME, 1)]) };
+    let versions = Metric { name: "roster_relays_by_version", help: "Relays in the roster", label: "version", samples: list_samples(monitor.version_counts().clone()) };
+    plain.into_iter().chain(by_reason).chain(by_type).chain([by_class, delay, problems, version, protocol, versions]).collect()
 }
 
 fn list_samples(counts: impl IntoIterator<Item = (impl ToString, u64)>) -> Vec<(String, f64)> {
@@ -84,15 +93,15 @@ fn list_samples(counts: impl IntoIterator<Item = (impl ToString, u64)>) -> Vec<(
         .collect()
 }
 
-/// All text in the output is constant, so nothing needs escaping.
-pub(super) fn render_metrics(snapshot: &Snapshot) -> String {
+/// All text in the output is constant or numeric, so nothing needs escaping.
+pub(super) fn render_metrics(snapshot: &Snapshot, monitor: &Monitor) -> String {
     let mut text = String::new();
     for Metric {
         name,
         help,
         label,
         samples,
-    } in list_metrics(snapshot)
+    } in list_metrics(snapshot, monitor)
     {
         let kind = if name.ends_with("_total") {
             "counter"

@@ -1,7 +1,9 @@
 //! The admin HTTP server: `/metrics`, `/healthz`, `/readyz` and the status page at `/`.
 
 mod metrics;
+mod monitor;
 mod page;
+mod snapshot;
 
 use std::time::Duration;
 
@@ -10,55 +12,30 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{Html, IntoResponse, Response};
 use axum::routing::get;
-use gust_log::Advertisement;
-use gust_swarm::archive::ArchiveStats;
-use gust_swarm::{ChannelStats, Relay, RelayStats};
-use gust_wire::Now;
 use tokio::net::TcpListener;
+use tokio::sync::watch;
 
 use super::{RelayHost, RelayNode};
-use crate::server::{ServerHandle, TransportMetrics};
+use crate::server::ServerHandle;
+use monitor::{Monitor, SAMPLE_INTERVAL};
+use snapshot::Snapshot;
 
 /// A main loop that takes this long to answer is unhealthy.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// The relay's state at one instant.
-struct Snapshot {
-    advertisement: Advertisement,
-    unix_ms: u64,
-    is_ready: bool,
-    stats: RelayStats,
-    archive: ArchiveStats,
-    channels: Vec<ChannelStats>,
-    transport: TransportMetrics,
-}
-
-impl Snapshot {
-    fn capture(relay: &Relay, now: Now, transport: TransportMetrics) -> Self {
-        Self {
-            advertisement: relay.advertisement().clone(),
-            unix_ms: now.unix_ms,
-            is_ready: relay.is_ready(now),
-            stats: relay.stats(),
-            archive: relay.archive_stats(),
-            channels: relay.channel_stats(),
-            transport,
-        }
-    }
-}
-
+/// Serves requests and monitors the relay, until it stops.
 pub(super) async fn serve_requests<N: RelayNode>(
     listener: TcpListener,
     handle: ServerHandle<RelayHost<N>>,
-    transport: TransportMetrics,
 ) {
-    let create_route = |respond: fn(&Snapshot) -> Response| {
-        let (handle, transport) = (handle.clone(), transport.clone());
+    let monitor = watch::Sender::new(Monitor::default());
+    let create_route = |respond: fn(&Snapshot, &Monitor) -> Response| {
+        let (handle, monitor) = (handle.clone(), monitor.subscribe());
         get(move || async move {
-            let query =
-                handle.query_node(|host, now| Snapshot::capture(host.relay(), now, transport));
+            let transport = handle.metrics().clone();
+            let query = handle.query_node(|host, now| Snapshot::capture(host, now, transport));
             match tokio::time::timeout(QUERY_TIMEOUT, query).await {
-                Ok(Some(snapshot)) => respond(&snapshot),
+                Ok(Some(snapshot)) => respond(&snapshot, &monitor.borrow()),
                 _ => (
                     StatusCode::SERVICE_UNAVAILABLE,
                     "the relay does not respond\n",
@@ -68,32 +45,60 @@ pub(super) async fn serve_requests<N: RelayNode>(
         })
     };
     let router = Router::new()
-        .route(
-            "/",
-            create_route(|snapshot| Html(page::render_page(snapshot)).into_response()),
-        )
-        .route("/healthz", create_route(|_| "ok\n".into_response()))
+        .route("/", create_route(report_status))
+        .route("/healthz", create_route(|_, _| "ok\n".into_response()))
         .route("/readyz", create_route(report_readiness))
         .route("/metrics", create_route(report_metrics));
-    crate::serve_http(listener, router).await;
-}
-
-fn report_readiness(snapshot: &Snapshot) -> Response {
-    if snapshot.is_ready {
-        "ready\n".into_response()
-    } else {
-        (
-            StatusCode::SERVICE_UNAVAILABLE,
-            "synchronizing or draining\n",
-        )
-            .into_response()
+    tokio::select! {
+        _ = crate::serve_http(listener, router) => {}
+        () = sample_relay(&handle, &monitor) => {}
     }
 }
 
-fn report_metrics(snapshot: &Snapshot) -> Response {
-    (
-        [(CONTENT_TYPE, "text/plain; version=0.0.4")],
-        metrics::render_metrics(snapshot),
-    )
-        .into_response()
+async fn sample_relay<N: RelayNode>(
+    handle: &ServerHandle<RelayHost<N>>,
+    monitor: &watch::Sender<Monitor>,
+) {
+    loop {
+        tokio::time::sleep(SAMPLE_INTERVAL).await;
+        let transport = handle.metrics().clone();
+        let known_generation = monitor.borrow().roster_generation();
+        let query = handle.query_node(move |host, now| {
+            let roster = host.relay().records().roster();
+            let changed_roster = (Some(roster.generation()) != known_generation)
+                .then(|| (roster.generation(), roster.relays().to_vec()));
+            let snapshot = Snapshot::capture(host, now, transport);
+            (snapshot, host.relay().channel_stats(), changed_roster)
+        });
+        let Some((snapshot, channels, changed_roster)) = query.await else {
+            return;
+        };
+        monitor.send_modify(|monitor| {
+            monitor.record_sample(&snapshot, channels);
+            if let Some((generation, relays)) = changed_roster {
+                monitor.record_roster(generation, &relays);
+            }
+        });
+    }
+}
+
+fn report_status(snapshot: &Snapshot, monitor: &Monitor) -> Response {
+    Html(page::render_page(snapshot, monitor)).into_response()
+}
+
+/// The first line is the verdict. Each later one is a problem, as `label: explanation`.
+fn report_readiness(snapshot: &Snapshot, _: &Monitor) -> Response {
+    let (status, mut body) = match snapshot.is_ready() {
+        true => (StatusCode::OK, String::from("ready\n")),
+        false => (StatusCode::SERVICE_UNAVAILABLE, String::from("not ready\n")),
+    };
+    for problem in &snapshot.problems {
+        body += &format!("{}: {problem}\n", problem.as_label());
+    }
+    (status, body).into_response()
+}
+
+fn report_metrics(snapshot: &Snapshot, monitor: &Monitor) -> Response {
+    let headers = [(CONTENT_TYPE, "text/plain; version=0.0.4")];
+    (headers, metrics::render_metrics(snapshot, monitor)).into_response()
 }

@@ -5,18 +5,20 @@ mod probe;
 use std::io;
 use std::path::Path;
 
+use gust_log::ControlRecord;
 use gust_wire::{Contact, Transport};
 
 use super::browser_tls::CertificateFiles;
-use super::{BYTES_PER_MB, RelayConfig, RelayError, RelayIdentity, raise_connection_limit};
-use crate::transport::socket::{bind_listener, is_bbr_available};
+use super::config::BYTES_PER_MB;
+use super::health::{CERTIFICATE_WARNING_DAYS, Problem, SECONDS_PER_DAY, is_quota_exhausted};
+use super::limits::{Limits, convert_mb};
+use super::{RelayConfig, RelayError, RelayIdentity};
+use crate::client::query_records;
+use crate::transport::socket::{bind_listener, is_bbr_permitted};
 use crate::{Clock, SystemClock};
 
-const SECONDS_PER_DAY: i64 = 86_400;
-/// An authority signs offline, so a renewal needs notice.
-const RELAY_CERTIFICATE_WARNING_DAYS: i64 = 30;
 /// ACME clients renew well before this.
-const BROWSER_CERTIFICATE_WARNING_DAYS: i64 = 7;
+const BROWSER_CERTIFICATE_WARNING_DAYS: u64 = 7;
 /// Bootstrap relays dialled.
 const MAX_PROBED_RELAYS: usize = 9;
 /// NTP keeps a clock far closer than this.
@@ -53,7 +55,9 @@ type Outcome = (Verdict, String);
 /// Runs every check that applies to `config`. Fails if the relay's files cannot be used at all.
 pub async fn diagnose_relay(config: &RelayConfig) -> Result<Vec<Finding>, RelayError> {
     config.validate()?;
-    let identity = RelayIdentity::load(config)?;
+    let mut identity = RelayIdentity::load(config)?;
+    let seeded_contacts = identity.resolve_seeds().await;
+    identity.network.bootstrap.extend(seeded_contacts);
     let is_running = bind_listener(config.listen)
         .map(|_| false)
         .or_else(|error| match error.kind() {
@@ -61,16 +65,18 @@ pub async fn diagnose_relay(config: &RelayConfig) -> Result<Vec<Finding>, RelayE
             _ => Err(RelayError::wrap_bind("listen", config.listen)(error)),
         })?;
     let address = config.resolve_public_address(config.listen)?;
-    let (reachability, browser_url, (bootstrap, clock)) = tokio::join!(
+    let (reachability, browser_url, (bootstrap, clock), membership, health) = tokio::join!(
         check_reachability(config, &identity, is_running),
         check_browser_url(config, is_running),
         check_network(&identity, &address),
+        check_membership(&identity),
+        check_health(config, is_running),
     );
     let expiry = identity.certificate.expires_at_seconds as i64;
     let outcomes = [
         (
             "certificate",
-            Some(check_expiry(expiry, RELAY_CERTIFICATE_WARNING_DAYS)),
+            Some(check_expiry(expiry, CERTIFICATE_WARNING_DAYS)),
         ),
         ("reachability", Some(reachability?)),
         ("bootstrap", Some(bootstrap)),
@@ -80,8 +86,13 @@ pub async fn diagnose_relay(config: &RelayConfig) -> Result<Vec<Finding>, RelayE
             CertificateFiles::from_config(config).map(check_certificate_files),
         ),
         ("browser URL", browser_url),
+        ("membership", membership),
+        ("health", health),
         ("disk", Some(check_disk(config))),
-        ("file limit", Some(check_file_limit(config, &identity))),
+        (
+            "connection limit",
+            Some(check_connection_limit(config, &identity)),
+        ),
         ("congestion control", Some(check_congestion_control())),
     ];
     let create_finding = |(subject, outcome): (_, Option<_>)| {
@@ -94,14 +105,14 @@ pub async fn diagnose_relay(config: &RelayConfig) -> Result<Vec<Finding>, RelayE
     Ok(outcomes.into_iter().filter_map(create_finding).collect())
 }
 
-fn check_expiry(expires_at_seconds: i64, warning_days: i64) -> Outcome {
+fn check_expiry(expires_at_seconds: i64, warning_days: u64) -> Outcome {
     let now_seconds = (SystemClock.now().unix_ms / 1000) as i64;
     match expires_at_seconds
         .saturating_sub(now_seconds)
-        .div_euclid(SECONDS_PER_DAY)
+        .div_euclid(SECONDS_PER_DAY as i64)
     {
         ..0 => (Verdict::Failed, "has expired; renew it".into()),
-        days if days < warning_days => (
+        days if days < warning_days as i64 => (
             Verdict::Warning,
             format!("expires in {days} days; renew it"),
         ),
@@ -214,6 +225,50 @@ async fn check_network(identity: &RelayIdentity, own_address: &str) -> (Outcome,
     )
 }
 
+/// Asks the network, since a relay that is stopped or cut off does not know of its denial.
+async fn check_membership(identity: &RelayIdentity) -> Option<Outcome> {
+    let subjects = [identity.certificate.relay.into()];
+    let records = query_records(&identity.network, &subjects).await.ok()?;
+    let is_denial =
+        |record: &_| matches!(record, ControlRecord::Denial(denial) if denial.is_denied);
+    Some(match records.values().any(is_denial) {
+        true => (Verdict::Failed, Problem::Denied.to_string()),
+        false => (Verdict::Passed, "not on the deny list".into()),
+    })
+}
+
+/// Reports the problems that the running relay sees itself.
+async fn check_health(config: &RelayConfig, is_running: bool) -> Option<Outcome> {
+    if !is_running || config.admin_listen.port() == 0 {
+        return None;
+    }
+    let body = match probe::fetch_readiness(config.admin_listen).await {
+        Ok(body) => body,
+        Err(error) => {
+            let detail = format!(
+                "admin_listen = \"{}\" does not answer: {error}",
+                config.admin_listen
+            );
+            return Some((Verdict::Warning, detail));
+        }
+    };
+    let is_listed = |problem: &Problem| body.contains(&format!("\n{}: ", problem.as_label()));
+    Some(
+        match Problem::ALL
+            .into_iter()
+            .filter(is_listed)
+            .min_by_key(|problem| problem.is_routine())
+        {
+            None if body.starts_with("ready") => (Verdict::Passed, "the relay is ready".into()),
+            None => (Verdict::Failed, "the relay does not respond".into()),
+            Some(problem) if problem.is_routine() || problem == Problem::CertificateExpiring => {
+                (Verdict::Warning, problem.to_string())
+            }
+            Some(problem) => (Verdict::Failed, problem.to_string()),
+        },
+    )
+}
+
 fn check_clock(offset_ms: i64) -> Outcome {
     let detail = format!("{offset_ms:+} ms from the median of the bootstrap relays");
     match offset_ms.saturating_abs() {
@@ -224,61 +279,70 @@ fn check_clock(offset_ms: i64) -> Outcome {
 }
 
 fn check_disk(config: &RelayConfig) -> Outcome {
-    let (directory, limit_mb) = (config.data_directory.display(), config.limits.disk_mb.get());
-    match measure_usable_bytes(&config.data_directory).map(|bytes| bytes / BYTES_PER_MB) {
-        Ok(usable_mb) if usable_mb >= limit_mb.into() => (
-            Verdict::Passed,
-            format!("{directory} can hold {usable_mb} MB"),
-        ),
-        Ok(usable_mb) => (
-            Verdict::Warning,
-            format!(
-                "{directory} can hold only {usable_mb} MB; lower limits.disk_mb from {limit_mb}"
-            ),
-        ),
-        Err(error) => (
+    let (directory, limit_mb) = (config.data_directory.display(), config.limits.disk_mb);
+    let free_bytes = match measure_free_bytes(&config.data_directory) {
+        Ok(free_bytes) => free_bytes,
+        Err(error) => {
+            return (
+                Verdict::Failed,
+                format!("cannot write to {directory}: {error}"),
+            );
+        }
+    };
+    let entries = walkdir::WalkDir::new(config.data_directory.join("segments")).into_iter();
+    let metadata = entries.flatten().flat_map(|entry| entry.metadata());
+    let used_bytes: u64 = metadata.map(|metadata| metadata.len()).sum();
+    let (quota_bytes, used_mb) = (convert_mb(limit_mb), used_bytes / BYTES_PER_MB);
+    let usable_bytes = used_bytes + free_bytes;
+    let usage = format!("{directory} holds {used_mb} of {limit_mb} MB");
+    if is_quota_exhausted(used_bytes, quota_bytes.min(usable_bytes)) {
+        (
             Verdict::Failed,
-            format!("cannot write to {directory}: {error}"),
-        ),
+            format!("{usage}: {}", Problem::StorageFull),
+        )
+    } else if usable_bytes < quota_bytes {
+        let usable_mb = usable_bytes / BYTES_PER_MB;
+        let detail = format!(
+            "{directory} can hold only {usable_mb} MB; lower limits.disk_mb from {limit_mb}"
+        );
+        (Verdict::Warning, detail)
+    } else {
+        (Verdict::Passed, usage)
     }
 }
 
-/// Returns the bytes in `directory` plus the free space around it, if it is writable.
-fn measure_usable_bytes(directory: &Path) -> io::Result<u64> {
+/// Returns the free space of the file system of `directory`, if it is writable.
+fn measure_free_bytes(directory: &Path) -> io::Result<u64> {
     let directory = std::path::absolute(directory)?;
     let existing = directory
         .ancestors()
         .find(|path| path.exists())
         .ok_or(io::ErrorKind::NotFound)?;
     let file_system = rustix::fs::fstatvfs(tempfile::tempfile_in(existing)?)?;
-    let entries = walkdir::WalkDir::new(&directory).into_iter().flatten();
-    let used_bytes: u64 = entries
-        .flat_map(|entry| entry.metadata())
-        .map(|metadata| metadata.len())
-        .sum();
-    Ok(used_bytes + file_system.f_bavail * file_system.f_frsize)
+    Ok(file_system.f_bavail * file_system.f_frsize)
 }
 
-fn check_file_limit(config: &RelayConfig, identity: &RelayIdentity) -> Outcome {
-    let bandwidth_mbit = config
-        .limits
-        .bandwidth_mbit
-        .map_or(identity.certificate.weight_mbit, u32::from);
+fn check_connection_limit(config: &RelayConfig, identity: &RelayIdentity) -> Outcome {
+    let Limits {
+        bandwidth_mbit,
+        connection_count,
+        ..
+    } = Limits::compute(&config.limits, identity.certificate.weight_mbit);
     let required =
         (bandwidth_mbit as usize * CONNECTIONS_PER_MBIT).min(config.limits.connections.get());
-    match raise_connection_limit() {
-        limit if limit >= required => (Verdict::Passed, format!("allows {limit} connections")),
-        limit => (
-            Verdict::Warning,
-            format!(
-                "allows {limit} connections and {bandwidth_mbit} Mbit/s needs {required}; raise LimitNOFILE"
-            ),
-        ),
+    let detail = format!("allows {connection_count} connections");
+    if connection_count >= required {
+        return (Verdict::Passed, detail);
     }
+    let advice = "raise LimitNOFILE or limits.memory_mb";
+    (
+        Verdict::Warning,
+        format!("{detail} and {bandwidth_mbit} Mbit/s needs {required}; {advice}"),
+    )
 }
 
 fn check_congestion_control() -> Outcome {
-    if is_bbr_available() {
+    if is_bbr_permitted() {
         return (Verdict::Passed, "BBR".into());
     }
     let advice = "load tcp_bbr and add it to net.ipv4.tcp_allowed_congestion_control";

@@ -2,6 +2,7 @@
 
 use std::error::Error;
 use std::io::{self, BufRead, BufReader, Read, Write};
+use std::net::SocketAddr;
 use std::path::Path;
 use std::time::Duration;
 
@@ -11,6 +12,7 @@ use gust_wire::{
     Command, Contact, Input, Instant, Message, Network, Node, Now, Outbox, SessionMessage, Welcome,
 };
 use rustls::{ClientConnection, StreamOwned};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;
 
 use crate::relay::browser_tls::build_web_client_config;
@@ -18,6 +20,7 @@ use crate::{Driver, DriverOptions, connect_stream};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_STATUS_LINE_LENGTH: u64 = 200;
+const MAX_READINESS_LENGTH: u64 = 4096;
 
 /// Dials a relay of `network`, and returns its ID and the local wall clock minus its own, in
 /// milliseconds. The offset includes one network delay.
@@ -95,6 +98,22 @@ pub(super) async fn upgrade_websocket(
         line if line.starts_with("HTTP/1.1 101") => Ok(()),
         line => Err(format!("the upgrade was answered with {:?}", line.trim()).into()),
     }
+}
+
+/// Returns the body of the admin server's `/readyz`.
+pub(super) async fn fetch_readiness(address: SocketAddr) -> io::Result<String> {
+    let exchange = async {
+        let (mut stream, mut response) =
+            (connect_stream(address.to_string()).await?, String::new());
+        stream.write_all(b"GET /readyz HTTP/1.0\r\n\r\n").await?;
+        stream
+            .take(MAX_READINESS_LENGTH)
+            .read_to_string(&mut response)
+            .await?;
+        Ok(response.split_once("\r\n\r\n").unwrap_or_default().1.into())
+    };
+    // Longer than the admin server waits for the relay.
+    timeout(2 * PROBE_TIMEOUT, exchange).await?
 }
 
 fn fetch_status_line(mut stream: impl Read + Write, request: &str) -> io::Result<String> {

@@ -16,7 +16,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::process::Child;
 
-use crate::authority::Authority;
+use crate::authority::{Authority, RelayTerms};
 use crate::listener::reserve_port;
 use crate::process::create_child_command;
 
@@ -172,8 +172,13 @@ impl LocalRelay {
         let config_path = directory.join("relay.toml");
         remove_stale_file(&config_path)?;
         let id = initialize_relay(&config_path, &config)?;
+        let terms = RelayTerms {
+            domain: domain.as_str().into(),
+            weight_mbit: WEIGHT_MBIT,
+            rank_salt: None,
+        };
         authority
-            .sign_certificate(id, &domain, WEIGHT_MBIT, CERTIFICATE_LIFETIME)
+            .sign_certificate(id, terms, CERTIFICATE_LIFETIME)
             .write_file(&directory.join(&config.certificate))?;
         Ok(Self {
             id,

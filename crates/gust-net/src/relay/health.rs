@@ -1,0 +1,136 @@
+//! What is wrong with a running relay, in the words of `/readyz`, the log and the status page.
+
+use std::time::Duration;
+
+use gust_swarm::archive::DiskError;
+
+use super::config::BYTES_PER_MB;
+
+pub(super) const SECONDS_PER_DAY: u64 = 86_400;
+/// An authority signs offline, so a renewal needs notice.
+pub(super) const CERTIFICATE_WARNING_DAYS: u64 = 30;
+/// A relay that has no neighbour this long after its start is no longer merely starting.
+const START_UP_TIME: Duration = Duration::from_secs(5);
+/// Holds a segment at the highest bitrate.
+const MIN_FREE_BYTES: u64 = 4 * BYTES_PER_MB;
+/// Admission refuses new viewers from about these loads.
+const FULL_CPU_PERCENT: u64 = 80;
+const FULL_BANDWIDTH_PERCENT: u64 = 90;
+
+/// A condition that an operator should know of, most serious first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub(super) enum Problem {
+    #[error(
+        "the network's authority has denied this relay; only `gust network deny --undo` readmits it"
+    )]
+    Denied,
+    #[error("the certificate has expired; replace the file with a renewed one")]
+    Expired,
+    #[error("cut off from every other relay, so it misses revocations; run `gust relay doctor`")]
+    CutOff,
+    #[error("draining: handing its peers to other relays")]
+    Draining,
+    #[error("synchronizing control records")]
+    Synchronizing,
+    #[error("storage is full, so it saves no new segment; raise limits.disk_mb or free disk space")]
+    StorageFull,
+    #[error("writes to the data directory fail, so it saves no new segment")]
+    StorageFailed,
+    #[error("at capacity, so it refers new viewers to other relays")]
+    AtCapacity,
+    #[error("the certificate expires within {CERTIFICATE_WARNING_DAYS} days; have it renewed")]
+    CertificateExpiring,
+}
+
+impl Problem {
+    pub const ALL: [Self; 9] = [
+        Self::Denied,
+        Self::Expired,
+        Self::CutOff,
+        Self::Draining,
+        Self::Synchronizing,
+        Self::StorageFull,
+        Self::StorageFailed,
+        Self::AtCapacity,
+        Self::CertificateExpiring,
+    ];
+
+    /// Returns the name in metrics and in the body of `/readyz`.
+    pub fn as_label(self) -> &'static str {
+        match self {
+            Self::Denied => "denied",
+            Self::Expired => "expired",
+            Self::CutOff => "cut_off",
+            Self::Draining => "draining",
+            Self::Synchronizing => "synchronizing",
+            Self::StorageFull => "storage_full",
+            Self::StorageFailed => "storage_failed",
+            Self::AtCapacity => "at_capacity",
+            Self::CertificateExpiring => "certificate_expiring",
+        }
+    }
+
+    /// Returns whether viewers should stay away. A full disk stops saving, never the live stream.
+    pub fn prevents_readiness(self) -> bool {
+        self as usize <= Self::Synchronizing as usize
+    }
+
+    /// Returns whether the condition is part of normal operation.
+    pub fn is_routine(self) -> bool {
+        matches!(
+            self,
+            Self::Draining | Self::Synchronizing | Self::AtCapacity
+        )
+    }
+}
+
+/// The facts from which a relay's problems follow.
+pub(super) struct HealthFacts {
+    pub uptime: Duration,
+    pub is_denied: bool,
+    /// `None` once the certificate has expired.
+    pub certificate_lifetime: Option<Duration>,
+    pub is_draining: bool,
+    pub is_serving: bool,
+    pub has_neighbour: bool,
+    pub knows_other_relay: bool,
+    pub write_error: Option<DiskError>,
+    pub is_quota_exhausted: bool,
+    pub cpu_percent: u64,
+    pub bandwidth_percent: u64,
+}
+
+impl HealthFacts {
+    pub fn list_problems(&self) -> Vec<Problem> {
+        let is_member = !self.is_denied && self.certificate_lifetime.is_some();
+        let is_synchronizing = !self.is_serving && !self.is_draining;
+        let is_cut_off = !self.has_neighbour
+            && (self.knows_other_relay || is_synchronizing)
+            && self.uptime > START_UP_TIME;
+        let is_present = |problem: &Problem| match problem {
+            Problem::Denied => self.is_denied,
+            Problem::Expired => self.certificate_lifetime.is_none(),
+            Problem::CutOff => is_member && is_cut_off,
+            Problem::Draining => self.is_draining,
+            Problem::Synchronizing => is_member && is_synchronizing && !is_cut_off,
+            Problem::StorageFull => {
+                self.is_quota_exhausted || self.write_error == Some(DiskError::Full)
+            }
+            Problem::StorageFailed => self.write_error == Some(DiskError::Io),
+            Problem::AtCapacity => {
+                self.cpu_percent >= FULL_CPU_PERCENT
+                    || self.bandwidth_percent >= FULL_BANDWIDTH_PERCENT
+            }
+            Problem::CertificateExpiring => self.certificate_lifetime.is_some_and(|lifetime| {
+                lifetime.as_secs() < CERTIFICATE_WARNING_DAYS * SECONDS_PER_DAY
+            }),
+        };
+        Problem::ALL.into_iter().filter(is_present).collect()
+    }
+}
+
+/// Returns whether a store that holds `used_bytes` has no room for another segment.
+pub(super) fn is_quota_exhausted(used_bytes: u64, quota_bytes: u64) -> bool {
+    let required_bytes = MIN_FREE_BYTES.min(quota_bytes / 2).max(quota_bytes / 100);
+    used_bytes + required_bytes > quota_bytes
+}

@@ -1,0 +1,146 @@
+//! `gust network certify` and `gust network reissue`.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use clap::Args;
+use gust_log::{RelayCertificate, RelayId, Signed};
+use gust_net::files::TomlFile;
+
+use super::authority_options::AuthorityOptions;
+use super::ledger::{Action, Subject};
+use super::record_file::create_record_file;
+use crate::authority::RelayTerms;
+use crate::exit::UsageError;
+
+const DEFAULT_WEIGHT_MBIT: u32 = 1000;
+
+#[derive(Args)]
+pub struct CertifyArgs {
+    /// Relay ID, as printed by `gust relay init`
+    relay: RelayId,
+    /// Failure domain. Give one name to all relays that can fail together, such as one operator's
+    /// [default: the previous certificate's]
+    #[arg(long)]
+    domain: Option<String>,
+    /// Capacity in Mbit/s. Values above 1,000 rank like 1,000 [default: the previous certificate's,
+    /// or 1000]
+    #[arg(long, value_name = "MBIT", value_parser = clap::value_parser!(u32).range(1..))]
+    weight_mbit: Option<u32>,
+    /// Where to write the certificate
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+    #[command(flatten)]
+    signing: SigningOptions,
+}
+
+#[derive(Args)]
+pub struct ReissueArgs {
+    /// Where to write RELAY_ID.toml for each relay, and records.toml for `gust network submit`
+    #[arg(long, value_name = "DIR")]
+    output: PathBuf,
+    #[command(flatten)]
+    signing: SigningOptions,
+}
+
+#[derive(Args)]
+struct SigningOptions {
+    /// Lifetime of a certificate
+    #[arg(long, default_value = "365d", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    valid_for: Duration,
+    #[command(flatten)]
+    authority: AuthorityOptions,
+}
+
+pub fn certify_relay(args: CertifyArgs) -> anyhow::Result<()> {
+    let (authority, ledger) = args.signing.authority.open_authority()?;
+    // A certificate from before the ledger existed is known only by its file.
+    let replaced = Signed::<RelayCertificate>::read_file(&args.output).ok();
+    let previous = (ledger.certificates().get(&args.relay))
+        .or(replaced.as_deref())
+        .filter(|certificate| certificate.relay == args.relay)
+        .map(RelayTerms::from);
+    // "Acme" and "acme " must not count as two of the three domains that save a segment.
+    let domain = (args
+        .domain
+        .map(|domain| domain.trim().to_lowercase().into()))
+    .or(previous.as_ref().map(|terms| terms.domain.clone()))
+    .ok_or_else(|| UsageError("a relay's first certificate needs --domain".into()))?;
+    let terms = RelayTerms {
+        domain,
+        weight_mbit: (args.weight_mbit)
+            .or(previous.as_ref().map(|terms| terms.weight_mbit))
+            .unwrap_or(DEFAULT_WEIGHT_MBIT),
+        rank_salt: previous.and_then(|terms| terms.rank_salt),
+    };
+    let certificate = authority.sign_certificate(args.relay, terms, args.signing.valid_for);
+    certificate
+        .verify(&[authority.public_key()])
+        .map_err(|error| UsageError(format!("invalid --domain: {error}")))?;
+    write_certificate(&certificate, &args.output)?;
+    ledger.record_actions([Action::Certify(certificate.content().clone())]);
+    eprintln!(
+        "Certified relay {} in domain {:?} for {} Mbit/s. Send {} to its operator.",
+        args.relay,
+        certificate.domain,
+        certificate.weight_mbit,
+        args.output.display()
+    );
+    if ledger
+        .denial_times()
+        .contains_key(&Subject::Relay(args.relay))
+    {
+        eprintln!(
+            "warning: the relay stays denied until `gust network deny --undo {}`",
+            args.relay
+        );
+    }
+    Ok(())
+}
+
+pub fn reissue_records(args: ReissueArgs) -> anyhow::Result<()> {
+    let (authority, ledger) = args.signing.authority.open_authority()?;
+    ensure!(
+        ledger.path().exists(),
+        "the ledger {} does not exist",
+        ledger.path().display()
+    );
+    // Denials come first, so that a denied channel is never admitted in between.
+    let denials = ledger
+        .denial_times()
+        .keys()
+        .map(|subject| authority.sign_denial(subject.to_key(), true));
+    let grants = ledger
+        .grant_times()
+        .keys()
+        .map(|&channel| authority.sign_grant(channel));
+    let records: Vec<_> = denials.chain(grants).collect();
+    let record_count = records.len();
+    create_record_file(records, &args.output.join("records.toml"))
+        .context("choose a new --output")?;
+    let mut actions = Vec::new();
+    for (&relay, previous) in ledger.certificates() {
+        if !ledger.denial_times().contains_key(&Subject::Relay(relay)) {
+            let certificate =
+                authority.sign_certificate(relay, previous.into(), args.signing.valid_for);
+            write_certificate(&certificate, &args.output.join(format!("{relay}.toml")))?;
+            actions.push(Action::Certify(certificate.content().clone()));
+        }
+    }
+    eprintln!(
+        "Wrote {} certificates to {}, and {record_count} grants and denials to records.toml there.",
+        actions.len(),
+        args.output.display()
+    );
+    ledger.record_actions(actions);
+    Ok(())
+}
+
+/// A renewal replaces the old certificate. Any other file, such as a key, is never overwritten.
+fn write_certificate(certificate: &Signed<RelayCertificate>, path: &Path) -> anyhow::Result<()> {
+    match Signed::<RelayCertificate>::read_file(path) {
+        Ok(_) => Ok(certificate.write_file(path)?),
+        Err(_) => Ok(certificate.create_file(path)?),
+    }
+}

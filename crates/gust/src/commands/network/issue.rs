@@ -1,0 +1,227 @@
+//! `gust network grant`, `deny` and `submit`.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail, ensure};
+use clap::Args;
+use gust_log::{ChannelId, ControlRecord};
+use gust_net::DriverOptions;
+use gust_net::client::{query_records, submit_batch};
+use gust_wire::{Admission, Network};
+use indicatif::ProgressBar;
+
+use super::authority_options::AuthorityOptions;
+use super::ledger::{Action, Subject};
+use super::record_file::{create_record_file, read_record_file};
+use crate::exit::UsageError;
+use crate::options::NetworkOption;
+
+/// Ten times the channels of the largest planned network.
+const MAX_CHANNEL_COUNT: usize = 300_000;
+const MAX_LIST_LENGTH: u64 = 128 << 20;
+/// Channels whose denials are looked up on the relays. Larger batches rely on the ledger.
+const MAX_QUERIED_COUNT: usize = 1000;
+
+#[derive(Args)]
+pub struct GrantArgs {
+    /// Channel IDs
+    #[arg(required_unless_present = "file", value_name = "CHANNEL")]
+    channels: Vec<ChannelId>,
+    /// Read channel IDs from this file, one on each line; - is standard input
+    #[arg(long, value_name = "FILE")]
+    file: Option<PathBuf>,
+    #[command(flatten)]
+    issue: IssueOptions,
+}
+
+#[derive(Args)]
+pub struct DenyArgs {
+    /// Relay ID or channel ID
+    subject: Subject,
+    /// Lift an earlier denial
+    #[arg(long)]
+    undo: bool,
+    /// Accept an ID that neither the ledger nor the relays know
+    #[arg(long)]
+    force: bool,
+    #[command(flatten)]
+    issue: IssueOptions,
+}
+
+#[derive(Args)]
+struct IssueOptions {
+    /// Write to this new file for `gust network submit`, instead of sending
+    #[arg(long, value_name = "FILE")]
+    output: Option<PathBuf>,
+    #[command(flatten)]
+    authority: AuthorityOptions,
+    #[command(flatten)]
+    network: NetworkOption,
+}
+
+/// Where signed records go.
+enum Destination {
+    File(PathBuf),
+    Network(Network),
+}
+
+pub async fn grant_channels(args: GrantArgs) -> anyhow::Result<()> {
+    let listed = args.file.as_deref().map(read_channel_list).transpose()?;
+    let channels: BTreeSet<_> = listed.into_iter().flatten().chain(args.channels).collect();
+    if !(1..=MAX_CHANNEL_COUNT).contains(&channels.len()) {
+        bail!(UsageError(format!(
+            "expected 1 to {MAX_CHANNEL_COUNT} channels, found {}",
+            channels.len()
+        )));
+    }
+    let (authority, ledger) = args.issue.authority.open_authority()?;
+    let destination = args.issue.resolve_destination().await?;
+    let mut denied: BTreeSet<_> = (channels.iter().copied())
+        .filter(|&channel| {
+            ledger
+                .denial_times()
+                .contains_key(&Subject::Channel(channel))
+        })
+        .collect();
+    if let Destination::Network(network) = &destination
+        && channels.len() <= MAX_QUERIED_COUNT
+    {
+        let subjects: Vec<_> = channels.iter().map(|&channel| channel.into()).collect();
+        for record in query_records(network, &subjects).await?.into_values() {
+            match record {
+                ControlRecord::Denial(denial) if denial.is_denied => {
+                    denied.insert(denial.subject.into())
+                }
+                ControlRecord::Denial(denial) => denied.remove(&denial.subject.into()),
+                _ => false,
+            };
+        }
+    }
+    let records = channels
+        .iter()
+        .map(|&channel| authority.sign_grant(channel));
+    destination.deliver_records(records.collect()).await?;
+    ledger.record_actions(channels.into_iter().map(Action::Grant));
+    for channel in &denied {
+        eprintln!("{channel} is denied; run `gust network deny --undo {channel}`");
+    }
+    ensure!(
+        denied.is_empty(),
+        "a grant does not lift a denial; still refused: {}",
+        denied.len()
+    );
+    Ok(())
+}
+
+pub async fn deny_subject(args: DenyArgs) -> anyhow::Result<()> {
+    let (authority, ledger) = args.issue.authority.open_authority()?;
+    let (subject, destination) = (args.subject, args.issue.resolve_destination().await?);
+    if !args.force && !ledger.contains(subject) {
+        match &destination {
+            Destination::Network(network) => check_subject_exists(network, subject).await?,
+            Destination::File(_) => {
+                eprintln!("warning: the ledger does not list {subject}; check the ID")
+            }
+        }
+    }
+    let record = authority.sign_denial(subject.to_key(), !args.undo);
+    destination.deliver_records(vec![record]).await?;
+    ledger.record_actions([if args.undo {
+        Action::UndoDenial(subject)
+    } else {
+        Action::Deny(subject)
+    }]);
+    Ok(())
+}
+
+pub async fn submit_file(path: &Path, network: &NetworkOption) -> anyhow::Result<()> {
+    let records = read_record_file(path)?;
+    send_records(&network.discover_network().await?, records).await
+}
+
+/// An open network keeps no record of its channels, so any of them may exist.
+async fn check_subject_exists(network: &Network, subject: Subject) -> anyhow::Result<()> {
+    ensure!(
+        matches!(
+            (subject, network.admission),
+            (Subject::Channel(_), Admission::Open)
+        ) || !query_records(network, &[subject.to_key()])
+            .await?
+            .is_empty(),
+        "neither the ledger nor the relays know {subject}; check the ID, or pass --force"
+    );
+    Ok(())
+}
+
+impl IssueOptions {
+    async fn resolve_destination(self) -> anyhow::Result<Destination> {
+        Ok(match self.output {
+            Some(path) => Destination::File(path),
+            None => Destination::Network(self.network.discover_network().await?),
+        })
+    }
+}
+
+impl Destination {
+    async fn deliver_records(self, records: Vec<ControlRecord>) -> anyhow::Result<()> {
+        match self {
+            Self::File(path) => Ok(create_record_file(records, &path)?),
+            Self::Network(network) => send_records(&network, records).await,
+        }
+    }
+}
+
+async fn send_records(network: &Network, records: Vec<ControlRecord>) -> anyhow::Result<()> {
+    for record in &records {
+        (record.verify(&network.authorities)).context("the network would reject this record")?;
+    }
+    let records = match <[_; 1]>::try_from(records) {
+        Ok([record]) => return crate::submit::submit_with_progress(network, record).await,
+        Err(records) => records,
+    };
+    ensure!(
+        (records.iter())
+            .all(|record| matches!(record, ControlRecord::Grant(_) | ControlRecord::Denial(_))),
+        "a batch may hold only grants and denials"
+    );
+    let progress_bar = ProgressBar::new(records.len() as u64);
+    let report_progress = |stored_count| progress_bar.set_position(stored_count as u64);
+    let progress =
+        submit_batch(network, &records, DriverOptions::default(), report_progress).await?;
+    progress_bar.finish_and_clear();
+    eprintln!(
+        "Done: at least {} relays in {} failure domains hold each of {} records and pass it on",
+        progress.relay_count,
+        progress.domain_count,
+        records.len()
+    );
+    Ok(())
+}
+
+/// Reads one channel ID from each line that is not blank or a `#` comment.
+fn read_channel_list(path: &Path) -> anyhow::Result<Vec<ChannelId>> {
+    let describe_failure = || format!("cannot read the channel list {}", path.display());
+    let reader: Box<dyn Read> = match path == Path::new("-") {
+        true => Box::new(io::stdin()),
+        false => Box::new(File::open(path).with_context(describe_failure)?),
+    };
+    let text =
+        io::read_to_string(reader.take(MAX_LIST_LENGTH + 1)).with_context(describe_failure)?;
+    ensure!(
+        text.len() as u64 <= MAX_LIST_LENGTH,
+        "{}: it exceeds {MAX_LIST_LENGTH} bytes",
+        describe_failure()
+    );
+    let lines = text.trim_start_matches('\u{feff}').lines().zip(1..);
+    lines
+        .map(|(line, number)| (line.split('#').next().unwrap_or_default().trim(), number))
+        .filter(|(line, _)| !line.is_empty())
+        .map(|(line, number)| {
+            line.parse()
+                .with_context(|| format!("{}, line {number}", describe_failure()))
+        })
+        .collect()
+}

@@ -1,0 +1,203 @@
+//! The authority's append-only record of what it has issued: one JSON object on each line.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use gust_log::{ChannelId, PublicKey, RelayCertificate, RelayId};
+use serde::{Deserialize, Serialize};
+
+use crate::options::get_unix_ms;
+
+const LEDGER_VERSION: u32 = 1;
+
+/// A relay or a channel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Subject {
+    Relay(RelayId),
+    Channel(ChannelId),
+}
+
+impl Subject {
+    pub fn to_key(self) -> PublicKey {
+        match self {
+            Self::Relay(relay) => relay.into(),
+            Self::Channel(channel) => channel.into(),
+        }
+    }
+}
+
+impl std::str::FromStr for Subject {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> anyhow::Result<Self> {
+        Ok(match text.contains(':') {
+            true => Self::Channel(text.parse()?),
+            false => Self::Relay(text.parse()?),
+        })
+    }
+}
+
+impl std::fmt::Display for Subject {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Relay(relay) => relay.fmt(formatter),
+            Self::Channel(channel) => channel.fmt(formatter),
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Action {
+    Certify(RelayCertificate),
+    Grant(ChannelId),
+    Deny(Subject),
+    UndoDenial(Subject),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Entry<A> {
+    version: u32,
+    time_ms: u64,
+    action: A,
+}
+
+/// What is in force after a ledger's entries. Times are in Unix milliseconds.
+#[derive(Default)]
+pub struct Ledger {
+    path: PathBuf,
+    certificates: BTreeMap<RelayId, RelayCertificate>,
+    grant_times: BTreeMap<ChannelId, u64>,
+    denial_times: BTreeMap<Subject, u64>,
+}
+
+impl Ledger {
+    /// Reads the ledger at `path`. One that does not exist is empty.
+    pub fn open(path: &Path) -> anyhow::Result<Self> {
+        let mut ledger = Self {
+            path: path.to_owned(),
+            ..Self::default()
+        };
+        let describe_failure = || format!("cannot read the ledger {}", path.display());
+        let file = match File::open(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(ledger),
+            result => result.with_context(describe_failure)?,
+        };
+        for (line, number) in BufReader::new(file).lines().zip(1..) {
+            let result = line
+                .map_err(Into::into)
+                .and_then(|line| ledger.apply_line(&line));
+            result.with_context(|| format!("{}, line {number}", describe_failure()))?;
+        }
+        Ok(ledger)
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn certificates(&self) -> &BTreeMap<RelayId, RelayCertificate> {
+        &self.certificates
+    }
+
+    pub fn grant_times(&self) -> &BTreeMap<ChannelId, u64> {
+        &self.grant_times
+    }
+
+    pub fn denial_times(&self) -> &BTreeMap<Subject, u64> {
+        &self.denial_times
+    }
+
+    /// Returns whether any entry in force concerns `subject`.
+    pub fn contains(&self, subject: Subject) -> bool {
+        self.denial_times.contains_key(&subject)
+            || match subject {
+                Subject::Relay(relay) => self.certificates.contains_key(&relay),
+                Subject::Channel(channel) => self.grant_times.contains_key(&channel),
+            }
+    }
+
+    /// Appends `actions` durably. They have already taken effect, so a failure is only a warning.
+    pub fn record_actions(&self, actions: impl IntoIterator<Item = Action>) {
+        if let Err(error) = self.append_entries(actions) {
+            let path = self.path.display();
+            eprintln!("warning: cannot write the ledger {path}: {error}; pass --ledger FILE");
+        }
+    }
+
+    fn append_entries(&self, actions: impl IntoIterator<Item = Action>) -> io::Result<()> {
+        let (version, time_ms, mut bytes) = (LEDGER_VERSION, get_unix_ms(), Vec::new());
+        // Each entry starts its own line, so one that a crash cut short does not damage the next.
+        for action in actions {
+            bytes.push(b'\n');
+            serde_json::to_writer(
+                &mut bytes,
+                &Entry {
+                    version,
+                    time_ms,
+                    action,
+                },
+            )?;
+        }
+        let mut file = File::options().create(true).append(true).open(&self.path)?;
+        file.lock()?;
+        file.write_all(&bytes)?;
+        file.sync_all()?;
+        File::open(std::path::absolute(&self.path)?.with_file_name(""))?.sync_all()
+    }
+
+    fn apply_line(&mut self, line: &str) -> anyhow::Result<()> {
+        let line = line.trim_start_matches('\u{feff}');
+        let Entry {
+            version,
+            time_ms,
+            action,
+        } = match serde_json::from_str::<Entry<serde_json::Value>>(line) {
+            Err(error) if error.is_eof() => return Ok(()),
+            result => result?,
+        };
+        ensure!(
+            version == LEDGER_VERSION,
+            "its version is {version} and this program reads version {LEDGER_VERSION}"
+        );
+        match serde_json::from_value(action)? {
+            Action::Certify(certificate) => {
+                drop(self.certificates.insert(certificate.relay, certificate))
+            }
+            Action::Grant(channel) => drop(self.grant_times.insert(channel, time_ms)),
+            Action::Deny(subject) => drop(self.denial_times.insert(subject, time_ms)),
+            Action::UndoDenial(subject) => drop(self.denial_times.remove(&subject)),
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn write_cut_short_at_any_byte_loses_no_other_entry() {
+        let path = tempfile::NamedTempFile::new().unwrap().into_temp_path();
+        let [first, second, third] = [0, 1, 2].map(|index| {
+            ChannelId::from(gust_log::fixtures::derive_key("channel", index).public_key())
+        });
+        let ledger = Ledger::open(&path).unwrap();
+        ledger.record_actions([Action::Grant(first)]);
+        let first_length = std::fs::read(&path).unwrap().len();
+        ledger.record_actions([Action::Grant(second)]);
+        let bytes = std::fs::read(&path).unwrap();
+        for length in first_length..bytes.len() {
+            std::fs::write(&path, &bytes[..length]).unwrap();
+            ledger.record_actions([Action::Grant(third)]);
+            let grant_times = Ledger::open(&path).unwrap().grant_times;
+            let is_listed =
+                [first, second, third].map(|channel| grant_times.contains_key(&channel));
+            assert_eq!(is_listed, [true, false, true]);
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! `gust network`: the authority's commands.
+
+mod authority_options;
+mod certify;
+mod issue;
+mod ledger;
+mod list;
+mod record_file;
+
+use std::path::PathBuf;
+
+use anyhow::{Context, ensure};
+use clap::{Args, Subcommand};
+use gust_net::files::{Overwrite, TomlFile, write_atomically};
+use gust_wire::{Admission, Contact, Network, Seed};
+
+use crate::authority::Authority;
+use crate::options::NetworkOption;
+use authority_options::{AUTHORITY_FILE_NAME, AuthorityOptions, derive_ledger_path};
+
+#[derive(Subcommand)]
+pub enum NetworkCommand {
+    /// Create a network: an authority key and network.toml
+    Init(InitArgs),
+    /// Certify a relay and its failure domain, or renew its certificate. Works offline
+    Certify(certify::CertifyArgs),
+    /// Admit channels
+    Grant(issue::GrantArgs),
+    /// Expel a relay or channel
+    Deny(issue::DenyArgs),
+    /// Print the relays, grants and denials that this authority has issued. Works offline
+    List {
+        /// Print one JSON object
+        #[arg(long)]
+        json: bool,
+        #[command(flatten)]
+        authority: AuthorityOptions,
+    },
+    /// Renew every certificate, and sign every grant and denial again. Works offline
+    Reissue(certify::ReissueArgs),
+    /// Send grants or denials that were signed offline
+    Submit {
+        /// The record file
+        file: PathBuf,
+        #[command(flatten)]
+        network: NetworkOption,
+    },
+}
+
+#[derive(Args)]
+pub struct InitArgs {
+    /// Where to write authority.key and network.toml
+    #[arg(long, value_name = "DIR", default_value = ".")]
+    directory: PathBuf,
+    /// A relay to contact first: HOST:PORT, or a wss:// URL for browsers. Repeat it, and
+    /// name five or more relays of different operators
+    #[arg(long, value_name = "ADDRESS", value_delimiter = ',')]
+    bootstrap: Vec<Contact>,
+    /// A source of many relay addresses: a DNS name as HOST:PORT, or the URL of a list. Repeatable
+    #[arg(long, value_name = "SEED")]
+    seed: Vec<Seed>,
+    /// Carry any channel without a grant. Anyone who can reach the relays can fill their disks
+    #[arg(long)]
+    open: bool,
+    /// Give the network in this file a new authority key, after a leak. Copies the ledger beside it
+    #[arg(long, value_name = "FILE")]
+    replace: Option<PathBuf>,
+}
+
+pub async fn run_network_command(command: NetworkCommand) -> anyhow::Result<()> {
+    match command {
+        NetworkCommand::Init(args) => create_network(args),
+        NetworkCommand::Certify(args) => certify::certify_relay(args),
+        NetworkCommand::Grant(args) => issue::grant_channels(args).await,
+        NetworkCommand::Deny(args) => issue::deny_subject(args).await,
+        NetworkCommand::List { json, authority } => {
+            let ledger = authority.open_ledger()?;
+            ensure!(
+                ledger.path().exists(),
+                "the ledger {} does not exist; the next certificate, grant or denial creates it",
+                ledger.path().display()
+            );
+            Ok(list::print_listing(&ledger, json)?)
+        }
+        NetworkCommand::Reissue(args) => certify::reissue_records(args),
+        NetworkCommand::Submit { file, network } => issue::submit_file(&file, &network).await,
+    }
+}
+
+fn create_network(args: InitArgs) -> anyhow::Result<()> {
+    let key_path = args.directory.join(AUTHORITY_FILE_NAME);
+    let (network_path, ledger_path) = (
+        args.directory.join("network.toml"),
+        derive_ledger_path(&key_path),
+    );
+    for path in [&network_path, &key_path, &ledger_path] {
+        ensure!(!path.exists(), "{} already exists", path.display());
+    }
+    let authority = Authority::generate()?;
+    let authorities = [authority.public_key()].into();
+    let (mut network, mut ledger_bytes) = (
+        Network {
+            authorities,
+            ..Network::default()
+        },
+        Vec::new(),
+    );
+    network.id = Some(network.id());
+    if let Some(old_path) = &args.replace {
+        let old = Network::read_file(old_path)?;
+        network = Network {
+            id: Some(old.id()),
+            authorities: network.authorities,
+            ..old
+        };
+        let old_ledger_path = derive_ledger_path(&old_path.with_file_name(AUTHORITY_FILE_NAME));
+        match std::fs::read(&old_ledger_path) {
+            Ok(bytes) => ledger_bytes = bytes,
+            Err(error) => eprintln!(
+                "warning: cannot read {}: {error}; copy the old ledger to {}",
+                old_ledger_path.display(),
+                ledger_path.display()
+            ),
+        }
+    }
+    network.bootstrap.extend(args.bootstrap);
+    network.seeds.extend(args.seed);
+    if args.open {
+        network.admission = Admission::Open;
+    }
+    authority.create_file(&key_path)?;
+    write_atomically(&ledger_path, &ledger_bytes, 0o644, Overwrite::Refuse)
+        .with_context(|| format!("cannot create {}", ledger_path.display()))?;
+    network.create_file(&network_path)?;
+    eprintln!(
+        "Publish {}. Back up {} and {}, and keep the key off every relay.",
+        network_path.display(),
+        key_path.display(),
+        ledger_path.display()
+    );
+    Ok(())
+}
