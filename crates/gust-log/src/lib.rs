@@ -25,6 +25,7 @@ mod rendition;
 mod session_key;
 mod signed;
 mod statement;
+mod tiers;
 mod verifier;
 mod writer;
 
@@ -58,6 +59,7 @@ pub use rendition::{MAX_RENDITION_COUNT, RenditionChunk, RenditionSet};
 pub use session_key::{IDENTITY_SERIAL, SessionKey, delegate_key};
 pub use signed::{FORMAT_VERSION, Record, Signed};
 pub use statement::{MAX_VOUCH_LENGTH, Seal, Statement, StatementSet, Vouch};
+pub use tiers::TierShape;
 pub use verifier::{ChannelVerifier, VerifiedHeader, VerifiedPart};
 pub use writer::{LogWriter, PartDraft};
 

@@ -39,3 +39,5 @@ pub use time::{Instant, Now};
 
 /// The wire protocol and its version, negotiated by TLS ALPN or as the WebSocket subprotocol.
 pub const PROTOCOL_NAME: &str = "gust.3";
+/// The ALPN name of that protocol for relays, publishers and submitters, whom a busy relay serves first.
+pub const PRIORITY_PROTOCOL_NAME: &str = "gust.3-priority";

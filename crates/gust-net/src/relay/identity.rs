@@ -3,9 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use gust_log::{
-    AddedFields, RelayAdvertisement, RelayCertificate, RelayId, SecretKey, Signed, SoftwareVersion,
-};
+use gust_log::{RelayAdvertisement, RelayCertificate, RelayId, SecretKey, Signed};
 use gust_swarm::{ChannelPolicy, RelaySettings};
 use gust_wire::{Contact, Network, Transport};
 
@@ -82,8 +80,8 @@ impl RelayIdentity {
             address: addresses.address.clone(),
             browser_url: addresses.browser_url.clone(),
         };
-        let fields = AddedFields::default().with_field(&SoftwareVersion::CURRENT);
-        let advertisement = Signed::sign_with_fields(advertisement, fields, &self.key);
+        let advertisement =
+            Signed::sign_with_fields(advertisement, gust_wire::describe_build(), &self.key);
         let seed = generate_short_seed().map_err(RelayError::wrap_io("cannot generate a seed"))?;
         let limits = Limits::compute(&config.limits, self.certificate.weight_mbit);
         let settings = RelaySettings {

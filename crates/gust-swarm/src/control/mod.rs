@@ -295,6 +295,7 @@ impl ControlPlane {
             self.next_expiry_at = now.instant + EXPIRY_INTERVAL;
             self.records.update_expiry(now.unix_ms);
         }
+        self.records.update_tier_shape(now.unix_ms);
         // A late relay's neighbours are not silent: their digests wait in its own queues.
         if !budgets.is_late(now.instant) {
             for connection in self.overlay.expire_links(now.instant) {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use gust_log::{
     AttributeValue, ChannelId, ControlRecord, NetworkAttribute, PublicKey, RecordKey, RecordKind,
+    TierShape,
 };
 use gust_wire::{Admission, Digest, Network};
 
@@ -171,6 +172,23 @@ impl RecordSet {
             .filter_map(|&kind| self.get_register(channel, kind))
             .cloned()
             .collect()
+    }
+
+    /// Puts in force the authority's latest tier shape whose activation time has come.
+    pub(super) fn update_tier_shape(&mut self, unix_ms: u64) {
+        let latest_subject = TierShape::create_subject(unix_ms / 1000);
+        // These subjects start with zeros and sort by time.
+        let entries = self.tree.get_bucket(0).iter().rev();
+        let shape = entries
+            .filter(|entry| entry.key.subject <= latest_subject)
+            .find_map(|entry| match &entry.record {
+                ControlRecord::NetworkAttribute(attribute) => TierShape::from_attribute(attribute),
+                _ => None,
+            })
+            .unwrap_or_default();
+        if shape != self.roster.tier_shape() {
+            Arc::make_mut(&mut self.roster).set_tier_shape(shape);
+        }
     }
 
     /// Re-evaluates certificate expiry. Entries return if the clock is corrected backward.

@@ -1,7 +1,7 @@
 //! The relays that are certified, unexpired and not denied.
 
 use gust_log::{
-    Advertisement, ChannelId, RankKey, RelayId, compute_rank_order, compute_sample_rank,
+    Advertisement, ChannelId, RankKey, RelayId, TierShape, compute_rank_order, compute_sample_rank,
     compute_storage_order,
 };
 
@@ -12,6 +12,7 @@ pub struct Roster {
     ids: Vec<RelayId>,
     rank_keys: Vec<RankKey>,
     relays: Vec<Advertisement>,
+    tier_shape: TierShape,
     generation: u64,
 }
 
@@ -29,6 +30,16 @@ impl Roster {
     /// Returns a counter that rises with every change, for invalidating cached rankings.
     pub fn generation(&self) -> u64 {
         self.generation
+    }
+
+    /// Returns how rank orders are divided into tiers.
+    pub fn tier_shape(&self) -> TierShape {
+        self.tier_shape
+    }
+
+    pub(super) fn set_tier_shape(&mut self, shape: TierShape) {
+        self.tier_shape = shape;
+        self.generation += 1;
     }
 
     /// Returns the entry of relay `id`.

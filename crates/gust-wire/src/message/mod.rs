@@ -5,6 +5,7 @@
 mod definition;
 
 mod archive;
+mod capabilities;
 mod checkpoint;
 mod control;
 mod ingest;
@@ -13,6 +14,7 @@ mod message_type;
 mod session;
 
 pub use archive::*;
+pub use capabilities::{Capabilities, describe_build};
 pub use checkpoint::*;
 pub use control::*;
 pub use definition::decode_appended;

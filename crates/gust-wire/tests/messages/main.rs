@@ -5,6 +5,8 @@ mod generator;
 use std::collections::BTreeSet;
 
 use generator::{Generator, VariantNames};
+use gust_log::fixtures::{create_relay, derive_key};
+use gust_log::{AddedFields, Signed};
 use gust_wire::*;
 
 const SAMPLE_COUNT: usize = 20_000;
@@ -30,4 +32,26 @@ fn every_variant_survives_a_round_trip_with_or_without_appended_bytes() {
     }
     assert_eq!(types, MessageType::list_all().collect());
     assert_eq!(variants, generator.offered_variants);
+}
+
+#[test]
+fn a_roster_entry_states_the_types_that_its_relay_decodes() {
+    let (key, entry) = create_relay(&derive_key("authority", 0), 0, "a", 1);
+    let sign_entry = |fields| Signed::sign_with_fields(entry.content().clone(), fields, &key);
+    let missing_type = Message::from(SessionMessage::Ping).message_type();
+    let older: Capabilities = MessageType::list_all()
+        .take(MessageType::COUNT - 1)
+        .filter(|&other| other != missing_type)
+        .collect();
+    let older = Capabilities::from_relay(&sign_entry(AddedFields::default().with_field(&older)));
+    let current = Capabilities::from_relay(&sign_entry(describe_build()));
+    for message_type in MessageType::list_all() {
+        let is_known = message_type != MessageType::UNKNOWN;
+        assert_eq!(current.contains(message_type), is_known);
+        assert_eq!(
+            older.contains(message_type),
+            is_known && message_type != missing_type
+        );
+        assert!(!Capabilities::from_relay(&entry).contains(message_type));
+    }
 }

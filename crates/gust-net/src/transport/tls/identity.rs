@@ -8,8 +8,8 @@ use rustls::client::{ResolvesClientCert, Resumption};
 use rustls::crypto::aws_lc_rs::sign::any_eddsa_type;
 use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls13_signature_with_raw_key};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
-use rustls::server::AlwaysResolvesServerRawPublicKeys;
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::server::{Acceptor, AlwaysResolvesServerRawPublicKeys};
 use rustls::sign::CertifiedKey;
 use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error,
@@ -20,9 +20,9 @@ use super::{build_provider, build_server_config, create_client_builder};
 
 /// Names the wire protocol so that incompatible peers fail in the handshake.
 const ALPN_PROTOCOL: &[u8] = gust_wire::PROTOCOL_NAME.as_bytes();
-/// Offered beside it by relays, publishers and submitters, and never selected. It is the only
-/// thing that tells them from viewers before a busy relay spends CPU time on the handshake.
-const PRIORITY_ALPN_PROTOCOL: &[u8] = b"gust-priority";
+/// The same protocol for relays, publishers and submitters. Only its name tells them from viewers
+/// before a busy relay spends CPU time on the handshake.
+const PRIORITY_ALPN_PROTOCOL: &[u8] = gust_wire::PRIORITY_PROTOCOL_NAME.as_bytes();
 
 /// DER of an Ed25519 `SubjectPublicKeyInfo`, up to the key (RFC 8410 section 4).
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
@@ -39,27 +39,39 @@ pub(crate) fn build_client_config(
         .dangerous()
         .with_custom_certificate_verifier(KeyVerifier::new())
         .with_client_cert_resolver(Arc::new(OptionalClientKey(key.map(convert_key))));
-    config.alpn_protocols = vec![ALPN_PROTOCOL.to_vec()];
-    config
-        .alpn_protocols
-        .extend(has_priority.then(|| PRIORITY_ALPN_PROTOCOL.to_vec()));
+    let protocol = if has_priority {
+        PRIORITY_ALPN_PROTOCOL
+    } else {
+        ALPN_PROTOCOL
+    };
+    config.alpn_protocols = vec![protocol.to_vec()];
     config.resumption = Resumption::disabled();
     config.enable_secret_extraction = true;
     Arc::new(config)
 }
 
-/// Returns whether the first bytes of a connection claim priority. The claim is unauthenticated
-/// and affects only scheduling, so a substring search is enough.
-pub(crate) fn claims_priority(client_hello: &[u8]) -> bool {
-    client_hello
-        .windows(PRIORITY_ALPN_PROTOCOL.len())
-        .any(|window| window == PRIORITY_ALPN_PROTOCOL)
+/// Returns whether the first bytes of a connection are a `ClientHello` that asks for the priority
+/// protocol. The claim is unauthenticated, and affects only scheduling.
+pub(crate) fn claims_priority(mut client_hello: &[u8]) -> bool {
+    let mut acceptor = Acceptor::default();
+    let accepted = acceptor
+        .read_tls(&mut client_hello)
+        .ok()
+        .and_then(|_| acceptor.accept().ok()?);
+    accepted.is_some_and(|accepted| {
+        let mut protocols = accepted.client_hello().alpn().into_iter().flatten();
+        protocols.any(|protocol| protocol == PRIORITY_ALPN_PROTOCOL)
+    })
 }
 
 /// Builds the configuration of a relay's native listener. Client authentication is optional.
 pub(crate) fn build_relay_server_config(key: &SecretKey) -> Arc<ServerConfig> {
     let resolver = AlwaysResolvesServerRawPublicKeys::new(convert_key(key));
-    build_server_config(Arc::new(resolver), KeyVerifier::new(), &[ALPN_PROTOCOL])
+    build_server_config(
+        Arc::new(resolver),
+        KeyVerifier::new(),
+        &[ALPN_PROTOCOL, PRIORITY_ALPN_PROTOCOL],
+    )
 }
 
 /// Extracts the relay ID from a DER `SubjectPublicKeyInfo`.
@@ -184,7 +196,7 @@ mod tests {
     #[test]
     fn both_sides_report_another_protocol_version() {
         let mut config = Arc::unwrap_or_clone(build_client_config(None, true));
-        config.alpn_protocols[0] = b"gust.0".to_vec();
+        config.alpn_protocols = vec![b"gust.2".to_vec(), b"gust-priority".to_vec()];
         let mut hello = Vec::new();
         let mut client = Handshake::connect(config.into(), &mut hello).unwrap();
         let key = gust_log::fixtures::derive_key("relay", 0);

@@ -147,3 +147,26 @@ fn a_neighbour_that_still_lists_another_authority_is_not_banned() {
     assert_eq!(network.relays[1].plane.neighbour_count(), 2);
     assert!(!network.relays[1].plane.records().is_granted(get_channel(1)));
 }
+
+#[test]
+fn every_relay_changes_its_tiers_at_the_signed_time() {
+    let mut network = TestNetwork::start(5);
+    let shapes = [(10, 8), (40, 4)].map(|(size, factor)| TierShape::new(size, factor).unwrap());
+    for (shape, delay_seconds) in shapes.iter().zip([3, 9]) {
+        let subject = TierShape::create_subject(network.now.unix_ms / 1000 + delay_seconds);
+        let attribute = NetworkAttribute::sign(&derive_key("authority", 0), subject, 1, shape);
+        network.submit_record(0, ControlRecord::NetworkAttribute(attribute));
+    }
+    for (expected, duration_ms) in [
+        (TierShape::default(), 1500),
+        (shapes[0], 4000),
+        (shapes[1], 4000),
+    ] {
+        // A relay that has lost its disk finds the shape in force too.
+        network.restart_relay(4, RecordSet::default());
+        network.run_for(Duration::from_millis(duration_ms));
+        for relay in &network.relays {
+            assert_eq!(relay.plane.records().roster().tier_shape(), expected);
+        }
+    }
+}
