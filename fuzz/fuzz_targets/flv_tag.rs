@@ -16,8 +16,8 @@ fn check_input(input: &[u8]) -> bool {
     let mut transmuxer = Transmuxer::new(Duration::from_millis(50));
     let result = read_tags(input)
         .into_iter()
-        .try_for_each(|tag| transmuxer.push_tag(tag, Instant::now()))
-        .and(transmuxer.flush());
+        .try_for_each(|tag| transmuxer.push_tag(tag, Instant::now()));
+    transmuxer.flush();
     let mut assembler = FragmentAssembler::default();
     while let Some(chunk) = transmuxer.poll_chunk() {
         let part = PlayedPart {
@@ -26,7 +26,7 @@ fn check_input(input: &[u8]) -> bool {
             init: Some(chunk.init),
             ..PlayedPart::default()
         };
-        assert_eq!(assembler.push_part(part).unwrap().len(), 1);
+        assert!(assembler.push_part(part).unwrap().len() <= 1);
     }
     result.is_ok()
 }

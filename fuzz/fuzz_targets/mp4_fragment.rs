@@ -4,9 +4,9 @@
 use std::time::{Duration, Instant};
 
 use gust_fuzz::media::{encode_clip, read_tags};
-use gust_media::PlayedPart;
 use gust_media::hls::HlsGateway;
 use gust_media::transmux::Transmuxer;
+use gust_media::{FragmentAssembler, OutputAssembler, PlayedPart, PlayerAdapter};
 
 /// Shorter than a fragment, so that fragments span parts.
 const PART_LENGTH: usize = 150;
@@ -19,6 +19,8 @@ fn check_input(input: &[u8]) -> bool {
         .position(|header| header.ends_with(b"moof"));
     let (init, fragments) = input.split_at(moof_offset.unwrap_or(0));
     let mut gateway = HlsGateway::default();
+    let (mut output, mut assembler) = (OutputAssembler::default(), FragmentAssembler::default());
+    let mut adapter = PlayerAdapter::for_browser();
     fragments
         .chunks(PART_LENGTH)
         .enumerate()
@@ -26,9 +28,16 @@ fn check_input(input: &[u8]) -> bool {
             let part = PlayedPart {
                 payload: payload.to_vec().into(),
                 is_keyframe: index == 0,
+                needs_init: true,
                 init: Some(init.to_vec().into()),
                 ..PlayedPart::default()
             };
+            output.push_part(part.clone());
+            for fragment in assembler.push_part(part.clone()).unwrap_or_default() {
+                adapter
+                    .adapt_fragment(fragment)
+                    .map(|fragment| fragment.encode_boxes());
+            }
             gateway.push_part(part).is_ok()
         })
 }

@@ -15,6 +15,10 @@ export interface Fragment {
      */
     init: Uint8Array<ArrayBuffer> | undefined;
     hasNewInit: boolean;
+    /**
+     * False if only the audio advances, under a still picture or none.
+     */
+    hasVideo: boolean;
     mimeType: string;
     startSeconds: number;
     endSeconds: number;

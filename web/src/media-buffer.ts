@@ -92,7 +92,11 @@ export class MediaBuffer {
     this.#sourceBuffer.timestampOffset = TIME_OFFSET_SECONDS;
     const options = { signal: this.#listeners.signal };
     this.#sourceBuffer.addEventListener("updateend", () => this.#processQueue(), options);
-    this.#video.addEventListener("error", this.#handleError, options);
+    this.#video.addEventListener(
+      "error",
+      () => this.#reportError(this.#video.error?.message),
+      options,
+    );
     this.#processQueue();
   }
 
@@ -105,17 +109,23 @@ export class MediaBuffer {
       if (item instanceof Uint8Array) buffer.appendBuffer(item);
       else if (item && this.#source.readyState === "open") this.#source.endOfStream();
     } catch (error) {
-      console.warn("gust-player: cannot append media", error);
-      this.#handleError();
+      this.#reportError(error);
     }
+  }
+
+  #reportError(cause: unknown): void {
+    console.warn("gust-player: cannot play media:", cause);
+    this.#handleError();
   }
 
   /** Removal extends to the next keyframe, so it must end at one that has been played. */
   #evictPlayedMedia(buffer: SourceBuffer): boolean {
-    const [time] = this.#keyframeTimes;
+    // The first keyframe has nothing before it, and may not have been appended yet.
+    const [, time] = this.#keyframeTimes;
     if (time === undefined || time > this.#video.currentTime - BACK_BUFFER_SECONDS) return false;
+    if (buffer.buffered.length === 0) return false;
     this.#keyframeTimes.shift();
-    if (time > 0) buffer.remove(0, time);
+    buffer.remove(0, time);
     return buffer.updating;
   }
 }

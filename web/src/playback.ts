@@ -34,7 +34,8 @@ export class Playback {
   readonly #listeners = new AbortController();
   #frameCallback = 0;
   #buffer: MediaBuffer | undefined;
-  #captureTimes: Pick<Fragment, "startSeconds" | "endSeconds" | "captureTimeMs">[] = [];
+  #captureTimes: Pick<Fragment, "startSeconds" | "endSeconds" | "captureTimeMs" | "hasVideo">[] =
+    [];
   #isPaused = false;
   #hasVideo = true;
   #hasPlayed = false;
@@ -101,6 +102,7 @@ export class Playback {
       startSeconds: fragment.startSeconds + TIME_OFFSET_SECONDS,
       endSeconds: fragment.endSeconds + TIME_OFFSET_SECONDS,
       captureTimeMs: fragment.captureTimeMs,
+      hasVideo: fragment.hasVideo,
     });
     if (fragment.backlogMs <= BACKLOG_THRESHOLD_MS) this.#backlogDeadlineMs = undefined;
     else this.#backlogDeadlineMs ??= performance.now() + BACKLOG_TIMEOUT_MS;
@@ -138,7 +140,9 @@ export class Playback {
     const now = performance.now();
     const elapsedSeconds = (now - this.#lastUpdateMs) / 1000;
     this.#lastUpdateMs = now;
-    const isPresentingFrames = this.#hasVideo && !document.hidden;
+    // Under a still picture, only the audio advances.
+    const current = this.#captureTimes.find(({ endSeconds }) => endSeconds > video.currentTime);
+    const isPresentingFrames = (current?.hasVideo ?? this.#hasVideo) && !document.hidden;
     if (this.#hasPlayed && !isPresentingFrames && !video.seeking)
       this.#reportDisplayed(video.currentTime);
     if (now < (this.#backlogDeadlineMs ?? 0) && !this.isBufferFull) return;
@@ -176,7 +180,9 @@ export class Playback {
 
   #followEdge(elapsedSeconds: number): void {
     const { buffered, currentTime } = this.#video;
-    const bufferedSeconds = buffered.end(buffered.length - 1) - currentTime;
+    // A still picture extends the buffered range beyond the live edge.
+    const edgeSeconds = this.#captureTimes.at(-1)?.endSeconds ?? 0;
+    const bufferedSeconds = Math.min(buffered.end(buffered.length - 1), edgeSeconds) - currentTime;
     const excessSeconds = bufferedSeconds - this.#latency.targetSeconds;
     // A seek decodes from the last keyframe. Allowing for its duration prevents a seek loop.
     const threshold = SEEK_THRESHOLD_SECONDS + this.#seekDurationSeconds;

@@ -1,21 +1,27 @@
 //! Video formats at the two ends of a Gust stream. Relays never use this crate.
 //!
 //! ```text
-//! encoder -> rtmp -> transmux -> (publisher, relays, viewer) -> playback -> pipe, hls or browser
+//! encoder -> rtmp -> transmux -> (publisher, relays, viewer) -> playback -> file, hls or browser
 //! ```
 //!
-//! A video stream's payload is a series of fragmented MP4 fragments (`moof` and `mdat`) with H.264
-//! and AAC samples. A fragment may span several parts. The initialization segment (`ftyp` and
-//! `moov`) is the codec init that accompanies keyframe parts.
+//! A video stream's payload is a series of fragmented MP4 fragments (`moof` and `mdat`), each with
+//! at most one video and one audio track. A fragment may span several parts. The initialization
+//! segment (`ftyp` and `moov`) is the codec init that accompanies keyframe parts.
 
+mod aac;
+mod bits;
 #[cfg(not(target_arch = "wasm32"))]
 pub mod hls;
+mod mp4;
+#[cfg(not(target_arch = "wasm32"))]
+mod output;
 mod playback;
 #[cfg(not(target_arch = "wasm32"))]
 pub mod rtmp;
 #[cfg(not(target_arch = "wasm32"))]
 pub mod transmux;
 
-pub use playback::{
-    Fragment, FragmentAssembler, InitSegment, Mp4Error, OutputAssembler, PlayedPart,
-};
+pub use mp4::{InitSegment, Mp4Error};
+#[cfg(not(target_arch = "wasm32"))]
+pub use output::{OutputAssembler, OutputError, OutputWriter};
+pub use playback::{Fragment, FragmentAssembler, PlayedPart, PlayerAdapter};

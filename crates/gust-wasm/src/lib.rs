@@ -6,7 +6,7 @@ mod record_store;
 use std::collections::VecDeque;
 
 use gust_log::{ChannelId, ControlRecord, Rejection, VerifiedPart};
-use gust_media::{FragmentAssembler, PlayedPart};
+use gust_media::{FragmentAssembler, PlayedPart, PlayerAdapter};
 use gust_viewer::{Playback, StartAt, Viewer, ViewerConfig, ViewerEvent};
 use gust_wire::{
     CloseReason, Command, ConnectionId, FrameError, Input, Instant, Message, Node, Now,
@@ -30,6 +30,7 @@ pub struct BrowserViewer {
     link: ShareLink,
     viewer: Viewer,
     assembler: FragmentAssembler,
+    adapter: PlayerAdapter,
     head_capture_time_ms: u64,
     outputs: VecDeque<Output>,
 }
@@ -63,6 +64,7 @@ impl BrowserViewer {
             link,
             viewer,
             assembler: FragmentAssembler::default(),
+            adapter: PlayerAdapter::for_browser(),
             head_capture_time_ms: 0,
             outputs: VecDeque::new(),
         })
@@ -199,6 +201,7 @@ impl BrowserViewer {
 impl BrowserViewer {
     fn reset_media(&mut self) {
         self.assembler = FragmentAssembler::default();
+        self.adapter = PlayerAdapter::for_browser();
         self.head_capture_time_ms = 0;
     }
 
@@ -287,8 +290,12 @@ impl BrowserViewer {
 
     fn assemble_part(&mut self, part: &VerifiedPart) -> Result<(), gust_media::Mp4Error> {
         for fragment in self.assembler.push_part(PlayedPart::from(part))? {
+            let Some(fragment) = self.adapter.adapt_fragment(fragment) else {
+                continue;
+            };
             let fragment = Fragment {
-                data: fragment.data,
+                data: fragment.encode_boxes(),
+                has_video: fragment.has_video(),
                 init: fragment.is_keyframe.then(|| fragment.init.data.clone()),
                 has_new_init: fragment.has_new_init,
                 mime_type: fragment.init.mime_type.clone(),

@@ -51,6 +51,8 @@ pub struct Fragment {
     #[tsify(type = "Uint8Array<ArrayBuffer> | undefined")]
     pub init: Option<Bytes>,
     pub has_new_init: bool,
+    /// False if only the audio advances, under a still picture or none.
+    pub has_video: bool,
     pub mime_type: String,
     pub start_seconds: f64,
     pub end_seconds: f64,

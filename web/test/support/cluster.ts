@@ -124,10 +124,10 @@ export class Cluster {
     const file = `clip-${clipId}.flv`;
     const bit = `mod(floor((N+${clipId << BARCODE.indexBitCount})/pow(2,X)),2)`;
     await this.runCommand(`ffmpeg -v error -f lavfi -i ${[
-      `nullsrc=s=${BARCODE.bitCount}x2:r=${FRAME_RATE},format=gray,geq='255*${bit}',`,
+      `nullsrc=s=${BARCODE.bitCount}x2:r=${FRAME_RATE}:d=${seconds},format=gray,geq='255*${bit}',`,
       `scale=${width}:16:flags=neighbor[barcode];`,
-      `testsrc2=s=${width}x${height}:r=${FRAME_RATE}[picture];[picture][barcode]overlay`,
-    ].join("")} -f lavfi -i sine=r=48000 -t ${seconds} -pix_fmt yuv420p -c:v libx264
+      `testsrc2=s=${width}x${height}:r=${FRAME_RATE}:d=${seconds}[picture];[picture][barcode]overlay`,
+    ].join("")} -f lavfi -i sine=r=48000:d=${seconds} -t ${seconds} -pix_fmt yuv420p -c:v libx264
       -preset veryfast -bf 2 -g 60 -sc_threshold 0 -c:a aac -aac_coder fast ${options} ${file}`);
     return file;
   }

@@ -41,7 +41,7 @@ export function testPlayer(name: string, runTest: (fixture: Fixture) => Promise<
         player.readLastFrame(),
         states,
       ]);
-      console.error(cluster.formatLogs(), JSON.stringify(details), player.errors);
+      console.error(`${cluster.formatLogs()}\n${JSON.stringify(details)}`, player.errors);
       throw error;
     }
   });

@@ -10,7 +10,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use tokio::sync::watch;
 
-use crate::{FragmentAssembler, Mp4Error, PlayedPart};
+use crate::{FragmentAssembler, Mp4Error, PlayedPart, PlayerAdapter};
 use playlist::Playlist;
 
 /// The URL path of the media playlist.
@@ -23,6 +23,7 @@ const FIRST_SEGMENT_TIMEOUT: Duration = Duration::from_secs(15);
 #[derive(Debug, Default)]
 pub struct HlsGateway {
     assembler: FragmentAssembler,
+    adapter: PlayerAdapter,
     playlist: watch::Sender<Playlist>,
 }
 
@@ -32,12 +33,17 @@ impl HlsGateway {
         axum::Router::new()
             .route(PLAYLIST_PATH, get(serve_playlist))
             .route("/{name}", get(serve_segment))
+            // Pages of any origin may play the stream, which is public.
+            .layer(axum::middleware::map_response(
+                async |response: Response| ([(header::ACCESS_CONTROL_ALLOW_ORIGIN, "*")], response),
+            ))
             .with_state(self.playlist.subscribe())
     }
 
     /// Adds a verified part.
     pub fn push_part(&mut self, part: PlayedPart) -> Result<(), Mp4Error> {
-        for fragment in self.assembler.push_part(part)? {
+        let fragments = self.assembler.push_part(part)?.into_iter();
+        for fragment in fragments.filter_map(|fragment| self.adapter.adapt_fragment(fragment)) {
             self.playlist
                 .send_modify(|playlist| playlist.push_fragment(&fragment));
         }

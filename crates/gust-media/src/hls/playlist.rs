@@ -15,10 +15,12 @@ const TARGET_DURATION_SECONDS: u64 = 2;
 const MAX_SEGMENT_DURATION: Duration = Duration::from_millis(2_490);
 /// A keyframe ends a segment of at least this duration, which admits jitter in 1 s intervals.
 const MIN_SEGMENT_DURATION: Duration = Duration::from_millis(900);
-/// The playlist covers more than the 8.3 s between OBS's default keyframes.
-const LISTED_SEGMENT_COUNT: usize = 10;
-/// Removed segments must stay available for one more playlist duration (section 6.2.2).
-const RETAINED_SEGMENT_COUNT: usize = 2 * LISTED_SEGMENT_COUNT + 1;
+/// Players start this far before the end of the playlist (section 6.3.3).
+const LIVE_EDGE_DISTANCE: Duration = Duration::from_secs(3 * TARGET_DURATION_SECONDS);
+/// The playlist is longer only if it must reach back to a keyframe.
+const MIN_LISTED_COUNT: usize = 10;
+/// A keyframe interval of two minutes.
+const MAX_LISTED_COUNT: usize = 50;
 /// 2.5 s at 50 Mbit/s. It bounds memory whatever durations the stream declares.
 const MAX_SEGMENT_SIZE: usize = 16 << 20;
 
@@ -28,6 +30,8 @@ pub(super) struct Playlist {
     /// Describes the segment that is being filled.
     open_info: SegmentInfo,
     open_data: Vec<u8>,
+    /// The number of the first segment in the playlist.
+    first_listed_number: u64,
     is_ended: bool,
 }
 
@@ -38,24 +42,31 @@ struct SegmentInfo {
     init_number: u64,
     init: Bytes,
     duration: Duration,
+    starts_with_keyframe: bool,
 }
 
 impl Playlist {
     pub fn push_fragment(&mut self, fragment: &Fragment) {
         let duration = fragment.time.end - fragment.time.start;
+        let data = fragment.encode_boxes();
         let is_discontinuity = fragment.is_discontinuity || fragment.has_new_init;
         if is_discontinuity
-            || (fragment.is_keyframe && self.open_info.duration >= MIN_SEGMENT_DURATION)
+            || (fragment.is_keyframe
+                && (self.open_info.duration >= MIN_SEGMENT_DURATION
+                    || !self.open_info.starts_with_keyframe))
             || self.open_info.duration + duration > MAX_SEGMENT_DURATION
-            || self.open_data.len() + fragment.data.len() > MAX_SEGMENT_SIZE
+            || self.open_data.len() + data.len() > MAX_SEGMENT_SIZE
         {
             self.close_segment();
+        }
+        if self.open_data.is_empty() {
+            self.open_info.starts_with_keyframe = fragment.is_keyframe;
         }
         self.open_info.discontinuity_number += u64::from(is_discontinuity);
         self.open_info.init_number += u64::from(fragment.has_new_init);
         self.open_info.init = fragment.init.data.clone();
         self.open_info.duration += duration;
-        self.open_data.extend_from_slice(&fragment.data);
+        self.open_data.extend_from_slice(&data);
     }
 
     pub fn end_stream(&mut self) {
@@ -93,24 +104,54 @@ impl Playlist {
         if self.open_data.is_empty() {
             return;
         }
-        if self.segments.len() == RETAINED_SEGMENT_COUNT {
-            self.segments.pop_front();
-        }
         let data = std::mem::take(&mut self.open_data);
         self.segments
             .push_back((self.open_info.clone(), data.into()));
         self.open_info.number += 1;
         self.open_info.duration = Duration::ZERO;
+        let entry_number = self
+            .find_entry_segment()
+            .map_or(u64::MAX, |info| info.number);
+        let get_first_number = |count: usize| self.open_info.number.saturating_sub(count as u64);
+        self.first_listed_number = entry_number
+            .clamp(
+                get_first_number(MAX_LISTED_COUNT),
+                get_first_number(MIN_LISTED_COUNT),
+            )
+            .max(self.first_listed_number);
+        // Removed segments stay available for one more playlist duration (section 6.2.2).
+        let first_retained_number = self
+            .first_listed_number
+            .saturating_sub(MIN_LISTED_COUNT as u64 + 1);
+        self.segments
+            .retain(|(info, _)| info.number >= first_retained_number);
+    }
+
+    fn list_segments(&self) -> impl DoubleEndedIterator<Item = &SegmentInfo> {
+        let segments = self.segments.iter().map(|(info, _)| info);
+        segments.filter(|info| info.number >= self.first_listed_number)
+    }
+
+    /// Returns the newest segment with a keyframe at which a live player may start, or else the
+    /// oldest with a keyframe.
+    fn find_entry_segment(&self) -> Option<&SegmentInfo> {
+        let (mut entry, mut distance) = (None, Duration::ZERO);
+        for info in self.list_segments().rev() {
+            distance += info.duration;
+            if info.starts_with_keyframe {
+                entry = Some(info);
+                if distance >= LIVE_EDGE_DISTANCE {
+                    break;
+                }
+            }
+        }
+        entry
     }
 }
 
 impl fmt::Display for Playlist {
     fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let first_index = self.segments.len().saturating_sub(LISTED_SEGMENT_COUNT);
-        let first = self
-            .segments
-            .get(first_index)
-            .map_or(&self.open_info, |(info, _)| info);
+        let first = self.list_segments().next().unwrap_or(&self.open_info);
         writeln!(output, "#EXTM3U\n#EXT-X-VERSION:6")?;
         writeln!(output, "#EXT-X-TARGETDURATION:{TARGET_DURATION_SECONDS}")?;
         writeln!(output, "#EXT-X-MEDIA-SEQUENCE:{}", first.number)?;
@@ -119,8 +160,20 @@ impl fmt::Display for Playlist {
             "#EXT-X-DISCONTINUITY-SEQUENCE:{}",
             first.discontinuity_number
         )?;
+        if let Some(entry) = self.find_entry_segment().filter(|_| !self.is_ended) {
+            // Without this tag a player may start between keyframes, where nothing decodes.
+            let earlier = self
+                .list_segments()
+                .filter(|info| info.number < entry.number);
+            let offset = earlier.map(|info| info.duration).sum::<Duration>() + entry.duration / 10;
+            writeln!(
+                output,
+                "#EXT-X-START:TIME-OFFSET={:.3}",
+                offset.as_secs_f64()
+            )?;
+        }
         let mut previous_number = None;
-        for (info, _) in self.segments.range(first_index..) {
+        for info in self.list_segments() {
             if previous_number != Some(info.discontinuity_number) {
                 if previous_number.is_some() {
                     writeln!(output, "#EXT-X-DISCONTINUITY")?;

@@ -1,6 +1,6 @@
 //! Turns the verified parts that a viewer plays into input for a video decoder.
 
-mod boxes;
+mod adapter;
 mod splice;
 
 use std::ops::Range;
@@ -9,7 +9,9 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 
-pub use boxes::{InitSegment, Mp4Error};
+use crate::mp4::boxes::BoxBody;
+use crate::mp4::{InitSegment, Mp4Error, Run, Track, decode_fragment, encode_fragment};
+pub use adapter::PlayerAdapter;
 use splice::Splicer;
 
 /// Above the largest fragment that the transmuxer emits: per track, 4 MiB and one 16 MiB frame.
@@ -42,31 +44,48 @@ impl From<&gust_log::VerifiedPart> for PlayedPart {
     }
 }
 
-/// A complete fragment whose preceding frames, back to a keyframe, have all been emitted.
+/// A complete fragment whose frames depend only on frames that have been emitted.
 #[derive(Debug, Clone)]
 pub struct Fragment {
-    /// One `moof` and its `mdat`.
-    pub data: Bytes,
-    /// The initialization segment that decodes `data`.
+    /// The initialization segment that decodes the fragment.
     pub init: Arc<InitSegment>,
     /// `init` differs from that of the previous fragment.
     pub has_new_init: bool,
-    /// The fragment starts with a keyframe.
+    /// Playback can start at the fragment.
     pub is_keyframe: bool,
     /// The fragment is the first, or follows a gap or an encoder restart.
     pub is_discontinuity: bool,
     /// The decode time that the fragment adds to the output timeline.
     pub time: Range<Duration>,
+    sequence_number: u32,
+    /// Each run has a sample, and a track in `init`.
+    pub(crate) video: Option<Run>,
+    pub(crate) audio: Option<Run>,
+}
+
+impl Fragment {
+    /// Returns one `moof` and its `mdat`.
+    pub fn encode_boxes(&self) -> Bytes {
+        let runs: Vec<Run> = self.video.iter().chain(&self.audio).cloned().collect();
+        encode_fragment(self.sequence_number, &runs)
+    }
+
+    /// Returns whether the fragment holds a picture.
+    pub fn has_video(&self) -> bool {
+        self.video.is_some()
+    }
 }
 
 /// Joins parts into whole fragments on a continuous timeline that starts at zero. After a gap it
-/// resumes at the next keyframe. Only decode times are rewritten, never samples.
+/// resumes at the next keyframe. The data of a sample is never changed.
 #[derive(Debug, Default)]
 pub struct FragmentAssembler {
     init: Option<Arc<InitSegment>>,
     has_new_init: bool,
     /// False until a keyframe part arrives, at the start and after a gap.
     is_synchronized: bool,
+    /// The presentation time of the first sync picture since then.
+    entry_time: Option<i128>,
     buffer: BytesMut,
     is_keyframe_buffered: bool,
     splicer: Splicer,
@@ -81,13 +100,15 @@ impl FragmentAssembler {
     /// Discards the incomplete fragment, and every part before the next keyframe.
     pub fn handle_gap(&mut self) {
         self.is_synchronized = false;
+        self.entry_time = None;
         self.buffer.clear();
-        self.splicer.start_run();
+        self.splicer.request_splice();
     }
 
     fn append_part(&mut self, part: PlayedPart) -> Result<Vec<Fragment>, Mp4Error> {
         if part.is_discontinuity {
-            self.splicer.start_run();
+            self.entry_time = None;
+            self.splicer.request_splice();
         }
         if part.is_keyframe && !part.payload.is_empty() {
             self.start_keyframe(part.init)?;
@@ -100,8 +121,8 @@ impl FragmentAssembler {
         }
         self.buffer.extend_from_slice(&part.payload);
         let mut fragments = Vec::new();
-        while let Some(length) = boxes::find_fragment_length(&self.buffer)? {
-            fragments.push(self.take_fragment(length, &init)?);
+        while let Some(length) = find_fragment_length(&self.buffer)? {
+            fragments.extend(self.take_fragment(length, &init)?);
         }
         Ok(fragments)
     }
@@ -128,57 +149,78 @@ impl FragmentAssembler {
         &mut self,
         length: usize,
         init: &Arc<InitSegment>,
-    ) -> Result<Fragment, Mp4Error> {
-        let mut data = self.buffer.split_to(length);
-        let spans = init.read_track_spans(&data)?;
-        let is_discontinuity = !self.splicer.is_continuous(&spans);
-        if is_discontinuity {
-            self.splicer.start_run();
+    ) -> Result<Option<Fragment>, Mp4Error> {
+        let (sequence_number, mut runs) = decode_fragment(&self.buffer.split_to(length).freeze())?;
+        if runs
+            .iter()
+            .any(|run| init.find_track(run.track_id).is_none())
+        {
+            return Err(Mp4Error::Unsupported("a fragment has an undeclared track"));
         }
-        Ok(Fragment {
-            time: self.splicer.shift_fragment(&mut data, &spans),
-            data: data.freeze(),
+        let mut take_run = |track: &Option<Track>| {
+            let id = track.as_ref()?.id;
+            runs.extract_if(.., |run| run.track_id == id).next()
+        };
+        let video = take_run(&init.video).and_then(|run| self.remove_undecodable_pictures(run));
+        let [mut video, mut audio] =
+            [video, take_run(&init.audio)].map(|run| run.filter(|run| !run.samples.is_empty()));
+        if video.is_none() && audio.is_none() {
+            return Ok(None);
+        }
+        let get_timescale = |track: &Option<Track>| track.as_ref().map(|track| track.timescale);
+        let (time, is_discontinuity) = self.splicer.shift_runs([
+            video.as_mut().zip(get_timescale(&init.video)),
+            audio.as_mut().zip(get_timescale(&init.audio)),
+        ]);
+        Ok(Some(Fragment {
             init: init.clone(),
             has_new_init: std::mem::take(&mut self.has_new_init),
             is_keyframe: std::mem::take(&mut self.is_keyframe_buffered),
             is_discontinuity,
-        })
+            time,
+            sequence_number,
+            video,
+            audio,
+        }))
+    }
+
+    /// Removes the pictures before the entry point, in decode order or, in an open group of
+    /// pictures, in presentation order. Their reference pictures were not played.
+    fn remove_undecodable_pictures(&mut self, mut run: Run) -> Option<Run> {
+        let is_entry = self.entry_time.is_none();
+        if is_entry {
+            run.remove_prefix(run.samples.iter().position(|sample| sample.is_sync)?);
+            self.entry_time =
+                Some(i128::from(run.start) + i128::from(run.samples[0].composition_offset));
+        } else if run.samples.first()?.is_sync {
+            self.entry_time = Some(i128::MIN);
+        }
+        let (entry_time, mut time) = (self.entry_time?, i128::from(run.start));
+        // The next picture takes over the decode time of those removed.
+        let mut removed_duration = 0_u32;
+        run.samples.retain_mut(|sample| {
+            let is_decodable = time + i128::from(sample.composition_offset) >= entry_time;
+            time += i128::from(sample.duration);
+            sample.duration = sample.duration.saturating_add(removed_duration);
+            sample.composition_offset = sample
+                .composition_offset
+                .saturating_add_unsigned(removed_duration);
+            removed_duration = if is_decodable { 0 } else { sample.duration };
+            is_decodable
+        });
+        if let Some(last) = run.samples.last_mut() {
+            last.duration = last.duration.saturating_add(removed_duration);
+        }
+        Some(run)
     }
 }
 
-/// Produces the bytes for a file or pipe. Video becomes one playable fragmented MP4 stream; the
-/// payloads of any other stream pass through unchanged.
-#[derive(Debug, Default)]
-pub struct OutputAssembler {
-    assembler: FragmentAssembler,
-    /// The stream has a codec init that is not MP4.
-    has_foreign_init: bool,
-}
-
-impl OutputAssembler {
-    /// Adds a part and returns the buffers to write, in order. Video starts at its first keyframe.
-    pub fn push_part(&mut self, part: PlayedPart) -> Vec<Bytes> {
-        if let Some(init) = part.init.clone() {
-            self.has_foreign_init = InitSegment::parse(init).is_err();
-        }
-        if !part.needs_init || self.has_foreign_init {
-            return vec![part.payload];
-        }
-        let fragments = self.assembler.push_part(part).unwrap_or_else(|error| {
-            tracing::warn!(%error, "skipping to the next keyframe");
-            Vec::new()
-        });
-        let buffers = fragments.into_iter().flat_map(|fragment| {
-            [
-                fragment.has_new_init.then(|| fragment.init.data.clone()),
-                Some(fragment.data),
-            ]
-        });
-        buffers.flatten().collect()
-    }
-
-    /// Reports that parts are missing before the next one.
-    pub fn handle_gap(&mut self) {
-        self.assembler.handle_gap();
+/// Returns the length of the first fragment in `buffer`, once its `mdat` is complete.
+fn find_fragment_length(buffer: &[u8]) -> Result<Option<usize>, Mp4Error> {
+    let (mut boxes, expected) = (BoxBody(buffer), b"mdat".into());
+    match (boxes.next_child(), boxes.next_child()) {
+        (_, None) => Ok(None),
+        (_, Some((kind, _))) if kind == expected => Ok(Some(buffer.len() - boxes.0.len())),
+        _ => Err(Mp4Error::MissingBox(expected)),
     }
 }

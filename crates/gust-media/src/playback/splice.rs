@@ -3,92 +3,95 @@
 //! Source timestamps restart when the encoder reconnects and jump at gaps. Browsers stop at a hole
 //! in the timeline, and ffmpeg discards frames after a backward jump.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use super::boxes::{MAX_TRACK_COUNT, TrackSpan};
+use crate::mp4::Run;
 
 const NANOS_PER_SECOND: i128 = 1_000_000_000;
 
+/// The video run and the audio run of a fragment, each with its timescale.
+pub(super) type Runs<'a> = [Option<(&'a mut Run, u32)>; 2];
+
 #[derive(Debug, Default)]
 pub(super) struct Splicer {
-    /// Output time minus source time; `None` if the next fragment starts a new run. All tracks
-    /// share it, which preserves their synchronization.
+    /// Output time minus source time; `None` if the next fragment is spliced. The tracks share it,
+    /// which preserves their synchronization.
     offset_ns: Option<i128>,
-    /// The source start and the output end of the last fragment, by track ID.
-    tracks: BTreeMap<u32, TrackProgress>,
-}
-
-#[derive(Debug)]
-struct TrackProgress {
-    source_start_ns: i128,
+    /// The source time at which the last run of each track started, since the last splice.
+    source_starts_ns: [Option<i128>; 2],
+    last_sample_starts_ns: [Option<i128>; 2],
+    output_ends_ns: [i128; 2],
     output_end_ns: i128,
 }
 
 impl Splicer {
     /// Makes the next fragment follow the last one directly.
-    pub fn start_run(&mut self) {
+    pub fn request_splice(&mut self) {
         self.offset_ns = None;
+        self.source_starts_ns = [None; 2];
     }
 
-    /// Returns whether `spans` continue the source timeline of the previous fragment.
-    pub fn is_continuous(&self, spans: &[TrackSpan]) -> bool {
-        self.offset_ns.is_some()
-            && spans.iter().all(|span| {
-                let progress = self.tracks.get(&span.track_id);
-                progress.is_none_or(|last| get_start_ns(span) > last.source_start_ns)
-            })
-    }
-
-    /// Rewrites the decode times in `fragment`, and returns the output time that it covers.
-    pub fn shift_fragment(&mut self, fragment: &mut [u8], spans: &[TrackSpan]) -> Range<Duration> {
-        let start_ns = self.get_output_end_ns();
+    /// Rewrites the decode times of `runs`. Returns the output time that they add, and whether they
+    /// were spliced.
+    pub fn shift_runs(&mut self, runs: Runs) -> (Range<Duration>, bool) {
+        let starts_ns = runs.each_ref().map(|run| {
+            run.as_ref()
+                .map(|(run, timescale)| convert_to_ns(run.start, *timescale))
+        });
+        let mut pairs = starts_ns.iter().zip(self.source_starts_ns);
+        if pairs.any(|(start, last)| start.is_some() && *start <= last) {
+            self.request_splice();
+        }
+        let is_spliced = self.offset_ns.is_none();
         let offset_ns = self
             .offset_ns
-            .unwrap_or_else(|| self.compute_offset_ns(spans));
+            .unwrap_or_else(|| self.compute_offset_ns(starts_ns));
         self.offset_ns = Some(offset_ns);
-        for span in spans {
-            let scaled_offset = offset_ns * i128::from(span.timescale) + NANOS_PER_SECOND / 2;
-            let start = i128::from(span.start) + scaled_offset.div_euclid(NANOS_PER_SECOND);
-            let start = start.clamp(0, u64::MAX.into()) as u64;
-            fragment[span.start_field.clone()].copy_from_slice(&start.to_be_bytes());
-            let progress = TrackProgress {
-                source_start_ns: get_start_ns(span),
-                output_end_ns: convert_to_ns(start.saturating_add(span.duration), span.timescale),
+        let previous_end_ns = self.output_end_ns;
+        for (index, run) in runs.into_iter().enumerate() {
+            let Some((run, timescale)) = run else {
+                continue;
             };
-            self.tracks.insert(span.track_id, progress);
+            let scaled_offset = offset_ns * i128::from(timescale) + NANOS_PER_SECOND / 2;
+            let start = i128::from(run.start) + scaled_offset.div_euclid(NANOS_PER_SECOND);
+            let earliest = self.last_sample_starts_ns[index].map_or(0, |ns| {
+                (ns + 1) * i128::from(timescale) / NANOS_PER_SECOND + 1
+            });
+            run.start = start.max(earliest).min(u64::MAX.into()) as u64;
+            absorb_delay(run, (earliest - start).clamp(0, i32::MAX.into()) as u32);
+            let last_duration = run.samples.last().map_or(0, |sample| sample.duration);
+            self.last_sample_starts_ns[index] = Some(convert_to_ns(
+                run.get_end().saturating_sub(last_duration.into()),
+                timescale,
+            ));
+            self.source_starts_ns[index] = starts_ns[index];
+            self.output_ends_ns[index] = convert_to_ns(run.get_end(), timescale);
+            self.output_end_ns = self.output_end_ns.max(self.output_ends_ns[index]);
         }
-        // A streamer can sign an init with new track IDs at every keyframe.
-        if self.tracks.len() > MAX_TRACK_COUNT {
-            self.tracks
-                .retain(|&id, _| spans.iter().any(|span| span.track_id == id));
-        }
-        let end_ns = self.get_output_end_ns().max(start_ns);
-        Duration::from_nanos(start_ns as u64)..Duration::from_nanos(end_ns as u64)
+        let [start, end] =
+            [previous_end_ns, self.output_end_ns].map(|ns| Duration::from_nanos(ns as u64));
+        (start..end, is_spliced)
     }
 
-    /// Returns the smallest offset with which no track overlaps its earlier output.
-    fn compute_offset_ns(&self, spans: &[TrackSpan]) -> i128 {
-        let offsets = spans.iter().map(|span| {
-            let progress = self.tracks.get(&span.track_id);
-            progress.map_or(self.get_output_end_ns(), |last| last.output_end_ns)
-                - get_start_ns(span)
-        });
-        offsets.max().unwrap_or(0)
-    }
-
-    fn get_output_end_ns(&self) -> i128 {
-        self.tracks
-            .values()
-            .map(|track| track.output_end_ns)
-            .max()
-            .unwrap_or(0)
+    /// Returns the smallest offset with which no track overlaps its earlier output. A track that is
+    /// absent is assumed to start with the other.
+    fn compute_offset_ns(&self, starts_ns: [Option<i128>; 2]) -> i128 {
+        let fallback_ns = starts_ns[0].or(starts_ns[1]).unwrap_or(0);
+        let get_offset =
+            |index: usize| self.output_ends_ns[index] - starts_ns[index].unwrap_or(fallback_ns);
+        get_offset(0).max(get_offset(1))
     }
 }
 
-fn get_start_ns(span: &TrackSpan) -> i128 {
-    convert_to_ns(span.start, span.timescale)
+/// Shortens the first samples of a run that starts `delay` late, so that the later ones are on time.
+/// This happens to a track that starts earlier than the fragment at a splice, but arrives after it.
+fn absorb_delay(run: &mut Run, mut delay: u32) {
+    for sample in &mut run.samples {
+        let reduction = delay.min(sample.duration.saturating_sub(1));
+        sample.duration -= reduction;
+        delay -= reduction;
+    }
 }
 
 /// Saturates at `u64::MAX` (584 years), which keeps every product above within `i128`.

@@ -9,13 +9,11 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
 use super::{IngestConfig, IngestEvent, Session, SessionError, SessionEvent};
-use crate::transmux::{TransmuxError, Transmuxer};
+use crate::transmux::{STILL_TIMEOUT, TransmuxError, Transmuxer};
 
 /// Encoders present the stream key within a few round trips.
 const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
-/// Pending frames are published after this much silence, before they become stale.
-const FLUSH_TIMEOUT: Duration = Duration::from_millis(500);
-/// Bounds a write to a client that does not read, and the wait for a refused client to close.
+/// Bounds a write to a client that does not read, and the wait for a client to close.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 const READ_BUFFER_SIZE: usize = 32 << 10;
 
@@ -70,7 +68,8 @@ impl Connection {
                 let reason = error.to_string();
                 self.emit_event(IngestEvent::Refused(self.address, error))
                     .await;
-                self.refuse_client(&reason).await;
+                self.session.send_refusal(&reason);
+                self.wait_for_close().await;
                 None
             }
         }
@@ -79,16 +78,16 @@ impl Connection {
     /// Emits the stream's chunks until it ends or `stop` resolves.
     pub async fn forward_stream(mut self, stop: oneshot::Receiver<()>) {
         self.emit_event(IngestEvent::Connected(self.address)).await;
-        let result = self.transmux_until(stop).await;
-        let error = result
-            .and(self.transmuxer.flush().map_err(Into::into))
-            .err();
+        let error = self.transmux_until(stop).await.err();
+        self.transmuxer.flush();
         self.emit_chunks().await;
         let reason = error.as_ref().map(ToString::to_string);
         self.emit_event(IngestEvent::Disconnected(error)).await;
         if let Some(reason) = reason {
-            self.refuse_client(&reason).await;
+            self.session.send_refusal(&reason);
         }
+        // A replacing encoder does not wait for this.
+        tokio::spawn(self.wait_for_close());
     }
 
     async fn wait_for_publish(&mut self) -> Result<bool, ConnectionError> {
@@ -119,9 +118,9 @@ impl Connection {
             self.write_output().await?;
             tokio::select! {
                 _ = &mut stop => return Ok(()),
-                result = timeout(FLUSH_TIMEOUT, self.read_input()) => match result {
+                result = timeout(STILL_TIMEOUT, self.read_input()) => match result {
                     Ok(length) => if length? == 0 { return Ok(()) },
-                    Err(_) => self.transmuxer.flush()?,
+                    Err(_) => self.transmuxer.handle_timeout(Instant::now()),
                 },
             }
         }
@@ -141,10 +140,10 @@ impl Connection {
         .await?
     }
 
-    /// Sends `reason`, then discards input: closing with unread input would reset the connection
-    /// before the client has read the reason.
-    async fn refuse_client(&mut self, reason: &str) {
-        self.session.send_refusal(reason);
+    /// Sends pending output, then discards input until the client closes. Closing with unread input
+    /// would reset the connection before a refusal is read, and GStreamer fails if the server closes
+    /// first.
+    async fn wait_for_close(mut self) {
         if self.write_output().await.is_ok() {
             let mut sink = tokio::io::sink();
             let _ = timeout(WRITE_TIMEOUT, tokio::io::copy(&mut self.socket, &mut sink)).await;
@@ -152,6 +151,9 @@ impl Connection {
     }
 
     async fn emit_chunks(&mut self) {
+        while let Some(warning) = self.transmuxer.poll_warning() {
+            self.emit_event(IngestEvent::Warning(warning)).await;
+        }
         while let Some(chunk) = self.transmuxer.poll_chunk() {
             self.emit_event(IngestEvent::Chunk(chunk, self.transmuxer.get_format()))
                 .await;

@@ -3,6 +3,7 @@
 //! The newest connection with the correct stream key replaces the previous one, so an encoder can
 //! reconnect while its old socket is half open.
 
+mod chunk;
 mod connection;
 mod session;
 
@@ -13,7 +14,7 @@ use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::{AbortHandle, JoinHandle, JoinSet};
 
-use crate::transmux::{MediaChunk, StreamFormat};
+use crate::transmux::{MediaChunk, StreamFormat, TransmuxWarning};
 use connection::Connection;
 pub use connection::ConnectionError;
 pub use session::{Session, SessionError, SessionEvent};
@@ -42,6 +43,8 @@ pub enum IngestEvent {
     Connected(SocketAddr),
     /// The next fragment, and the format of its stream.
     Chunk(MediaChunk, StreamFormat),
+    /// The stream is carried, but has this property that viewers will notice.
+    Warning(TransmuxWarning),
     /// The encoder left or was replaced, or its stream failed with this error.
     Disconnected(Option<ConnectionError>),
     /// A client at this address was refused before it published.

@@ -1,24 +1,21 @@
 //! The server side of one publish-only RTMP connection, without I/O.
 //!
-//! The handshake, chunking and AMF encoding come from `rtmp-rs`. Metadata and command objects are
+//! The handshake and the encoding of replies come from `rtmp-rs`. Metadata and command objects are
 //! never decoded, so an encoder's private extensions cannot fail a stream.
-
-use std::collections::BTreeSet;
 
 use bytes::{Buf, Bytes, BytesMut};
 use rtmp_rs::amf::AmfValue;
-use rtmp_rs::protocol::chunk::{ChunkDecoder, ChunkEncoder, RtmpChunk};
+use rtmp_rs::protocol::chunk::{ChunkEncoder, RtmpChunk};
 use rtmp_rs::protocol::constants as rtmp;
 use rtmp_rs::protocol::handshake::{Handshake, HandshakeRole};
 use rtmp_rs::protocol::message::{Command, ConnectResponseBuilder, RtmpMessage, UserControlEvent};
 use subtle::ConstantTimeEq;
 
+use super::chunk::{ChunkDecoder, MAX_CHUNK_STREAM_COUNT};
 use crate::transmux::{Tag, TagKind};
 
 /// Input accepted before the stream key: a 3 KiB handshake and a few short commands.
 const MAX_UNAUTHENTICATED_SIZE: u64 = 64 << 10;
-/// Encoders use up to six chunk streams. Each can buffer a message of 16 MiB.
-const MAX_CHUNK_STREAM_COUNT: usize = 16;
 /// Every reply fits in one chunk; some clients cannot reassemble a split command.
 const OUTPUT_CHUNK_SIZE: u32 = 4096;
 /// The one message stream that a connection gets.
@@ -44,9 +41,6 @@ pub enum SessionError {
     /// The client set a chunk size with which no message can complete (RTMP 1.0 section 5.4.1).
     #[error("the RTMP chunk size is 0")]
     ZeroChunkSize,
-    /// The client bundles media in aggregate messages, as some restreaming servers do.
-    #[error("RTMP aggregate messages are not supported; disable them in the sender")]
-    AggregateMessage,
     /// The handshake, a chunk or a control message is malformed.
     #[error("invalid RTMP: {0}")]
     Protocol(#[from] rtmp_rs::error::Error),
@@ -70,7 +64,10 @@ pub struct Session {
     handshake: Handshake,
     decoder: ChunkDecoder,
     encoder: ChunkEncoder,
-    chunk_stream_ids: BTreeSet<[u8; 3]>,
+    /// The `app` property of the `connect` command.
+    application: Vec<u8>,
+    /// The remaining tags of an aggregate message, and that message's timestamp minus the first's.
+    aggregate: (Bytes, u32),
     input: BytesMut,
     output: BytesMut,
     received_size: u64,
@@ -91,7 +88,8 @@ impl Session {
             handshake,
             decoder: ChunkDecoder::new(),
             encoder: ChunkEncoder::new(),
-            chunk_stream_ids: BTreeSet::new(),
+            application: Vec::new(),
+            aggregate: Default::default(),
             input: BytesMut::new(),
             output: BytesMut::new(),
             received_size: 0,
@@ -121,6 +119,10 @@ impl Session {
     /// Processes buffered input up to the next event.
     pub fn poll_event(&mut self) -> Result<Option<SessionEvent>, SessionError> {
         loop {
+            if let Some(mut tag) = Tag::take_from(&mut self.aggregate.0) {
+                tag.timestamp_ms = tag.timestamp_ms.wrapping_add(self.aggregate.1);
+                return Ok(Some(SessionEvent::Tag(tag)));
+            }
             let previous_length = self.input.len();
             if !self.handshake.is_done() {
                 self.advance_handshake()?;
@@ -163,12 +165,8 @@ impl Session {
     }
 
     fn decode_chunk(&mut self) -> Result<Option<SessionEvent>, SessionError> {
-        self.chunk_stream_ids
-            .extend(peek_chunk_stream_id(&self.input));
-        if self.chunk_stream_ids.len() > MAX_CHUNK_STREAM_COUNT {
-            return Err(SessionError::TooManyChunkStreams);
-        }
-        let Some(message) = self.decoder.decode(&mut self.input)? else {
+        let result = self.decoder.decode_chunk(&mut self.input);
+        let Some(message) = result.map_err(|_| SessionError::TooManyChunkStreams)? else {
             return Ok(None);
         };
         let kind = match message.message_type {
@@ -183,7 +181,16 @@ impl Session {
                 self.handle_control(RtmpMessage::from_chunk(&message)?)?;
                 return Ok(None);
             }
-            rtmp::MSG_AGGREGATE => return Err(SessionError::AggregateMessage),
+            // RTMP 1.0 section 7.1.6.
+            rtmp::MSG_AGGREGATE if self.is_publishing => {
+                let first_field = message
+                    .payload
+                    .get(4..8)
+                    .map_or(0, |mut field| field.get_u32());
+                let offset_ms = message.timestamp.wrapping_sub(first_field.rotate_right(8));
+                self.aggregate = (message.payload, offset_ms);
+                return Ok(None);
+            }
             _ => return Ok(None),
         };
         if !self.is_publishing {
@@ -201,7 +208,7 @@ impl Session {
         match message {
             RtmpMessage::SetChunkSize(0) => return Err(SessionError::ZeroChunkSize),
             RtmpMessage::SetChunkSize(size) => self.decoder.set_chunk_size(size),
-            RtmpMessage::Abort { csid } => self.decoder.abort(csid),
+            RtmpMessage::Abort { csid } => self.decoder.abort_message(csid),
             RtmpMessage::WindowAckSize(size) => self.window_size = Some(size),
             RtmpMessage::UserControl(UserControlEvent::PingRequest(time)) => {
                 self.send_control(RtmpMessage::UserControl(UserControlEvent::PingResponse(
@@ -218,6 +225,7 @@ impl Session {
         let transaction_id = read_amf0_number(&mut values).unwrap_or_default();
         match name {
             b"connect" => {
+                self.application = find_application(values).unwrap_or_default().to_vec();
                 self.send_control(RtmpMessage::SetChunkSize(OUTPUT_CHUNK_SIZE));
                 self.encoder.set_chunk_size(OUTPUT_CHUNK_SIZE);
                 self.send_command(ConnectResponseBuilder::new().build(transaction_id));
@@ -243,7 +251,9 @@ impl Session {
     }
 
     fn authenticate_publisher(&mut self, stream_name: &[u8]) -> Result<SessionEvent, SessionError> {
-        if !bool::from(stream_name.trim_ascii().ct_eq(self.stream_key.as_bytes())) {
+        let key =
+            get_last_path_segment(stream_name).or_else(|| get_last_path_segment(&self.application));
+        if !bool::from(key.unwrap_or_default().ct_eq(self.stream_key.as_bytes())) {
             return Err(SessionError::WrongStreamKey);
         }
         self.is_publishing = true;
@@ -284,13 +294,18 @@ impl Session {
     }
 }
 
-/// Returns the chunk stream ID bytes of the basic header (RTMP 1.0 section 5.3.1.1), if complete.
-fn peek_chunk_stream_id(input: &[u8]) -> Option<[u8; 3]> {
-    Some(match input.first()? & 0x3f {
-        0 => [0, *input.get(1)?, 0],
-        1 => [0, *input.get(1)?, *input.get(2)?],
-        id => [id, 0, 0],
-    })
+/// Encoders split a URL into application and stream name in different ways, and keep its query.
+fn get_last_path_segment(name: &[u8]) -> Option<&[u8]> {
+    let path = name.split(|&byte| byte == b'?').next()?;
+    path.rsplit(|&byte| byte == b'/')
+        .map(<[u8]>::trim_ascii)
+        .find(|segment| !segment.is_empty())
+}
+
+fn find_application(command_object: &[u8]) -> Option<&[u8]> {
+    const PROPERTY_NAME: &[u8] = b"\0\x03app";
+    let offset = memchr::memmem::find(command_object, PROPERTY_NAME)?;
+    read_amf0_string(&mut &command_object[offset + PROPERTY_NAME.len()..])
 }
 
 fn read_amf0_string<'a>(values: &mut &'a [u8]) -> Option<&'a [u8]> {

@@ -2,7 +2,7 @@
 
 use bytes::{Buf, Bytes};
 
-use super::TransmuxError;
+use super::report::TransmuxError;
 
 /// The body of one RTMP audio or video message.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -24,23 +24,51 @@ pub enum TagKind {
     Video,
 }
 
+/// What a tag holds for one track.
 #[derive(Debug, PartialEq, Eq)]
-pub(super) enum Packet {
-    VideoConfig(Bytes),
-    VideoFrame(VideoFrame),
-    AudioConfig(Bytes),
-    AudioFrame(Bytes),
-    /// End-of-sequence markers, colour metadata, commands and additional tracks.
-    Ignored,
-}
-
-#[derive(Debug, PartialEq, Eq)]
-pub(super) struct VideoFrame {
+pub(super) struct Packet {
+    pub track_id: u8,
+    /// The Enhanced RTMP FourCC.
+    pub codec: [u8; 4],
+    pub content: Content,
     pub data: Bytes,
-    pub is_keyframe: bool,
-    pub composition_offset_ms: i32,
 }
 
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Content {
+    /// A sequence header.
+    Config,
+    Frame {
+        is_keyframe: bool,
+        composition_offset_ms: i32,
+    },
+}
+
+impl Tag {
+    /// Removes the first tag of an FLV body or RTMP aggregate message from `input`, with the size
+    /// field that follows it. Skips script data. Returns `None` if no complete tag is left.
+    pub fn take_from(input: &mut Bytes) -> Option<Self> {
+        loop {
+            let mut header = input.get(..TAG_HEADER_SIZE)?;
+            let (tag_type, length) = (header.get_u8() & 0x1f, header.get_uint(3) as usize);
+            let timestamp_ms = header.get_u32().rotate_right(8);
+            let end = TAG_HEADER_SIZE + length;
+            let body = take_bytes(input, end + 4).ok()?.slice(TAG_HEADER_SIZE..end);
+            let kind = match tag_type {
+                8 => TagKind::Audio,
+                9 => TagKind::Video,
+                _ => continue,
+            };
+            return Some(Self {
+                kind,
+                timestamp_ms,
+                body,
+            });
+        }
+    }
+}
+
+const TAG_HEADER_SIZE: usize = 11;
 const CODEC_ID_AVC: u8 = 7;
 const SOUND_FORMAT_EXTENDED: u8 = 9;
 const SOUND_FORMAT_AAC: u8 = 10;
@@ -56,106 +84,109 @@ const PACKET_MODIFIER: u8 = 7;
 const MULTITRACK_ONE_TRACK: u8 = 0;
 const MULTITRACK_MANY_CODECS: u8 = 2;
 
-pub(super) fn parse_tag(kind: TagKind, mut body: Bytes) -> Result<Packet, TransmuxError> {
+/// Returns the sequence headers and frames in `tag`, without end markers, metadata and commands.
+pub(super) fn parse_tag(tag: &Tag) -> Result<Vec<Packet>, TransmuxError> {
+    let mut body = tag.body.clone();
     let Ok(first_byte) = body.try_get_u8() else {
-        return Ok(Packet::Ignored);
+        return Ok(Vec::new());
     };
-    match kind {
-        TagKind::Video => parse_video(first_byte, body),
-        TagKind::Audio => parse_audio(first_byte, body),
-    }
-}
-
-fn parse_video(first_byte: u8, mut body: Bytes) -> Result<Packet, TransmuxError> {
     let frame_type = (first_byte >> 4) & 0x07;
-    if frame_type == FRAME_TYPE_COMMAND {
-        return Ok(Packet::Ignored);
+    let is_legacy_video = tag.kind == TagKind::Video && first_byte & VIDEO_EXTENDED_FLAG == 0;
+    let (packet_type, tracks) = match (tag.kind, first_byte >> 4) {
+        (TagKind::Video, _) if frame_type == FRAME_TYPE_COMMAND => return Ok(Vec::new()),
+        (TagKind::Video, _) if is_legacy_video => {
+            let codec = match first_byte & 0x0f {
+                CODEC_ID_AVC => b"avc1",
+                // Unofficial identifiers that predate Enhanced RTMP.
+                12 => b"hvc1",
+                13 => b"av01",
+                codec_id => return Err(TransmuxError::VideoCodec(get_video_codec_name(codec_id))),
+            };
+            (body.try_get_u8()?, vec![(0, *codec, body)])
+        }
+        (TagKind::Video, _) => split_tracks(first_byte, PACKET_VIDEO_MULTITRACK, body)?,
+        (TagKind::Audio, SOUND_FORMAT_AAC) => (body.try_get_u8()?, vec![(0, *b"mp4a", body)]),
+        (TagKind::Audio, SOUND_FORMAT_EXTENDED) => {
+            split_tracks(first_byte, PACKET_AUDIO_MULTITRACK, body)?
+        }
+        (TagKind::Audio, format) => {
+            return Err(TransmuxError::AudioCodec(get_sound_format_name(format)));
+        }
+    };
+    let mut packets = Vec::new();
+    for (track_id, codec, mut data) in tracks {
+        let is_frame = packet_type == PACKET_FRAME
+            || (packet_type == PACKET_FRAME_WITHOUT_OFFSET && tag.kind == TagKind::Video);
+        if !is_frame && packet_type != PACKET_CONFIG {
+            continue;
+        }
+        let has_offset =
+            is_legacy_video || (packet_type == PACKET_FRAME && matches!(&codec, b"avc1" | b"hvc1"));
+        let composition_offset_ms = match has_offset {
+            // The shifts extend the sign of the 24-bit field.
+            true => ((data.try_get_uint(3)? as i32) << 8) >> 8,
+            false => 0,
+        };
+        let content = match is_frame {
+            true => Content::Frame {
+                is_keyframe: frame_type == FRAME_TYPE_KEY,
+                composition_offset_ms,
+            },
+            false => Content::Config,
+        };
+        if !data.is_empty() {
+            packets.push(Packet {
+                track_id,
+                codec,
+                content,
+                data,
+            });
+        }
     }
-    let packet_type = if first_byte & VIDEO_EXTENDED_FLAG != 0 {
-        match parse_extended_header(first_byte, PACKET_VIDEO_MULTITRACK, &mut body)? {
-            None => return Ok(Packet::Ignored),
-            Some((packet_type, codec)) if &codec == b"avc1" => packet_type,
-            Some((_, codec)) => return Err(TransmuxError::VideoCodec(get_four_cc_name(codec))),
-        }
-    } else {
-        match first_byte & 0x0f {
-            CODEC_ID_AVC => body.try_get_u8()?,
-            codec_id => return Err(TransmuxError::VideoCodec(get_video_codec_name(codec_id))),
-        }
-    };
-    let has_offset = first_byte & VIDEO_EXTENDED_FLAG == 0 || packet_type == PACKET_FRAME;
-    let composition_offset_ms = match has_offset {
-        // The shifts extend the sign of the 24-bit field.
-        true => ((body.try_get_uint(3)? as i32) << 8) >> 8,
-        false => 0,
-    };
-    Ok(match packet_type {
-        _ if body.is_empty() => Packet::Ignored,
-        PACKET_CONFIG => Packet::VideoConfig(body),
-        PACKET_FRAME | PACKET_FRAME_WITHOUT_OFFSET => Packet::VideoFrame(VideoFrame {
-            data: body,
-            is_keyframe: frame_type == FRAME_TYPE_KEY,
-            composition_offset_ms,
-        }),
-        _ => Packet::Ignored,
-    })
+    Ok(packets)
 }
 
-fn parse_audio(first_byte: u8, mut body: Bytes) -> Result<Packet, TransmuxError> {
-    let packet_type = match first_byte >> 4 {
-        SOUND_FORMAT_AAC => body.try_get_u8()?,
-        SOUND_FORMAT_EXTENDED => {
-            match parse_extended_header(first_byte, PACKET_AUDIO_MULTITRACK, &mut body)? {
-                None => return Ok(Packet::Ignored),
-                Some((packet_type, codec)) if &codec == b"mp4a" => packet_type,
-                Some((_, codec)) => return Err(TransmuxError::AudioCodec(get_four_cc_name(codec))),
-            }
-        }
-        format => return Err(TransmuxError::AudioCodec(get_sound_format_name(format))),
-    };
-    Ok(match packet_type {
-        _ if body.is_empty() => Packet::Ignored,
-        PACKET_CONFIG => Packet::AudioConfig(body),
-        PACKET_FRAME => Packet::AudioFrame(body),
-        _ => Packet::Ignored,
-    })
-}
+/// The ID, codec and data of one track in a tag.
+type TrackData = (u8, [u8; 4], Bytes);
 
-/// Returns the packet type and codec of track 0 and narrows `body` to that track's data, or
-/// returns `None` if the tag holds only other tracks.
-fn parse_extended_header(
+/// Returns the packet type and the tracks of an Enhanced RTMP tag.
+fn split_tracks(
     first_byte: u8,
     multitrack_packet_type: u8,
-    body: &mut Bytes,
-) -> Result<Option<(u8, [u8; 4])>, TransmuxError> {
+    mut body: Bytes,
+) -> Result<(u8, Vec<TrackData>), TransmuxError> {
     let mut packet_type = first_byte & 0x0f;
     while packet_type == PACKET_MODIFIER {
         let length = match body.try_get_u8()? {
             u8::MAX => usize::from(body.try_get_u16()?),
             length => usize::from(length),
         };
-        take_bytes(body, length + 1)?;
+        take_bytes(&mut body, length + 1)?;
         packet_type = body.try_get_u8()? & 0x0f;
     }
     if packet_type != multitrack_packet_type {
-        return Ok(Some((packet_type, body.try_get_u32()?.to_be_bytes())));
+        return Ok((
+            packet_type,
+            vec![(0, body.try_get_u32()?.to_be_bytes(), body)],
+        ));
     }
     let types = body.try_get_u8()?;
     let (layout, packet_type) = (types >> 4, types & 0x0f);
     let mut codec = body.try_get_u32()?;
+    let mut tracks = Vec::new();
     loop {
         let track_id = body.try_get_u8()?;
         let length = match layout {
             MULTITRACK_ONE_TRACK => body.len(),
             _ => body.try_get_uint(3)? as usize,
         };
-        let data = take_bytes(body, length)?;
-        if track_id == 0 {
-            *body = data;
-            return Ok(Some((packet_type, codec.to_be_bytes())));
-        }
-        if body.is_empty() {
-            return Ok(None);
+        tracks.push((
+            track_id,
+            codec.to_be_bytes(),
+            take_bytes(&mut body, length)?,
+        ));
+        if body.is_empty() || tracks.len() > usize::from(u8::MAX) {
+            return Ok((packet_type, tracks));
         }
         if layout == MULTITRACK_MANY_CODECS {
             codec = body.try_get_u32()?;
@@ -175,10 +206,8 @@ pub(super) fn take_bytes(buffer: &mut Bytes, length: usize) -> Result<Bytes, Tra
     Ok(buffer.split_to(length))
 }
 
-fn get_four_cc_name(codec: [u8; 4]) -> String {
+pub(super) fn get_four_cc_name(codec: [u8; 4]) -> String {
     match &codec {
-        b"hvc1" => "HEVC (H.265)".into(),
-        b"av01" => "AV1".into(),
         b"vp08" => "VP8".into(),
         b"vp09" => "VP9".into(),
         b".mp3" => "MP3".into(),
@@ -190,9 +219,6 @@ fn get_video_codec_name(codec_id: u8) -> String {
     match codec_id {
         2 => "Sorenson H.263 (FLV1)".into(),
         4 | 5 => "VP6".into(),
-        // Unofficial identifiers that predate Enhanced RTMP.
-        12 => get_four_cc_name(*b"hvc1"),
-        13 => get_four_cc_name(*b"av01"),
         other => format!("with FLV codec ID {other}"),
     }
 }
@@ -210,30 +236,26 @@ fn get_sound_format_name(format: u8) -> String {
 mod tests {
     use super::*;
 
-    fn parse_body(kind: TagKind, body: &'static [u8]) -> Result<Packet, TransmuxError> {
-        parse_tag(kind, Bytes::from_static(body))
+    fn parse_body(kind: TagKind, body: &'static [u8]) -> Vec<Packet> {
+        parse_tag(&Tag {
+            kind,
+            timestamp_ms: 0,
+            body: body.into(),
+        })
+        .unwrap()
     }
 
     #[test]
-    fn unsupported_codecs_are_refused_by_name() {
-        for (kind, body, expected) in [
-            (TagKind::Video, &b"\x90hvc1\x01"[..], "HEVC"),
-            (TagKind::Video, b"\x1c\x00\0\0\0", "HEVC"),
-            (TagKind::Video, b"\x90av01\x81", "AV1"),
-            (TagKind::Audio, b"\x90Opus\x01", "Opus"),
-            (TagKind::Audio, b"\x2f\xff", "MP3"),
-        ] {
-            let message = parse_body(kind, body).unwrap_err().to_string();
-            assert!(message.contains(expected), "{message}");
-        }
-    }
-
-    #[test]
-    fn multitrack_tags_yield_only_track_zero() {
-        let other_track = parse_body(TagKind::Audio, b"\x95\x01Opus\x01data");
-        assert_eq!(other_track.unwrap(), Packet::Ignored);
-        let both_tracks = parse_body(TagKind::Audio, b"\x95\x11mp4a\x01\0\0\x01b\x00\0\0\x01a");
-        assert_eq!(both_tracks.unwrap(), Packet::AudioFrame("a".into()));
+    fn multitrack_tags_yield_every_track() {
+        let packets = parse_body(
+            TagKind::Audio,
+            b"\x95\x21mp4a\x01\0\0\x01bOpus\x00\0\0\x01a",
+        );
+        let tracks: Vec<_> = packets
+            .iter()
+            .map(|packet| (packet.track_id, &packet.codec, &packet.data[..]))
+            .collect();
+        assert_eq!(tracks, [(1, b"mp4a", &b"b"[..]), (0, b"Opus", b"a")]);
     }
 
     #[test]
@@ -242,15 +264,16 @@ mod tests {
             &b"\x17\x01\xff\xff\xdfx"[..],
             b"\x97\x02abc\x01avc1\xff\xff\xdfx",
         ] {
-            let expected = VideoFrame {
+            let expected = Packet {
+                track_id: 0,
+                codec: *b"avc1",
+                content: Content::Frame {
+                    is_keyframe: true,
+                    composition_offset_ms: -33,
+                },
                 data: "x".into(),
-                is_keyframe: true,
-                composition_offset_ms: -33,
             };
-            assert_eq!(
-                parse_body(TagKind::Video, body).unwrap(),
-                Packet::VideoFrame(expected)
-            );
+            assert_eq!(parse_body(TagKind::Video, body), [expected]);
         }
     }
 }

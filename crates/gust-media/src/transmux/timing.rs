@@ -1,32 +1,114 @@
 //! Maps an encoder's 32-bit millisecond timestamps to strictly increasing 64-bit decode times.
 
-/// A larger step between consecutive tags is a reset of the encoder's clock. It exceeds the skew
-/// with which encoders interleave audio and video.
-const MAX_STEP_MS: u32 = 3_000;
+use std::collections::VecDeque;
+use std::time::Instant;
 
+use super::flv::TagKind;
+
+/// A step that exceeds the time that has passed by more than this is a reset of the clock.
+const MAX_FORWARD_STEP_MS: i64 = 3_000;
+/// A larger backward step is a reset. A track that starts this far outside the time that the other
+/// has covered has a different base.
+const MAX_SKEW_MS: i64 = 1_000;
+/// Recent offsets that a track tries after a reset, before it gets a new one.
+const MAX_OFFSET_COUNT: usize = 4;
 /// Assumed until two video frames have arrived: 30 frames per second.
 const DEFAULT_FRAME_DURATION_MS: u64 = 33;
+/// A longer interval is a pause, and says nothing about the frame rate.
+const MAX_FRAME_DURATION_MS: u64 = 250;
+/// Audio stays contiguous while it is this close to its timestamps, which is not noticeable.
+const MAX_AUDIO_DRIFT_MS: u64 = 60;
 
-/// Removes wraparound and clock resets. Both tracks share one, which keeps them synchronized.
+/// Removes wraparound, clock resets and a difference between the bases of the tracks. Tracks whose
+/// clocks jump alike get the same offset, which keeps them synchronized.
 #[derive(Debug, Default)]
 pub(super) struct Timeline {
-    last_timestamp_ms: Option<u32>,
+    tracks: [Option<TrackTime>; 2],
+    /// Values of time minus timestamp, modulo 2^32, newest first.
+    offsets: VecDeque<u32>,
+    start_ms: i64,
+    /// The highest time of any track.
+    progress_ms: i64,
+    has_different_bases: bool,
+}
+
+/// The last tag of a track.
+#[derive(Debug, Clone, Copy)]
+struct TrackTime {
+    offset: u32,
     time_ms: i64,
+    step_ms: i64,
+    progress_ms: i64,
+    received_at: Instant,
 }
 
 impl Timeline {
-    pub fn map_timestamp(&mut self, timestamp_ms: u32) -> u64 {
-        match self.last_timestamp_ms.replace(timestamp_ms) {
-            // The other track may start earlier than the first tag.
-            None => self.time_ms = timestamp_ms.min(MAX_STEP_MS).into(),
+    pub fn has_different_bases(&self) -> bool {
+        self.has_different_bases
+    }
+
+    pub fn map_timestamp(&mut self, kind: TagKind, timestamp_ms: u32, now: Instant) -> u64 {
+        let own = self.tracks[kind as usize];
+        let (earliest_ms, expected_ms, latest_ms) = match own.or(self.tracks[1 - kind as usize]) {
+            None => {
+                // The other track may start earlier than the first tag.
+                self.start_ms = i64::from(timestamp_ms).min(MAX_SKEW_MS);
+                (self.start_ms, self.start_ms, self.start_ms)
+            }
             Some(last) => {
-                let step_ms = timestamp_ms.wrapping_sub(last) as i32;
-                if step_ms.unsigned_abs() <= MAX_STEP_MS {
-                    self.time_ms += i64::from(step_ms);
+                let waited_ms = now.saturating_duration_since(last.received_at).as_millis() as i64;
+                let elapsed_ms = waited_ms.max(self.progress_ms - last.progress_ms);
+                let current_ms = last.time_ms + elapsed_ms;
+                match own {
+                    None => (
+                        self.start_ms - MAX_SKEW_MS,
+                        current_ms,
+                        current_ms + MAX_SKEW_MS,
+                    ),
+                    Some(_) => {
+                        let expected_ms = if elapsed_ms > MAX_SKEW_MS {
+                            current_ms
+                        } else {
+                            last.time_ms + last.step_ms
+                        };
+                        (
+                            last.time_ms - MAX_SKEW_MS,
+                            expected_ms,
+                            current_ms + MAX_FORWARD_STEP_MS,
+                        )
+                    }
                 }
             }
+        };
+        let apply_offset = |offset: u32| {
+            expected_ms
+                + i64::from(
+                    timestamp_ms
+                        .wrapping_add(offset)
+                        .wrapping_sub(expected_ms as u32) as i32,
+                )
+        };
+        let known_offset = (own.map(|last| last.offset).into_iter())
+            .chain(self.offsets.iter().copied())
+            .find(|&offset| (earliest_ms..=latest_ms).contains(&apply_offset(offset)));
+        let offset = known_offset.unwrap_or((expected_ms as u32).wrapping_sub(timestamp_ms));
+        let time_ms = apply_offset(offset);
+        if known_offset.is_none() {
+            self.has_different_bases |= own.is_none() && !self.offsets.is_empty();
+            self.offsets.truncate(MAX_OFFSET_COUNT - 1);
+            self.offsets.push_front(offset);
         }
-        self.time_ms.max(0) as u64
+        self.progress_ms = self.progress_ms.max(time_ms);
+        self.tracks[kind as usize] = Some(TrackTime {
+            offset,
+            time_ms,
+            step_ms: own
+                .map_or(0, |last| time_ms - last.time_ms)
+                .clamp(1, MAX_FRAME_DURATION_MS as i64),
+            progress_ms: self.progress_ms,
+            received_at: now,
+        });
+        time_ms.max(0) as u64
     }
 }
 
@@ -39,19 +121,29 @@ pub(super) struct VideoClock {
 }
 
 impl VideoClock {
-    pub fn assign_time(&mut self, time_ms: u64) -> u64 {
-        let mut time = time_ms;
-        if let Some(last_time) = self.last_time {
-            let paced_time = last_time + shorten_duration(self.get_frame_duration());
-            let was_ahead = self.is_ahead;
-            self.is_ahead = time_ms <= last_time || (was_ahead && time_ms < paced_time);
-            if self.is_ahead {
-                time = paced_time;
-            } else if !was_ahead {
-                self.frame_duration = Some(time_ms - last_time);
-            }
+    /// Returns the decode time and composition offset of a picture.
+    pub fn assign_time(
+        &mut self,
+        time_ms: u64,
+        offset_ms: i32,
+        is_bidirectional: bool,
+    ) -> (u64, i32) {
+        let Some(last_time) = self.last_time else {
+            return (*self.last_time.insert(time_ms), offset_ms);
+        };
+        if is_bidirectional && offset_ms == 0 && time_ms < last_time && !self.is_ahead {
+            // The encoder sends presentation times.
+            let time = *self.last_time.insert(last_time + 1);
+            return (time, -((time - time_ms).min(i32::MAX as u64) as i32));
         }
-        *self.last_time.insert(time)
+        let paced_time = last_time + shorten_duration(self.get_frame_duration());
+        let was_ahead = self.is_ahead;
+        self.is_ahead = time_ms <= last_time || (was_ahead && time_ms < paced_time);
+        if !self.is_ahead && !was_ahead && time_ms - last_time <= MAX_FRAME_DURATION_MS {
+            self.frame_duration = Some(time_ms - last_time);
+        }
+        let time = if self.is_ahead { paced_time } else { time_ms };
+        (*self.last_time.insert(time), offset_ms)
     }
 
     pub fn get_frame_duration(&self) -> u64 {
@@ -59,22 +151,27 @@ impl VideoClock {
     }
 }
 
-/// Assigns audio decode times in samples. Frames are contiguous, since millisecond rounding would
-/// otherwise be audible, unless they drift from the timestamps by more than one frame.
+/// Assigns audio decode times in samples. Frames are contiguous, since jitter in the timestamps
+/// would otherwise be audible, unless they drift from the timestamps.
 #[derive(Debug, Default)]
 pub(super) struct AudioClock {
-    last_time: Option<u64>,
+    /// The decode time and duration of the last frame.
+    last_frame: Option<(u64, u64)>,
 }
 
 impl AudioClock {
-    pub fn assign_time(&mut self, time_ms: u64, sample_rate: u32, frame_duration: u64) -> u64 {
-        let stated_time = time_ms * u64::from(sample_rate) / 1000;
-        let time = match self.last_time {
-            Some(last) if stated_time < last => last + shorten_duration(frame_duration),
-            Some(last) if stated_time < last + 2 * frame_duration => last + frame_duration,
+    /// `stated_time` and `duration` are in samples at `sample_rate`.
+    pub fn assign_time(&mut self, stated_time: u64, sample_rate: u32, duration: u64) -> u64 {
+        let max_drift = MAX_AUDIO_DRIFT_MS * u64::from(sample_rate) / 1000;
+        let time = match self.last_frame {
+            Some((time, length)) if stated_time + max_drift < time + length => {
+                time + shorten_duration(length)
+            }
+            Some((time, length)) if stated_time <= time + length + max_drift => time + length,
             _ => stated_time,
         };
-        *self.last_time.insert(time)
+        self.last_frame = Some((time, duration));
+        time
     }
 }
 
@@ -90,17 +187,20 @@ mod tests {
 
     #[test]
     fn timeline_continues_across_wraparound_and_clock_resets() {
-        let mut timeline = Timeline::default();
-        let times =
-            [u32::MAX - 9, 10, 900_000, 900_020, 0, 20].map(|ms| timeline.map_timestamp(ms));
-        assert_eq!(times, [3000, 3020, 3020, 3040, 3040, 3060]);
+        let (mut timeline, now) = (Timeline::default(), Instant::now());
+        let times = [u32::MAX - 9, 10, 900_000, 900_020, 5_000_000, 900_060]
+            .map(|ms| timeline.map_timestamp(TagKind::Video, ms, now));
+        assert_eq!(times, [1000, 1020, 1040, 1060, 1080, 1100]);
     }
 
     #[test]
     fn timeline_does_not_drift_in_sixty_days() {
-        let mut timeline = Timeline::default();
+        let (mut timeline, now) = (Timeline::default(), Instant::now());
         for time_ms in (0..60 * 86_400_000_u64).step_by(2_000) {
-            assert_eq!(timeline.map_timestamp(time_ms as u32), time_ms);
+            assert_eq!(
+                timeline.map_timestamp(TagKind::Video, time_ms as u32, now),
+                time_ms
+            );
         }
     }
 
@@ -108,7 +208,9 @@ mod tests {
     fn video_times_increase_and_converge_after_a_backward_step() {
         let mut clock = VideoClock::default();
         let stated = (0..60).map(|index| index * 33 - if index >= 10 { 100 } else { 0 });
-        let times: Vec<u64> = stated.map(|time_ms| clock.assign_time(time_ms)).collect();
+        let times: Vec<u64> = stated
+            .map(|time_ms| clock.assign_time(time_ms, 0, false).0)
+            .collect();
         assert!(
             times
                 .windows(2)
@@ -122,7 +224,10 @@ mod tests {
         let mut clock = AudioClock::default();
         for index in 0..1_000_000 {
             let time_ms = index * 1024 * 1000 / 44_100;
-            assert_eq!(clock.assign_time(time_ms, 44_100, 1024), index * 1024);
+            assert_eq!(
+                clock.assign_time(time_ms * 44_100 / 1000, 44_100, 1024),
+                index * 1024
+            );
         }
     }
 }

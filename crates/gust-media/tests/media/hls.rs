@@ -75,6 +75,30 @@ async fn the_window_slides_and_counts_removed_discontinuities() {
 }
 
 #[tokio::test]
+async fn a_live_playlist_starts_at_a_keyframe_and_allows_any_origin() {
+    let (mut gateway, address) = start_gateway().await;
+    push_clip(&mut gateway, &encode_clip("-r 10 -g 300 -t 63"));
+    let playlist = fetch_response(address, PLAYLIST_PATH).await;
+    assert!(
+        playlist.contains("access-control-allow-origin: *"),
+        "{playlist}"
+    );
+    // The keyframe at 60 s is too close to the end, so players start at the one at 30 s.
+    let number = playlist
+        .split_once("MEDIA-SEQUENCE:")
+        .unwrap()
+        .1
+        .lines()
+        .next()
+        .unwrap();
+    assert!(
+        playlist.contains("#EXT-X-START:TIME-OFFSET=0.2"),
+        "{playlist}"
+    );
+    assert_eq!(number, "13");
+}
+
+#[tokio::test]
 async fn discarded_segments_are_no_longer_served() {
     let (mut gateway, address) = start_gateway().await;
     push_clip(&mut gateway, &encode_clip(""));

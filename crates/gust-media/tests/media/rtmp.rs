@@ -1,10 +1,11 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use bytes::Bytes;
-use gust_media::rtmp::{IngestConfig, IngestEvent, Session, spawn_ingest};
-use gust_media::transmux::MediaChunk;
+use bytes::{BufMut, Bytes};
+use gust_media::rtmp::{IngestConfig, IngestEvent, Session, SessionEvent, spawn_ingest};
+use gust_media::transmux::{MediaChunk, Tag};
 use rtmp_rs::client::{ClientConfig, RtmpConnector};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio::task::{JoinHandle, spawn_blocking};
@@ -58,7 +59,7 @@ impl Server {
         let mut chunks = Vec::new();
         loop {
             match self.receive_event().await {
-                IngestEvent::Connected(_) => {}
+                IngestEvent::Connected(_) | IngestEvent::Warning(_) => {}
                 IngestEvent::Chunk(chunk, _) => chunks.push(chunk),
                 IngestEvent::Disconnected(None) => return Ok(chunks),
                 IngestEvent::Disconnected(Some(error)) | IngestEvent::Refused(_, error) => {
@@ -176,12 +177,126 @@ async fn an_encoder_connects_despite_half_open_and_idle_sockets() {
 }
 
 #[test]
-fn messages_that_would_silently_lose_media_are_refused() {
-    for (message_type, expected) in [(1, "chunk size is 0"), (22, "aggregate")] {
-        let mut session = Session::new(STREAM_KEY);
-        session.push_input(&[3; 1 + 2 * 1536]);
-        session.push_input(&[2, 0, 0, 0, 0, 0, 4, message_type, 0, 0, 0, 0, 0, 0, 0, 0]);
-        let message = session.poll_event().unwrap_err().to_string();
-        assert!(message.contains(expected), "{message}");
+fn a_chunk_size_of_zero_is_refused() {
+    let mut session = Session::new(STREAM_KEY);
+    session.push_input(&[3; 1 + 2 * 1536]);
+    session.push_input(&[2, 0, 0, 0, 0, 0, 4, 1, 0, 0, 0, 0, 0, 0, 0, 0]);
+    let message = session.poll_event().unwrap_err().to_string();
+    assert!(message.contains("chunk size is 0"), "{message}");
+}
+
+/// Encodes a message in chunks of 128 bytes. `continuation_field` follows each later basic header.
+fn encode_message(
+    message_type: u8,
+    timestamp_ms: u32,
+    body: &[u8],
+    continuation_field: &[u8],
+) -> Vec<u8> {
+    let mut output = vec![4];
+    output.put_uint(timestamp_ms.min(0xff_ffff).into(), 3);
+    output.put_uint(body.len() as u64, 3);
+    output.put_slice(&[message_type, 1, 0, 0, 0]);
+    if timestamp_ms >= 0xff_ffff {
+        output.put_u32(timestamp_ms);
     }
+    let chunks: Vec<&[u8]> = body.chunks(128).collect();
+    [
+        output,
+        chunks.join(&[&[0xc4], continuation_field].concat()[..]),
+    ]
+    .concat()
+}
+
+fn encode_publish_request() -> Vec<u8> {
+    let command = [
+        &b"\x02\0\x07publish"[..],
+        &[0; 9],
+        b"\x05\x02\0\x0b",
+        STREAM_KEY.as_bytes(),
+    ]
+    .concat();
+    [vec![3; 1 + 2 * 1536], encode_message(20, 0, &command, &[])].concat()
+}
+
+/// Feeds `messages` to a publishing session byte by byte.
+fn receive_tags(messages: &[u8]) -> Vec<Tag> {
+    let (mut session, mut tags) = (Session::new(STREAM_KEY), Vec::new());
+    for byte in encode_publish_request().iter().chain(messages) {
+        session.push_input(&[*byte]);
+        while let Some(event) = session.poll_event().unwrap() {
+            if let SessionEvent::Tag(tag) = event {
+                tags.push(tag);
+            }
+        }
+    }
+    tags
+}
+
+#[test]
+fn continuation_chunks_may_repeat_or_omit_the_extended_timestamp() {
+    let mut expected = read_tags(&encode_clip("-t 1"));
+    expected
+        .iter_mut()
+        .for_each(|tag| tag.timestamp_ms += 0xff_fe00);
+    for is_repeated in [true, false] {
+        let messages = expected.iter().flat_map(|tag| {
+            let field = tag.timestamp_ms.to_be_bytes();
+            let length = if is_repeated && tag.timestamp_ms >= 0xff_ffff {
+                4
+            } else {
+                0
+            };
+            encode_message(
+                8 + tag.kind as u8,
+                tag.timestamp_ms,
+                &tag.body,
+                &field[..length],
+            )
+        });
+        assert!(receive_tags(&messages.collect::<Vec<_>>()) == expected);
+    }
+}
+
+#[test]
+fn an_aggregate_message_yields_its_tags_at_its_timestamp() {
+    let clip = encode_clip("-t 1");
+    let mut expected = read_tags(&clip);
+    expected.iter_mut().for_each(|tag| tag.timestamp_ms += 7000);
+    assert!(receive_tags(&encode_message(22, 7000, &clip[13..], &[])) == expected);
+}
+
+#[tokio::test]
+async fn the_stream_key_is_found_in_every_url_form() {
+    let mut server = Server::start().await;
+    let clip = encode_clip("-t 0.3");
+    for (options, stream_name, is_accepted) in [
+        ("", "correct-key?user=a", true),
+        ("", "instance/correct-key", true),
+        ("-rtmp_app live/correct-key -rtmp_playpath /", "", true),
+        ("", "wrong?key=correct-key", false),
+        ("-rtmp_app correct-key -rtmp_playpath wrong", "", false),
+    ] {
+        server.publish_clip(clip.clone(), options, stream_name);
+        assert_eq!(
+            server.receive_stream().await.is_ok(),
+            is_accepted,
+            "{options} {stream_name}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn the_encoder_closes_first_after_a_normal_end() {
+    let mut server = Server::start().await;
+    let mut socket = TcpStream::connect(server.address).await.unwrap();
+    let end = encode_message(20, 0, b"\x02\0\x0bcloseStream", &[]);
+    socket
+        .write_all(&[encode_publish_request(), end].concat())
+        .await
+        .unwrap();
+    server.receive_stream().await.unwrap();
+    let mut replies = Vec::new();
+    let closing =
+        tokio::time::timeout(Duration::from_millis(100), socket.read_to_end(&mut replies));
+    assert!(closing.await.is_err());
 }

@@ -4,9 +4,9 @@ use std::io::Write;
 use std::process::{Command, Output, Stdio};
 use std::time::{Duration, Instant};
 
-use bytes::{Buf, Bytes};
-use gust_media::transmux::{MediaChunk, Tag, TagKind, Transmuxer};
-use gust_media::{OutputAssembler, PlayedPart};
+use bytes::Bytes;
+use gust_media::transmux::{MediaChunk, Tag, Transmuxer};
+use gust_media::{OutputAssembler, OutputWriter, PlayedPart};
 
 pub const FRAGMENT_DURATION: Duration = Duration::from_millis(200);
 /// Far below the protocol's 64 KiB, so that the small test fragments span several parts.
@@ -39,7 +39,7 @@ pub fn run_ffmpeg(arguments: &str, input: &[u8]) -> Output {
 pub fn encode_clip(options: &str) -> Bytes {
     let output = run_ffmpeg(
         &format!(
-            "-f lavfi -i testsrc2=s=160x90:r=30 -f lavfi -i sine=r=44100 -t 4 -pix_fmt yuv420p \
+            "-f lavfi -i testsrc2=s=160x90:r=30:d=70 -f lavfi -i sine=r=44100:d=70 -t 4 -pix_fmt yuv420p \
              -c:v libx264 -preset veryfast -bf 2 -g 30 -sc_threshold 0 -c:a aac {options} -f flv -"
         ),
         &[],
@@ -58,54 +58,60 @@ pub fn decode_frames(file: &[u8]) -> Frames {
 }
 
 pub fn decode_input(input_options: &str, stdin: &[u8]) -> Frames {
-    let options = "-autoscale 0 -fps_mode passthrough -enc_time_base:v 1:1000 -f framemd5 -";
+    let [video, audio] = decode_timed_frames(input_options, stdin)
+        .map(|frames| frames.into_iter().map(|(_, hash)| hash).collect());
+    Frames { video, audio }
+}
+
+/// Returns the presentation time in milliseconds and the hash of each video and audio frame.
+pub fn decode_timed_frames(input_options: &str, stdin: &[u8]) -> [Vec<(i64, String)>; 2] {
+    let options = "-copyts -autoscale 0 -fps_mode passthrough -enc_time_base 1:1000 -f framemd5 -";
     let output = run_ffmpeg(&format!("{input_options} {options}"), stdin);
     assert_eq!(String::from_utf8_lossy(&output.stderr), "");
     let listing = String::from_utf8(output.stdout).unwrap();
     let has_video = listing.contains("#media_type 0: video");
-    let mut frames = Frames::default();
+    let mut tracks = [Vec::new(), Vec::new()];
     for line in listing.lines().filter(|line| !line.starts_with('#')) {
-        let is_video = has_video && line.starts_with('0');
-        let track = if is_video {
-            &mut frames.video
-        } else {
-            &mut frames.audio
-        };
-        track.push(line.rsplit(' ').next().unwrap().to_owned());
+        let fields: Vec<&str> = line.split(',').map(str::trim).collect();
+        let is_audio = !has_video || fields[0] == "1";
+        tracks[usize::from(is_audio)].push((fields[2].parse().unwrap(), fields[5].to_owned()));
     }
-    frames
+    tracks
 }
 
 pub fn read_tags(file: &Bytes) -> Vec<Tag> {
     let mut rest = file.slice(13..);
-    let mut tags = Vec::new();
-    while !rest.is_empty() {
-        let (tag_type, length) = (rest.get_u8(), rest.get_uint(3) as usize);
-        let timestamp_ms = rest.get_u32().rotate_right(8);
-        rest.advance(3);
-        let body = rest.split_to(length);
-        rest.advance(4);
-        let kind = match tag_type {
-            8 => TagKind::Audio,
-            9 => TagKind::Video,
-            _ => continue,
-        };
-        tags.push(Tag {
-            kind,
-            timestamp_ms,
-            body,
-        });
-    }
-    tags
+    std::iter::from_fn(|| Tag::take_from(&mut rest)).collect()
 }
 
 pub fn transmux_tags(tags: Vec<Tag>) -> Vec<MediaChunk> {
-    let mut transmuxer = Transmuxer::new(FRAGMENT_DURATION);
+    transmux_with_warnings(tags).0
+}
+
+/// Returns the chunks, and the warnings as lines of text.
+pub fn transmux_with_warnings(tags: Vec<Tag>) -> (Vec<MediaChunk>, String) {
+    let (mut transmuxer, now) = (Transmuxer::new(FRAGMENT_DURATION), Instant::now());
     for tag in tags {
-        transmuxer.push_tag(tag, Instant::now()).unwrap();
+        transmuxer.push_tag(tag, now).unwrap();
     }
-    transmuxer.flush().unwrap();
-    std::iter::from_fn(|| transmuxer.poll_chunk()).collect()
+    transmuxer.flush();
+    let warnings = std::iter::from_fn(|| transmuxer.poll_warning());
+    let warnings = warnings.map(|warning| format!("{warning}\n")).collect();
+    (
+        std::iter::from_fn(|| transmuxer.poll_chunk()).collect(),
+        warnings,
+    )
+}
+
+/// Writes `parts` to a regular file. Returns its content, and the writer's verdict.
+pub fn write_file(parts: &[PlayedPart]) -> (Vec<u8>, Result<(), String>) {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let mut writer = OutputWriter::new(file.reopen().unwrap());
+    for part in parts {
+        writer.write_part(part.clone()).unwrap();
+    }
+    let result = writer.finish_output().map_err(|error| error.to_string());
+    (std::fs::read(file.path()).unwrap(), result)
 }
 
 pub fn split_into_parts(chunks: &[MediaChunk]) -> Vec<PlayedPart> {

@@ -1,13 +1,13 @@
 //! `gust verify`: checks a recording or a conflict proof against a channel's identity key.
 
 use std::fs::File;
-use std::io::{BufReader, Read, Write};
+use std::io::{BufReader, Read};
 use std::path::PathBuf;
 
 use anyhow::{Context, bail};
 use clap::Args;
 use gust_log::{ChannelId, ConflictProof, ControlRecord, PROOF_FILE_MAGIC};
-use gust_media::OutputAssembler;
+use gust_media::OutputWriter;
 use gust_net::client::query_status;
 use gust_viewer::fetch::{RecordingContents, RecordingError, RecordingReader};
 use gust_viewer::{ChannelStatus, ViewerConfig};
@@ -70,13 +70,15 @@ pub async fn run_verify(args: VerifyArgs) -> anyhow::Result<()> {
             StagedOutput::create(&path).with_context(|| format!("cannot write {}", path.display()))
         })
         .transpose()?;
+    let file_clone = output.as_ref().map(|output| output.as_file().try_clone());
+    let mut writer = file_clone.transpose()?.map(OutputWriter::new);
     let progress = ProgressBar::new(file.metadata()?.len()).with_style(
         ProgressStyle::with_template("{bar:30} {decimal_bytes} verified, {eta} left")?,
     );
     let mut contents = read_recording(
         BufReader::new(progress.wrap_read(input)),
         channel,
-        output.as_ref(),
+        writer.as_mut(),
     )?;
     progress.finish_and_clear();
     if let Some(status) = &status {
@@ -90,6 +92,10 @@ pub async fn run_verify(args: VerifyArgs) -> anyhow::Result<()> {
     contents
         .check_trust()
         .map_err(|error| VerificationError(error.to_string()))?;
+    writer
+        .map(OutputWriter::finish_output)
+        .transpose()
+        .context("the recording is authentic, but no output was written")?;
     output
         .map(StagedOutput::commit)
         .transpose()
@@ -149,27 +155,22 @@ fn verify_proof(
 fn read_recording(
     input: impl Read,
     channel: ChannelId,
-    output: Option<&StagedOutput>,
+    mut writer: Option<&mut OutputWriter>,
 ) -> anyhow::Result<RecordingContents> {
     let mut reader = RecordingReader::new(input, channel).map_err(classify_error)?;
-    let mut assembler = OutputAssembler::default();
     let mut next_position = None;
     while let Some(part) = reader.read_part().map_err(classify_error)? {
+        let Some(writer) = &mut writer else { continue };
         let position = part.header.position;
         if next_position
             .replace(part.header.next_position())
             .is_some_and(|expected| expected != position)
         {
-            assembler.handle_gap();
+            writer.handle_gap();
         }
-        if let Some(output) = output {
-            for bytes in assembler.push_part((&part).into()) {
-                output
-                    .as_file()
-                    .write_all(&bytes)
-                    .context("cannot write the payload")?;
-            }
-        }
+        writer
+            .write_part((&part).into())
+            .context("cannot write the payload")?;
     }
     Ok(reader.into_contents())
 }

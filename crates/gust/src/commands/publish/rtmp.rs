@@ -149,6 +149,7 @@ impl EncoderReporter {
                     self.check_keyframe_interval(format.keyframe_interval);
                 }
             }
+            IngestEvent::Warning(warning) => tracing::warn!("{warning}"),
             IngestEvent::Disconnected(error) => {
                 self.detail.send_replace(WAITING_DETAIL.into());
                 match error {

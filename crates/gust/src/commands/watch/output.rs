@@ -1,15 +1,13 @@
 //! Writes payloads on a blocking thread, so that a stalled reader never stalls the connections.
 
-use std::fs::File;
-use std::io::{self, IsTerminal, Write};
+use std::io::{self, IsTerminal};
 use std::os::fd::AsFd;
 use std::path::Path;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
 use gust_log::VerifiedPart;
-use gust_media::{OutputAssembler, PlayedPart};
+use gust_media::{OutputWriter, PlayedPart};
 use tokio::task::JoinHandle;
 
 /// Time for the last write at shutdown. A pipe's reader may never take it.
@@ -18,10 +16,10 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A file or pipe with at most one part in flight.
 #[derive(Default)]
 pub struct Output {
-    /// `None` discards the payload.
-    file: Option<Arc<File>>,
-    assembler: OutputAssembler,
-    write: Option<JoinHandle<io::Result<()>>>,
+    /// `None` discards the payload, unless `write` has the writer.
+    writer: Option<OutputWriter>,
+    has_gap: bool,
+    write: Option<JoinHandle<io::Result<OutputWriter>>>,
 }
 
 pub enum WriteOutcome {
@@ -47,9 +45,8 @@ impl Output {
             _ => Some(io::stdout().as_fd().try_clone_to_owned()?.into()),
         };
         Ok(Self {
-            file: file.map(Arc::new),
-            assembler: OutputAssembler::default(),
-            write: None,
+            writer: file.map(OutputWriter::new),
+            ..Self::default()
         })
     }
 
@@ -59,16 +56,19 @@ impl Output {
 
     /// Starts writing `part`. The previous write must have finished.
     pub fn start_write(&mut self, part: &VerifiedPart) {
-        let Some(mut file) = self.file.clone() else {
+        let Some(mut writer) = self.writer.take() else {
             return;
         };
-        let buffers = self.assembler.push_part(PlayedPart::from(part));
-        let write_buffers = move || buffers.iter().try_for_each(|buffer| file.write_all(buffer));
-        self.write = Some(tokio::task::spawn_blocking(write_buffers));
+        if std::mem::take(&mut self.has_gap) {
+            writer.handle_gap();
+        }
+        let part = PlayedPart::from(part);
+        let write_part = move || writer.write_part(part).map(|()| writer);
+        self.write = Some(tokio::task::spawn_blocking(write_part));
     }
 
     pub fn handle_gap(&mut self) {
-        self.assembler.handle_gap();
+        self.has_gap = true;
     }
 
     /// Waits for the write in flight, or forever if there is none. Cancel-safe.
@@ -78,7 +78,7 @@ impl Output {
         };
         let result = write.await?;
         self.write = None;
-        match result {
+        match result.map(|writer| self.writer = Some(writer)) {
             Err(error) if error.kind() == io::ErrorKind::BrokenPipe => {
                 Ok(WriteOutcome::ReaderClosed)
             }

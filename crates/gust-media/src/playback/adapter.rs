@@ -1,0 +1,221 @@
+//! Adapts fragments to players built on Media Source Extensions, which stop whenever one declared
+//! track has no sample. Files and the signed stream keep exactly what the encoder sent.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::Fragment;
+use crate::mp4::{Codec, InitSegment, Run, Sample, Track};
+
+/// Audio has stopped once this much video has passed without it. Encoders interleave more tightly.
+const AUDIO_TIMEOUT: Duration = Duration::from_secs(1);
+/// Players bridge a shorter hole in the audio by themselves.
+const MIN_SILENCE_MS: u64 = 100;
+/// Bounds the silence in one fragment to about 20 s.
+const MAX_SILENT_FRAMES: u64 = 1000;
+/// A still picture lasts until the next one replaces it, or this long.
+const STILL_PICTURE_SECONDS: u32 = 3600;
+/// A 20 ms Opus packet with the silence flag (RFC 6716 section 4.3).
+const OPUS_SILENCE: (&[u8], u32) = (&[0xf8, 0xff, 0xfe], 960);
+
+/// Declares only tracks that play, changes them only at a keyframe, and fills missing audio with
+/// silence.
+#[derive(Debug, Default)]
+pub struct PlayerAdapter {
+    is_for_browser: bool,
+    is_audio_removed: bool,
+    init: Option<Arc<InitSegment>>,
+    /// The audio track of the stream from which that of `init` was derived.
+    source_audio: Option<Track>,
+    /// The decode time up to which audio has been emitted.
+    audio_end: Option<u64>,
+    time_without_audio: Duration,
+    is_audio_filled: bool,
+}
+
+impl PlayerAdapter {
+    /// Returns an adapter that also holds still pictures, marks recovery points, and names a standard layout for AAC with
+    /// a program config element. HLS players would misread these.
+    pub fn for_browser() -> Self {
+        Self {
+            is_for_browser: true,
+            ..Self::default()
+        }
+    }
+
+    /// Omits the audio of a stream with video from its next keyframe on, for a player that cannot
+    /// decode it.
+    pub fn set_audio_removed(&mut self, is_removed: bool) {
+        self.is_audio_removed = is_removed;
+    }
+
+    /// Returns `fragment` as the player needs it, or `None` if nothing in it can be played.
+    pub fn adapt_fragment(&mut self, mut fragment: Fragment) -> Option<Fragment> {
+        let has_sync_picture = fragment
+            .video
+            .as_ref()
+            .is_some_and(|run| run.samples[0].is_sync);
+        let is_video_playing = self.init.as_ref().is_some_and(|init| init.video.is_some());
+        fragment.is_keyframe = has_sync_picture
+            || fragment.is_discontinuity
+            || (fragment.is_keyframe && !is_video_playing);
+        fragment.has_new_init =
+            fragment.is_keyframe && self.select_tracks(&fragment.init, has_sync_picture);
+        let init = self.init.clone()?;
+        let is_audio_declared = init.audio.is_some() && fragment.init.audio == self.source_audio;
+        fragment.audio = fragment.audio.filter(|_| is_audio_declared);
+        fragment.video = fragment
+            .video
+            .filter(|run| Some(run.track_id) == init.video.as_ref().map(|track| track.id));
+        fragment.init = init.clone();
+        if let Some(track) = &init.audio {
+            self.fill_audio(&mut fragment, track);
+        }
+        if self.is_for_browser {
+            if let Some((run, track)) = fragment.video.as_mut().zip(init.video.as_ref()) {
+                hold_still_picture(run, track);
+                if has_sync_picture && track.codec == Codec::H264 {
+                    mark_recovery_point(&mut run.samples[0]);
+                }
+            }
+            if let Some((run, track)) = fragment.audio.as_mut().zip(init.audio.as_ref()) {
+                prepend_program_config(run, track);
+            }
+        }
+        (fragment.video.is_some() || fragment.audio.is_some()).then_some(fragment)
+    }
+
+    /// Returns whether the initialization segment changed.
+    fn select_tracks(&mut self, source: &InitSegment, has_video: bool) -> bool {
+        let video = source.video.clone().filter(|_| has_video);
+        let mut audio = source
+            .audio
+            .clone()
+            .filter(|_| !(self.is_audio_removed && has_video));
+        if audio != self.source_audio {
+            (self.source_audio, self.audio_end) = (audio.clone(), None);
+        }
+        if let Some(Track {
+            codec: Codec::Aac(config, offset),
+            data,
+            ..
+        }) = &mut audio
+            && self.is_for_browser
+            && !config.program_config.is_empty()
+        {
+            // Chromium refuses channel configuration 0, but follows the element in each frame.
+            let mut patched = data.to_vec();
+            config.write_standard_layout(&mut patched[*offset..]);
+            *data = patched.into();
+        }
+        let is_changed = self
+            .init
+            .as_ref()
+            .is_none_or(|init| init.video != video || init.audio != audio);
+        if is_changed {
+            self.init = Some(Arc::new(InitSegment::from_tracks(video, audio)));
+        }
+        is_changed
+    }
+
+    fn fill_audio(&mut self, fragment: &mut Fragment, track: &Track) {
+        let video_time = fragment.video.as_ref().zip(fragment.init.video.as_ref());
+        let video_time = video_time.map(|(run, video)| {
+            [run.start, run.get_end()].map(|time| track.convert_time(time, video))
+        });
+        self.audio_end = self.audio_end.or(video_time.map(|[start, _]| start));
+        let mut run = match (fragment.audio.take(), video_time) {
+            (Some(run), _) => {
+                self.time_without_audio = Duration::ZERO;
+                run
+            }
+            (None, Some([_, video_end])) => {
+                self.time_without_audio += fragment.time.end - fragment.time.start;
+                if self.time_without_audio < AUDIO_TIMEOUT {
+                    return;
+                }
+                Run {
+                    track_id: track.id,
+                    start: video_end,
+                    samples: Vec::new(),
+                }
+            }
+            (None, None) => return,
+        };
+        let is_filler = run.samples.is_empty();
+        let audio_end = self.audio_end.unwrap_or(run.start);
+        let missing_duration = run.start.saturating_sub(audio_end);
+        if is_filler
+            || self.is_audio_filled
+            || missing_duration >= MIN_SILENCE_MS * u64::from(track.timescale) / 1000
+        {
+            // Audio that resumes inside the silence is too late to be heard.
+            while !run.samples.is_empty() && run.start < audio_end {
+                run.remove_prefix(1);
+            }
+            let silence = create_silent_sample(track);
+            let frame_count =
+                (missing_duration / u64::from(silence.duration)).min(MAX_SILENT_FRAMES);
+            let start = run.start - frame_count * u64::from(silence.duration);
+            // Filler frames stay contiguous; the remainder precedes real audio.
+            run.start = if is_filler && frame_count < MAX_SILENT_FRAMES {
+                audio_end
+            } else {
+                start
+            };
+            run.samples
+                .splice(..0, std::iter::repeat_n(silence, frame_count as usize));
+        }
+        if !run.samples.is_empty() {
+            self.is_audio_filled = is_filler;
+            self.audio_end = Some(run.get_end());
+            fragment.audio = Some(run);
+        }
+    }
+}
+
+fn create_silent_sample(track: &Track) -> Sample {
+    match &track.codec {
+        Codec::Aac(config, _) => Sample::from_audio(
+            config.encode_silent_frame().into(),
+            config.samples_per_frame,
+        ),
+        _ => Sample::from_audio(Bytes::from_static(OPUS_SILENCE.0), OPUS_SILENCE.1),
+    }
+}
+
+fn hold_still_picture(run: &mut Run, track: &Track) {
+    if let Some(last) = run.samples.last_mut().filter(|last| last.is_still) {
+        last.duration = STILL_PICTURE_SECONDS.saturating_mul(track.timescale);
+    }
+}
+
+/// Chromium starts only at an IDR picture or at a recovery point with no delay. With intra refresh
+/// the picture then fills in over one refresh period.
+fn mark_recovery_point(sample: &mut Sample) {
+    const RECOVERY_POINT_UNIT: &[u8] = &[0, 0, 0, 5, 6, 6, 1, 0xc4, 0x80];
+    const NON_IDR_SLICE: u8 = 1;
+    let mut rest = &sample.data[..];
+    while let Some((&[length @ .., header], _)) = rest.split_first_chunk::<5>() {
+        if header & 0x1f == NON_IDR_SLICE {
+            let prefix = &sample.data[..sample.data.len() - rest.len()];
+            sample.data = [prefix, RECOVERY_POINT_UNIT, rest].concat().into();
+            return;
+        }
+        rest = rest[4..]
+            .get(u32::from_be_bytes(length) as usize..)
+            .unwrap_or_default();
+    }
+}
+
+fn prepend_program_config(run: &mut Run, track: &Track) {
+    if let Codec::Aac(config, _) = &track.codec
+        && !config.program_config.is_empty()
+    {
+        for sample in &mut run.samples {
+            sample.data = [&config.program_config, &sample.data[..]].concat().into();
+        }
+    }
+}

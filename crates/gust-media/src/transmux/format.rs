@@ -1,0 +1,162 @@
+//! Describes a track in the form of an MP4 `trak` box.
+
+use bytes::Bytes;
+use mp4_atom::{self as atom, Atom, esds};
+
+use super::report::TransmuxError;
+use crate::aac::AacConfig;
+
+pub(super) const VIDEO_TRACK_ID: u32 = 1;
+pub(super) const AUDIO_TRACK_ID: u32 = 2;
+
+/// RTMP timestamps are in milliseconds.
+const VIDEO_TIMESCALE: u32 = 1000;
+const OPUS_TIMESCALE: u32 = 48_000;
+const OBJECT_TYPE_MPEG4_AUDIO: u8 = 0x40;
+const STREAM_TYPE_AUDIO: u8 = 5;
+/// Encoders produce under 1,000 bytes. Two tracks of this size fit in a codec init.
+pub(super) const MAX_TRACK_SIZE: usize = gust_log::MAX_INIT_LENGTH / 2 - 256;
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(super) struct TrackFormat {
+    /// The body of the `trak` box.
+    pub data: Bytes,
+    pub timescale: u32,
+    /// Width and height in pixels, for video.
+    pub resolution: Option<(u16, u16)>,
+}
+
+impl TrackFormat {
+    /// Describes video. `build_entry` adds the decoder configuration to the common fields.
+    pub fn from_video(
+        (width, height): (u16, u16),
+        build_entry: impl FnOnce(atom::Visual) -> atom::Codec,
+    ) -> Result<Self, TransmuxError> {
+        let entry = build_entry(atom::Visual {
+            data_reference_index: 1,
+            width,
+            height,
+            ..Default::default()
+        });
+        let mut track = build_track(VIDEO_TRACK_ID, VIDEO_TIMESCALE, b"vide", entry);
+        track.tkhd.width = width.into();
+        track.tkhd.height = height.into();
+        track.mdia.minf.vmhd = Some(Default::default());
+        Self::from_track(&track, Some((width, height)))
+    }
+
+    /// Describes AAC with the `AudioSpecificConfig` `data`, which parses to `config`.
+    pub fn from_aac(config: &AacConfig, data: &[u8]) -> Result<Self, TransmuxError> {
+        let dec_config = esds::DecoderConfig {
+            object_type_indication: OBJECT_TYPE_MPEG4_AUDIO,
+            stream_type: STREAM_TYPE_AUDIO,
+            dec_specific: Some(esds::DecoderSpecific {
+                raw: data.to_vec(),
+                ..Default::default()
+            }),
+            ..Default::default()
+        };
+        Self::from_audio(
+            config.sample_rate,
+            config.get_channel_count() as u16,
+            |audio| {
+                let esds = atom::Esds {
+                    es_desc: esds::EsDescriptor {
+                        dec_config,
+                        ..Default::default()
+                    },
+                };
+                atom::Mp4a {
+                    audio,
+                    esds,
+                    btrt: None,
+                    taic: None,
+                }
+                .into()
+            },
+        )
+    }
+
+    pub fn from_opus(dops: atom::Dops) -> Result<Self, TransmuxError> {
+        Self::from_audio(OPUS_TIMESCALE, dops.output_channel_count.into(), |audio| {
+            atom::Opus {
+                audio,
+                dops,
+                btrt: None,
+            }
+            .into()
+        })
+    }
+
+    fn from_audio(
+        sample_rate: u32,
+        channel_count: u16,
+        build_entry: impl FnOnce(atom::Audio) -> atom::Codec,
+    ) -> Result<Self, TransmuxError> {
+        let entry = build_entry(atom::Audio {
+            data_reference_index: 1,
+            channel_count,
+            sample_size: 16,
+            // Decoders read rates above 65,535 Hz from the `AudioSpecificConfig`.
+            sample_rate: u16::try_from(sample_rate).unwrap_or(0).into(),
+        });
+        let mut track = build_track(AUDIO_TRACK_ID, sample_rate, b"soun", entry);
+        track.tkhd.volume = 1.into();
+        track.mdia.minf.smhd = Some(Default::default());
+        Self::from_track(&track, None)
+    }
+
+    fn from_track(
+        track: &atom::Trak,
+        resolution: Option<(u16, u16)>,
+    ) -> Result<Self, TransmuxError> {
+        let mut data = Vec::new();
+        track.encode_body(&mut data)?;
+        if data.len() > MAX_TRACK_SIZE {
+            return Err(TransmuxError::OversizedConfig(MAX_TRACK_SIZE));
+        }
+        Ok(Self {
+            data: data.into(),
+            timescale: track.mdia.mdhd.timescale,
+            resolution,
+        })
+    }
+}
+
+fn build_track(track_id: u32, timescale: u32, handler: &[u8; 4], codec: atom::Codec) -> atom::Trak {
+    let entries = vec![atom::DrefEntry::Url(Default::default())];
+    let minf = atom::Minf {
+        dinf: atom::Dinf {
+            dref: atom::Dref { entries },
+        },
+        stbl: atom::Stbl {
+            stsd: atom::Stsd {
+                codecs: vec![codec],
+            },
+            stco: Some(Default::default()),
+            ..Default::default()
+        },
+        ..Default::default()
+    };
+    atom::Trak {
+        tkhd: atom::Tkhd {
+            track_id,
+            enabled: true,
+            in_movie: true,
+            ..Default::default()
+        },
+        mdia: atom::Mdia {
+            mdhd: atom::Mdhd {
+                timescale,
+                language: "und".into(),
+                ..Default::default()
+            },
+            hdlr: atom::Hdlr {
+                handler: handler.into(),
+                name: String::new(),
+            },
+            minf,
+        },
+        ..Default::default()
+    }
+}

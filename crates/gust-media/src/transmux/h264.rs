@@ -1,0 +1,362 @@
+//! Builds H.264 access units from NAL units in any framing. The bitstream decides what a picture
+//! and a keyframe are, because encoders split messages and set FLV flags as they please.
+
+use std::collections::BTreeMap;
+
+use bytes::{Buf, BufMut, Bytes};
+use mp4_atom as atom;
+
+use super::flv::take_bytes;
+use super::format::{MAX_TRACK_SIZE, TrackFormat};
+use super::picture::{Picture, PictureKind, remove_emulation_prevention};
+use super::report::{TransmuxError, TransmuxWarning, Warnings};
+use crate::bits::BitReader;
+
+const NAL_SLICE: u8 = 1;
+const NAL_IDR_SLICE: u8 = 5;
+const NAL_SEI: u8 = 6;
+const NAL_SPS: u8 = 7;
+const NAL_PPS: u8 = 8;
+const NAL_DELIMITER: u8 = 9;
+const SEI_RECOVERY_POINT: usize = 6;
+const PROFILE_HIGH: u8 = 100;
+const START_CODE: &[u8] = &[0, 0, 1];
+/// The length prefix of every NAL unit in the output.
+const LENGTH_SIZE: usize = 4;
+/// Bounds the messages without a picture that wait for the next one.
+const MAX_PREFIX_SIZE: usize = 1 << 20;
+
+#[derive(Debug, Default)]
+pub(super) struct H264Parser {
+    /// From the sequence header.
+    length_size: Option<usize>,
+    sequence_sets: BTreeMap<u32, Bytes>,
+    /// Each with the ID of its sequence parameter set.
+    picture_sets: BTreeMap<u32, (u32, Bytes)>,
+    /// SEI and parameter sets that precede the next picture.
+    prefix: Vec<Bytes>,
+    prefix_size: usize,
+    has_started: bool,
+}
+
+impl H264Parser {
+    /// Adds a sequence header: an `AVCDecoderConfigurationRecord`, or NAL units with start codes.
+    pub fn push_config(&mut self, data: Bytes) -> Result<(), TransmuxError> {
+        let mut units = Vec::new();
+        if let [1, _, _, _, length_size, ..] = data[..] {
+            self.length_size = Some(usize::from(length_size & 3) + 1);
+            // Whatever is missing from a truncated record may follow in the stream.
+            let _ = read_record_units(data.slice(5..), &mut units);
+        } else {
+            units.push(data);
+        }
+        let units = units.iter().flat_map(split_at_start_codes).collect();
+        self.push_units(units)
+    }
+
+    /// Returns the format of the first picture parameter set that is complete.
+    pub fn get_declared_format(&self) -> Option<TrackFormat> {
+        let mut sets = self
+            .picture_sets
+            .keys()
+            .filter_map(|&id| self.list_active_sets(id));
+        build_format(&sets.next()?).ok()
+    }
+
+    /// Adds a message, and returns its picture if it has one that can be decoded.
+    pub fn push_frame(
+        &mut self,
+        data: Bytes,
+        is_flagged_keyframe: bool,
+        warnings: &mut Warnings,
+    ) -> Result<Picture, TransmuxError> {
+        let mut units = self.split_units(data)?;
+        let Some(first_slice) = units
+            .iter()
+            .position(|unit| matches!(get_type(unit), NAL_SLICE..=NAL_IDR_SLICE))
+        else {
+            self.push_units(units)?;
+            return Ok(Picture::from_kind(PictureKind::Absent));
+        };
+        let slices = units.split_off(first_slice);
+        self.push_units(units)?;
+        // Parameter sets for the next picture may follow the slices of this one.
+        let header = SliceHeader::parse(&slices[0]).unwrap_or_default();
+        let Some(active_sets) = self.list_active_sets(header.picture_set_id) else {
+            return Ok(Picture::from_kind(PictureKind::Unconfigured));
+        };
+        let mut units = std::mem::take(&mut self.prefix);
+        self.prefix_size = 0;
+        let is_recovery_point = units.iter().any(|unit| has_recovery_point(unit));
+        let kind = if header.first_macroblock > 0 {
+            PictureKind::Continuation
+        } else if get_type(&slices[0]) == NAL_IDR_SLICE
+            || is_recovery_point
+            || (header.is_intra && (is_flagged_keyframe || !self.has_started))
+        {
+            if !header.is_intra {
+                warnings.add_warning(TransmuxWarning::IntraRefresh);
+            } else if get_type(&slices[0]) != NAL_IDR_SLICE {
+                warnings.add_warning(TransmuxWarning::OpenGroups);
+            }
+            let profile = active_sets[0].get(1).copied().unwrap_or_default();
+            if profile > PROFILE_HIGH {
+                warnings.add_warning(TransmuxWarning::VideoProfile(profile));
+            }
+            self.has_started = true;
+            let format = build_format(&active_sets)?;
+            // Browsers need a new initialization segment on a resolution change, while ffmpeg
+            // ignores a second one and needs the parameter sets in the keyframe.
+            units.retain(|unit| !active_sets.contains(unit));
+            units.splice(..0, active_sets);
+            PictureKind::Sync(format)
+        } else {
+            PictureKind::Dependent {
+                is_bidirectional: header.is_bidirectional,
+            }
+        };
+        let mut data = Vec::with_capacity(slices.iter().map(|unit| LENGTH_SIZE + unit.len()).sum());
+        for unit in units.iter().chain(&slices) {
+            self.store_parameter_set(unit)?;
+            data.put_uint(unit.len() as u64, LENGTH_SIZE);
+            data.put_slice(unit);
+        }
+        Ok(Picture { kind, data })
+    }
+
+    /// Accepts length prefixes of the declared or the usual size, and start codes.
+    fn split_units(&self, data: Bytes) -> Result<Vec<Bytes>, TransmuxError> {
+        let has_start_code = data.starts_with(START_CODE) || data.starts_with(&[0, 0, 0, 1]);
+        // A declared size is wrong if the first length would be zero.
+        let declared_size = self
+            .length_size
+            .filter(|&size| data.iter().take(size).any(|&byte| byte != 0));
+        let units = match split_at_lengths(data.clone(), declared_size.unwrap_or(LENGTH_SIZE)) {
+            Ok(units) => units,
+            Err(_) if has_start_code => vec![data],
+            Err(error) => return Err(error),
+        };
+        let units = units.iter().flat_map(split_at_start_codes);
+        Ok(units
+            .filter(|unit| get_type(unit) != NAL_DELIMITER)
+            .collect())
+    }
+
+    fn push_units(&mut self, units: Vec<Bytes>) -> Result<(), TransmuxError> {
+        for unit in units {
+            let is_new_set = self.store_parameter_set(&unit)?;
+            if (is_new_set || get_type(&unit) == NAL_SEI) && self.prefix_size < MAX_PREFIX_SIZE {
+                self.prefix_size += size_of::<Bytes>() + unit.len();
+                self.prefix.push(Bytes::copy_from_slice(&unit));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether `unit` is a parameter set.
+    fn store_parameter_set(&mut self, unit: &Bytes) -> Result<bool, TransmuxError> {
+        if !matches!(get_type(unit), NAL_SPS | NAL_PPS) {
+            return Ok(false);
+        }
+        if unit.len() > MAX_TRACK_SIZE {
+            return Err(TransmuxError::OversizedConfig(MAX_TRACK_SIZE));
+        }
+        let (payload, copy) = (
+            remove_emulation_prevention(&unit[1..]),
+            Bytes::copy_from_slice(unit),
+        );
+        let mut bits = BitReader::new(&payload);
+        if get_type(unit) == NAL_SPS {
+            if let Some(id @ ..32) = bits.skip_bits(24).and_then(|()| bits.read_golomb()) {
+                self.sequence_sets.insert(id, copy);
+            }
+        } else if let (Some(id @ ..256), Some(sequence_id)) =
+            (bits.read_golomb(), bits.read_golomb())
+        {
+            self.picture_sets.insert(id, (sequence_id, copy));
+        }
+        Ok(true)
+    }
+
+    /// Returns the sequence parameter set of a picture parameter set, then every picture parameter
+    /// set that refers to it.
+    fn list_active_sets(&self, picture_set_id: u32) -> Option<Vec<Bytes>> {
+        let (active_id, _) = self.picture_sets.get(&picture_set_id)?;
+        let picture_sets = self.picture_sets.values().filter(|(id, _)| id == active_id);
+        let sets = [self.sequence_sets.get(active_id)?].into_iter();
+        Some(
+            sets.chain(picture_sets.map(|(_, set)| set))
+                .cloned()
+                .collect(),
+        )
+    }
+}
+
+/// The first fields of a slice header (section 7.3.3).
+#[derive(Default)]
+struct SliceHeader {
+    first_macroblock: u32,
+    is_intra: bool,
+    is_bidirectional: bool,
+    picture_set_id: u32,
+}
+
+impl SliceHeader {
+    fn parse(unit: &[u8]) -> Option<Self> {
+        let payload = remove_emulation_prevention(&unit[1..unit.len().min(16)]);
+        let mut bits = BitReader::new(&payload);
+        let (first_macroblock, slice_type) = (bits.read_golomb()?, bits.read_golomb()? % 5);
+        Some(Self {
+            first_macroblock,
+            is_intra: slice_type == 2 || slice_type == 4,
+            is_bidirectional: slice_type == 1,
+            picture_set_id: bits.read_golomb()?,
+        })
+    }
+}
+
+fn get_type(unit: &[u8]) -> u8 {
+    unit.first().map_or(0, |header| header & 0x1f)
+}
+
+fn read_record_units(mut record: Bytes, units: &mut Vec<Bytes>) -> Result<(), TransmuxError> {
+    for count_mask in [0x1f, 0xff] {
+        for _ in 0..record.try_get_u8()? & count_mask {
+            let length = record.try_get_u16()?;
+            units.push(take_bytes(&mut record, length.into())?);
+        }
+    }
+    Ok(())
+}
+
+fn split_at_lengths(mut data: Bytes, length_size: usize) -> Result<Vec<Bytes>, TransmuxError> {
+    let mut units = Vec::new();
+    // Fewer bytes are padding.
+    while data.len() > length_size {
+        let length = data.get_uint(length_size) as usize;
+        if length > 0 {
+            units.push(take_bytes(&mut data, length)?);
+        }
+    }
+    Ok(units)
+}
+
+/// Also applies inside a length-prefixed unit, where some encoders put several.
+fn split_at_start_codes(data: &Bytes) -> Vec<Bytes> {
+    let (mut units, mut start) = (Vec::new(), 0);
+    for end in memchr::memmem::find_iter(data, START_CODE).chain([data.len()]) {
+        // A NAL unit never ends with a zero byte (section 7.4.1).
+        if let Some(last) = data[start..end].iter().rposition(|&byte| byte != 0) {
+            units.push(data.slice(start..=start + last));
+        }
+        start = end + START_CODE.len();
+    }
+    units
+}
+
+/// Section 7.3.2.3.
+fn has_recovery_point(unit: &[u8]) -> bool {
+    if get_type(unit) != NAL_SEI {
+        return false;
+    }
+    let payload = remove_emulation_prevention(&unit[1..]);
+    let mut rest = &payload[..];
+    let read_value = |rest: &mut &[u8]| {
+        let length = rest.iter().position(|&byte| byte != 0xff)?;
+        Some(0xff * length + usize::from(rest.split_off(..=length)?[length]))
+    };
+    while let (Some(message_type), Some(size)) = (read_value(&mut rest), read_value(&mut rest)) {
+        if message_type == SEI_RECOVERY_POINT {
+            return true;
+        }
+        rest = rest.get(size..).unwrap_or_default();
+    }
+    false
+}
+
+/// `sets` is a sequence parameter set followed by picture parameter sets.
+fn build_format(sets: &[Bytes]) -> Result<TrackFormat, TransmuxError> {
+    let resolution = read_resolution(&sets[0])
+        .ok_or(TransmuxError::InvalidConfig("H.264 sequence parameter set"))?;
+    let avcc = atom::Avcc {
+        picture_parameter_sets: sets[1..].iter().take(255).map(|set| set.to_vec()).collect(),
+        ..atom::Avcc::new(&sets[0], &[])?
+    };
+    TrackFormat::from_video(resolution, |visual| {
+        atom::Avc1 {
+            visual,
+            avcc,
+            ..Default::default()
+        }
+        .into()
+    })
+}
+
+/// Section 7.3.2.1.1, up to the cropping. Decoders tolerate errors in the fields after it.
+fn read_resolution(sequence_set: &[u8]) -> Option<(u16, u16)> {
+    let payload = remove_emulation_prevention(&sequence_set[1..]);
+    let mut bits = BitReader::new(&payload);
+    let skip_codes = |bits: &mut BitReader, count: u32| {
+        (0..count).try_for_each(|_| bits.read_golomb().map(drop))
+    };
+    let profile = bits.read_bits(24)? >> 16;
+    skip_codes(&mut bits, 1)?;
+    let mut chroma_format = 1;
+    if !matches!(profile, 66 | 77 | 88) {
+        chroma_format = bits.read_golomb()?;
+        bits.skip_bits(u32::from(chroma_format == 3))?;
+        skip_codes(&mut bits, 2)?;
+        bits.skip_bits(1)?;
+        if bits.read_flag()? {
+            for index in 0..if chroma_format == 3 { 12 } else { 8 } {
+                skip_scaling_list(&mut bits, if index < 6 { 16 } else { 64 })?;
+            }
+        }
+    }
+    skip_codes(&mut bits, 1)?;
+    match bits.read_golomb()? {
+        0 => skip_codes(&mut bits, 1)?,
+        1 => {
+            bits.skip_bits(1)?;
+            skip_codes(&mut bits, 2)?;
+            let cycle_length = bits.read_golomb()?;
+            skip_codes(&mut bits, cycle_length)?;
+        }
+        _ => {}
+    }
+    skip_codes(&mut bits, 1)?;
+    bits.skip_bits(1)?;
+    let mut read_size = || Some(16 * (u64::from(bits.read_golomb()?) + 1));
+    let (width, height) = (read_size()?, read_size()?);
+    let field_count = 2 - bits.read_bits(1)?;
+    bits.skip_bits(field_count)?;
+    let mut size = [width, height * u64::from(field_count)];
+    if bits.read_flag()? {
+        let units = [
+            1 + u32::from(matches!(chroma_format, 1 | 2)),
+            field_count << u32::from(chroma_format == 1),
+        ];
+        for (length, unit) in size.iter_mut().zip(units) {
+            let crop = u64::from(bits.read_golomb()?) + u64::from(bits.read_golomb()?);
+            *length = length.checked_sub(crop * u64::from(unit))?;
+        }
+    }
+    size[0].try_into().ok().zip(size[1].try_into().ok())
+}
+
+fn skip_scaling_list(bits: &mut BitReader, length: u32) -> Option<()> {
+    let mut scale = 8_u8;
+    for _ in 0..bits.read_bits(1)? * length {
+        let code = bits.read_golomb()?;
+        let magnitude = code.div_ceil(2) as u8;
+        scale = if code % 2 == 1 {
+            scale.wrapping_add(magnitude)
+        } else {
+            scale.wrapping_sub(magnitude)
+        };
+        if scale == 0 {
+            break;
+        }
+    }
+    Some(())
+}

@@ -1,0 +1,99 @@
+//! What the streamer is told about an encoder's stream.
+
+/// Why an encoder's stream cannot be carried.
+#[derive(Debug, thiserror::Error)]
+pub enum TransmuxError {
+    /// The video codec is not H.264, HEVC or AV1.
+    #[error("video codec {0} is not supported; set the encoder to H.264")]
+    VideoCodec(String),
+    /// The audio codec is not AAC or Opus.
+    #[error("audio codec {0} is not supported; set the encoder to AAC")]
+    AudioCodec(String),
+    /// The named header is malformed.
+    #[error("the {0} is invalid")]
+    InvalidConfig(&'static str),
+    /// A decoder configuration exceeds this many bytes.
+    #[error("a decoder configuration exceeds {0} bytes")]
+    OversizedConfig(usize),
+    /// A tag is shorter than its fields. The transmuxer skips it with a warning.
+    #[error("truncated FLV tag: {0}")]
+    Truncated(#[from] bytes::TryGetError),
+    /// A decoder configuration cannot be represented in MP4.
+    #[error("invalid decoder configuration: {0}")]
+    Mp4(#[from] mp4_atom::Error),
+}
+
+/// A property of a stream that is carried, but that viewers will notice.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message describes its variant")]
+pub enum TransmuxWarning {
+    #[error(
+        "the video is HEVC (H.265), which plays in Safari, and in Chrome, Edge and Firefox only with a hardware decoder; H.264 plays everywhere"
+    )]
+    Hevc,
+    #[error(
+        "the video is AV1, which Safari plays only on devices with a hardware decoder; H.264 plays everywhere"
+    )]
+    Av1,
+    #[error(
+        "the audio is Opus, which older versions of Safari and many HLS players cannot play; AAC plays everywhere"
+    )]
+    Opus,
+    #[error(
+        "the video is not 8-bit 4:2:0 (H.264 profile {0}), which many browsers cannot play; in ffmpeg, add -pix_fmt yuv420p"
+    )]
+    VideoProfile(u8),
+    #[error(
+        "the video uses intra refresh instead of keyframes, so some browsers show no picture to a viewer who joins late; turn off intra refresh in the encoder"
+    )]
+    IntraRefresh,
+    #[error(
+        "the video has open groups of pictures, so some browsers show no picture to a viewer who joins late; turn off open GOP in the encoder"
+    )]
+    OpenGroups,
+    #[error(
+        "the audio is AAC of object type {0}, which browsers cannot play; set the encoder to AAC-LC"
+    )]
+    AudioProfile(u32),
+    #[error(
+        "the AAC audio has a nonstandard layout of {0} channels, such as 5.1(side), which some browsers and HLS players cannot play; in ffmpeg, add -ac 2"
+    )]
+    ChannelLayout(u32),
+    #[error(
+        "the AAC audio has no valid sequence header; from its frames, assuming {0} Hz and {1} channels"
+    )]
+    GuessedAudioFormat(u32, u32),
+    #[error("the {0} has no sequence header or parameter sets; it is skipped until they arrive")]
+    MissingConfig(&'static str),
+    #[error("the video does not start with a keyframe; it is skipped until one arrives")]
+    MissingKeyframe,
+    #[error("the encoder sent a malformed {0} message, which was skipped")]
+    MalformedTag(&'static str),
+    #[error("{0} track {1} is not published; viewers get only the first {0} track")]
+    ExtraTrack(&'static str, u8),
+    #[error(
+        "the timestamps of audio and video have different bases; the tracks are aligned by arrival"
+    )]
+    DifferentTimeBases,
+}
+
+/// The warnings of one connection. Each kind is reported once.
+#[derive(Debug, Default)]
+pub(super) struct Warnings {
+    warnings: Vec<TransmuxWarning>,
+    reported_count: usize,
+}
+
+impl Warnings {
+    pub fn add_warning(&mut self, warning: TransmuxWarning) {
+        if !self.warnings.contains(&warning) {
+            self.warnings.push(warning);
+        }
+    }
+
+    pub fn poll_warning(&mut self) -> Option<TransmuxWarning> {
+        let warning = self.warnings.get(self.reported_count)?;
+        self.reported_count += 1;
+        Some(warning.clone())
+    }
+}
