@@ -56,7 +56,14 @@ impl AddedFields {
 
 impl<'de> Deserialize<'de> for AddedFields {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let fields = BTreeMap::<u8, EncodedValue>::deserialize(deserializer)?;
+        let fields: BTreeMap<u8, EncodedValue> = if deserializer.is_human_readable() {
+            // The keys of a TOML table are strings.
+            (BTreeMap::<String, EncodedValue>::deserialize(deserializer)?.into_iter())
+                .map(|(number, value)| Ok((number.parse().map_err(D::Error::custom)?, value)))
+                .collect::<Result<_, _>>()?
+        } else {
+            BTreeMap::deserialize(deserializer)?
+        };
         let length: usize = fields.values().map(|value| 2 + value.length()).sum();
         if length > MAX_ADDED_FIELDS_LENGTH {
             return Err(D::Error::custom(format_args!(
