@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gust_log::{
-    ChannelGrant, ChannelId, ControlRecord, Denial, Hash, PublicKey, RelayCertificate, RelayId,
-    SecretKey, Signed,
+    ChannelGrant, ChannelId, ControlRecord, Denial, Hash, NetworkAttribute, PublicKey,
+    RelayCertificate, RelayId, SecretKey, Signed, TierShape,
 };
 use gust_net::files::{TomlFile, generate_secret_key};
 use serde::{Deserialize, Serialize};
@@ -81,6 +81,17 @@ impl Authority {
     /// Signs the record that admits `channel`.
     pub fn sign_grant(&self, channel: ChannelId) -> ControlRecord {
         ControlRecord::Grant(ChannelGrant::sign(&self.secret_key, channel, get_unix_ms()))
+    }
+
+    /// Signs the record that makes every relay use `shape` from `unix_seconds` on.
+    pub fn sign_tier_shape(&self, shape: TierShape, unix_seconds: u64) -> ControlRecord {
+        let subject = TierShape::create_subject(unix_seconds);
+        ControlRecord::NetworkAttribute(NetworkAttribute::sign(
+            &self.secret_key,
+            subject,
+            get_unix_ms(),
+            &shape,
+        ))
     }
 
     /// Signs the record that expels `subject`, or readmits it if `is_denied` is false.

@@ -10,6 +10,7 @@ mod freshness;
 mod handover;
 mod harness;
 mod integrity;
+mod introduction;
 mod join;
 mod long_parts;
 mod outage;

@@ -3,6 +3,7 @@
 mod audit;
 mod catch_up;
 mod delivery;
+mod first_contact;
 mod forked_fetch;
 mod harness;
 mod input_age;
@@ -11,6 +12,7 @@ mod network;
 mod publish;
 mod relay;
 mod storage;
+mod trust;
 mod upgrade;
 mod video;
 mod watch;

@@ -15,17 +15,17 @@ const AUTHORITY: &str = "--authority authority.key";
 const PUBLISH: &str =
     "publish --network network.toml --identity identity.key --synthetic --duration 2s";
 
-fn run_line(directory: &Path, line: &str) -> Output {
+pub fn run_line(directory: &Path, line: &str) -> Output {
     create_command_in(directory, &line.split(' ').collect::<Vec<_>>())
         .output()
         .unwrap()
 }
 
-fn spawn_line(directory: &Path, name: &str, line: &str) -> Process {
+pub fn spawn_line(directory: &Path, name: &str, line: &str) -> Process {
     Process::spawn(directory, name, &line.split(' ').collect::<Vec<_>>())
 }
 
-fn reserve_port() -> TcpSocket {
+pub fn reserve_port() -> TcpSocket {
     let socket = TcpSocket::new_v4().unwrap();
     socket.set_reuseaddr(true).unwrap();
     socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
@@ -37,7 +37,7 @@ fn list_ledger(directory: &Path, authority: &str) -> Value {
     serde_json::from_str(&assert_success(output)).unwrap()
 }
 
-fn start_relay(directory: &Path, name: &str, port: &TcpSocket) -> Process {
+pub fn start_relay(directory: &Path, name: &str, port: &TcpSocket) -> Process {
     let (config, address) = (
         format!("--config {name}/relay.toml"),
         port.local_addr().unwrap(),

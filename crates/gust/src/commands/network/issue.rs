@@ -1,13 +1,14 @@
-//! `gust network grant`, `deny` and `submit`.
+//! `gust network grant`, `deny`, `tiers` and `submit`.
 
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use clap::Args;
-use gust_log::{ChannelId, ControlRecord};
+use gust_log::{ChannelId, ControlRecord, TierShape};
 use gust_net::DriverOptions;
 use gust_net::client::{query_records, submit_batch};
 use gust_wire::{Admission, Network};
@@ -17,7 +18,7 @@ use super::authority_options::AuthorityOptions;
 use super::ledger::{Action, Subject};
 use super::record_file::{create_record_file, read_record_file};
 use crate::exit::UsageError;
-use crate::options::NetworkOption;
+use crate::options::{NetworkOption, get_unix_ms};
 
 /// Ten times the channels of the largest planned network.
 const MAX_CHANNEL_COUNT: usize = 300_000;
@@ -47,6 +48,21 @@ pub struct DenyArgs {
     /// Accept an ID that neither the ledger nor the relays know
     #[arg(long)]
     force: bool,
+    #[command(flatten)]
+    issue: IssueOptions,
+}
+
+#[derive(Args)]
+pub struct TiersArgs {
+    /// Relays that take a channel from its homes. A network starts with 20
+    #[arg(long, value_name = "COUNT")]
+    first_size: u16,
+    /// Ratio between each later tier and the preceding one. A network starts with 16
+    #[arg(long)]
+    factor: u16,
+    /// Time from now to the change, in which the record must reach every relay
+    #[arg(long, default_value = "10m", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    after: Duration,
     #[command(flatten)]
     issue: IssueOptions,
 }
@@ -135,6 +151,24 @@ pub async fn deny_subject(args: DenyArgs) -> anyhow::Result<()> {
         Action::Deny(subject)
     }]);
     Ok(())
+}
+
+pub async fn schedule_tiers(args: TiersArgs) -> anyhow::Result<()> {
+    let shape = TierShape::new(args.first_size, args.factor).ok_or_else(|| {
+        UsageError(format!(
+            "expected --first-size in {:?} and --factor in {:?}",
+            TierShape::FIRST_SIZES,
+            TierShape::FACTORS
+        ))
+    })?;
+    let (authority, _) = args.issue.authority.open_authority()?;
+    let unix_seconds = (get_unix_ms() / 1000).saturating_add(args.after.as_secs());
+    let record = authority.sign_tier_shape(shape, unix_seconds);
+    args.issue
+        .resolve_destination()
+        .await?
+        .deliver_records(vec![record])
+        .await
 }
 
 pub async fn submit_file(path: &Path, network: &NetworkOption) -> anyhow::Result<()> {

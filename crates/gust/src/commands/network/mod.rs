@@ -28,6 +28,8 @@ pub enum NetworkCommand {
     Grant(issue::GrantArgs),
     /// Expel a relay or channel
     Deny(issue::DenyArgs),
+    /// Change the sizes of the tiers in which relays pass on a channel, on all relays at one time
+    Tiers(issue::TiersArgs),
     /// Print the relays, grants and denials that this authority has issued. Works offline
     List {
         /// Print one JSON object
@@ -73,6 +75,7 @@ pub async fn run_network_command(command: NetworkCommand) -> anyhow::Result<()> 
         NetworkCommand::Certify(args) => certify::certify_relay(args),
         NetworkCommand::Grant(args) => issue::grant_channels(args).await,
         NetworkCommand::Deny(args) => issue::deny_subject(args).await,
+        NetworkCommand::Tiers(args) => issue::schedule_tiers(args).await,
         NetworkCommand::List { json, authority } => {
             let ledger = authority.open_ledger()?;
             ensure!(

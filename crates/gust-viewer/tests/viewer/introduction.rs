@@ -1,0 +1,62 @@
+//! A viewer without a peer cache, which leaves the relays of its link for a sample of its own.
+
+use gust_viewer::{ViewerConfig, ViewerState};
+use gust_wire::KnownPeers;
+
+use crate::delivery::assert_uninterrupted;
+use crate::harness::Harness;
+
+const RELAY_COUNT: usize = 16;
+/// The link names the relays below this index, and every answer names only later ones.
+const INTRODUCER_COUNT: usize = 5;
+
+fn create_cold_viewer() -> Harness {
+    let mut config = None;
+    let mut harness = Harness::new(RELAY_COUNT as u64, |configured| {
+        config = Some(configured.clone())
+    });
+    let config = ViewerConfig {
+        known_peers: KnownPeers::default(),
+        ..config.unwrap()
+    };
+    harness.viewer = gust_viewer::Viewer::new(config, [7; 32]);
+    let carriers = [5, 6].map(|index| harness.relays[index].advertisement.clone());
+    for relay in &mut harness.relays[..INTRODUCER_COUNT] {
+        relay.referrals = Some(carriers.to_vec());
+    }
+    harness
+}
+
+fn list_connected(harness: &Harness) -> Vec<usize> {
+    (0..RELAY_COUNT)
+        .filter(|&index| harness.find_connection(index).is_some())
+        .collect()
+}
+
+#[test]
+fn media_starts_at_once_and_the_introducers_are_left_later() {
+    let mut harness = create_cold_viewer();
+    harness.watch_for(1500);
+    assert_eq!(harness.viewer.state(), ViewerState::Live);
+    harness.run_for(25_000);
+    let connected = list_connected(&harness);
+    assert!(
+        connected.len() >= 5 && connected[0] >= INTRODUCER_COUNT,
+        "{connected:?}"
+    );
+    assert_uninterrupted(&harness);
+    assert_eq!(
+        harness.viewer.take_peer_sample().unwrap().len(),
+        gust_wire::LOOKUP_LENGTH
+    );
+}
+
+#[test]
+fn an_introducer_that_has_not_answered_is_heard_when_it_returns() {
+    let mut harness = create_cold_viewer();
+    harness.relays[4].is_frozen = true;
+    harness.watch_for(30_000);
+    harness.relays[4].is_frozen = false;
+    harness.run_for(10_000);
+    assert_eq!(list_connected(&harness)[0], 4);
+}

@@ -1,0 +1,142 @@
+//! Links whose relays are dead: the peer cache, seeds and `gust player export`.
+
+use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
+
+use gust_net::files::TomlFile;
+use gust_wire::{Network, Transport, parse_seed_list};
+
+use crate::harness::*;
+use crate::network::reserve_port;
+
+fn read_network(cluster: &Cluster) -> Network {
+    Network::read_file(&cluster.path("network.toml")).unwrap()
+}
+
+fn create_link(cluster: &Cluster, parameters: &str) -> String {
+    format!(
+        "gust://{}?authority={}&{parameters}",
+        cluster.channel,
+        read_network(cluster).authorities[0]
+    )
+}
+
+/// Serves `text` over HTTP until the test process exits, and returns its URL.
+fn serve_text(text: String) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}/seeds.txt", listener.local_addr().unwrap());
+    std::thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            let request = BufReader::new(&stream).lines().map_while(Result::ok);
+            request.take_while(|line| !line.is_empty()).for_each(drop);
+            let _ = write!(
+                stream,
+                "HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n{text}",
+                text.len()
+            );
+        }
+    });
+    url
+}
+
+#[test]
+fn a_returning_viewer_plays_when_every_relay_of_its_link_is_dead() {
+    let cluster = Cluster::start(8, 4);
+    let _publisher = cluster.spawn_publisher("publisher", &["--synthetic"]);
+    let link = create_link(
+        &cluster,
+        &format!(
+            "relay={}&relay={}",
+            cluster.relays[0].address, cluster.relays[1].address
+        ),
+    );
+    let viewer = cluster.spawn_client("first", &["watch", &link, "--output", "-"]);
+    let cache_path = cluster.path(&format!(
+        "state/gust/peers/{}.txt",
+        read_network(&cluster).id()
+    ));
+    wait_until("the peer cache", TIMEOUT, || cache_path.exists());
+    drop(viewer);
+    (0..2).for_each(|index| cluster.kill_relay(index));
+    cluster
+        .spawn_client("second", &["watch", &link, "--output", "-"])
+        .wait_for_state("live", TIMEOUT);
+    assert_success(cluster.run(&["status", &link]));
+    fs::remove_file(cache_path).unwrap();
+    assert_failure(cluster.run(&["status", &link]), 1, "reachable");
+}
+
+#[test]
+fn a_new_viewer_plays_when_only_one_seeded_relay_is_alive() {
+    let cluster = Cluster::start(5, 5);
+    let _publisher = cluster.spawn_publisher("publisher", &["--synthetic"]);
+    let closed_ports = [(); 24].map(|()| reserve_port());
+    let dead = closed_ports
+        .each_ref()
+        .map(|port| port.local_addr().unwrap().to_string());
+    let alive = &cluster.relays[4].address;
+    let list_url = serve_text(format!("{}\r\n{alive}\r\n", dead.join("\r\n")));
+    let name = alive.replace("127.0.0.1", "localhost");
+    for (index, seed) in [list_url, name].iter().enumerate() {
+        let _ = fs::remove_dir_all(cluster.path("state/gust/peers"));
+        let link = create_link(
+            &cluster,
+            &format!("seed=http://{}/&seed={seed}&relay={}", dead[0], dead[1]),
+        );
+        let viewer = cluster.spawn_client(
+            &format!("viewer-{index}"),
+            &["watch", &link, "--output", "-"],
+        );
+        viewer.wait_for_state("live", TIMEOUT);
+    }
+}
+
+#[test]
+fn an_exported_seed_list_replaces_the_bootstrap_relays_of_every_command() {
+    let cluster = Cluster::start(6, 3);
+    let mut network = read_network(&cluster);
+    network.bootstrap.truncate(1);
+    network.write_file(&cluster.path("network.toml")).unwrap();
+    assert_success(cluster.run(&[
+        "player",
+        "export",
+        "--network",
+        "network.toml",
+        "--output",
+        "site",
+    ]));
+    assert!(
+        cluster.path("site/index.html").exists() && cluster.path("site/gust-player.wasm").exists()
+    );
+    let text = fs::read_to_string(cluster.path("site/seeds.txt")).unwrap();
+    let contacts = parse_seed_list(network.id(), &text);
+    for transport in [Transport::Tls, Transport::WebSocket] {
+        assert_eq!(
+            contacts
+                .iter()
+                .filter(|contact| contact.transport() == transport)
+                .count(),
+            6
+        );
+    }
+
+    (network.bootstrap, network.seeds) = (Vec::new(), vec![serve_text(text).parse().unwrap()]);
+    network.write_file(&cluster.path("network.toml")).unwrap();
+    let mut publisher = cluster.spawn_publisher("publisher", &["--synthetic", "--duration", "2s"]);
+    assert_eq!(publisher.wait_for_exit(), Some(0));
+    assert!(
+        publisher.read_stderr().contains("&seed=http://")
+            && !publisher.read_stderr().contains("&relay=")
+    );
+    let sequence = publisher.read_events("saved")[0]["sequence"]
+        .as_u64()
+        .unwrap();
+    assert_success(run_fetch(
+        &cluster,
+        &cluster.channel,
+        &(sequence..=sequence),
+        &[],
+    ));
+    assert_success(cluster.run(REVOKE));
+}
