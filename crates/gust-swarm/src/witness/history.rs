@@ -64,11 +64,6 @@ impl History {
             .filter(|held| held.link() == link)
     }
 
-    /// Returns the highest held position of `channel`.
-    pub fn get_head(&self, channel: ChannelId) -> Option<Position> {
-        Some(self.channels.get(&channel)?.entries.back()?.header.position)
-    }
-
     /// Returns the witnesses for which `header` has been queued.
     pub fn get_offered_ranks(&self, header: &SignedHeader) -> Ranks {
         self.get_entry(header.channel, header.position)

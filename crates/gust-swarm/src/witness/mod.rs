@@ -243,11 +243,12 @@ impl Witness {
         };
         let header = if held == header { held } else { header }.clone();
         let (now, channel) = (environment.now.instant, header.channel);
+        let is_advancing = self.is_advancing(channel);
         for tip in self
             .tips
             .advance_holder(now, sender, channel, header.position)
         {
-            if !self.history.has_successor(tip) {
+            if !is_advancing && !self.history.has_successor(tip) {
                 let message = LiveMessage::Witness(tip.clone());
                 environment.outbox.send_control(sender, message);
             }
@@ -255,6 +256,12 @@ impl Witness {
         if ranks & !self.history.get_offered_ranks(&header) != 0 {
             self.start_task(environment, sender, Task::Offer(header, ranks));
         }
+    }
+
+    fn is_advancing(&self, channel: ChannelId) -> bool {
+        self.chain_ends
+            .get(&channel)
+            .is_some_and(|ends| !ends.is_empty())
     }
 
     fn start_task(&mut self, environment: &mut Environment, sender: ConnectionId, task: Task) {
@@ -311,7 +318,7 @@ impl Witness {
             if is_valid(&header) {
                 let ranks = HOME_RANKS & !self.history.get_offered_ranks(&header);
                 self.offer_header(environment, &header, ranks);
-                if self.history.get_head(header.channel) == Some(header.position) {
+                if !is_anchor(&header) && self.routes.is_home(environment, header.channel) {
                     self.spread_tip(environment, None, &header);
                 }
             }
@@ -351,7 +358,8 @@ impl Witness {
         }
     }
 
-    /// Passes the verified end of a chain to the peers that hold later headers.
+    /// Passes the verified end of a chain to the peers that hold later headers. While the channel
+    /// advances here, a later checkpoint makes that needless, so an outage leaves no tips behind.
     fn spread_tip(
         &mut self,
         environment: &mut Environment,
@@ -359,6 +367,7 @@ impl Witness {
         header: &SignedHeader,
     ) {
         if is_anchor(header)
+            || self.is_advancing(header.channel)
             || self.history.has_successor(header)
             || !environment.can_mark_channel(header)
         {

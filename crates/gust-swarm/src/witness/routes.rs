@@ -102,6 +102,13 @@ impl Routes {
         false
     }
 
+    pub fn is_home(&mut self, environment: &Environment, channel: ChannelId) -> bool {
+        let own = environment.control.advertisement().id();
+        let mut homes =
+            (0..HOME_COUNT).filter_map(|rank| self.find_witness(environment, channel, rank));
+        homes.any(|home| home.id() == own)
+    }
+
     pub fn handle_want(&mut self, now: Instant, connection: ConnectionId, indices: &[u16]) {
         if let Some(id) = self.pending.remove(&connection)
             && let Some(hop) = self.hops.get_mut(&id)

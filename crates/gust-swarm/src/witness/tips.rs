@@ -8,7 +8,7 @@ use gust_log::{ChannelId, Position, SignedHeader};
 use gust_wire::{CHECKPOINT_INTERVAL, ConnectionId, Instant};
 use rustc_hash::FxHashMap;
 
-/// Tips kept for one channel.
+/// Tips kept for one channel, and the most that it accepts in a checkpoint interval.
 const MAX_TIP_COUNT: usize = 8;
 /// Tips accepted from one source in a checkpoint interval, so that no source displaces another's.
 const MAX_SOURCE_TIP_COUNT: usize = 2;
@@ -21,7 +21,7 @@ pub(super) struct Tips(FxHashMap<ChannelId, ChannelTips>);
 struct ChannelTips {
     /// The oldest first.
     tips: Vec<Tip>,
-    /// The last position that each peer has shown or offered, and when.
+    /// The highest position that each peer has shown or offered, and when. Each tip is passed once.
     holders: FxHashMap<ConnectionId, (Position, Instant)>,
 }
 
@@ -44,8 +44,11 @@ impl Tips {
     ) -> impl Iterator<Item = &SignedHeader> {
         let ChannelTips { tips, holders } = self.0.entry(channel).or_default();
         let earliest = Position::new(position.sequence.saturating_sub(2 * CHECKPOINT_INTERVAL), 0);
-        let previous = holders.insert(holder, (position, now));
-        let passed = previous.map_or(earliest, |previous| previous.0.max(earliest))..position;
+        let highest = holders.entry(holder).or_insert((earliest, now));
+        let passed = highest.0.max(earliest)..position;
+        if !passed.is_empty() {
+            *highest = (position, now);
+        }
         let headers = tips.iter().map(|tip| &tip.header);
         headers.filter(move |header| passed.contains(&header.position))
     }
@@ -65,6 +68,9 @@ impl Tips {
             return Arc::default();
         }
         if tips.len() == MAX_TIP_COUNT {
+            if now - tips[0].added_at < SOURCE_PERIOD {
+                return Arc::default();
+            }
             tips.remove(0);
         }
         tips.push(Tip {
