@@ -116,7 +116,7 @@ impl Links {
     }
 
     /// Returns whether a dial or probe has gone unanswered for longer than any path takes.
-    pub(super) fn is_unresponsive(&self, now: Instant, connection: ConnectionId) -> bool {
+    pub fn is_unresponsive(&self, now: Instant, connection: ConnectionId) -> bool {
         self.links
             .get(&connection)
             .and_then(|link| link.probed_at)

@@ -21,6 +21,8 @@ const MAX_GROUP_SIZE: usize = 64;
 const OFFER_INTERVAL: Duration = Duration::from_millis(750);
 /// Covers a dial and an answer on the longest path.
 const ANSWER_TIMEOUT: Duration = Duration::from_millis(1500);
+/// Further time for a busy peer, to which offers are the lowest class of work.
+const BUSY_TIMEOUT: Duration = Duration::from_secs(20);
 /// A contact is chosen again after this many offers on average, since it may drop them.
 const MEAN_OFFERS_PER_CONTACT: u32 = 128;
 /// Cached storage orders. A relay serves about 1,400 channels at the target scale.
@@ -204,12 +206,15 @@ impl Hop {
         }
     }
 
-    /// Returns whether the unanswered offer has timed out or lost its link.
+    /// Returns whether the unanswered offer has timed out or lost its link. A peer that answers
+    /// pings is only busy, and is given longer.
     fn has_failed(&self, environment: &mut Environment) -> bool {
         let now = environment.now.instant;
         self.connection.is_some_and(|connection| {
+            let is_unresponsive = environment.links.is_unresponsive(now, connection);
+            let deadline = self.due_at + BUSY_TIMEOUT * u32::from(!is_unresponsive);
             !environment.is_link_open(connection)
-                || now >= self.due_at && !environment.budgets.is_late(now)
+                || now >= deadline && !environment.budgets.is_late(now)
         })
     }
 }
