@@ -53,7 +53,7 @@ impl Node for ClockQuery {
     fn handle_timeout(&mut self, now: Now) {
         self.next_tick_at = now.instant + TICK_INTERVAL;
         self.discovery
-            .maintain_lookups(now.instant, false, &mut self.outbox);
+            .maintain_lookups(now.instant, false, || true, &mut self.outbox);
     }
 
     fn poll_timeout(&self) -> Option<Instant> {

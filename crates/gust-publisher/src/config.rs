@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use gust_log::{ChannelId, MAX_INIT_LENGTH, SecretKey, SessionKey};
+use gust_log::{
+    ChannelId, MAX_INIT_LENGTH, MAX_RENDITION_COUNT, RenditionChunk, SecretKey, SessionKey,
+};
 use gust_wire::{Instant, Network};
 
 /// Lifetime of automatic session keys. It bounds the use of a leak that nobody notices.
@@ -45,7 +47,10 @@ pub struct PublisherConfig {
 pub struct Chunk {
     /// The bytes.
     pub data: Bytes,
-    /// Playback can start at the first byte.
+    /// The bytes of each rendition, in the order of the [`gust_log::Manifest`] that `init` encodes.
+    /// A stream with one quality has none, and uses `data`.
+    pub renditions: Vec<RenditionChunk>,
+    /// Playback can start at the first byte, in every rendition.
     pub is_keyframe: bool,
     /// The media timeline restarts here. The chunk waits for the next segment, at most 1 s.
     pub is_discontinuity: bool,
@@ -78,6 +83,8 @@ pub enum ChunkError {
     QueueFull,
     #[error("the codec init has {0} bytes; the limit is {MAX_INIT_LENGTH}")]
     OversizedInit(usize),
+    #[error("a chunk has either data or up to {MAX_RENDITION_COUNT} renditions")]
+    InvalidRenditions,
     #[error("the broadcast has ended")]
     Ended,
 }
@@ -110,11 +117,35 @@ impl Chunk {
     pub fn from_bytes(data: impl Into<Bytes>, captured_at: Instant) -> Self {
         Self {
             data: data.into(),
+            renditions: Vec::new(),
             is_keyframe: true,
             is_discontinuity: false,
             init: None,
             captured_at,
             segment_hint: SegmentHint::None,
         }
+    }
+
+    /// Creates a chunk with one entry for each rendition of the manifest that `init` encodes.
+    pub fn from_renditions(
+        renditions: Vec<RenditionChunk>,
+        init: Bytes,
+        captured_at: Instant,
+    ) -> Self {
+        Self {
+            is_keyframe: renditions.iter().all(|rendition| rendition.is_keyframe),
+            renditions,
+            init: Some(init),
+            ..Self::from_bytes(Bytes::new(), captured_at)
+        }
+    }
+
+    /// Returns the number of media bytes.
+    pub fn byte_count(&self) -> usize {
+        let renditions = self.renditions.iter();
+        self.data.len()
+            + renditions
+                .map(|rendition| rendition.data.len())
+                .sum::<usize>()
     }
 }

@@ -6,9 +6,9 @@ use std::time::Duration;
 use fastrand::Rng;
 use gust_log::{ChannelId, HOME_COUNT, Rejection, RelayId};
 use gust_wire::{
-    ConnectionId, Contact, ControlMessage, Input, Instant, MAX_RELAYS_PER_MESSAGE,
-    MIN_SEARCH_WIDTH, Message, Network, Outbox, RelayQuery, SEARCH_STEP_DURATION, SessionMessage,
-    Transport, compute_search_width,
+    CloseReason, ConnectionId, Contact, ControlMessage, Input, Instant, MAX_RELAYS_PER_MESSAGE,
+    MIN_SEARCH_WIDTH, Message, Network, Outbox, RelayQuery, RetryBudget, SEARCH_STEP_DURATION,
+    SessionMessage, Transport, compute_search_width,
 };
 
 use crate::clock::ClockCheck;
@@ -29,7 +29,7 @@ pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_SEARCH_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_SEARCH_INTERVAL: Duration = Duration::from_secs(2);
 /// Interval between the single lookups that follow changes of the roster.
-const REFRESH_INTERVAL: Duration = Duration::from_secs(10);
+const REFRESH_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(Debug)]
 struct Lookup {
@@ -58,6 +58,7 @@ pub(crate) struct Discovery {
     responder: Option<Contact>,
     search_started_at: Option<Instant>,
     initial_search_age: Duration,
+    has_busy_relay: bool,
     rng: Rng,
 }
 
@@ -77,6 +78,7 @@ impl Discovery {
             responder: None,
             search_started_at: None,
             initial_search_age: Duration::ZERO,
+            has_busy_relay: false,
             rng,
         }
     }
@@ -99,6 +101,11 @@ impl Discovery {
         self.answered.len() >= self.directory.order().len().clamp(1, MIN_ANSWER_COUNT)
     }
 
+    /// Returns whether some relay refused a lookup for lack of capacity, and so is running.
+    pub fn has_busy_relay(&self) -> bool {
+        self.has_busy_relay
+    }
+
     pub fn has_connection(&self, connection: ConnectionId) -> bool {
         self.lookups
             .iter()
@@ -117,10 +124,11 @@ impl Discovery {
     }
 
     /// Asks one more relay for its time and the channel's control records.
-    pub fn request_records(&mut self, now: Instant, outbox: &mut Outbox) {
+    pub fn request_records(&mut self, now: Instant, budget: &mut RetryBudget, outbox: &mut Outbox) {
         if now >= self.next_records_at
             && self.is_complete()
             && let Some(contact) = self.choose_contact()
+            && budget.try_acquire(now)
         {
             self.next_records_at = now + MAX_SEARCH_INTERVAL;
             self.start_lookup(now, contact, 0, outbox);
@@ -128,8 +136,14 @@ impl Discovery {
     }
 
     /// Expires lookups and starts those that are due. `needs_relays` means that the known part of
-    /// the storage order holds too few usable relays.
-    pub fn maintain_lookups(&mut self, now: Instant, needs_relays: bool, outbox: &mut Outbox) {
+    /// the storage order holds too few usable relays. `try_acquire` charges one lookup to a budget.
+    pub fn maintain_lookups(
+        &mut self,
+        now: Instant,
+        needs_relays: bool,
+        mut try_acquire: impl FnMut() -> bool,
+        outbox: &mut Outbox,
+    ) {
         let is_expired = |lookup: &mut Lookup| now - lookup.opened_at >= REQUEST_TIMEOUT;
         self.lookups
             .extract_if(.., is_expired)
@@ -155,7 +169,7 @@ impl Discovery {
         self.last_round_at = Some(now);
         self.next_records_at = now + MAX_SEARCH_INTERVAL;
         let is_exhausted = needs_relays && !self.directory.order().is_empty();
-        if let Some(contact) = self.responder.take_if(|_| is_exhausted) {
+        if let Some(contact) = self.responder.take_if(|_| is_exhausted && try_acquire()) {
             self.start_lookup(now, contact, MAX_RELAYS_PER_MESSAGE, outbox);
         }
         for _ in self.lookups.len()..width {
@@ -164,7 +178,9 @@ impl Discovery {
                 0 => LONG_QUERY_LENGTH,
                 _ => SHORT_QUERY_LENGTH,
             };
-            if let Some(contact) = self.choose_contact() {
+            if let Some(contact) = self.choose_contact()
+                && try_acquire()
+            {
                 self.lookup_count += 1;
                 self.start_lookup(now, contact, order_length, outbox);
             }
@@ -183,7 +199,10 @@ impl Discovery {
         };
         match input {
             Input::Connected { peer, .. } => self.lookups[index].peer = peer,
-            Input::Closed { .. } => drop(self.lookups.remove(index)),
+            Input::Closed { reason, .. } => {
+                self.has_busy_relay |= matches!(reason, CloseReason::Busy { .. });
+                self.lookups.remove(index);
+            }
             Input::Message {
                 message: Message::Session(message),
                 ..

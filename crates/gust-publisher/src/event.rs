@@ -73,6 +73,14 @@ pub enum PublisherWarning {
         "not saved: segment {sequence} lacks receipts from 3 failure domains; it stays in the spool"
     )]
     NotSaved { sequence: u64 },
+    #[error(
+        "not saved: relays refuse to store segment {sequence}, most likely because their disks are full. The stream stays live; the oldest unsaved segments are dropped once the spool is full"
+    )]
+    StorageRefused { sequence: u64 },
+    #[error(
+        "the relays have no capacity for this channel; input is kept and the publisher keeps trying"
+    )]
+    Busy,
     #[error("the spool is full; input is paused until relays store its segments")]
     SpoolFull,
     #[error(
@@ -117,7 +125,7 @@ pub enum PublishError {
     #[error("no relay of the network is reachable")]
     Unreachable,
     #[error(
-        "the relays do not admit this channel; ask the network's authority to run `gust network grant`"
+        "the relays do not admit this channel; ask the network's authority to run `gust network grant`, or `gust network deny --undo` if it has denied the channel"
     )]
     NotAdmitted,
     #[error(

@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use gust_log::{Delegation, IDENTITY_SERIAL, SecretKey, SessionKey, Signed, delegate_key};
+use gust_log::{
+    Delegation, IDENTITY_SERIAL, IdentityFreshness, NetworkId, SecretKey, SessionKey, Signed,
+    delegate_key, restrict_key,
+};
 
 use crate::{Credentials, MAX_KEY_LIFETIME, PublishError};
 
@@ -10,6 +13,7 @@ use crate::{Credentials, MAX_KEY_LIFETIME, PublishError};
 #[derive(Debug)]
 pub(crate) struct KeyRing {
     credentials: Credentials,
+    network: NetworkId,
     current: Option<SessionKey>,
     /// The identity key, delegated to itself for the sequences of `current`.
     delegated_identity: Option<SessionKey>,
@@ -33,12 +37,14 @@ impl Credentials {
 impl KeyRing {
     pub fn new(
         credentials: Credentials,
+        network: NetworkId,
         lifetime: Duration,
         highest_serial: u64,
         seed: [u8; 32],
     ) -> Self {
         Self {
             credentials,
+            network,
             current: None,
             delegated_identity: None,
             ratchet: SecretKey::from_seed(seed),
@@ -46,6 +52,10 @@ impl KeyRing {
             highest_serial,
             is_rotation_requested: false,
         }
+    }
+
+    pub fn network(&self) -> NetworkId {
+        self.network
     }
 
     pub fn current_key(&self) -> Option<&SessionKey> {
@@ -120,20 +130,17 @@ impl KeyRing {
                     .max(unix_ms)
                     .max(floor);
                 let sequences = sequence..=sequence + self.lifetime_seconds - 1;
-                self.delegated_identity = Some(delegate_key(
-                    identity,
-                    identity.clone(),
-                    sequences.clone(),
-                    IDENTITY_SERIAL,
-                    0,
-                ));
-                delegate_key(
-                    identity,
+                let delegate = |key, serial, floor| {
+                    let key = delegate_key(identity, key, sequences.clone(), serial, floor);
+                    restrict_key(key, identity, &self.network)
+                };
+                self.delegated_identity = Some(delegate(identity.clone(), IDENTITY_SERIAL, 0));
+                let key = delegate(
                     derive_key("gust publisher session key"),
-                    sequences,
                     self.highest_serial,
                     floor,
-                )
+                );
+                restrict_key(key, identity, &IdentityFreshness)
             }
         };
         Ok(Some(self.current.insert(key).delegation.clone()))

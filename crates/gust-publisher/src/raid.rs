@@ -128,7 +128,7 @@ impl Node for RaidSender {
     fn handle_timeout(&mut self, now: Now) {
         self.next_tick_at = now.instant + TICK_INTERVAL;
         self.discovery
-            .maintain_lookups(now.instant, false, &mut self.outbox);
+            .maintain_lookups(now.instant, false, || true, &mut self.outbox);
         self.send_notices(now.instant);
         for target in &mut self.targets {
             if let Some(connection) = target

@@ -28,6 +28,13 @@ impl Publisher {
     /// Starts over after a pause or suspend, during which another encoder may have taken over.
     pub(super) fn detect_interruption(&mut self, now: Now) {
         let previous = std::mem::replace(&mut self.last_call, now);
+        // Silence during this publisher's own delay is no evidence against a relay.
+        self.health.record_wakeup(now.instant, self.next_tick_at);
+        if self.health.is_late(now.instant) {
+            let delay = now.instant - self.next_tick_at;
+            self.homes.excuse_silence(delay);
+            self.outage_warning_at = self.outage_warning_at.map(|instant| instant + delay);
+        }
         let jump_ms = BroadcastClock::from_wall_clock(now)
             .offset_from(BroadcastClock::from_wall_clock(previous));
         if now.instant - previous.instant >= MAX_PAUSE || jump_ms >= MAX_CLOCK_JUMP_MS {
@@ -83,7 +90,7 @@ impl Publisher {
             let mut draft =
                 match self
                     .segmenter
-                    .poll_draft(now, clock, position, self.delivery.is_congested())
+                    .poll_draft(now, clock, position, self.queue.is_congested())
                 {
                     Step::Sign(draft) => draft,
                     Step::WaitUntil(instant) => {
@@ -215,7 +222,7 @@ impl Publisher {
         self.head = Some(header.clone());
         self.published_bytes += part.payload.len() as u64;
         self.spool.add_part(now, &part, &mut self.output);
-        self.delivery
+        self.queue
             .add_part(now, part.clone(), &self.homes, &mut self.output.outbox);
         self.output.emit_event(PublisherEvent::Published(part));
         self.send_parts(now);

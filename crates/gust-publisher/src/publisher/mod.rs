@@ -1,13 +1,11 @@
 //! The publisher's state machine.
 
 mod broadcast;
-mod delivery;
 mod homes;
 mod output;
 mod probe;
-mod push_home;
 mod receive;
-mod reputation;
+mod replication;
 mod segmenter;
 mod spool;
 mod startup;
@@ -16,18 +14,18 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use gust_log::{ChannelControl, ChannelId, HOME_COUNT, Position, SessionKey, SignedHeader};
-use gust_wire::{Command, IngestMessage, Input, Instant, Node, Now, measure_frame};
+use gust_wire::{Command, IngestMessage, Input, Instant, LocalHealth, Node, Now, RetryBudget};
 
 use self::broadcast::Broadcast;
-use self::delivery::Delivery;
-use self::homes::Homes;
+use self::homes::{Homes, LinkFailure};
 use self::output::Output;
 use self::probe::Prober;
+use self::replication::ReplicationQueue;
 use self::segmenter::Segmenter;
 use self::spool::Spool;
 use self::startup::Startup;
 use crate::clock::BroadcastClock;
-use crate::discovery::Discovery;
+use crate::discovery::{Discovery, LONG_QUERY_LENGTH};
 use crate::keys::KeyRing;
 use crate::{
     Chunk, ChunkError, DiskRequest, DiskResponse, PublishError, PublisherConfig, PublisherEvent,
@@ -41,6 +39,11 @@ const OUTAGE_WARNING_DELAY: Duration = Duration::from_secs(3);
 /// Time after the end marker or the latest receipt in which saved segments may still gain their
 /// fourth and fifth copies.
 const FINAL_COPY_TIMEOUT: Duration = Duration::from_secs(5);
+/// Connections that a publisher opens each second at most, whatever fails. They are a third of the
+/// messages that it sends when healthy.
+const RETRY_RATE: u64 = 10;
+/// Further connections for one rejoin: the lookups, and a walk along the known storage order.
+const RETRY_BURST: u64 = 2 * LONG_QUERY_LENGTH as u64;
 /// Refusals that show that the network, not only some operators, excludes the channel.
 const MAX_DENIAL_COUNT: usize = 2 * HOME_COUNT;
 
@@ -75,9 +78,11 @@ pub struct Publisher {
     segmenter: Segmenter,
     discovery: Discovery,
     homes: Homes,
-    delivery: Delivery,
+    queue: ReplicationQueue,
     spool: Spool,
     prober: Prober,
+    retries: RetryBudget,
+    health: LocalHealth,
     output: Output,
     rng: Rng,
     /// The clocks at the previous call, to detect a pause or suspend.
@@ -102,7 +107,7 @@ impl Publisher {
         let rng_seed = blake3::derive_key("gust publisher relay choice", &seed);
         let mut rng = Rng::with_seed(u64::from_le_bytes(rng_seed.as_chunks().0[0]));
         let mut output = Output::default();
-        let spool = Spool::new(now.instant, &config, &stored, &mut output);
+        let spool = Spool::new(now.instant, &config, &stored, rng.fork(), &mut output);
         let StoredState {
             mut state,
             segments,
@@ -121,9 +126,10 @@ impl Publisher {
             Discovery::new(channel, &network, rng.fork()).with_fallback(known_relays.collect());
         let mut publisher = Self {
             phase: Phase::Starting(Startup::new(now.instant)),
-            control: ChannelControl::new(channel),
+            control: ChannelControl::new(channel).with_network(network.id()),
             keys: KeyRing::new(
                 config.credentials,
+                network.id(),
                 config.key_lifetime,
                 state.key_serial,
                 seed,
@@ -133,8 +139,10 @@ impl Publisher {
             recovered_position: segments.iter().map(|segment| segment.last.position).max(),
             segmenter: Segmenter::new(now.instant),
             discovery,
-            homes: Homes::new(channel),
-            delivery: Delivery::default(),
+            homes: Homes::new(channel, rng.fork()),
+            queue: ReplicationQueue::default(),
+            retries: RetryBudget::new(RETRY_RATE, RETRY_BURST),
+            health: LocalHealth::default(),
             spool,
             prober: Prober::new(channel, rng.fork()),
             output,
@@ -254,43 +262,60 @@ impl Publisher {
     }
 
     fn handle_tick(&mut self, now: Instant) {
-        let is_saturated = self.delivery.is_saturated(now);
-        self.homes.is_starved = self.delivery.is_starved(now, self.homes.is_starved);
-        for home in self.homes.iter_accepted_mut() {
-            home.has_offer = self.spool.has_offer(home.connection);
-        }
-        let (channel, outbox) = (self.channel(), &mut self.output.outbox);
+        let order = self.discovery.directory.order();
         let has_enough_relays =
             self.homes
-                .maintain_links(now, self.discovery.directory.order(), is_saturated, outbox);
+                .maintain_links(now, order, &mut self.retries, &mut self.output);
+        // While no known relay answers, more relays would not either.
+        let needs_relays = !has_enough_relays
+            && !self.queue.is_saturated()
+            && (order.len() < LONG_QUERY_LENGTH
+                || self.homes.iter_responsive(now).next().is_some());
+        let (channel, outbox) = (self.channel(), &mut self.output.outbox);
+        let try_acquire = || self.retries.try_acquire(now);
         self.discovery
-            .maintain_lookups(now, !has_enough_relays && !is_saturated, outbox);
+            .maintain_lookups(now, needs_relays, try_acquire, outbox);
         match &mut self.phase {
             Phase::Starting(startup) => {
                 // A start that takes long may lack clock samples.
-                self.discovery.request_records(now, outbox);
-                startup.poll_heads(now, IngestMessage::Publish(channel), &self.homes, outbox)
+                self.discovery
+                    .request_records(now, &mut self.retries, outbox);
+                startup.poll_heads(
+                    now,
+                    IngestMessage::Publish(channel),
+                    &mut self.homes,
+                    outbox,
+                )
             }
-            Phase::Live(_) if is_saturated || self.control.is_compromised() => {
-                self.prober.suspend_probes(now, outbox)
-            }
-            Phase::Live(_) => self.prober.handle_tick(
-                now,
-                self.discovery.directory.sample(),
-                &mut self.homes,
-                outbox,
-            ),
-            _ => {}
+            _ => self.run_probes(now),
         }
-        self.spool.handle_tick(
-            now,
-            self.delivery.is_in_handover(now),
-            &mut self.homes,
-            &mut self.output,
-        );
+        let is_in_handover = self.queue.is_in_handover(now, &self.homes);
+        self.spool
+            .handle_tick(now, is_in_handover, &mut self.homes, &mut self.output);
         self.start_offers(now);
         self.spool
             .evict_segments(now, &self.homes, &mut self.output);
+    }
+
+    /// A probe runs only while its failure could mean nothing but homes that withhold the stream.
+    fn run_probes(&mut self, now: Instant) {
+        let outbox = &mut self.output.outbox;
+        if !matches!(self.phase, Phase::Live(_))
+            || self.segmenter.is_idle()
+            || self.queue.is_saturated()
+            || self.homes.is_cut_off(now)
+            || self.health.is_late(now)
+            || self.control.is_compromised()
+        {
+            return self.prober.suspend_probes(now, outbox);
+        }
+        let sample = self.discovery.directory.sample();
+        if self
+            .prober
+            .handle_tick(now, sample, &self.homes, &mut self.retries, outbox)
+        {
+            self.homes.add_extra_homes(now, self.queue.primary());
+        }
     }
 
     /// Runs the tick in this step, because the set of usable relays has changed.
@@ -304,6 +329,13 @@ impl Publisher {
             self.outage_warning_at = Some(now + OUTAGE_WARNING_DELAY);
             return Ok(());
         }
+        let count_failures = |is_match: fn(&LinkFailure) -> bool| {
+            self.homes.iter_failures().filter(is_match).count()
+        };
+        let denial_count = count_failures(|failure| *failure == LinkFailure::NotAdmitted);
+        let is_busy = count_failures(|failure| matches!(failure, LinkFailure::Busy(_))) > 0
+            || self.discovery.has_busy_relay() && self.discovery.directory.order().is_empty();
+        self.connect_deadline.take_if(|_| is_busy);
         let is_expired = self
             .connect_deadline
             .is_some_and(|deadline| now >= deadline);
@@ -316,7 +348,7 @@ impl Publisher {
                 .len()
                 .clamp(1, MAX_DENIAL_COUNT)
         };
-        if self.homes.denial_count() >= denial_limit {
+        if denial_count >= denial_limit {
             return Err(PublishError::NotAdmitted);
         }
         if is_expired {
@@ -328,40 +360,35 @@ impl Publisher {
                 .take_if(|instant| now >= *instant)
                 .is_some()
         {
-            self.output.emit_warning(PublisherWarning::Unreachable);
+            self.output.emit_warning(match is_busy {
+                true => PublisherWarning::Busy,
+                false => PublisherWarning::Unreachable,
+            });
         }
         Ok(())
     }
 
     fn send_parts(&mut self, now: Instant) {
-        if self.control.is_compromised() {
-            return self
-                .delivery
-                .send_parts_once(now, &mut self.homes, &mut self.output.outbox);
-        }
-        if let Some(relay) = self
-            .delivery
-            .send_parts(now, &mut self.homes, &mut self.output.outbox)
-        {
+        let (is_late, outbox) = (self.health.is_late(now), &mut self.output.outbox);
+        if let Some(relay) = self.queue.send_parts(now, is_late, &mut self.homes, outbox) {
+            // Homes that drop parts may be hiding a revocation.
+            self.discovery
+                .request_records(now, &mut self.retries, outbox);
             self.output
                 .emit_event(PublisherEvent::PushHomeChanged(relay));
-            // Homes that drop parts may be hiding a revocation.
-            self.discovery.request_records(now, &mut self.output.outbox);
+        }
+        // Relays drop the parts of which they hold a rival, and those are saved from the spool.
+        if self.control.is_compromised() {
+            self.queue.remove_sent();
         }
     }
 
-    /// Live delivery has priority over offers, unless the spool is about to block it.
     fn start_offers(&mut self, now: Instant) {
-        let spare_rate = self.delivery.estimate_spare_rate(now);
-        let spare_stream_count = spare_rate
-            .checked_div(self.delivery.measure_stream_rate(now))
-            .unwrap_or(0) as usize;
-        // A push that is behind although the uplink has room is waiting for its home.
-        if !self.delivery.is_behind() || self.delivery.uplink.has_room(now) || self.spool.is_full()
-        {
-            self.spool
-                .start_offers(now, spare_stream_count, &self.homes, &mut self.output);
-        }
+        let is_live = matches!(self.phase, Phase::Live(_));
+        let is_behind = is_live && self.queue.is_behind(now);
+        let budget = is_live.then(|| self.queue.budget_mut());
+        self.spool
+            .start_offers(now, is_behind, budget, &self.homes, &mut self.output);
     }
 
     fn compute_final_result(&self, now: Instant) -> Option<Result<(), PublishError>> {
@@ -385,7 +412,7 @@ impl Publisher {
     }
 
     fn close_connections(&mut self, now: Instant) {
-        self.homes.close_links(&mut self.output.outbox);
+        self.homes.close_links(now, &mut self.output.outbox);
         self.discovery.restart_search(&mut self.output.outbox);
         self.prober.suspend_probes(now, &mut self.output.outbox);
     }
@@ -416,13 +443,6 @@ impl Node for Publisher {
     }
 
     fn poll_command(&mut self) -> Option<Command> {
-        let command = self.output.outbox.poll_command()?;
-        if let Command::Send { message, .. } = &command {
-            let byte_count = measure_frame(message) as u64;
-            self.delivery
-                .uplink
-                .record_sent_bytes(self.last_call.instant, byte_count);
-        }
-        Some(command)
+        self.output.outbox.poll_command()
     }
 }

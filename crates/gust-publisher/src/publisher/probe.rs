@@ -7,7 +7,8 @@ use std::time::Duration;
 use fastrand::Rng;
 use gust_log::{Advertisement, ChannelId};
 use gust_wire::{
-    ConnectionId, Contact, Instant, LiveMessage, Outbox, Start, Subscription, SubscriptionMode,
+    Backoff, ConnectionId, Contact, Instant, LiveMessage, Outbox, RetryBudget, Start, Subscription,
+    SubscriptionMode,
 };
 
 use super::homes::Homes;
@@ -15,13 +16,9 @@ use super::homes::Homes;
 /// A probe moves to another relay after one to two times this long. A colluder of the homes
 /// can hide their fault until then.
 const MIN_PROBE_DURATION: Duration = Duration::from_secs(5);
-/// No probe starts for this long after the uplink was saturated.
-const SUSPENSION_DURATION: Duration = Duration::from_secs(5);
-/// Time for a handshake, and for the relay to subscribe to the channel in turn. It also exceeds
-/// the interval between a busy relay's headers.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
-/// A header that returns later than this does not show that viewers can be live.
-pub(super) const MAX_HEADER_AGE: Duration = Duration::from_secs(2);
+/// Time for a handshake, and for the relay to subscribe to the channel in turn. A header that
+/// returns later does not show that viewers can be live.
+pub(super) const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Relays asked at once after a probe fails, since the probed relay may itself be at fault.
 const CONFIRMATION_WIDTH: usize = 3;
 
@@ -31,10 +28,13 @@ pub(super) struct Prober {
     connections: Vec<ConnectionId>,
     /// Whether a relay of this round accepted the subscription. Unreachable ones prove nothing.
     has_subscription: bool,
+    /// This round confirms a failure of the one before.
+    is_confirming: bool,
     /// When the open round fails, or else when the next one starts.
     deadline: Instant,
     rotate_at: Instant,
-    failed_round_count: u32,
+    /// Each probe makes a relay fetch the channel's headers, which an overloaded network cannot spare.
+    backoff: Backoff,
     rng: Rng,
 }
 
@@ -44,9 +44,10 @@ impl Prober {
             channel,
             connections: Vec::new(),
             has_subscription: false,
+            is_confirming: false,
             deadline: Instant::default(),
             rotate_at: Instant::default(),
-            failed_round_count: 0,
+            backoff: Backoff::new(PROBE_TIMEOUT, 12 * MIN_PROBE_DURATION),
             rng,
         }
     }
@@ -69,52 +70,50 @@ impl Prober {
         self.connections
             .extract_if(.., |other| *other != connection)
             .for_each(|other| outbox.close(other));
-        (self.failed_round_count, self.deadline) = (0, now + PROBE_TIMEOUT);
+        (self.is_confirming, self.deadline) = (false, now + PROBE_TIMEOUT);
+        self.backoff.reset();
         if now >= self.rotate_at {
             self.close_connections(outbox);
             self.deadline = now;
         }
     }
 
-    /// Ends the round without a failure.
+    /// Ends the round without a failure. The next starts at a random time after the last such call.
     pub fn suspend_probes(&mut self, now: Instant, outbox: &mut Outbox) {
         self.close_connections(outbox);
-        self.failed_round_count = 0;
-        self.deadline = now + SUSPENSION_DURATION;
+        self.is_confirming = false;
+        self.deadline = now + self.draw_duration();
     }
 
-    /// Starts a round if one is due, and adds homes after every second failed round.
+    /// Starts a round if one is due. Returns whether two rounds in a row have just failed.
     pub fn handle_tick(
         &mut self,
         now: Instant,
         sample: &[Advertisement],
-        homes: &mut Homes,
+        homes: &Homes,
+        budget: &mut RetryBudget,
         outbox: &mut Outbox,
-    ) {
-        // Other relays then need time to find the substitutes, and more of those would not help.
-        if homes.is_cut_off(now) {
-            (self.failed_round_count, self.has_subscription) = (0, false);
-        }
+    ) -> bool {
         if now < self.deadline {
-            return;
+            return false;
         }
-        let has_failed = !self.connections.is_empty();
-        if self.has_subscription {
-            self.failed_round_count += 1;
-            if self.failed_round_count.is_multiple_of(2) {
-                homes.add_extra_homes(now);
-            }
-        }
+        let (has_failed, has_subscription) = (!self.connections.is_empty(), self.has_subscription);
         self.close_connections(outbox);
+        if std::mem::replace(&mut self.is_confirming, has_failed) && has_failed {
+            self.is_confirming = false;
+            self.deadline = now + self.backoff.draw_delay(&mut self.rng);
+            return has_subscription;
+        }
         let candidates = sample.iter().filter(|relay| {
             homes
                 .iter_accepted()
                 .all(|home| home.relay.id() != relay.id())
         });
-        for relay in self
-            .rng
-            .choose_multiple(candidates, if has_failed { CONFIRMATION_WIDTH } else { 1 })
-        {
+        let width = if has_failed { CONFIRMATION_WIDTH } else { 1 };
+        for relay in self.rng.choose_multiple(candidates, width) {
+            if !budget.try_acquire(now) {
+                break;
+            }
             let connection = outbox.connect(Contact::from_relay(relay));
             let subscription = Subscription {
                 channel: self.channel,
@@ -127,7 +126,12 @@ impl Prober {
             self.connections.push(connection);
         }
         self.deadline = now + PROBE_TIMEOUT;
-        self.rotate_at = now + MIN_PROBE_DURATION.mul_f64(1.0 + self.rng.f64());
+        self.rotate_at = now + self.draw_duration();
+        false
+    }
+
+    fn draw_duration(&mut self) -> Duration {
+        MIN_PROBE_DURATION.mul_f64(1.0 + self.rng.f64())
     }
 
     fn close_connections(&mut self, outbox: &mut Outbox) {

@@ -1,5 +1,7 @@
 //! Handles what relays send to a publisher.
 
+use std::time::Duration;
+
 use gust_log::{ControlRecord, FreshnessStatement, HOME_COUNT, Hash, Rejection, SignedHeader};
 use gust_wire::{
     ArchiveMessage, CloseReason, ConnectionId, ControlMessage, IngestMessage, Input, Instant,
@@ -8,7 +10,7 @@ use gust_wire::{
 
 use super::broadcast::Broadcast;
 use super::homes::LinkFailure;
-use super::probe::MAX_HEADER_AGE;
+use super::probe::PROBE_TIMEOUT;
 use super::startup::Startup;
 use super::{Phase, Publisher};
 use crate::{PublisherEvent, PublisherWarning};
@@ -39,20 +41,23 @@ impl Publisher {
                 self.handle_probe_message(now, connection, message)
             }
             Input::Message { message, .. } => self.handle_home_message(now, connection, message),
-            Input::Closed {
-                reason: CloseReason::InvalidFrame(_),
-                ..
-            } => {
-                return self.fail_home(now.instant, connection, LinkFailure::InvalidMessage);
+            Input::Closed { reason, .. } => {
+                let failure = match reason {
+                    CloseReason::InvalidFrame(_) => LinkFailure::InvalidMessage,
+                    CloseReason::Busy { retry_after } => LinkFailure::Busy(retry_after),
+                    _ => LinkFailure::Transient,
+                };
+                return self.fail_home(now.instant, connection, failure);
             }
-            Input::Closed { .. } | Input::Overflowed { .. } => {
+            Input::Overflowed { .. } => {
                 return self.fail_home(now.instant, connection, LinkFailure::Transient);
             }
             Input::Connected { .. } => {
-                if let Some(home) = self.homes.get_mut(connection) {
-                    home.connected_at = Some(now.instant);
-                }
-                return;
+                return self.homes.handle_connected(
+                    now.instant,
+                    connection,
+                    &mut self.output.outbox,
+                );
             }
             Input::Accepted { .. } => return,
         };
@@ -78,7 +83,11 @@ impl Publisher {
         let Some(home) = self.homes.get_mut(connection) else {
             return Ok(());
         };
-        home.last_message_at = now.instant;
+        if home.is_accepted() && !home.is_responsive(now.instant) {
+            // The substitutes that are being dialled may no longer be needed.
+            self.next_tick_at = self.next_tick_at.min(now.instant);
+        }
+        home.handle_message(now.instant);
         match message {
             Message::Session(SessionMessage::Welcome(welcome)) if !home.is_accepted() => {
                 welcome.verify(
@@ -87,28 +96,32 @@ impl Publisher {
                 )?;
                 self.discovery
                     .clock_check
-                    .add_sample(now.instant, home.opened_at, &welcome);
+                    .add_sample(now.instant, home.opened_at(), &welcome);
             }
             Message::Session(SessionMessage::Pong { .. }) => home.handle_pong(now.instant),
-            Message::Session(SessionMessage::Draining) => home.is_draining = true,
+            Message::Session(SessionMessage::Draining) => home.handle_draining(),
             Message::Ingest(IngestMessage::Accepted { head, .. }) => {
-                home.accepted_at.get_or_insert(now.instant);
+                self.homes.handle_accepted(now.instant, connection);
                 head.map_or(Ok(()), |head| self.inspect_header(now, head))?;
             }
-            Message::Ingest(IngestMessage::Refused { reason, .. }) => {
+            Message::Ingest(IngestMessage::Refused {
+                reason,
+                retry_after_ms,
+                ..
+            }) => {
                 let failure = match reason {
                     ReferralReason::NotAdmitted => LinkFailure::NotAdmitted,
-                    _ => LinkFailure::Transient,
+                    _ => LinkFailure::Busy(Duration::from_millis(retry_after_ms.into())),
                 };
                 self.fail_home(now.instant, connection, failure);
             }
             _ if !home.is_accepted() => {}
             Message::Ingest(IngestMessage::Received { position, .. }) => self
-                .delivery
-                .handle_acknowledgement(now.instant, home, position),
+                .queue
+                .handle_acknowledgement(now.instant, connection, position, &mut self.homes),
             // A relay that stores nothing can sign on the header alone, ahead of the honest homes.
             Message::Archive(ArchiveMessage::Receipt(receipt))
-                if self.delivery.is_unacknowledged(home, receipt.last)
+                if self.queue.is_unacknowledged(home, receipt.last)
                     && !self.spool.is_overdue(receipt.last.position.sequence) =>
             {
                 home.reputation.record_suspicion(now.instant)
@@ -116,7 +129,7 @@ impl Publisher {
             Message::Archive(ArchiveMessage::Receipt(receipt)) => {
                 let copy_count = HOME_COUNT.min(self.discovery.directory.order().len());
                 let relay = home.relay.id();
-                home.has_sent_receipt = true;
+                home.handle_receipt(now.instant);
                 self.spool.handle_receipt(
                     now.instant,
                     home,
@@ -124,7 +137,7 @@ impl Publisher {
                     copy_count,
                     &mut self.output,
                 )?;
-                self.homes.clear_backoff(relay);
+                self.homes.clear_failures(relay);
                 self.start_offers(now.instant);
             }
             Message::Archive(ArchiveMessage::StatementStored { hash, .. }) => {
@@ -156,10 +169,9 @@ impl Publisher {
                 first,
                 last,
             } => {
-                self.delivery
-                    .handle_request(now.instant, home, first..=last);
-                if self.delivery.find_header(first).is_none() {
-                    let oldest = self.delivery.oldest_position();
+                self.queue.handle_request(home, first..=last);
+                if self.queue.find_header(first).is_none() {
+                    let oldest = self.queue.oldest_position();
                     self.output.outbox.send_control(
                         connection,
                         LiveMessage::Unavailable {
@@ -171,7 +183,7 @@ impl Publisher {
                 }
             }
             LiveMessage::GetHeader { position, .. } if home.admit_query(now.instant) => {
-                if let Some(header) = self.delivery.find_header(position) {
+                if let Some(header) = self.queue.find_header(position) {
                     self.output
                         .outbox
                         .send_control(connection, LiveMessage::Witness(header.clone()));
@@ -201,8 +213,8 @@ impl Publisher {
             _ => None,
         };
         let Some(header) = header else { return Ok(()) };
-        let signed_at = self.delivery.find_signing_time(header.link());
-        if signed_at.is_some_and(|instant| now.instant - instant < MAX_HEADER_AGE) {
+        let signed_at = self.queue.find_signing_time(header.link());
+        if signed_at.is_some_and(|instant| now.instant - instant < PROBE_TIMEOUT) {
             self.prober
                 .handle_own_header(now.instant, connection, &mut self.output.outbox);
         }
@@ -220,7 +232,7 @@ impl Publisher {
             && self.discovery.directory.apply_denial(denial)?
         {
             self.homes
-                .remove_relay(denial.subject.into(), &mut self.output.outbox);
+                .remove_relay(now, denial.subject.into(), &mut self.output.outbox);
         }
         if record.channel() != Some(self.channel()) || !self.control.apply_record(record)? {
             return Ok(());
@@ -238,12 +250,8 @@ impl Publisher {
         let floor = self.control.floor();
         self.output
             .emit_event(PublisherEvent::Revocation(record.clone()));
-        self.delivery.remove_revoked(floor);
+        self.queue.remove_revoked(floor);
         self.spool.apply_floor(now, floor, &mut self.output);
-        // The homes were right not to acknowledge the revoked parts.
-        self.homes
-            .iter_accepted_mut()
-            .for_each(|home| home.awaiting_since = None);
         if let Phase::Starting(startup) = &mut self.phase {
             startup.remove_revoked(floor);
         }
@@ -265,6 +273,7 @@ impl Publisher {
                 true
             }
             Phase::Starting(startup) if startup.is_new_head(&header) => {
+                header.delegation.check_network(self.keys.network())?;
                 header.verify(channel)?;
                 self.keys.observe_serial(serial);
                 let own_position = self.head.as_ref().map(|head| head.position);
@@ -278,13 +287,14 @@ impl Publisher {
                     && (header.broadcast != writer.broadcast()
                         || header.position >= writer.next_position()
                         || self
-                            .delivery
+                            .queue
                             .find_header(header.position)
                             .is_some_and(|own| own.record != header.record))
             }
             _ => false,
         };
         if is_foreign && Some(serial) > self.reported_foreign_serial {
+            header.delegation.check_network(self.keys.network())?;
             header.verify(channel)?;
             self.reported_foreign_serial = Some(serial);
             self.output.emit_warning(PublisherWarning::ForeignHeader {

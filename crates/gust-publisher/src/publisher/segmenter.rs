@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use gust_log::{
-    MAX_INIT_LENGTH, MAX_PART_LENGTH, MAX_PARTS_PER_SEGMENT, PartDraft, PartFlags, Payload,
-    Position,
+    MAX_INIT_LENGTH, MAX_PART_LENGTH, MAX_PARTS_PER_SEGMENT, MAX_RENDITION_COUNT, PartDraft,
+    PartFlags, Payload, Position,
 };
 use gust_wire::{Instant, TokenBucket};
 
@@ -19,8 +19,12 @@ const MAX_QUEUED_CHUNKS: usize = 4096;
 /// Bytes that may be signed at once: a large keyframe. With one second at the highest rate it fills
 /// half of a segment's parts.
 const RATE_BURST_BYTES: u64 = 2 << 20;
-/// Longest silence between parts. Relays look for other upstreams after 600 ms.
-const IDLE_INTERVAL: Duration = Duration::from_millis(400);
+/// Longest silence between parts while there is input. Relays look for other upstreams after 600 ms.
+const MIN_IDLE_INTERVAL: Duration = Duration::from_millis(400);
+/// Without input the interval grows to one part for each segment, slowly enough for relays and
+/// viewers to follow.
+const MAX_IDLE_INTERVAL: Duration = Duration::from_secs(1);
+const IDLE_GROWTH_DIVISOR: u32 = 8;
 /// From this part index on, the rest of the segment's indices are spread over time and small
 /// chunks are joined, so that a source of tiny chunks does not exhaust them.
 const JOIN_PART_INDEX: u16 = MAX_PARTS_PER_SEGMENT / 2;
@@ -42,6 +46,7 @@ pub(super) struct Segmenter {
     init: Option<Payload>,
     rate_limit: TokenBucket,
     last_part_at: Instant,
+    last_payload_at: Instant,
     is_finishing: bool,
     /// Whether every chunk so far was a keyframe without a codec init. `None` before the first.
     is_byte_stream: Option<bool>,
@@ -55,6 +60,7 @@ impl Segmenter {
             init: None,
             rate_limit: TokenBucket::new(MAX_BYTES_PER_SECOND, RATE_BURST_BYTES),
             last_part_at: now,
+            last_payload_at: now,
             is_finishing: false,
             is_byte_stream: None,
         }
@@ -66,15 +72,29 @@ impl Segmenter {
             && self.chunks.len() < MAX_QUEUED_CHUNKS
     }
 
-    pub fn push_chunk(&mut self, chunk: Chunk) -> Result<(), ChunkError> {
+    /// Returns whether the input has been silent for so long that each segment is one empty part.
+    pub fn is_idle(&self) -> bool {
+        self.compute_idle_interval() == MAX_IDLE_INTERVAL
+    }
+
+    pub fn push_chunk(&mut self, mut chunk: Chunk) -> Result<(), ChunkError> {
         match chunk.init.as_ref().map_or(0, Bytes::len) {
             _ if self.is_finishing => Err(ChunkError::Ended),
             _ if !self.has_room() => Err(ChunkError::QueueFull),
             length if length > MAX_INIT_LENGTH => Err(ChunkError::OversizedInit(length)),
+            _ if chunk.renditions.len()
+                > MAX_RENDITION_COUNT * usize::from(chunk.data.is_empty()) =>
+            {
+                Err(ChunkError::InvalidRenditions)
+            }
             _ => {
+                chunk.is_keyframe &= chunk
+                    .renditions
+                    .iter()
+                    .all(|rendition| rendition.is_keyframe);
                 *self.is_byte_stream.get_or_insert(true) &=
                     chunk.is_keyframe && chunk.init.is_none();
-                self.queued_bytes += chunk.data.len();
+                self.queued_bytes += chunk.byte_count();
                 self.chunks.push_back(chunk);
                 Ok(())
             }
@@ -100,7 +120,7 @@ impl Segmenter {
         if now < opens_at {
             return Step::WaitUntil(opens_at);
         }
-        let idle_at = self.last_part_at + IDLE_INTERVAL;
+        let idle_at = self.last_part_at + self.compute_idle_interval();
         // When an empty part is due, and when the next payload is.
         let (empty_at, payload_at) = match self.chunks.front() {
             None if self.is_finishing => (now, None),
@@ -111,6 +131,7 @@ impl Segmenter {
             _ => (idle_at, None),
         };
         let (mut draft, hint) = if payload_at.is_some_and(|instant| instant <= now) {
+            self.last_payload_at = now;
             self.take_payload(now, clock, position)
         } else if empty_at <= now {
             (self.create_empty_draft(now, clock), SegmentHint::None)
@@ -150,6 +171,12 @@ impl Segmenter {
         }
     }
 
+    fn compute_idle_interval(&self) -> Duration {
+        let silence =
+            (self.last_part_at - self.last_payload_at) * u32::from(self.chunks.is_empty());
+        (silence / IDLE_GROWTH_DIVISOR).clamp(MIN_IDLE_INTERVAL, MAX_IDLE_INTERVAL)
+    }
+
     fn compute_payload_time(&self, position: Position) -> Instant {
         let interval = if position.part >= JOIN_PART_INDEX {
             JOIN_INTERVAL
@@ -171,27 +198,32 @@ impl Segmenter {
             .chunks
             .pop_front()
             .expect("a payload is due only if a chunk is queued");
-        if chunk.data.len() > MAX_PART_LENGTH {
-            let remainder = chunk.data.split_off(MAX_PART_LENGTH);
+        let is_joinable = chunk.renditions.is_empty() && chunk.data.len() < MAX_PART_LENGTH;
+        if position.part >= JOIN_PART_INDEX && is_joinable {
+            self.join_following_chunks(&mut chunk);
+        }
+        self.queued_bytes -= chunk.byte_count();
+        let payload = match chunk.renditions.is_empty() {
+            true => Payload::new(chunk.data.split_to(chunk.data.len().min(MAX_PART_LENGTH))),
+            false => Payload::take_renditions(&mut chunk.renditions),
+        };
+        if chunk.byte_count() > 0 {
+            self.queued_bytes += chunk.byte_count();
             self.chunks.push_front(Chunk {
-                data: remainder,
                 is_keyframe: false,
                 is_discontinuity: false,
                 ..chunk.clone()
             });
             chunk.segment_hint = SegmentHint::Continues;
-        } else if position.part >= JOIN_PART_INDEX {
-            self.join_following_chunks(&mut chunk);
         }
-        self.queued_bytes -= chunk.data.len();
         // One microsecond covers the rounding in `available_at`, so the bytes are always charged.
         self.rate_limit
-            .try_acquire(now + Duration::from_micros(1), chunk.data.len() as u64);
+            .try_acquire(now + Duration::from_micros(1), payload.len() as u64);
         if self.init.as_ref().map(Payload::bytes) != chunk.init.as_ref() {
             self.init = chunk.init.map(Payload::new);
         }
         let draft = PartDraft {
-            payload: Payload::new(chunk.data),
+            payload,
             init: self.init.clone(),
             flags: PartFlags {
                 is_keyframe: chunk.is_keyframe,
@@ -207,6 +239,7 @@ impl Segmenter {
         let mut data = chunk.data.to_vec();
         while let Some(next) = self.chunks.pop_front_if(|next| {
             data.len() + next.data.len() <= MAX_PART_LENGTH
+                && next.renditions.is_empty()
                 && !next.is_discontinuity
                 && (chunk.is_keyframe || !next.is_keyframe)
                 && next.init == chunk.init

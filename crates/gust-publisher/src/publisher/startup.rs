@@ -90,14 +90,18 @@ impl Startup {
         &mut self,
         now: Instant,
         request: IngestMessage,
-        homes: &Homes,
+        homes: &mut Homes,
         outbox: &mut Outbox,
     ) {
         if now >= self.next_poll_at {
             self.next_poll_at = now + HEAD_POLL_INTERVAL;
-            homes
-                .iter_accepted()
-                .for_each(|home| outbox.send_control(home.connection, request.clone()));
+            for home in homes
+                .iter_accepted_mut()
+                .filter(|home| home.is_responsive(now))
+            {
+                home.await_answer(now);
+                outbox.send_control(home.connection, request.clone());
+            }
         }
     }
 
@@ -113,7 +117,7 @@ impl Startup {
         let connected_for = now.instant
             - homes
                 .iter_accepted()
-                .filter_map(|home| home.accepted_at)
+                .filter_map(|home| home.accepted_at())
                 .min()?;
         let quorum = SAVED_DOMAIN_COUNT.min(discovery.directory.order().len());
         if !(discovery.is_complete() && homes.iter_accepted().count() >= quorum)

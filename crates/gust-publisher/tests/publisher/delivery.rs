@@ -47,6 +47,15 @@ pub fn measure_stream(encoder: &mut Encoder, seconds: u64) -> (u64, f64) {
     )
 }
 
+#[track_caller]
+fn assert_substitute_follows_one_turn_each(encoder: &Encoder) {
+    let homes = encoder.list_push_homes();
+    assert!(
+        homes.is_sorted_by(|a, b| a < b) && homes.last() == Some(&5),
+        "{homes:?}"
+    );
+}
+
 #[test]
 fn a_healthy_stream_is_uploaded_once() {
     let mut encoder = start_on_narrow_uplink();
@@ -118,8 +127,8 @@ fn a_substitute_gets_the_push_before_a_withholding_home_gets_it_again() {
     encoder.network.set_behaviour([4], Behaviour::Silent);
     encoder.stream_for(3);
     encoder.network.set_behaviour(0..4, Behaviour::Withhold);
-    encoder.stream_for(12);
-    assert_eq!(encoder.list_push_homes(), [0, 1, 5]);
+    assert!(measure_stream(&mut encoder, 12).0 < 2000);
+    assert_substitute_follows_one_turn_each(&encoder);
 }
 
 #[test]
@@ -131,7 +140,7 @@ fn five_homes_that_stop_forwarding_together_cost_under_2_s() {
         latency_ms < 2000 && copy_count < 1.3,
         "{latency_ms} ms, {copy_count} copies"
     );
-    assert_eq!(encoder.list_push_homes(), [0, 1, 5]);
+    assert_substitute_follows_one_turn_each(&encoder);
 }
 
 #[test]
@@ -217,11 +226,11 @@ fn one_requesting_home_neither_moves_the_push_at_once_nor_attracts_it() {
 }
 
 #[test]
-fn requests_for_parts_that_most_homes_hold_move_the_push_only_if_they_persist() {
+fn three_colluding_homes_lose_the_push_to_an_honest_one() {
     let mut encoder = start_on_narrow_uplink();
     encoder.network.set_behaviour(0..3, Behaviour::Collude);
     assert!(measure_stream(&mut encoder, 3).1 < 3.2);
-    assert_eq!(encoder.list_push_homes(), [0]);
+    assert_eq!(encoder.list_push_homes(), [0, 3]);
     encoder.stream_for(12);
     assert!(measure_stream(&mut encoder, 5).0 < 100);
     encoder.assert_lossless_finish();

@@ -4,6 +4,7 @@ mod delivery;
 mod encoder;
 mod keys;
 mod network;
+mod outage;
 mod relay;
 mod restart;
 mod saving;

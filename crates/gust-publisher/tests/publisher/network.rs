@@ -53,6 +53,11 @@ pub struct TestNetwork {
     pub sent_messages: Vec<Message>,
     /// Segments whose connection the client closed before they arrived.
     pub aborted_upload_count: usize,
+    /// When the client dialled which relay.
+    pub dials: Vec<(Instant, usize)>,
+    pub received_count: usize,
+    /// Until then all relays are paused: what is sent to them waits, as it does in a socket.
+    pub paused_until: Instant,
     uplink_free_at: Instant,
     events: BTreeMap<(Instant, u64), Event>,
     event_count: u64,
@@ -91,6 +96,9 @@ impl TestNetwork {
             is_refusing: false,
             sent_messages: Vec::new(),
             aborted_upload_count: 0,
+            dials: Vec::new(),
+            received_count: 0,
+            paused_until: Instant::default(),
             uplink_free_at: Instant::default(),
             events: BTreeMap::new(),
             event_count: 0,
@@ -175,8 +183,13 @@ impl TestNetwork {
 
     pub fn schedule_event(&mut self, delay: Duration, event: Event) {
         self.event_count += 1;
-        self.events
-            .insert((self.now.instant + delay, self.event_count), event);
+        self.events.insert(
+            (
+                self.now.instant.max(self.paused_until) + delay,
+                self.event_count,
+            ),
+            event,
+        );
     }
 
     /// Drops the client's connections and the messages on them.
@@ -203,6 +216,7 @@ impl TestNetwork {
             self.advance_to(instant);
             match event {
                 Event::ToClient(input) if self.connections.contains_key(&input.connection()) => {
+                    self.received_count += 1;
                     return Some(input);
                 }
                 Event::ToClient(_) => {}
@@ -240,7 +254,7 @@ impl TestNetwork {
                     + Duration::from_micros(transfer_micros);
                 self.sent_messages.push(message.clone());
                 self.schedule_event(
-                    self.uplink_free_at - self.now.instant + ONE_WAY_DELAY,
+                    self.uplink_free_at - self.now.instant.max(self.paused_until) + ONE_WAY_DELAY,
                     Event::ToRelay(connection, message),
                 );
             }
@@ -256,6 +270,7 @@ impl TestNetwork {
             .position(|relay| relay.advertisement.address == contact.address)
             .unwrap();
         self.connections.insert(connection, index);
+        self.dials.push((self.now.instant, index));
         if self.is_refusing {
             let reason = CloseReason::Disconnected;
             let event = Event::ToClient(Input::Closed { connection, reason });

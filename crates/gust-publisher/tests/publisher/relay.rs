@@ -9,6 +9,7 @@ use gust_wire::*;
 
 use crate::network::{Event, ONE_WAY_DELAY, TestNetwork, get_channel};
 
+pub const BUSY_RETRY_AFTER_MS: u16 = 4000;
 const FAILOVER_TIMEOUT: Duration = Duration::from_millis(300);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,6 +39,8 @@ pub enum Behaviour {
     /// Forwards parts, but signs each receipt before it acknowledges the last part.
     SignReceiptsEarly,
     NotAdmitting,
+    /// Refuses the channel for lack of capacity.
+    Busy,
 }
 
 pub struct ScriptedRelay {
@@ -149,6 +152,14 @@ impl TestNetwork {
                     channel,
                     reason: ReferralReason::NotAdmitted,
                     retry_after_ms: 0,
+                }
+                .into()
+            }
+            Message::Ingest(IngestMessage::Publish(_)) if behaviour == Behaviour::Busy => {
+                IngestMessage::Refused {
+                    channel,
+                    reason: ReferralReason::Full,
+                    retry_after_ms: BUSY_RETRY_AFTER_MS,
                 }
                 .into()
             }

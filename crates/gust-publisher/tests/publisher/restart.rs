@@ -82,7 +82,10 @@ fn the_high_water_mark_holds_when_every_clock_steps_back_and_the_homes_are_empty
     encoder.stream_for(13);
     assert!(matches!(
         encoder.list_warnings()[..],
-        [PublisherWarning::SequenceAhead { .. }]
+        [
+            PublisherWarning::SequenceAhead { .. },
+            PublisherWarning::InputDelayed { .. }
+        ]
     ));
     assert_eq!(encoder.publisher.status().phase, PublisherPhase::Live);
 }

@@ -381,7 +381,7 @@ fn every_first_offer_goes_to_the_oldest_segments_of_a_short_backlog() {
             _ => None,
         })
         .collect();
-    assert_eq!(offsets[..5], [0, 0, 1, 1, 2]);
+    assert_eq!(offsets[..5], [0, 1, 2, 3, 4]);
     encoder.assert_lossless_finish();
 }
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use gust_log::MAX_INIT_LENGTH;
+use gust_log::RenditionChunk;
 use gust_publisher::*;
 
 use crate::encoder::{Encoder, PART_DURATION};
@@ -101,8 +102,15 @@ fn a_thousand_chunks_a_second_fit_the_part_limit_without_falling_behind() {
 fn an_idle_publisher_signs_empty_parts_in_step_with_the_clock() {
     let mut encoder = Encoder::start();
     encoder.run_for(Duration::from_secs(120));
+    // Relays tolerate 400 ms more than the previous interval.
+    let mut previous_ms = 0;
     for pair in encoder.parts.windows(2) {
-        assert!(pair[1].header.capture_time_ms - pair[0].header.capture_time_ms <= 400);
+        let interval_ms = pair[1].header.capture_time_ms - pair[0].header.capture_time_ms;
+        assert!(
+            interval_ms <= (previous_ms + 150).clamp(400, 1000),
+            "{interval_ms} ms"
+        );
+        previous_ms = previous_ms.max(interval_ms);
     }
     assert!(
         encoder.publisher.status().head.unwrap().sequence + 1 >= encoder.network.now.unix_ms / 1000
@@ -150,4 +158,39 @@ fn an_oversized_init_and_input_after_the_end_are_refused() {
         encoder.publisher.push_chunk(encoder.read_clocks(), chunk),
         Err(ChunkError::Ended)
     );
+}
+
+#[test]
+fn renditions_are_cut_into_parts_that_restore_each_of_them() {
+    let mut encoder = Encoder::start();
+    let inputs = [200_000, 30_000, 0].map(|length| encoder.create_chunk(length).data);
+    let renditions = inputs.clone().map(|data| RenditionChunk {
+        data,
+        is_keyframe: true,
+    });
+    let captured_at = encoder.read_clocks().instant;
+    let chunk = Chunk::from_renditions(renditions.into(), "manifest".into(), captured_at);
+    let mixed = Chunk {
+        data: "data".into(),
+        ..chunk.clone()
+    };
+    assert_eq!(
+        encoder.publisher.push_chunk(encoder.read_clocks(), mixed),
+        Err(ChunkError::InvalidRenditions)
+    );
+    encoder.push_chunk(chunk);
+    assert_eq!(encoder.finish_stream(), Some(Ok(())));
+    for (index, expected) in inputs.iter().enumerate() {
+        let slices: Vec<_> = encoder
+            .parts
+            .iter()
+            .map(|part| part.get_media(index).unwrap())
+            .collect();
+        assert!(slices.concat() == *expected, "rendition {index}");
+    }
+    let keyframes = encoder
+        .parts
+        .iter()
+        .map(|part| part.header.flags.is_keyframe);
+    assert_eq!(keyframes.collect::<Vec<_>>(), [true, false, false, false]);
 }

@@ -5,97 +5,96 @@ use std::time::Duration;
 use gust_log::{Advertisement, HOME_COUNT};
 use gust_wire::{ConnectionId, Instant, Outbox, SessionMessage, TokenBucket};
 
-use super::{ACKNOWLEDGEMENT_TIMEOUT, TAKEOVER_DURATION};
-use crate::discovery::REQUEST_TIMEOUT;
-use crate::publisher::reputation::Reputation;
+use super::SILENCE_TIMEOUT;
+use super::dialer::Attempt;
+use super::reputation::Reputation;
 
-/// Such a link is dialled again after this long, since TCP recovers slowly from an outage.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(4);
-/// A home that failed to store a segment keeps its substitute for this long.
-const STORAGE_PENALTY: Duration = Duration::from_secs(30);
-/// A relay with a full disk refuses a segment every second.
-const REFUSAL_LIFETIME: Duration = Duration::from_millis(1500);
-/// Challenges and header requests answered per second and home: three times what an honest home sends.
+/// Time for a substitute to subscribe to the homes and fetch the recent segments from them.
+const TAKEOVER_DURATION: Duration = Duration::from_millis(1500);
+/// Added to the score for each group of five by which a relay follows the homes. The swarm does
+/// not look for a substitute until it misses parts.
+pub(super) const SUBSTITUTE_PENALTY: Duration = Duration::from_secs(1);
+/// Challenges and header requests answered per second: three times what an honest home sends.
 const QUERY_RATE: u64 = 12;
-/// With fewer answered pings, each may have queued behind a payload or shared its TLS record.
-const MIN_PONG_COUNT: u32 = 4;
-/// A home's requests replace the push home four times, then once in this many seconds.
-const COMPLAINT_COST: u64 = 60;
-
-#[derive(Clone, Copy, Debug)]
-pub(in crate::publisher) struct Ping {
-    pub sent_at: Instant,
-    pub answered_at: Option<Instant>,
-}
 
 /// One link to a home or substitute.
 #[derive(Debug)]
 pub(in crate::publisher) struct Home {
     pub relay: Advertisement,
     pub connection: ConnectionId,
-    pub opened_at: Instant,
-    pub connected_at: Option<Instant>,
-    pub accepted_at: Option<Instant>,
-    pub last_message_at: Instant,
-    /// Index in the storage order.
-    pub rank: usize,
     pub reputation: Reputation,
-    /// The previous link to the relay failed.
-    pub is_redialled: bool,
-    /// When the first part since its last timely acknowledgement was sent or announced.
-    pub awaiting_since: Option<Instant>,
-    /// When it last acknowledged, in time, a part that another relay supplied.
-    pub supplied_at: Option<Instant>,
-    pub latest_ping: Option<Ping>,
-    /// When it last refused a segment that was delivered live.
-    pub refused_at: Option<Instant>,
-    pub next_offer_at: Instant,
-    /// A segment is being uploaded to it, which closing the link would waste.
-    pub has_offer: bool,
-    pub has_sent_receipt: bool,
-    pub was_push_home: bool,
-    pub is_draining: bool,
-    pub(super) needed_at: Instant,
-    /// The shortest time to a `Pong`, and how many have arrived.
-    min_ping_time: Duration,
-    pong_count: u32,
+    /// Index in the storage order.
+    rank: usize,
+    opened_at: Instant,
+    accepted_at: Option<Instant>,
+    needed_at: Instant,
+    heard_at: Instant,
+    /// When the first message since `heard_at` was sent that calls for an answer.
+    awaiting_since: Option<Instant>,
+    ping_sent_at: Instant,
+    is_ping_pending: bool,
+    round_trip: Duration,
+    has_sent_receipt: bool,
+    is_draining: bool,
     query_limit: TokenBucket,
-    complaint_limit: TokenBucket,
 }
 
 impl Home {
-    pub(super) fn new(
-        now: Instant,
-        relay: &Advertisement,
-        connection: ConnectionId,
-        reputation: Reputation,
-        is_redialled: bool,
-    ) -> Self {
-        Self {
-            relay: relay.clone(),
+    /// Creates the link whose `Publish` is sent `now`.
+    pub(super) fn new(now: Instant, attempt: Attempt, rank: usize, reputation: Reputation) -> Self {
+        let Attempt {
+            relay,
             connection,
-            opened_at: now,
-            connected_at: None,
-            accepted_at: None,
-            last_message_at: now,
-            rank: 0,
+            opened_at,
+            connected_at,
+            ..
+        } = attempt;
+        Self {
+            relay,
+            connection,
             reputation,
-            is_redialled,
-            awaiting_since: None,
-            supplied_at: None,
-            latest_ping: None,
-            refused_at: None,
-            next_offer_at: Instant::default(),
-            has_offer: false,
-            has_sent_receipt: false,
-            was_push_home: false,
-            is_draining: false,
+            rank,
+            opened_at,
+            accepted_at: None,
             needed_at: now,
-            min_ping_time: Duration::MAX,
-            pong_count: 0,
+            heard_at: now,
+            awaiting_since: Some(now),
+            ping_sent_at: Instant::default(),
+            is_ping_pending: false,
+            // One round trip is for TCP, and one for TLS.
+            round_trip: (connected_at.unwrap_or(now) - opened_at) / 2,
+            has_sent_receipt: false,
+            is_draining: false,
             query_limit: TokenBucket::new(QUERY_RATE, QUERY_RATE),
-            complaint_limit: TokenBucket::new(1, 4 * COMPLAINT_COST),
         }
+    }
+
+    pub fn rank(&self) -> usize {
+        self.rank
+    }
+
+    pub fn opened_at(&self) -> Instant {
+        self.opened_at
+    }
+
+    pub fn accepted_at(&self) -> Option<Instant> {
+        self.accepted_at
+    }
+
+    pub fn heard_at(&self) -> Instant {
+        self.heard_at
+    }
+
+    /// Returns the shortest round trip seen.
+    pub fn round_trip(&self) -> Duration {
+        self.round_trip
+    }
+
+    /// Returns the expected time until the relay passes on a part that it is sent.
+    pub fn compute_score(&self) -> Duration {
+        // A suspected home gets no further turn before the first substitutes.
+        let group = (self.rank / HOME_COUNT) as u32 + u32::from(self.reputation.is_suspected());
+        self.round_trip / 2 + self.reputation.delay() + SUBSTITUTE_PENALTY * group
     }
 
     pub fn is_accepted(&self) -> bool {
@@ -106,95 +105,105 @@ impl Home {
         self.rank >= HOME_COUNT
     }
 
-    /// Returns whether the relay was still joining the other homes at `instant`.
-    pub fn is_joining(&self, instant: Instant) -> bool {
-        let duration = TAKEOVER_DURATION * u32::from(self.is_substitute());
-        self.accepted_at
-            .is_none_or(|accepted_at| instant < accepted_at + duration)
+    /// A substitute stores nothing until this link has been the first to deliver a header.
+    pub fn lacks_standing(&self) -> bool {
+        self.is_substitute() && !self.has_sent_receipt
     }
 
-    pub fn is_faultless(&self) -> bool {
-        self.reputation.fault_count() == 0 && !self.reputation.is_suspected()
+    /// Returns whether the relay was still fetching from the other homes at `instant`.
+    pub fn is_joining(&self, instant: Instant) -> bool {
+        self.accepted_at
+            .is_none_or(|accepted_at| instant < accepted_at + TAKEOVER_DURATION)
     }
 
     pub fn is_responsive(&self, now: Instant) -> bool {
-        self.is_accepted()
-            && !self.is_draining
-            && self.measure_silence(now) < ACKNOWLEDGEMENT_TIMEOUT
-    }
-
-    pub fn is_storing(&self, now: Instant) -> bool {
-        self.reputation
-            .storage_failed_at
-            .is_none_or(|instant| now - instant >= STORAGE_PENALTY)
-    }
-
-    pub fn is_refusing(&self, now: Instant) -> bool {
-        self.refused_at
-            .is_some_and(|instant| now - instant < REFUSAL_LIFETIME)
+        self.is_accepted() && !self.is_draining && self.measure_silence(now) < SILENCE_TIMEOUT
     }
 
     pub fn is_ping_pending(&self) -> bool {
-        self.latest_ping
-            .is_some_and(|ping| ping.answered_at.is_none())
+        self.is_ping_pending
     }
 
-    /// Sends a `Ping`, unless one is pending.
-    pub fn send_ping(&mut self, now: Instant, outbox: &mut Outbox) {
-        if !self.is_ping_pending() {
-            self.latest_ping = Some(Ping {
-                sent_at: now,
-                answered_at: None,
-            });
+    pub fn is_ping_overdue(&self, now: Instant) -> bool {
+        self.is_ping_pending && now - self.ping_sent_at > self.round_trip * 3 / 2
+    }
+
+    /// Returns whether the relay has answered a `Ping` that was sent after `instant`.
+    pub fn has_answered_since(&self, instant: Instant) -> bool {
+        !self.is_ping_pending && self.ping_sent_at > instant
+    }
+
+    pub fn await_answer(&mut self, now: Instant) {
+        self.awaiting_since.get_or_insert(now);
+    }
+
+    /// Sends a `Ping`, unless one is pending or was sent after `since`.
+    pub fn send_ping(&mut self, now: Instant, since: Instant, outbox: &mut Outbox) {
+        if !self.is_ping_pending && self.ping_sent_at <= since {
+            (self.ping_sent_at, self.is_ping_pending) = (now, true);
+            self.await_answer(now);
             outbox.send_control(self.connection, SessionMessage::Ping);
         }
     }
 
-    pub fn handle_pong(&mut self, now: Instant) {
-        if let Some(ping) = &mut self.latest_ping
-            && ping.answered_at.is_none()
-        {
-            ping.answered_at = Some(now);
-            self.min_ping_time = self.min_ping_time.min(now - ping.sent_at);
-            self.pong_count += 1;
+    pub fn handle_message(&mut self, now: Instant) {
+        if self.measure_silence(now) >= SILENCE_TIMEOUT * 2 {
+            self.reputation.forget_outage();
         }
+        if self.is_accepted() && self.measure_silence(now) >= SILENCE_TIMEOUT {
+            // It has been sent nothing since, so it starts over like a new home.
+            (self.accepted_at, self.is_ping_pending) = (Some(now), false);
+        }
+        self.heard_at = now;
+        self.awaiting_since.take_if(|_| self.accepted_at.is_some());
+    }
+
+    pub fn handle_pong(&mut self, now: Instant) {
+        if std::mem::take(&mut self.is_ping_pending) {
+            self.round_trip = self.round_trip.min(now - self.ping_sent_at);
+        }
+    }
+
+    pub fn handle_receipt(&mut self, now: Instant) {
+        self.has_sent_receipt = true;
+        self.reputation.record_receipt(now);
+    }
+
+    pub fn handle_draining(&mut self) {
+        self.is_draining = true;
     }
 
     pub fn admit_query(&mut self, now: Instant) -> bool {
         self.query_limit.try_acquire(now, 1)
     }
 
-    pub fn admit_complaint(&mut self, now: Instant) -> bool {
-        self.complaint_limit.try_acquire(now, COMPLAINT_COST)
+    /// Keeps the link open for now.
+    pub fn mark_needed(&mut self, now: Instant) {
+        self.needed_at = now;
     }
 
-    /// Accepting takes three round trips: TCP, TLS and `Publish`. A relay that has just started
-    /// delays the third until it has caught up, and a repeated SYN delays the first by seconds.
-    pub fn estimate_round_trip(&self) -> Duration {
-        let accepted_at = self.accepted_at.unwrap_or(self.opened_at);
-        let round_trip = self.min_ping_time.min((accepted_at - self.opened_at) / 3);
-        self.connected_at.map_or(round_trip, |connected_at| {
-            round_trip
-                .min((connected_at - self.opened_at) / 2)
-                .min(accepted_at - connected_at)
-        })
-    }
-
-    /// Returns the round trip without queueing.
-    pub fn get_min_round_trip(&self) -> Duration {
-        match self.pong_count {
-            ..MIN_PONG_COUNT => self.min_ping_time.min(self.estimate_round_trip()),
-            _ => self.min_ping_time,
+    /// A repeated SYN inflates the handshake's estimate of the round trip, so this corrects it.
+    pub(super) fn accept(&mut self, now: Instant) {
+        if self.accepted_at.is_none() {
+            self.round_trip = self.round_trip.min(self.measure_silence(now));
+            (self.accepted_at, self.awaiting_since) = (Some(now), None);
         }
     }
 
-    pub fn measure_silence(&self, now: Instant) -> Duration {
-        self.awaiting_since
-            .map_or(Duration::ZERO, |instant| now - instant)
+    pub(super) fn set_rank(&mut self, rank: usize) {
+        self.rank = rank;
     }
 
-    pub(super) fn is_expired(&self, now: Instant) -> bool {
-        !self.is_accepted() && now - self.opened_at >= REQUEST_TIMEOUT
-            || self.measure_silence(now) >= SILENCE_TIMEOUT
+    pub(super) fn needed_at(&self) -> Instant {
+        self.needed_at
+    }
+
+    pub(super) fn measure_silence(&self, now: Instant) -> Duration {
+        now - self.awaiting_since.unwrap_or(now)
+    }
+
+    /// Does not count `duration`, for which the publisher itself did not run.
+    pub(super) fn excuse_silence(&mut self, duration: Duration) {
+        self.awaiting_since = self.awaiting_since.map(|instant| instant + duration);
     }
 }

@@ -1,6 +1,7 @@
 //! Which links the walk opens and keeps.
 
 use gust_log::fixtures::{create_relay, derive_key};
+use gust_wire::Command;
 
 use super::*;
 
@@ -9,7 +10,8 @@ struct Fixture {
     now: Instant,
     order: Vec<Advertisement>,
     homes: Homes,
-    is_saturated: bool,
+    output: Output,
+    budget: RetryBudget,
 }
 
 impl Fixture {
@@ -22,93 +24,81 @@ impl Fixture {
             order: relays
                 .map(|(index, domain)| create_relay(&authority, index, &domain.to_string(), 100).1)
                 .collect(),
-            homes: Homes::new(authority.public_key().into()),
-            is_saturated: false,
+            homes: Homes::new(authority.public_key().into(), Rng::with_seed(1)),
+            output: Output::default(),
+            budget: RetryBudget::new(10, 60),
         }
     }
 
-    /// Runs `tick_count` walks, 100 ms apart, and applies `update_home` to every link after each.
+    /// Runs one walk, and returns the connections that it opened.
+    fn run_walk(&mut self) -> Vec<ConnectionId> {
+        self.now += Duration::from_millis(100);
+        self.homes
+            .maintain_links(self.now, &self.order, &mut self.budget, &mut self.output);
+        let commands = std::iter::from_fn(|| self.output.outbox.poll_command());
+        let to_connection = |command| match command {
+            Command::Connect { connection, .. } => Some(connection),
+            _ => None,
+        };
+        commands.filter_map(to_connection).collect()
+    }
+
+    /// Runs `tick_count` walks in which every relay accepts, and applies `update_home` after each.
     fn run_ticks(&mut self, tick_count: usize, update_home: impl Fn(Instant, &mut Home)) {
         for _ in 0..tick_count {
-            self.now += Duration::from_millis(100);
-            self.homes.maintain_links(
-                self.now,
-                &self.order,
-                self.is_saturated,
-                &mut Outbox::default(),
-            );
-            self.homes
+            for connection in self.run_walk() {
+                self.homes
+                    .handle_connected(self.now, connection, &mut self.output.outbox);
+            }
+            for connection in self
+                .homes
                 .links
-                .iter_mut()
+                .iter()
+                .map(|home| home.connection)
+                .collect::<Vec<_>>()
+            {
+                self.homes.handle_accepted(self.now, connection);
+            }
+            self.homes
+                .iter_accepted_mut()
                 .for_each(|home| update_home(self.now, home));
         }
     }
 
     fn has_link(&self, rank: usize) -> bool {
-        self.homes.links.iter().any(|home| home.rank == rank)
+        self.homes.links.iter().any(|home| home.rank() == rank)
     }
 }
 
-fn accept_link(now: Instant, home: &mut Home) {
-    home.accepted_at.get_or_insert(now);
-}
-
-/// Returns the links just after a partition healed, in which only rank 9 was in reach.
-fn heal_partition(update_substitute: impl Fn(&mut Home)) -> Fixture {
-    let mut fixture = Fixture::new("abcabcabcd");
-    fixture.homes.is_starved = true;
-    fixture.run_ticks(15, |now, home| {
-        if home.rank == 9 {
-            accept_link(now, home);
-            update_substitute(home);
-        }
-    });
-    fixture.run_ticks(3, accept_link);
-    fixture
-}
-
 #[test]
-fn a_surplus_substitute_stays_only_if_it_works_or_is_receiving_a_segment() {
-    assert!(!heal_partition(|_| {}).has_link(9));
-    assert!(heal_partition(|home| home.has_offer = true).has_link(9));
-    let mut fixture = heal_partition(|home| home.has_sent_receipt = true);
-    assert!(fixture.has_link(9));
-    fixture.run_ticks(2, |_, home| home.has_sent_receipt = true);
-    assert!(!fixture.has_link(9));
+fn a_surplus_substitute_stays_only_while_it_is_in_use() {
+    for is_in_use in [false, true] {
+        let mut fixture = Fixture::new("abcabc");
+        fixture.run_ticks(17, |now, home| {
+            if home.rank() == 4 {
+                home.await_answer(now);
+            }
+        });
+        assert!(fixture.has_link(5));
+        fixture.run_ticks(25, |now, home| {
+            home.handle_message(now);
+            if is_in_use {
+                home.mark_needed(now);
+            }
+        });
+        assert_eq!(fixture.has_link(5), is_in_use);
+    }
 }
 
 #[test]
 fn a_third_domain_is_sought_beyond_twelve_links() {
     let mut fixture = Fixture::new("ababacccccccc");
     fixture.run_ticks(12, |now, home| {
-        accept_link(now, home);
-        home.reputation.storage_failed_at = (5..12).contains(&home.rank).then_some(now);
-    });
-    assert!(fixture.has_link(12));
-}
-
-#[test]
-fn a_home_with_a_full_disk_gets_a_substitute_on_a_saturated_uplink() {
-    let mut fixture = Fixture::new("ababcc");
-    fixture.is_saturated = true;
-    fixture.run_ticks(3, |now, home| {
-        accept_link(now, home);
-        home.refused_at = (home.rank == 4).then_some(now);
-    });
-    assert!(fixture.has_link(5));
-}
-
-#[test]
-fn one_acknowledgement_of_a_slow_home_does_not_abort_the_dial_of_its_substitute() {
-    let mut fixture = Fixture::new("ababcc");
-    fixture.run_ticks(14, |now, home| {
-        if !home.is_substitute() {
-            accept_link(now, home);
-            home.awaiting_since = home.accepted_at.filter(|_| home.rank == 4);
+        if (5..12).contains(&home.rank()) {
+            home.reputation.record_missing_receipt(now);
         }
     });
-    fixture.run_ticks(3, |_, home| home.awaiting_since = None);
-    assert!(fixture.has_link(5));
+    assert!(fixture.has_link(12));
 }
 
 #[test]
@@ -116,38 +106,44 @@ fn a_relay_from_an_incomplete_storage_order_does_not_stay_a_home() {
     let mut fixture = Fixture::new("abcabca");
     let order = fixture.order.clone();
     fixture.order.drain(..6);
-    fixture.run_ticks(1, accept_link);
+    fixture.run_ticks(1, |_, _| {});
     fixture.order = order;
-    fixture.run_ticks(1, accept_link);
+    fixture.run_ticks(1, |_, _| {});
     assert!(fixture.has_link(6));
 }
 
 #[test]
-fn slowness_outlasts_a_link_only_if_the_relay_was_reachable() {
-    for is_reachable in [false, true] {
+fn a_delay_outlasts_a_silence_only_if_the_relay_is_suspected() {
+    for is_suspected in [false, true] {
         let mut fixture = Fixture::new("a");
-        fixture.run_ticks(41, |now, home| {
-            accept_link(now, home);
-            home.awaiting_since = home.accepted_at;
-            home.reputation.set_slow(now, true);
-            if is_reachable {
-                home.last_message_at = now;
+        fixture.run_ticks(1, |now, home| {
+            home.await_answer(now);
+            home.reputation.set_delay(now, SILENCE_TIMEOUT);
+            if is_suspected {
+                home.reputation.record_suspicion(now);
             }
         });
-        fixture.run_ticks(5, |_, _| {});
+        let connection = fixture.homes.links[0].connection;
+        fixture.run_ticks(35, |_, _| {});
         let home = &fixture.homes.links[0];
-        assert!(home.is_redialled);
-        assert_eq!(home.reputation.is_slow(), is_reachable);
+        assert_ne!(home.connection, connection);
+        assert_eq!(home.reputation.delay() == SILENCE_TIMEOUT, is_suspected);
     }
 }
 
 #[test]
 fn a_repeated_syn_does_not_count_as_distance() {
     let mut fixture = Fixture::new("a");
-    fixture.run_ticks(1, |now, home| {
-        home.connected_at = Some(now + Duration::from_millis(1120));
-        home.accepted_at = Some(now + Duration::from_millis(1180));
-    });
-    let round_trip = fixture.homes.links[0].estimate_round_trip();
-    assert_eq!(round_trip, Duration::from_millis(60));
+    let connection = fixture.run_walk()[0];
+    let (connected_at, round_trip) = (
+        fixture.now + Duration::from_millis(1120),
+        Duration::from_millis(60),
+    );
+    fixture
+        .homes
+        .handle_connected(connected_at, connection, &mut fixture.output.outbox);
+    fixture
+        .homes
+        .handle_accepted(connected_at + round_trip, connection);
+    assert_eq!(fixture.homes.links[0].round_trip(), round_trip);
 }

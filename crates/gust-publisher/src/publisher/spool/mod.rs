@@ -6,28 +6,28 @@ mod statements;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use fastrand::Rng;
 use gust_log::{
     ChannelId, Hash, Link, Part, Rejection, SAVED_DOMAIN_COUNT, Signed, StorageReceipt,
     count_domains,
 };
-use gust_wire::Instant;
+use gust_wire::{ArchiveMessage, Instant, Priority};
 
-use self::offers::Offer;
+use self::offers::Offers;
 use self::statements::StatementQueue;
 use super::homes::{Home, Homes};
 use super::output::Output;
+use super::replication::CopyBudget;
 use crate::{
-    AbandonReason, DiskRequest, PublisherConfig, PublisherEvent, PublisherWarning, Receipt,
-    SpooledSegment, StoredState,
+    AbandonReason, DiskRequest, DiskResponse, PublisherConfig, PublisherEvent, PublisherWarning,
+    Receipt, SpooledSegment, StoredState,
 };
 
 /// Time for the homes to swap, store and acknowledge a segment that was delivered live.
 const RECEIPT_TIMEOUT: Duration = Duration::from_secs(2);
-/// Further time during a failover, after which the homes usually save the segment by themselves.
-const HANDOVER_EXTENSION: Duration = Duration::from_millis(1500);
 /// The streamer is told of a segment that is not saved after this long.
 const WARNING_DELAY: Duration = Duration::from_secs(5);
-/// After this many refusals a stopping publisher does not wait for the segment.
+/// After this many refusals in a row a stopping publisher waits no longer.
 const MAX_REFUSAL_COUNT: u32 = 15;
 /// A saved segment that still lacks five receipts after this long is left to the relays' repair.
 const MAX_SAVED_AGE: Duration = Duration::from_secs(600);
@@ -44,14 +44,11 @@ struct Segment {
     is_synced: bool,
     is_overdue: bool,
     is_saved: bool,
-    /// It was saved before its receipts were overdue.
-    is_saved_live: bool,
     receipts: Vec<Receipt>,
     /// Receipts from relays that were not suspected.
     trusted_count: usize,
-    retry_at: Instant,
+    /// Offers that were refused or timed out.
     failure_count: u32,
-    refusal_count: u32,
 }
 
 impl Segment {
@@ -64,12 +61,9 @@ impl Segment {
             is_synced: false,
             is_overdue: false,
             is_saved: false,
-            is_saved_live: false,
             receipts: Vec::new(),
             trusted_count: 0,
-            retry_at: Instant::default(),
             failure_count: 0,
-            refusal_count: 0,
         }
     }
 
@@ -100,7 +94,7 @@ pub(super) struct Spool {
     /// The revocation floor.
     floor: u64,
     segments: BTreeMap<u64, Segment>,
-    offers: Vec<Offer>,
+    offers: Offers,
     statements: StatementQueue,
     byte_count: u64,
     max_bytes: u64,
@@ -109,8 +103,8 @@ pub(super) struct Spool {
     lost_count: usize,
     last_receipt_at: Instant,
     has_warned: bool,
-    /// Earliest time of the next offer that is not urgent.
-    next_spare_offer_at: Instant,
+    /// Refusals since the last receipt.
+    refusal_count: u32,
 }
 
 impl Spool {
@@ -118,6 +112,7 @@ impl Spool {
         now: Instant,
         config: &PublisherConfig,
         stored: &StoredState,
+        rng: Rng,
         output: &mut Output,
     ) -> Self {
         let mut statements = StatementQueue::new(now, &config.credentials, &stored.journal);
@@ -139,7 +134,7 @@ impl Spool {
             channel: config.credentials.channel(),
             floor: 0,
             segments,
-            offers: Vec::new(),
+            offers: Offers::new(rng),
             statements,
             byte_count: stored
                 .segments
@@ -151,7 +146,7 @@ impl Spool {
             lost_count: 0,
             last_receipt_at: now,
             has_warned: false,
-            next_spare_offer_at: now,
+            refusal_count: 0,
         }
     }
 
@@ -198,10 +193,10 @@ impl Spool {
     /// Returns whether waiting could save a segment or, where the network has too few domains for
     /// that, give a segment its first copy.
     pub fn can_make_progress(&self, domain_count: usize) -> bool {
-        self.iter_unsaved().any(|(_, segment)| {
-            segment.refusal_count < MAX_REFUSAL_COUNT
-                && (domain_count >= SAVED_DOMAIN_COUNT || segment.receipts.is_empty())
-        })
+        self.refusal_count < MAX_REFUSAL_COUNT
+            && self.iter_unsaved().any(|(_, segment)| {
+                domain_count >= SAVED_DOMAIN_COUNT || segment.receipts.is_empty()
+            })
     }
 
     pub fn add_part(&mut self, now: Instant, part: &Part, output: &mut Output) {
@@ -269,9 +264,8 @@ impl Spool {
             return Ok(());
         };
         record.verify_signature(record.relay)?;
-        self.last_receipt_at = now;
-        self.offers
-            .retain(|offer| (offer.sequence, offer.connection) != (sequence, home.connection));
+        (self.last_receipt_at, self.refusal_count) = (now, 0);
+        self.offers.handle_receipt(sequence, home.connection);
         let receipt = Receipt {
             record,
             domain: home.relay.domain().clone(),
@@ -284,7 +278,6 @@ impl Spool {
                 >= SAVED_DOMAIN_COUNT
         {
             segment.is_saved = true;
-            segment.is_saved_live = !segment.is_overdue;
             self.highest_saved = self.highest_saved.max(Some(sequence));
             output.emit_event(PublisherEvent::Saved {
                 last: segment.content.last,
@@ -295,6 +288,74 @@ impl Spool {
             self.remove_segment(sequence, output);
         }
         Ok(())
+    }
+
+    pub fn handle_refusal(&mut self, now: Instant, home: &mut Home, sequence: u64) {
+        self.refusal_count += 1;
+        if self.offers.handle_failure(now, sequence, home) {
+            self.record_failure(sequence);
+        }
+    }
+
+    /// Starts the offers that are due, one at a time while live delivery `is_behind`. Spare copies
+    /// need `budget`, if there is one.
+    pub fn start_offers(
+        &mut self,
+        now: Instant,
+        is_behind: bool,
+        mut budget: Option<&mut CopyBudget>,
+        homes: &Homes,
+        output: &mut Output,
+    ) {
+        // Only its last receipt frees a segment, so a filling spool completes the oldest ones first.
+        let is_filling = self.byte_count > self.max_bytes / 2;
+        budget.take_if(|_| is_filling);
+        self.offers.adjust_window(is_behind);
+        while let Some(sequence) = self.offers.start_offer(
+            now,
+            self.segments.values(),
+            is_filling,
+            homes,
+            budget.as_deref_mut(),
+        ) {
+            output.request_disk(DiskRequest::ReadSegment(sequence));
+        }
+    }
+
+    /// Sends a segment that was read from disk to the homes that it is offered to.
+    pub fn handle_disk_response(&mut self, response: DiskResponse, output: &mut Output) {
+        let DiskResponse { sequence, parts } = response;
+        let Some(segment) = self.segments.get(&sequence) else {
+            return;
+        };
+        let last = segment.content.last;
+        if parts.last().map(|part| part.header.link()) != Some(last) {
+            return self.abandon_segment(sequence, AbandonReason::Unreadable, output);
+        }
+        for connection in self.offers.take_recipients(sequence) {
+            let statements =
+                self.statements
+                    .sign_preamble(&segment.content, segment.is_torn, self.floor);
+            let stores = parts.iter().map(|part| ArchiveMessage::Store {
+                part: part.clone(),
+                is_final: part.header.position == last.position,
+            });
+            for message in statements
+                .into_iter()
+                .map(ArchiveMessage::Statement)
+                .chain(stores)
+            {
+                output.outbox.send(connection, message, Priority::Bulk);
+            }
+        }
+        // The relays keep the prefix as a partial segment, in case they hold nothing longer.
+        if segment.is_torn {
+            output.emit_event(PublisherEvent::Abandoned {
+                sequence,
+                reason: AbandonReason::Unreadable,
+            });
+            self.remove_segment(sequence, output);
+        }
     }
 
     /// Records a revocation, which cuts the open segment short if it covers that segment's key.
@@ -323,8 +384,11 @@ impl Spool {
     ) {
         self.statements
             .send_statements(now, self.floor, homes, output);
-        self.expire_offers(now, homes);
-        let extension = HANDOVER_EXTENSION * u32::from(is_in_handover);
+        for sequence in self.offers.expire_offers(now, homes) {
+            self.record_failure(sequence);
+        }
+        // After a failover the homes usually save the segment by themselves.
+        let extension = RECEIPT_TIMEOUT * u32::from(is_in_handover);
         self.mark_overdue(now, extension, homes, output);
         for sequence in self.select_sequences(|segment| {
             segment.is_saved && segment.is_overdue_by(now, MAX_SAVED_AGE)
@@ -336,29 +400,37 @@ impl Spool {
             .next()
             .filter(|(_, segment)| segment.is_overdue_by(now, WARNING_DELAY - RECEIPT_TIMEOUT));
         if let Some((sequence, _)) = late.filter(|_| !self.has_warned) {
-            output.emit_warning(PublisherWarning::NotSaved { sequence });
+            output.emit_warning(match self.refusal_count {
+                0 => PublisherWarning::NotSaved { sequence },
+                _ => PublisherWarning::StorageRefused { sequence },
+            });
         }
         self.has_warned = late.is_some();
     }
 
-    /// Makes room by removing saved segments that are gaining no further copy, then segments that
-    /// some relay holds and that no home in reach can save. The only copy is never removed.
+    /// Makes room by removing saved segments, then those that the homes in reach cannot save. A
+    /// segment that no relay holds goes only if every home refuses to store: the stream is live then,
+    /// and keeping the segment would stop it.
     pub fn evict_segments(&mut self, now: Instant, homes: &Homes, output: &mut Output) {
         while self.is_full() {
+            let responsive = homes.iter_responsive(now);
+            let storing = responsive
+                .clone()
+                .filter(|home| home.reputation.is_storing(now));
             let is_stranded = |segment: &Segment| {
-                let homes = homes
-                    .iter_responsive(now)
-                    .filter(|home| home.is_storing(now));
                 let domains = segment.receipts.iter().map(|receipt| &receipt.domain);
-                !segment.receipts.is_empty()
-                    && count_domains(domains.chain(homes.map(|home| home.relay.domain())))
+                let is_refused = self.refusal_count > 0 && storing.clone().next().is_none();
+                segment.due_at.is_some()
+                    && (is_refused || !segment.receipts.is_empty())
+                    && count_domains(domains.chain(storing.clone().map(|home| home.relay.domain())))
                         < SAVED_DOMAIN_COUNT
             };
             // Homes return one by one after an outage.
-            let is_settled = homes
-                .iter_responsive(now)
-                .any(|home| now - home.opened_at >= WARNING_DELAY);
-            let saved = self.segments.iter().find(|(_, segment)| {
+            let is_settled = responsive
+                .clone()
+                .any(|home| home.accepted_at() <= Some(now - WARNING_DELAY));
+            let mut segments = self.segments.iter();
+            let saved = segments.find(|(_, segment)| {
                 segment.is_saved
                     && segment.is_overdue
                     && (self.offers.is_empty() || segment.failure_count > 0)
@@ -399,12 +471,22 @@ impl Spool {
                 // Homes that withheld the segment must not get the others replaced.
                 if segment.trusted_count >= 2
                     && !segment.is_revoked(self.floor)
-                    && home.accepted_at <= segment.opened_at
+                    && home.is_responsive(now)
+                    && segment
+                        .opened_at
+                        .is_some_and(|instant| !home.is_joining(instant))
                     && !segment.is_held_by(home)
                 {
-                    home.reputation.storage_failed_at = Some(now);
+                    home.reputation.record_missing_receipt(now);
                 }
             }
+        }
+    }
+
+    fn record_failure(&mut self, sequence: u64) {
+        self.offers.adjust_window(true);
+        if let Some(segment) = self.segments.get_mut(&sequence) {
+            segment.failure_count += 1;
         }
     }
 
@@ -423,7 +505,7 @@ impl Spool {
     fn remove_segment(&mut self, sequence: u64, output: &mut Output) {
         if let Some(segment) = self.segments.remove(&sequence) {
             self.byte_count -= segment.content.byte_count;
-            self.offers.retain(|offer| offer.sequence != sequence);
+            self.offers.remove_segment(sequence);
             output.request_disk(DiskRequest::RemoveSegment(sequence));
         }
     }

@@ -1,324 +1,227 @@
-//! Offers of overdue segments to the homes that lack them.
+//! Uploads of overdue segments to the homes that lack them, the most urgent first.
+//!
+//! They yield to live delivery: receipts clock a window that grows only while live parts are prompt.
 
 use std::time::Duration;
 
+use fastrand::Rng;
 use gust_log::{HOME_COUNT, SAVED_DOMAIN_COUNT, count_domains};
-use gust_wire::{ArchiveMessage, ConnectionId, Instant, Priority};
+use gust_wire::{ConnectionId, Instant};
 
-use super::{Segment, Spool};
-use crate::publisher::homes::{Home, Homes, TAKEOVER_DURATION};
-use crate::publisher::output::Output;
-use crate::{AbandonReason, DiskRequest, DiskResponse, PublisherEvent};
+use super::{RECEIPT_TIMEOUT, Segment};
+use crate::publisher::homes::{Home, Homes};
+use crate::publisher::replication::{CopyBudget, CopyClass};
 
-/// Offers at once on any uplink. Live delivery then keeps a third of it.
-const MIN_OFFER_LIMIT: usize = 2;
-/// Offers at once on a wide uplink. On a long path each takes over a second in TCP slow start.
-const MAX_OFFER_LIMIT: usize = HOME_COUNT;
-/// The offers then delay a live part by at most a third of a second in the uplink's queue.
-const SPARE_STREAMS_PER_OFFER: usize = 3;
-/// Further copies of segments that live delivery saved add at most a fifth to the upload, since
-/// they fall due when homes fail under load. The relays repair such segments too. The same holds
-/// for copies that add no domain to an unsaved segment, as in a partition.
-const SPARE_OFFER_INTERVAL: Duration = Duration::from_secs(5);
-/// Segments that can still be saved within 10 s.
-const RECENT_SEGMENT_COUNT: u64 = 9;
-/// Time for a receipt after an offer, in addition to its transfer at the next constant's rate.
-const OFFER_TIMEOUT: Duration = Duration::from_secs(2);
-const MIN_OFFER_BYTES_PER_MS: u64 = 250;
-/// A home gets no offer for this long after it failed to store a segment.
-const HOME_RETRY_DELAY: Duration = Duration::from_secs(3);
-/// A slow home is offered a segment only after this long, in which a substitute usually saves it.
-const SLOW_HOME_DELAY: Duration = Duration::from_secs(2);
-/// A segment that is overdue by this much is older than those that a substitute takes over.
-const TAKEOVER_DEPTH: Duration = Duration::from_secs(2);
-/// Each failed offer delays a segment's next one by this much more, up to the next constant, so
-/// that a segment that every relay refuses does not block the others.
-const SEGMENT_RETRY_STEP: Duration = Duration::from_millis(100);
-const MAX_SEGMENT_RETRY_DELAY: Duration = Duration::from_secs(30);
-/// Round-trip times within one step count as equal, and the rank decides.
-const ROUND_TRIP_STEP_MS: u128 = 50;
+/// A segment should be saved within 10 s, which is this long after its receipts are overdue.
+const SAVE_TIMEOUT: Duration = Duration::from_secs(7);
+/// An offer fails if it is slower than this, beyond [`RECEIPT_TIMEOUT`].
+const MIN_BYTES_PER_MS: u64 = 250;
+
+/// What a further copy gives a segment, the most urgent first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Need {
+    /// A domain, in time for its deadline. A segment from an outage has none.
+    TimelyDomain,
+    /// Its first copy. A lossless viewer plays nothing until then.
+    FirstCopy,
+    Domain,
+    /// A holder that is not suspected.
+    TrustedCopy,
+    SpareCopy,
+}
 
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Offer {
-    pub sequence: u64,
-    pub connection: ConnectionId,
+struct Offer {
+    sequence: u64,
+    connection: ConnectionId,
     deadline: Instant,
     is_sent: bool,
 }
 
-impl Offer {
-    fn new(now: Instant, segment: &Segment, connection: ConnectionId) -> Self {
-        let transfer_time =
-            Duration::from_millis(segment.content.byte_count / MIN_OFFER_BYTES_PER_MS);
-        Self {
-            sequence: segment.content.last.position.sequence,
-            connection,
-            deadline: now + OFFER_TIMEOUT + transfer_time,
-            is_sent: false,
-        }
-    }
+/// The uploads in progress, at most one for each link.
+#[derive(Debug)]
+pub(super) struct Offers {
+    offers: Vec<Offer>,
+    window: usize,
+    rng: Rng,
 }
 
-impl Spool {
-    /// Starts offers, first those that add a domain to an unsaved segment. Recent segments go
-    /// newest first, so that an outage's backlog does not delay those signed after it.
-    /// `spare_stream_count` is the spare uplink as a multiple of the stream's rate.
-    pub fn start_offers(
+impl Offers {
+    pub fn new(rng: Rng) -> Self {
+        Self {
+            offers: Vec::new(),
+            window: 1,
+            rng,
+        }
+    }
+
+    /// Starts the most urgent offer that the window allows, and returns its sequence. Spare copies
+    /// need `budget`, which is absent once no live part competes with them.
+    pub fn start_offer<'a>(
         &mut self,
         now: Instant,
-        spare_stream_count: usize,
+        segments: impl Iterator<Item = &'a Segment>,
+        is_oldest_first: bool,
         homes: &Homes,
-        output: &mut Output,
-    ) {
-        let offer_limit =
-            (spare_stream_count / SPARE_STREAMS_PER_OFFER).clamp(MIN_OFFER_LIMIT, MAX_OFFER_LIMIT);
-        // Only a fifth receipt frees space, so a filling spool completes its oldest segments first.
-        let has_space = self.byte_count <= self.max_bytes / 2;
-        if has_space {
-            self.offer_first_copies(now, offer_limit, homes, output);
-        }
-        let newest_sequence = self
-            .segments
-            .keys()
-            .next_back()
-            .copied()
-            .unwrap_or_default();
-        let recent_sequence =
-            newest_sequence.saturating_sub(if has_space { RECENT_SEGMENT_COUNT } else { 0 });
-        for needs_domain in [has_space, !has_space] {
-            // Fourth and fifth copies are not urgent.
-            let is_spare = has_space && !needs_domain;
-            let max_count = if is_spare { 1 } else { offer_limit };
-            let recent = self.segments.range(recent_sequence..).rev();
-            for (&sequence, segment) in recent.chain(self.segments.range(..recent_sequence)) {
-                if !segment.is_overdue || now < segment.retry_at || needs_domain && segment.is_saved
-                {
-                    continue;
-                }
-                let is_paced = is_spare
-                    && (segment.is_saved_live || !segment.is_saved)
-                    && segment.trusted_count > 0;
-                if is_paced && now < self.next_spare_offer_at {
-                    continue;
-                }
-                let initial_count = self.offers.len();
-                while self.offers.len() < max_count
-                    && let Some(connection) = self.choose_home(now, segment, homes, needs_domain)
-                {
-                    self.offers.push(Offer::new(now, segment, connection));
-                }
-                if self.offers.len() > initial_count {
-                    output.request_disk(DiskRequest::ReadSegment(sequence));
-                    if is_paced {
-                        self.next_spare_offer_at = now + SPARE_OFFER_INTERVAL;
-                    }
-                }
-                if self.offers.len() >= max_count {
-                    return;
-                }
-            }
-        }
-    }
-
-    pub fn has_offer(&self, connection: ConnectionId) -> bool {
-        self.offers
-            .iter()
-            .any(|offer| offer.connection == connection)
-    }
-
-    pub fn handle_refusal(&mut self, now: Instant, home: &mut Home, sequence: u64) {
-        let is_offered = self
-            .offers
-            .iter()
-            .any(|offer| (offer.sequence, offer.connection) == (sequence, home.connection));
-        if let Some(segment) = self.segments.get_mut(&sequence) {
-            segment.refusal_count += u32::from(is_offered);
-            if is_offered {
-                self.fail_offer(now, home, sequence);
-            } else {
-                home.reputation.storage_failed_at = Some(now);
-                home.refused_at = Some(now);
-            }
-        }
-    }
-
-    /// Sends a segment that was read from disk to the homes that it is offered to.
-    pub fn handle_disk_response(&mut self, response: DiskResponse, output: &mut Output) {
-        let DiskResponse { sequence, parts } = response;
-        let Some(segment) = self.segments.get(&sequence) else {
-            return;
-        };
-        let last = segment.content.last;
-        if parts.last().map(|part| part.header.link()) != Some(last) {
-            return self.abandon_segment(sequence, AbandonReason::Unreadable, output);
-        }
-        for offer in self
-            .offers
-            .iter_mut()
-            .filter(|offer| offer.sequence == sequence && !offer.is_sent)
-        {
-            offer.is_sent = true;
-            for statement in
-                self.statements
-                    .sign_preamble(&segment.content, segment.is_torn, self.floor)
-            {
-                let message = ArchiveMessage::Statement(statement);
-                output
-                    .outbox
-                    .send(offer.connection, message, Priority::Bulk);
-            }
-            for part in &parts {
-                let message = ArchiveMessage::Store {
-                    part: part.clone(),
-                    is_final: part.header.position == last.position,
-                };
-                output
-                    .outbox
-                    .send(offer.connection, message, Priority::Bulk);
-            }
-        }
-        // The relays keep the prefix as a partial segment, in case they hold nothing longer.
-        if segment.is_torn {
-            output.emit_event(PublisherEvent::Abandoned {
-                sequence,
-                reason: AbandonReason::Unreadable,
-            });
-            self.remove_segment(sequence, output);
-        }
-    }
-
-    pub(super) fn expire_offers(&mut self, now: Instant, homes: &mut Homes) {
-        self.offers
-            .retain(|offer| homes.get(offer.connection).is_some());
-        while let Some(&offer) = self.offers.iter().find(|offer| offer.deadline <= now)
-            && let Some(home) = homes.get_mut(offer.connection)
-        {
-            self.fail_offer(now, home, offer.sequence);
-        }
-    }
-
-    /// Uses half of the offers for the oldest segments that lack a first copy, since a lossless viewer
-    /// plays nothing until it has them. A short backlog gets all offers, as it delays newer segments only
-    /// briefly. A wide uplink sends two, in case one relay withholds them.
-    fn offer_first_copies(
-        &mut self,
-        now: Instant,
-        offer_limit: usize,
-        homes: &Homes,
-        output: &mut Output,
-    ) {
-        let copy_count = if offer_limit > MIN_OFFER_LIMIT { 2 } else { 1 };
-        let overdue = self
-            .segments
-            .iter()
-            .filter(|(_, segment)| segment.is_overdue && now >= segment.retry_at);
-        let copies = overdue.flat_map(|(&sequence, segment)| {
-            (0..usize::saturating_sub(copy_count, segment.receipts.len()))
-                .map(move |index| (sequence, segment, index))
-        });
-        let is_short = copies
-            .clone()
-            .nth(RECENT_SEGMENT_COUNT as usize * copy_count)
-            .is_none();
-        let max_count = if is_short {
-            offer_limit
-        } else {
-            offer_limit.div_ceil(2)
-        };
-        for (sequence, segment, index) in copies.take(max_count) {
-            if self.offers.len() < offer_limit
-                && self
+        budget: Option<&mut CopyBudget>,
+    ) -> Option<u64> {
+        let is_available = |home: &&Home| {
+            now >= home.reputation.next_offer_at()
+                && !self
                     .offers
                     .iter()
-                    .filter(|offer| offer.sequence == sequence)
-                    .count()
-                    <= index
-                && let Some(connection) = self.choose_home(now, segment, homes, true)
-            {
-                self.offers.push(Offer::new(now, segment, connection));
-                output.request_disk(DiskRequest::ReadSegment(sequence));
-            }
+                    .any(|offer| offer.connection == home.connection)
+        };
+        let available: Vec<_> = homes.iter_responsive(now).filter(is_available).collect();
+        if self.offers.len() >= self.window || available.is_empty() {
+            return None;
+        }
+        let overdue = segments.filter(|segment| segment.is_overdue);
+        let (need, segment, connection) = overdue
+            .filter_map(|segment| {
+                let (need, home) = self.select_home(now, segment, &available, homes)?;
+                Some((need, segment, home.connection))
+            })
+            .take(if is_oldest_first {
+                HOME_COUNT
+            } else {
+                usize::MAX
+            })
+            // A segment that relays refuse does not block the others.
+            .min_by_key(|(need, segment, _)| {
+                (*need, segment.failure_count as usize / HOME_COUNT)
+            })?;
+        let byte_count = segment.content.byte_count;
+        if need == Need::SpareCopy
+            && budget.is_some_and(|budget| !budget.try_acquire(now, CopyClass::Spare, byte_count))
+        {
+            return None;
+        }
+        let sequence = segment.content.last.position.sequence;
+        let timeout = RECEIPT_TIMEOUT + Duration::from_millis(byte_count / MIN_BYTES_PER_MS);
+        self.offers.push(Offer {
+            sequence,
+            connection,
+            deadline: now + timeout,
+            is_sent: false,
+        });
+        Some(sequence)
+    }
+
+    /// Returns the links that wait for the segment with `sequence`, which is about to be sent.
+    pub fn take_recipients(&mut self, sequence: u64) -> Vec<ConnectionId> {
+        let offers = self
+            .offers
+            .iter_mut()
+            .filter(|offer| offer.sequence == sequence);
+        offers
+            .filter_map(|offer| {
+                (!std::mem::replace(&mut offer.is_sent, true)).then_some(offer.connection)
+            })
+            .collect()
+    }
+
+    pub fn handle_receipt(&mut self, sequence: u64, connection: ConnectionId) {
+        if self.remove_offer(sequence, connection) {
+            self.window = (self.window + 1).min(HOME_COUNT);
         }
     }
 
-    /// Homes that failed to store since the segment became due come last, so each gets a turn.
-    fn choose_home(
+    /// Pauses the offers to `home`. Returns whether it was being offered that segment.
+    pub fn handle_failure(&mut self, now: Instant, sequence: u64, home: &mut Home) -> bool {
+        home.reputation.pause_offers(now, &mut self.rng);
+        // A relay that stores the live segments, or has only just returned, is merely busy. A
+        // substitute would add to the network's load.
+        if !home.reputation.has_recent_receipt(now) && !home.is_joining(now) {
+            home.reputation.record_missing_receipt(now);
+        }
+        self.remove_offer(sequence, home.connection)
+    }
+
+    /// Allows one offer at a time while `is_congested`, and otherwise at least two.
+    pub fn adjust_window(&mut self, is_congested: bool) {
+        self.window = if is_congested { 1 } else { self.window.max(2) };
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.offers.is_empty()
+    }
+
+    pub fn remove_segment(&mut self, sequence: u64) {
+        self.offers.retain(|offer| offer.sequence != sequence);
+    }
+
+    /// Keeps the links of the offers open, and returns the sequences of those that have timed out.
+    pub fn expire_offers(&mut self, now: Instant, homes: &mut Homes) -> Vec<u64> {
+        let mut expired = Vec::new();
+        for offer in self.offers.clone() {
+            match homes.get_mut(offer.connection) {
+                Some(home) if home.is_responsive(now) && now < offer.deadline => {
+                    home.mark_needed(now)
+                }
+                Some(home) if home.is_responsive(now) => {
+                    self.handle_failure(now, offer.sequence, home);
+                    expired.push(offer.sequence);
+                }
+                _ => drop(self.remove_offer(offer.sequence, offer.connection)),
+            }
+        }
+        expired
+    }
+
+    fn select_home<'a>(
         &self,
         now: Instant,
         segment: &Segment,
+        available: &[&'a Home],
         homes: &Homes,
-        needs_domain: bool,
-    ) -> Option<ConnectionId> {
+    ) -> Option<(Need, &'a Home)> {
         let sequence = segment.content.last.position.sequence;
-        let offered = self
+        let offers = self
             .offers
             .iter()
-            .filter(|offer| offer.sequence == sequence)
-            .filter_map(|offer| homes.get(offer.connection));
-        let domains = segment
-            .receipts
-            .iter()
-            .map(|receipt| &receipt.domain)
-            .chain(offered.clone().map(|home| home.relay.domain()));
-        let is_satisfied = if needs_domain {
-            count_domains(domains.clone()) >= SAVED_DOMAIN_COUNT
-        } else {
-            domains.clone().count() >= HOME_COUNT
+            .filter(|offer| offer.sequence == sequence);
+        let recipients = offers.filter_map(|offer| homes.get(offer.connection));
+        let holders = segment.receipts.iter().map(|receipt| &receipt.domain);
+        let domains = holders.chain(recipients.clone().map(|home| home.relay.domain()));
+        let copy_count = domains.clone().count();
+        let needs_domain = count_domains(domains.clone()) < SAVED_DOMAIN_COUNT;
+        let needs_trusted = segment.trusted_count + recipients.count() == 0;
+        let is_timely = !segment.is_overdue_by(now, SAVE_TIMEOUT)
+            && homes
+                .iter_responsive(now)
+                .any(|home| home.accepted_at() <= segment.due_at);
+        let find_need = |home: &Home| {
+            let adds_domain =
+                needs_domain && domains.clone().all(|domain| domain != home.relay.domain());
+            // A relay that has just accepted fetches the recent segments from the swarm.
+            let is_fetching = home.is_joining(now)
+                && !segment.receipts.is_empty()
+                && !segment.is_overdue_by(now, RECEIPT_TIMEOUT);
+            match () {
+                () if segment.is_held_by(home) || is_fetching => None,
+                () if adds_domain && is_timely => Some(Need::TimelyDomain),
+                () if copy_count == 0 => Some(Need::FirstCopy),
+                () if adds_domain => Some(Need::Domain),
+                () if needs_trusted && !home.reputation.is_suspected() => Some(Need::TrustedCopy),
+                () => (copy_count < HOME_COUNT).then_some(Need::SpareCopy),
+            }
         };
-        let needs_trusted = !needs_domain && segment.trusted_count + offered.count() == 0;
-        if is_satisfied && !needs_trusted {
-            return None;
-        }
-        homes
-            .iter_responsive(now)
-            .filter(|home| !is_satisfied || !home.reputation.is_suspected())
-            .filter(|home| {
-                !home.reputation.is_slow() || segment.is_overdue_by(now, SLOW_HOME_DELAY)
-            })
-            // A relay that has just accepted fetches the recent segments from the swarm, but no older ones.
-            .filter(|home| {
-                let is_fetching = home.accepted_at > Some(now - TAKEOVER_DURATION)
-                    && (home.is_substitute() || !segment.receipts.is_empty());
-                !is_fetching
-                    || segment.opened_at.is_none()
-                    || segment.is_overdue_by(now, TAKEOVER_DEPTH)
-            })
-            .filter(|home| {
-                now >= home.next_offer_at && !home.is_refusing(now) && !segment.is_held_by(home)
-            })
-            .filter(|home| !self.has_offer(home.connection))
-            .filter(|home| {
-                !needs_domain || domains.clone().all(|domain| domain != home.relay.domain())
-            })
-            .min_by_key(|home| {
-                (
-                    Some(home.next_offer_at)
-                        .max(home.reputation.storage_failed_at)
-                        .max(segment.due_at),
-                    !home.is_storing(now),
-                    home.reputation.is_suspected() || home.reputation.is_slow(),
-                    home.is_substitute(),
-                    home.estimate_round_trip().as_millis() / ROUND_TRIP_STEP_MS,
-                    home.rank,
-                )
-            })
-            .map(|home| home.connection)
+        let needs = available
+            .iter()
+            .filter_map(|&home| Some((find_need(home)?, home)));
+        needs.min_by_key(|(need, home)| {
+            (
+                *need,
+                !home.reputation.is_storing(now),
+                home.compute_score(),
+            )
+        })
     }
 
-    fn fail_offer(&mut self, now: Instant, home: &mut Home, sequence: u64) {
-        self.offers
-            .retain(|offer| offer.connection != home.connection);
-        let Some(segment) = self.segments.get_mut(&sequence) else {
-            return;
-        };
-        segment.failure_count += 1;
-        segment.retry_at =
-            now + (SEGMENT_RETRY_STEP * segment.failure_count).min(MAX_SEGMENT_RETRY_DELAY);
-        home.next_offer_at = now;
-        // Beyond this count the segment is the likelier cause.
-        if segment.failure_count as usize <= HOME_COUNT {
-            home.reputation.storage_failed_at = Some(now);
-            home.next_offer_at = now + HOME_RETRY_DELAY;
-        }
+    fn remove_offer(&mut self, sequence: u64, connection: ConnectionId) -> bool {
+        let is_match =
+            |offer: &mut Offer| (offer.sequence, offer.connection) == (sequence, connection);
+        self.offers.extract_if(.., is_match).count() > 0
     }
 }

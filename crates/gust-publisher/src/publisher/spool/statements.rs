@@ -126,7 +126,7 @@ impl StatementQueue {
                 homes.get(*connection).is_some()
                     && sent_at.is_none_or(|sent_at| now < sent_at + VOUCH_INTERVAL)
             });
-            for Home { connection, .. } in homes.iter_accepted() {
+            for Home { connection, .. } in homes.iter_responsive(now) {
                 if !pending.requests.iter().any(|(sent, _)| sent == connection) {
                     pending.requests.push((*connection, Some(now)));
                     let message = ArchiveMessage::Statement(pending.statement.clone());

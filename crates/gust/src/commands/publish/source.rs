@@ -9,6 +9,7 @@ use anyhow::{Context, ensure};
 use gust_log::MAX_PART_LENGTH;
 use gust_net::{Clock, SystemClock};
 use gust_publisher::{Chunk, MAX_BYTES_PER_SECOND};
+use rustix::io::ioctl_fionread;
 use tokio::fs::File;
 use tokio::io::AsyncReadExt;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -154,6 +155,7 @@ async fn forward_bytes(
         let mut captured_at = None;
         while end.is_none() && data.len() < MAX_PART_LENGTH {
             let (started_at, initial_length) = (SystemClock.now().instant, data.len());
+            let was_empty = !ioctl_fionread(&reader).is_ok_and(|byte_count| byte_count > 0);
             let mut is_due = false;
             tokio::select! {
                 result = reader.read_buf(&mut data) => if let Ok(0) | Err(_) = result {
@@ -164,6 +166,8 @@ async fn forward_bytes(
                 _ = &mut sender.stop => end = Some(Ok(())),
             }
             let (now, byte_count) = (SystemClock.now().instant, data.len() - initial_length);
+            // A read from a pipe that held data waited only for the CPU.
+            let started_at = if was_empty { started_at } else { now };
             let estimate = clock
                 .as_mut()
                 .map_or(now, |clock| clock.record_read(started_at, now, byte_count));

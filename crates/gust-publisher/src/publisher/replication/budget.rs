@@ -1,0 +1,85 @@
+//! The uplink that a publisher may use beyond one copy of its stream.
+
+use std::time::Duration;
+
+use gust_wire::Instant;
+
+use super::SIGNIFICANT_DELAY;
+
+/// The budget holds this many seconds of the stream, which pays for passing four withholding homes.
+const CAPACITY_SECONDS: u64 = 8;
+/// It gains one byte for this many signed, so that lasting trouble adds a quarter to the upload.
+const REFILL_DIVISOR: u64 = 4;
+/// One sample moves the estimate of the uplink's rate by at most one part in this many, so that it
+/// follows their median.
+const RATE_STEP_DIVISOR: u64 = 8;
+/// Streams that an uplink is assumed to carry before the first sample.
+const INITIAL_STREAM_COUNT: u64 = 6;
+
+/// Why a further copy is sent. A less urgent class leaves more of the budget to the others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(in crate::publisher) enum CopyClass {
+    /// Every earlier recipient has failed.
+    Failover,
+    /// The part is late, but some recipient is within its deadline.
+    Hedge,
+    /// A home requested a part that others hold.
+    Requested,
+    /// The copy of a segment adds no domain that its save needs.
+    Spare,
+}
+
+/// Limits further copies to a share of the stream, and to the time for which the uplink is idle.
+#[derive(Debug, Default)]
+pub(in crate::publisher) struct CopyBudget {
+    spent_bytes: u64,
+    stream_bytes_per_second: u64,
+    uplink_bytes_per_second: Option<u64>,
+    /// When the uplink will have carried the parts sent so far.
+    busy_until: Instant,
+}
+
+impl CopyBudget {
+    /// Charges `byte_count` if `class` may spend more, and returns whether it did.
+    pub fn try_acquire(&mut self, now: Instant, class: CopyClass, byte_count: u64) -> bool {
+        let seconds = match class {
+            CopyClass::Failover => CAPACITY_SECONDS,
+            CopyClass::Hedge => CAPACITY_SECONDS * 3 / 4,
+            CopyClass::Requested => CAPACITY_SECONDS / 2,
+            CopyClass::Spare => 0,
+        };
+        let is_allowed = self.spent_bytes <= seconds * self.stream_bytes_per_second
+            && (class == CopyClass::Failover || self.busy_until - now < SIGNIFICANT_DELAY);
+        self.spent_bytes += byte_count * u64::from(is_allowed);
+        is_allowed
+    }
+
+    pub(super) fn refill(&mut self, signed_bytes: u64, stream_bytes_per_second: u64) {
+        self.spent_bytes = (self.spent_bytes).saturating_sub(signed_bytes / REFILL_DIVISOR);
+        self.stream_bytes_per_second = stream_bytes_per_second;
+    }
+
+    /// Records that `byte_count` bytes occupied the uplink for `upload_time`.
+    pub(super) fn record_upload(&mut self, byte_count: u64, upload_time: Duration) {
+        // The round trip is not known more exactly.
+        let millis = upload_time.as_millis() as u64 + 5;
+        let rate = self.estimate_uplink_rate();
+        let step = rate.div_ceil(RATE_STEP_DIVISOR);
+        self.uplink_bytes_per_second =
+            Some((byte_count * 1000 / millis).clamp(rate - step, rate + step));
+    }
+
+    fn estimate_uplink_rate(&self) -> u64 {
+        let stream_rate = self.stream_bytes_per_second.max(1);
+        self.uplink_bytes_per_second
+            .map_or(INITIAL_STREAM_COUNT * stream_rate, |rate| {
+                rate.max(stream_rate)
+            })
+    }
+
+    pub(super) fn record_sent(&mut self, now: Instant, byte_count: u64) {
+        let rate = self.estimate_uplink_rate();
+        let duration = Duration::from_micros(byte_count * 1_000_000 / rate);
+        self.busy_until = (self.busy_until.max(now) + duration).min(now + super::PART_LIFETIME);
+    }
+}

@@ -1,0 +1,616 @@
+//! The replication queue: which recent part is uploaded to which home next.
+//!
+//! Every transfer has a deadline: first for its acknowledgement, then for another home to get the
+//! part from the recipient. A part needs one transfer within its deadline, and more as it ages. The
+//! oldest part that lacks one goes to the best-scored home without it, and all copies beyond the
+//! first share one [`CopyBudget`]. A missed deadline raises the recipient's score, so failover is no
+//! separate mechanism. `journal/replication-queue.md` has the measurements.
+
+mod budget;
+mod entry;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use gust_log::{Link, Part, Position, RelayId, SignedHeader};
+use gust_wire::{ConnectionId, Instant, Outbox};
+use smallvec::SmallVec;
+
+pub(super) use self::budget::{CopyBudget, CopyClass};
+use self::entry::{Entry, Transfer};
+use super::homes::{Home, Homes};
+use crate::disk::measure_part;
+
+/// Older parts can no longer play live. They reach the relays from the spool instead.
+const PART_LIFETIME: Duration = Duration::from_secs(5);
+/// Time beyond the round trips for one step: an acknowledgement, or a forwarding. Homes wait as long
+/// for each other.
+const STEP_TIMEOUT: Duration = Duration::from_millis(300);
+/// A difference in delay that is worth acting on.
+const SIGNIFICANT_DELAY: Duration = Duration::from_millis(100);
+/// Further round trips on a connection that has carried no payload lately, for TCP slow start.
+const SLOW_START_ROUND_TRIP_COUNT: u32 = 2;
+/// A delay beyond that of one failover. It is the most by which slow forwarding extends a deadline.
+const MAX_DELAY: Duration = Duration::from_millis(1000);
+/// With a fifth of the relays malicious, three recipients include an honest one 99% of the time.
+const MAX_ACTIVE_COUNT: usize = 3;
+/// Unacknowledged bytes that one link may always have: a keyframe of a 20 Mbit/s stream.
+const MIN_WINDOW_BYTES: usize = 512 * 1024;
+/// Above that, the window is what the link acknowledged in this time, which exceeds a round trip.
+const WINDOW_DURATION: Duration = Duration::from_millis(400);
+
+/// The recent parts, and who holds them.
+#[derive(Debug, Default)]
+pub(super) struct ReplicationQueue {
+    entries: VecDeque<Entry>,
+    progress: BTreeMap<ConnectionId, Progress>,
+    /// The home that gets each new part, and since when.
+    primary: Option<(ConnectionId, Instant)>,
+    budget: CopyBudget,
+    /// How long the latest part took to reach a second home. If all homes are overloaded, the next
+    /// is as slow as the last, and must not be replaced for that.
+    forwarding_time: Duration,
+    /// How much longer than a round trip the latest upload to the primary took.
+    upload_time: Duration,
+    /// Since when that has been long without the primary catching up, and the capture time then.
+    backlog: Option<(Instant, u64)>,
+    /// The latest sample of the primary's delay.
+    latest_delay: Duration,
+    /// Uploads that missed their deadline in a row. Each doubles it, in case the uplink is the cause.
+    stall_count: u32,
+    /// A part expired that no home held, and none has been acknowledged since.
+    has_gap: bool,
+    is_window_full: bool,
+}
+
+/// When one link last did something with a part.
+#[derive(Clone, Copy, Debug, Default)]
+struct Progress {
+    acknowledged_at: Instant,
+    forwarded_at: Instant,
+    /// It got a part from another home.
+    supplied_at: Instant,
+    /// It missed a deadline. Its earlier transfers no longer count.
+    missed_at: Instant,
+}
+
+impl ReplicationQueue {
+    pub fn add_part(&mut self, now: Instant, part: Part, homes: &Homes, outbox: &mut Outbox) {
+        let (entry, byte_count) = (Entry::new(now, part.clone()), measure_part(&part));
+        if part.header.position.part == 0 {
+            // A small payload would otherwise overtake the header, through the other homes.
+            let substitutes = homes
+                .iter_responsive(now)
+                .filter(|home| home.lacks_standing());
+            substitutes.for_each(|home| entry.send_header(home, outbox));
+        }
+        self.entries.push_back(entry);
+        let queued_bytes: u64 = self
+            .entries
+            .iter()
+            .map(|entry| measure_part(&entry.part))
+            .sum();
+        let queued_ms = (now - self.entries[0].signed_at).as_millis() as u64;
+        self.budget
+            .refill(byte_count, queued_bytes * 1000 / queued_ms.max(1000));
+    }
+
+    pub fn remove_revoked(&mut self, floor: u64) {
+        self.entries
+            .retain(|entry| entry.part.header.serial() >= floor);
+    }
+
+    /// Forgets the parts that were sent, so that no home is blamed for dropping them.
+    pub fn remove_sent(&mut self) {
+        self.entries.retain(|entry| entry.transfers().is_empty());
+    }
+
+    pub fn primary(&self) -> Option<ConnectionId> {
+        self.primary.map(|(connection, _)| connection)
+    }
+
+    pub fn budget_mut(&mut self) -> &mut CopyBudget {
+        &mut self.budget
+    }
+
+    /// Returns whether new payloads should wait. In an outage they do not: they go to the spool.
+    pub fn is_congested(&self) -> bool {
+        self.is_window_full
+    }
+
+    /// Returns whether live parts are late, so that other traffic should yield.
+    pub fn is_behind(&self, now: Instant) -> bool {
+        let is_late = |entry: &Entry| !entry.is_held() && now - entry.signed_at >= MAX_DELAY;
+        self.upload_time >= SIGNIFICANT_DELAY || self.has_gap || self.entries.iter().any(is_late)
+    }
+
+    /// Returns whether parts reach a home so late that any further connection would harm them.
+    pub fn is_saturated(&self) -> bool {
+        self.upload_time >= 2 * STEP_TIMEOUT || self.is_window_full
+    }
+
+    /// Returns whether the other homes may still be moving their subscriptions to the primary.
+    pub fn is_in_handover(&self, now: Instant, homes: &Homes) -> bool {
+        let primary = self.primary().and_then(|primary| homes.get(primary));
+        primary.is_some_and(|home| !self.is_established(home, now))
+    }
+
+    pub fn find_header(&self, position: Position) -> Option<&SignedHeader> {
+        Some(&self.entries[self.find_index(position)?].part.header)
+    }
+
+    pub fn oldest_position(&self) -> Option<Position> {
+        self.entries.front().map(|entry| entry.part.header.position)
+    }
+
+    /// Returns when the header `link` was signed, if it is a recent one of this publisher.
+    pub fn find_signing_time(&self, link: Link) -> Option<Instant> {
+        self.find_entry(link).map(|entry| entry.signed_at)
+    }
+
+    /// Returns whether `home` has yet to acknowledge the recent part `link`, which an honest relay
+    /// does before it stores the part.
+    pub fn is_unacknowledged(&self, home: &Home, link: Link) -> bool {
+        self.find_entry(link).is_some_and(|entry| {
+            home.accepted_at() <= Some(entry.signed_at) && !entry.is_held_by(home.connection)
+        })
+    }
+
+    /// Queues the parts in `range` for `home`, at most once each.
+    pub fn handle_request(&mut self, home: &Home, range: RangeInclusive<Position>) {
+        for entry in &mut self.entries {
+            // A new home's backlog comes from the swarm, or from the spool if it stays unsaved.
+            let is_backlog = home.is_joining(entry.signed_at) && !entry.is_under_replicated();
+            if range.contains(&entry.part.header.position) && !is_backlog {
+                entry.add_requester(home.connection);
+            }
+        }
+    }
+
+    pub fn handle_acknowledgement(
+        &mut self,
+        now: Instant,
+        connection: ConnectionId,
+        position: Position,
+        homes: &mut Homes,
+    ) {
+        let (Some(index), Some(home)) = (self.find_index(position), homes.get(connection)) else {
+            return;
+        };
+        let (round_trip, is_primary) = (home.round_trip(), self.primary() == Some(connection));
+        let entry = &mut self.entries[index];
+        let progress = self.progress.entry(connection).or_default();
+        match entry.find_transfer(connection) {
+            _ if entry.is_held_by(connection) => {}
+            None => progress.supplied_at = now,
+            Some(transfer) => {
+                let interval = now - std::mem::replace(&mut progress.acknowledged_at, now);
+                let upload_time = now - (transfer.sent_at + round_trip);
+                if entry.transfers().len() == 1 {
+                    self.budget
+                        .record_upload(measure_part(&entry.part), upload_time.min(interval));
+                }
+                if is_primary {
+                    self.upload_time = upload_time;
+                    let capture_ms = entry.part.header.capture_time_ms;
+                    self.backlog.take_if(|&mut (since, since_ms)| {
+                        // A backlog that shrinks is no fault, and the next home would begin in slow start.
+                        let progress = Duration::from_millis(capture_ms.saturating_sub(since_ms));
+                        upload_time < STEP_TIMEOUT
+                            || progress >= now - since + SIGNIFICANT_DELAY * 2
+                    });
+                    if upload_time >= STEP_TIMEOUT {
+                        self.backlog.get_or_insert((now, capture_ms));
+                    }
+                }
+            }
+        }
+        self.has_gap = false;
+        // Once most homes have a part, only one that had to ask for it shows that they withhold it.
+        let is_evidence = entry.is_under_replicated() || entry.requesters().contains(&connection);
+        if entry.add_holder(now, connection) && is_evidence {
+            self.score_recipients(now, index, connection, round_trip, homes);
+        }
+    }
+
+    /// Sends whatever is due, and returns the primary if it changed. While the publisher `is_late`
+    /// itself, no deadline counts as missed.
+    pub fn send_parts(
+        &mut self,
+        now: Instant,
+        is_late: bool,
+        homes: &mut Homes,
+        outbox: &mut Outbox,
+    ) -> Option<RelayId> {
+        self.expire_entries(now);
+        self.progress
+            .retain(|connection, _| homes.get(*connection).is_some());
+        self.is_window_full = false;
+        if self.entries.is_empty() {
+            return None;
+        }
+        if !is_late {
+            self.check_deadlines(now, homes, outbox);
+        }
+        let new_primary = self.select_primary(now, homes);
+        homes.get_mut(self.primary()?)?.mark_needed(now);
+        let mut is_queued = false;
+        for index in 0..self.entries.len() {
+            let byte_count = measure_part(&self.entries[index].part);
+            while let Some((connection, class)) =
+                self.select_recipient(now, &self.entries[index], homes)
+                && self.has_window(now, connection)
+                && class
+                    .is_none_or(|class| !is_late && self.budget.try_acquire(now, class, byte_count))
+                && let Some(home) = homes.get_mut(connection)
+            {
+                self.entries[index].send_payload(now, home, outbox);
+                self.budget.record_sent(now, byte_count);
+            }
+            // A header starts each home's failover timer. It is therefore held back while its payload
+            // queues behind others, or every burst would make four homes request a copy.
+            let entry = &mut self.entries[index];
+            let is_due = |first: &Transfer| !is_queued || now - first.sent_at >= WINDOW_DURATION;
+            if !entry.is_announced() && entry.transfers().first().is_some_and(is_due) {
+                entry.send_headers(now, homes, outbox);
+            }
+            is_queued = !entry.is_held() || !entry.is_announced();
+        }
+        self.is_window_full |= !self.has_window(now, self.primary()?);
+        new_primary
+    }
+
+    /// After a gap viewers restart at a keyframe, so the queue skips to the newest one.
+    fn expire_entries(&mut self, now: Instant) {
+        let is_expired = |entry: &mut Entry| now - entry.signed_at >= PART_LIFETIME;
+        while let Some(entry) = self.entries.pop_front_if(is_expired) {
+            self.has_gap |= !entry.is_held() && self.primary.is_none();
+        }
+        if self.has_gap
+            && self.primary.is_none()
+            && let Some(newest) = self.entries.back().map(|entry| entry.part.header.clone())
+        {
+            let start = newest.keyframe.unwrap_or(newest.position).sequence;
+            self.entries
+                .retain(|entry| entry.part.header.position.sequence >= start);
+        }
+    }
+
+    fn check_deadlines(&mut self, now: Instant, homes: &mut Homes, outbox: &mut Outbox) {
+        let mut silent_since = None;
+        let mut misses = BTreeMap::new();
+        for entry in self
+            .entries
+            .iter()
+            .filter(|entry| entry.awaits_forwarding())
+        {
+            for (transfer, home) in self.iter_active(now, entry, homes) {
+                let is_missed = if transfer.acknowledged_at.is_some() {
+                    let deadline = self.compute_forwarding_deadline(now, entry, transfer, homes);
+                    deadline.is_some_and(|deadline| now >= deadline)
+                } else {
+                    let expected_at = self.estimate_acknowledgement_time(transfer, home);
+                    if now >= expected_at + SIGNIFICANT_DELAY {
+                        silent_since.get_or_insert(expected_at);
+                    }
+                    // While every home is silent, the fault is the uplink's or everyone's.
+                    now >= expected_at + STEP_TIMEOUT * (1 << self.stall_count.min(2))
+                        && homes.iter_responsive(now).any(|peer| {
+                            peer.connection != home.connection
+                                && peer.has_answered_since(expected_at)
+                        })
+                };
+                if is_missed {
+                    misses
+                        .entry(home.connection)
+                        .or_insert(transfer.acknowledged_at.is_some());
+                }
+            }
+        }
+        // A failover then chooses among the running homes. Their acknowledgements do not tell, since
+        // the most distant home's arrive last.
+        if let Some(silent_since) = silent_since {
+            let homes = homes.iter_accepted_mut();
+            homes.for_each(|home| home.send_ping(now, silent_since, outbox));
+        }
+        for &connection in misses.keys() {
+            self.progress.entry(connection).or_default().missed_at = now;
+            self.primary.take_if(|(primary, _)| *primary == connection);
+        }
+        // The parts that are queued for a slow primary stay there, in case the uplink is the cause.
+        let timeout = MAX_DELAY * (1 << self.stall_count.min(4));
+        if self
+            .backlog
+            .take_if(|(since, _)| now - *since >= timeout)
+            .is_some()
+        {
+            misses.extend(self.primary().map(|primary| (primary, false)));
+        }
+        for (connection, is_withholding) in misses {
+            self.stall_count += u32::from(!is_withholding);
+            if let Some(Home { reputation, .. }) = homes.get_mut(connection) {
+                reputation.set_delay(now, reputation.delay() + STEP_TIMEOUT);
+                if is_withholding {
+                    reputation.record_suspicion(now);
+                }
+            }
+        }
+    }
+
+    fn estimate_acknowledgement_time(&self, transfer: &Transfer, home: &Home) -> Instant {
+        let is_in_slow_start =
+            !self.is_established(home, transfer.sent_at) && home.heard_at() > transfer.sent_at;
+        let round_trip_count = 1 + SLOW_START_ROUND_TRIP_COUNT * u32::from(is_in_slow_start);
+        let previous_at = self.get_progress(home.connection).acknowledged_at;
+        transfer.sent_at.max(previous_at) + home.round_trip() * round_trip_count
+    }
+
+    /// Returns when the recipient of `transfer` has withheld `entry`, if some home could show otherwise.
+    fn compute_forwarding_deadline(
+        &self,
+        now: Instant,
+        entry: &Entry,
+        transfer: &Transfer,
+        homes: &Homes,
+    ) -> Option<Instant> {
+        let (home, held_since) = homes
+            .get(transfer.connection)
+            .zip(transfer.acknowledged_at)?;
+        let peers = homes.iter_responsive(now).filter(|peer| {
+            !entry.has_reached(peer.connection)
+                && peer.accepted_at() < Some(held_since)
+                && !peer.is_ping_pending()
+        });
+        let round_trip = peers.map(Home::round_trip).min()?.max(home.round_trip());
+        let has_subscribers = self.is_established(home, transfer.sent_at) && !entry.is_forwarded();
+        let expected = match has_subscribers {
+            true => round_trip,
+            false => STEP_TIMEOUT + round_trip * SLOW_START_ROUND_TRIP_COUNT,
+        };
+        // A backlog leaves one part after another.
+        let idle_since = held_since.max(self.get_progress(home.connection).forwarded_at);
+        Some(idle_since + expected.max(self.forwarding_time) + STEP_TIMEOUT)
+    }
+
+    /// Records that `peer` got the entry at `index` from another home. That is most likely the latest
+    /// recipient that has had a round trip for it, and the earlier ones are at least this slow.
+    fn score_recipients(
+        &mut self,
+        now: Instant,
+        index: usize,
+        peer: ConnectionId,
+        peer_round_trip: Duration,
+        homes: &mut Homes,
+    ) {
+        let mut transfers = self.entries[index].transfers().to_vec();
+        transfers.retain(|transfer| transfer.connection != peer);
+        let is_plausible = |transfer: &Transfer| {
+            let home = homes.get(transfer.connection);
+            let is_held = transfer.acknowledged_at.is_some();
+            home.is_some_and(|home| {
+                now - transfer.sent_at
+                    >= (home.round_trip() + peer_round_trip) / 2
+                        + SIGNIFICANT_DELAY * u32::from(!is_held)
+            })
+        };
+        let forwarder_index = transfers.iter().rposition(is_plausible).unwrap_or(0);
+        for (index, transfer) in transfers.iter().enumerate().take(forwarder_index + 1) {
+            let Some(home) = homes.get_mut(transfer.connection) else {
+                continue;
+            };
+            let held_since = transfer.acknowledged_at.unwrap_or(now);
+            if index == 0 {
+                // One withheld part must not extend the deadlines as lasting overload does.
+                let limit = MAX_DELAY.min(self.forwarding_time + STEP_TIMEOUT / 2);
+                self.forwarding_time = limit.min(now - held_since);
+            }
+            // The two homes are assumed to be as far apart as the more distant one is from here.
+            let round_trip = home.round_trip();
+            let distance = (round_trip.max(peer_round_trip) + peer_round_trip - round_trip) / 2;
+            let delay = now - (held_since + distance);
+            let is_established = self.is_established(home, transfer.sent_at);
+            let reputation = &mut home.reputation;
+            if index < forwarder_index {
+                let base = reputation.delay() * u32::from(is_established);
+                reputation.set_delay(now, reputation.delay().max(base + delay));
+                continue;
+            }
+            if !is_established {
+                reputation.record_forwarding(now);
+            }
+            if transfers.len() == 1 {
+                self.progress
+                    .entry(home.connection)
+                    .or_default()
+                    .forwarded_at = now;
+                // A primary that works is not given up for what it was blamed for during its handover.
+                if self.primary() == Some(home.connection) && !is_established {
+                    reputation.set_delay(now, Duration::ZERO);
+                }
+            }
+            if is_established {
+                self.stall_count *= u32::from(self.backlog.is_some());
+                self.latest_delay = delay;
+                reputation.add_delay_sample(now, delay);
+            }
+        }
+    }
+
+    /// Keeps the primary unless another home is significantly better, since a handover costs time.
+    fn select_primary(&mut self, now: Instant, homes: &mut Homes) -> Option<RelayId> {
+        let current = self.primary().and_then(|primary| homes.get(primary));
+        let current = current.filter(|home| home.is_responsive(now));
+        let best = homes
+            .iter_responsive(now)
+            .min_by_key(|home| rank_home(now, home));
+        if let Some((current, best)) = current.zip(best)
+            && let min_gain = if self.is_established(current, now) {
+                SIGNIFICANT_DELAY
+            } else {
+                STEP_TIMEOUT
+            }
+            && (best.is_ping_pending()
+                || best.compute_score() + min_gain >= current.compute_score())
+        {
+            return None;
+        }
+        let (current, best) = (
+            current.map(|home| home.connection),
+            best.map(|home| (home.connection, home.relay.id())),
+        );
+        // The average lags, and would soon make the same home look better again.
+        if let Some(Home { reputation, .. }) = current.and_then(|current| homes.get_mut(current)) {
+            reputation.set_delay(now, reputation.delay().max(self.latest_delay));
+        }
+        self.primary = best.map(|(connection, _)| (connection, now));
+        (self.backlog, self.latest_delay) = (None, Duration::ZERO);
+        best.map(|(_, relay)| relay)
+    }
+
+    /// Returns the home that gets `entry` next, and the budget's class unless that is its first copy.
+    fn select_recipient(
+        &self,
+        now: Instant,
+        entry: &Entry,
+        homes: &Homes,
+    ) -> Option<(ConnectionId, Option<CopyClass>)> {
+        if !entry.awaits_forwarding() && entry.requesters().is_empty() {
+            return None;
+        }
+        let select_home = |is_eligible: &dyn Fn(&Home) -> bool| {
+            let homes = homes.iter_responsive(now);
+            homes
+                .filter(|home| !entry.has_reached(home.connection) && is_eligible(home))
+                .min_by_key(|home| {
+                    (
+                        Some(home.connection) != self.primary(),
+                        rank_home(now, home),
+                    )
+                })
+                .map(|home| home.connection)
+        };
+        let is_running = |home: &Home| !entry.is_held() || !home.is_ping_overdue(now);
+        let is_requester = |home: &Home| entry.requesters().contains(&home.connection);
+        // The homes swap one copy among themselves before another is sent.
+        let has_settled = |acknowledged_at: Option<Instant>| {
+            acknowledged_at.is_some_and(|instant| {
+                now - instant >= self.forwarding_time + 2 * SIGNIFICANT_DELAY
+            })
+        };
+        let active: SmallVec<[_; MAX_ACTIVE_COUNT]> = self
+            .iter_active(now, entry, homes)
+            .map(|(transfer, _)| transfer)
+            .collect();
+        if !entry.awaits_forwarding() {
+            let is_due = has_settled(entry.acknowledged_at())
+                && active
+                    .iter()
+                    .all(|transfer| transfer.acknowledged_at.is_some());
+            let connection = select_home(&|home| {
+                let progress = self.get_progress(home.connection);
+                let is_supplied = now - progress.supplied_at < WINDOW_DURATION;
+                is_due
+                    && is_requester(home)
+                    && now - progress.missed_at >= PART_LIFETIME
+                    && (entry.is_under_replicated() || !is_supplied)
+            });
+            return Some((connection?, Some(CopyClass::Requested)));
+        }
+        let Some((first, latest)) = entry.transfers().first().zip(active.last()) else {
+            return Some((
+                select_home(&is_running)?,
+                entry.is_held().then_some(CopyClass::Failover),
+            ));
+        };
+        let changed_at = latest
+            .sent_at
+            .max(first.acknowledged_at.unwrap_or_default());
+        // A further upload cannot help while a backlog is what delays the first.
+        let is_queued = !entry.is_held() && self.backlog.is_some();
+        if is_queued || now - changed_at < STEP_TIMEOUT || active.len() >= MAX_ACTIVE_COUNT {
+            return None;
+        }
+        // Before that age each requester gets one part, so that all are tested at once.
+        let is_late = now - first.sent_at >= MAX_DELAY;
+        let connection = select_home(&|home| {
+            let is_trial = has_settled(latest.acknowledged_at)
+                && is_requester(home)
+                && !home.reputation.is_suspected();
+            is_running(home) && (is_late || is_trial && !self.has_unforwarded_part(home))
+        });
+        Some((connection?, Some(CopyClass::Hedge)))
+    }
+
+    fn has_unforwarded_part(&self, home: &Home) -> bool {
+        let mut entries = self.entries.iter();
+        entries.any(|entry| !entry.is_forwarded() && entry.find_transfer(home.connection).is_some())
+    }
+
+    /// Returns the transfers of `entry` whose recipients answer and have missed no deadline since.
+    fn iter_active<'a>(
+        &'a self,
+        now: Instant,
+        entry: &'a Entry,
+        homes: &'a Homes,
+    ) -> impl Iterator<Item = (&'a Transfer, &'a Home)> {
+        entry.transfers().iter().filter_map(move |transfer| {
+            let home = homes.get(transfer.connection)?;
+            let is_active = transfer.sent_at >= self.get_progress(home.connection).missed_at;
+            (is_active && home.is_responsive(now)).then_some((transfer, home))
+        })
+    }
+
+    /// A full window keeps a backlog in the input queue instead of in a socket.
+    fn has_window(&self, now: Instant, connection: ConnectionId) -> bool {
+        let (mut unacknowledged_bytes, mut acknowledged_bytes) = (0, 0);
+        for entry in &self.entries {
+            match entry
+                .find_transfer(connection)
+                .map(|transfer| transfer.acknowledged_at)
+            {
+                Some(None) => unacknowledged_bytes += entry.part.payload.len(),
+                Some(Some(instant)) if now - instant < WINDOW_DURATION => {
+                    acknowledged_bytes += entry.part.payload.len()
+                }
+                _ => {}
+            }
+        }
+        unacknowledged_bytes < MIN_WINDOW_BYTES.max(acknowledged_bytes)
+    }
+
+    /// Returns whether `home` had been the primary at `instant` for as long as the other homes take
+    /// to notice, to subscribe to it, and to leave slow start on both hops.
+    fn is_established(&self, home: &Home, instant: Instant) -> bool {
+        let duration = 2 * STEP_TIMEOUT + home.round_trip() * (1 + 2 * SLOW_START_ROUND_TRIP_COUNT);
+        self.primary.is_some_and(|(primary, since)| {
+            primary == home.connection && instant - since >= duration
+        })
+    }
+
+    fn get_progress(&self, connection: ConnectionId) -> Progress {
+        self.progress.get(&connection).copied().unwrap_or_default()
+    }
+
+    fn find_entry(&self, link: Link) -> Option<&Entry> {
+        Some(&self.entries[self.find_index(link.position)?])
+            .filter(|entry| entry.part.header.link() == link)
+    }
+
+    fn find_index(&self, position: Position) -> Option<usize> {
+        self.entries
+            .binary_search_by_key(&position, |entry| entry.part.header.position)
+            .ok()
+    }
+}
+
+/// Orders the homes for a payload. Scores within a few milliseconds are equal, and the rank decides.
+fn rank_home(now: Instant, home: &Home) -> impl Ord + use<> {
+    let score = home.compute_score().as_millis() / 16;
+    (
+        home.is_ping_overdue(now),
+        home.is_ping_pending(),
+        score,
+        home.rank(),
+    )
+}
