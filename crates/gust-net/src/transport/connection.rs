@@ -21,6 +21,10 @@ const READ_BUFFER_LENGTH: usize = 128 * 1024;
 /// be overtaken or dropped.
 const WRITE_BATCH_LENGTH: usize = 64 * 1024;
 
+/// A shorter frame is copied to share a TLS record with its neighbours, which costs less than
+/// another record.
+const MIN_UNCOPIED_LENGTH: usize = 4 * 1024;
+
 /// Scratch memory shared by the connections of one thread, so that it stays in the CPU cache and
 /// an idle connection owns no buffer.
 pub(crate) struct Buffers {
@@ -338,18 +342,20 @@ impl Connection {
             websocket.take_reply(plaintext);
         }
         while self.is_established()
-            && plaintext.len() < WRITE_BATCH_LENGTH
+            && output.len() + plaintext.len() < WRITE_BATCH_LENGTH
             && let Some(frame) = self.queue.pop(lowest_priority)
         {
             if self.websocket.is_some() {
                 websocket::append_binary_header(frame.len(), plaintext);
             }
             let bytes = frame.to_bytes();
-            if plaintext.is_empty() && self.queue.highest_priority().is_none() {
-                // The fan-out path: encrypt from the shared buffer without copying it.
-                self.encryption.seal(&bytes, output)?;
-            } else {
+            if bytes.len() < MIN_UNCOPIED_LENGTH {
                 plaintext.extend_from_slice(&bytes);
+            } else {
+                // The fan-out path: encrypt from the shared buffer without copying it.
+                self.encryption.seal(plaintext, output)?;
+                plaintext.clear();
+                self.encryption.seal(&bytes, output)?;
             }
         }
         let is_last_batch = self.phase == Phase::Draining && self.sendable_priority().is_none();
