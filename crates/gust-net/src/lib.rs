@@ -14,6 +14,11 @@ pub mod schedule;
 pub mod server;
 mod transport;
 
+/// Compiles the manual's example.
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/client-library.md")]
+struct ClientLibraryManual;
+
 pub use clock::{Clock, SystemClock};
 pub use driver::{ConnectionFailure, Driver, DriverOptions};
 pub use http::serve_http;
