@@ -134,6 +134,10 @@ pub(super) struct LoadGauge {
 }
 
 impl LoadGauge {
+    pub fn get_share(&self) -> f64 {
+        self.busy_share
+    }
+
     /// Samples the `elapsed` time since the last call, and returns the average, from 0 to 1.
     pub fn update_share(&mut self, elapsed: Duration) -> f64 {
         let busy_time = Duration::from_nanos(self.busy_nanos.swap(0, Relaxed));

@@ -49,6 +49,8 @@ pub(super) struct MainLoop<N> {
     inputs: InputQueue,
     address_limiter: AddressLimiter,
     pool: WorkerPool,
+    /// Since when some class has always had work.
+    busy_since: Option<Instant>,
     client_config: Arc<ClientConfig>,
     runtime: tokio::runtime::Handle,
     handle: ServerHandle<N>,
@@ -99,12 +101,8 @@ impl<N: ServedNode> MainLoop<N> {
             node_connections: FxHashSet::default(),
             inputs: InputQueue::default(),
             address_limiter: AddressLimiter::default(),
-            pool: WorkerPool::new(
-                worker,
-                waker,
-                options.core_count,
-                options.connections_per_thread,
-            ),
+            pool: WorkerPool::new(worker, waker, &options),
+            busy_since: None,
             client_config: tls::build_client_config(Some(key), true),
             runtime: tokio::runtime::Handle::try_current().map_err(io::Error::other)?,
             options,
@@ -122,6 +120,7 @@ impl<N: ServedNode> MainLoop<N> {
         loop {
             self.route_commands();
             self.wait_for_work()?;
+            self.busy_since.get_or_insert_with(Instant::now);
             while let Ok(request) = self.requests.try_recv() {
                 match request {
                     Request::Task(task) => task(&mut self.node, self.options.clock.now()),
@@ -141,6 +140,7 @@ impl<N: ServedNode> MainLoop<N> {
             }
             self.route_commands();
             self.report_load();
+            self.offload_connections();
             self.run_turns()?;
             let now = self.options.clock.now();
             if (self.node.poll_timeout()).is_some_and(|deadline| deadline <= now.instant) {
@@ -185,6 +185,22 @@ impl<N: ServedNode> MainLoop<N> {
         self.node.handle_load(now, load);
     }
 
+    /// Moves accepted connections to worker threads once this thread has become busy.
+    fn offload_connections(&mut self) {
+        let now = Instant::now();
+        if self
+            .pool
+            .record_backlog(now, now - self.busy_since.unwrap_or(now))
+        {
+            for (&id, route) in &mut self.routes {
+                if route.worker == WorkerIndex::Local && matches!(route.origin, Origin::Accepted(_))
+                {
+                    route.worker = self.pool.reassign_connection(id);
+                }
+            }
+        }
+    }
+
     /// Runs turns until no class has work or the sockets must be polled again.
     fn run_turns(&mut self) -> io::Result<()> {
         let mut now = Instant::now();
@@ -205,6 +221,7 @@ impl<N: ServedNode> MainLoop<N> {
             let has_work =
                 |class| self.inputs.has_input(class) || class == CpuClass::Join && can_accept;
             let Some(class) = self.pool.local.select_class(now, can_read, has_work) else {
+                self.busy_since = None;
                 break;
             };
             if class == CpuClass::Join {

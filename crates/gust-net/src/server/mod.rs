@@ -78,8 +78,11 @@ pub struct ServerOptions {
     pub broadcast_encoder: fn(&Message) -> Vec<u8>,
     /// Cores to use. With 1, everything runs on the node's thread.
     pub core_count: usize,
-    /// Connections that each thread holds before another thread starts.
+    /// Connections that each thread then holds before another thread starts.
     pub connections_per_thread: usize,
+    /// The node's thread keeps every connection until it has once had work pending for this long.
+    /// Waking another thread costs more than a few writes.
+    pub max_local_backlog: Duration,
     /// The initial limits.
     pub limits: ServerLimits,
 }
@@ -107,6 +110,7 @@ impl Default for ServerOptions {
             core_count: thread::available_parallelism().map_or(1, usize::from),
             // Writing a part to this many viewers takes about 5 ms.
             connections_per_thread: 256,
+            max_local_backlog: Duration::from_millis(25),
             limits: ServerLimits::default(),
         }
     }

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use gust_wire::{ConnectionId, Priority};
 use mio::Waker;
 
+use super::ServerOptions;
 use super::cpu_load::LoadGauge;
 use super::worker::{POLL_INTERVAL, WAKER_TOKEN, Worker, WorkerCommand, WorkerEvent};
 use crate::transport::OutgoingFrame;
@@ -19,10 +20,15 @@ const EVENT_BATCH_CAPACITY: usize = 32;
 /// Delay before a thread offers a batch to a full channel again.
 const EVENT_RETRY_DELAY: Duration = Duration::from_micros(200);
 
+/// From this load the node's thread sheds connections, long before admission calls it full.
+const MAX_LOCAL_LOAD: f64 = 0.3;
+/// New connections go to worker threads for this long after the node's thread was last busy.
+const OFFLOAD_DURATION: Duration = Duration::from_secs(30);
+
 type EventBatch = Vec<(ConnectionId, WorkerEvent)>;
 
 /// Identifies the worker that owns a connection.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum WorkerIndex {
     /// The worker on the node's own thread, which needs no cross-thread wake-up.
     Local,
@@ -36,6 +42,8 @@ pub(super) struct WorkerPool {
     threads: Vec<WorkerThread>,
     max_thread_count: usize,
     connections_per_thread: usize,
+    max_local_backlog: Duration,
+    offload_until: Instant,
     main_waker: Arc<Waker>,
 }
 
@@ -50,26 +58,26 @@ struct WorkerThread {
 }
 
 impl WorkerPool {
-    pub fn new(
-        local: Worker,
-        main_waker: Arc<Waker>,
-        core_count: usize,
-        connections_per_thread: usize,
-    ) -> Self {
+    pub fn new(local: Worker, main_waker: Arc<Waker>, options: &ServerOptions) -> Self {
+        let core_count = options.core_count;
         Self {
             local_load: local.create_load_gauge(),
             local,
             local_connection_count: 0,
             threads: Vec::new(),
             max_thread_count: if core_count > 1 { core_count } else { 0 },
-            connections_per_thread,
+            connections_per_thread: options.connections_per_thread,
+            max_local_backlog: options.max_local_backlog,
+            offload_until: Instant::now(),
             main_waker,
         }
     }
 
     /// Chooses the worker for a new connection, and starts a thread once the others are occupied.
     pub fn assign_connection(&mut self) -> WorkerIndex {
-        if self.local_connection_count >= self.connections_per_thread {
+        if self.local_connection_count >= self.connections_per_thread
+            && Instant::now() < self.offload_until
+        {
             self.grow_if_occupied();
             let threads = self.threads.iter_mut().enumerate();
             if let Some((index, thread)) = threads.min_by_key(|(_, thread)| thread.connection_count)
@@ -79,6 +87,29 @@ impl WorkerPool {
             }
         }
         self.assign_locally()
+    }
+
+    /// Records that the node's thread has had work pending for `backlog`. Returns whether it has
+    /// just become too busy for all its connections.
+    pub fn record_backlog(&mut self, now: Instant, backlog: Duration) -> bool {
+        let is_busy =
+            backlog >= self.max_local_backlog || self.local_load.get_share() >= MAX_LOCAL_LOAD;
+        is_busy && std::mem::replace(&mut self.offload_until, now + OFFLOAD_DURATION) <= now
+    }
+
+    /// Moves a connection of the node's thread to the worker that a new one would get.
+    pub fn reassign_connection(&mut self, id: ConnectionId) -> WorkerIndex {
+        self.release_connection(WorkerIndex::Local);
+        let worker = self.assign_connection();
+        if worker == WorkerIndex::Local {
+            return worker;
+        }
+        let Some(entry) = self.local.release_entry(id) else {
+            self.release_connection(worker);
+            return self.assign_locally();
+        };
+        self.dispatch_command(worker, WorkerCommand::Adopt(Box::new(entry)));
+        worker
     }
 
     pub fn assign_locally(&mut self) -> WorkerIndex {

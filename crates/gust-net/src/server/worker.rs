@@ -53,6 +53,8 @@ pub(super) enum WorkerCommand {
     /// Adds a connection, whose socket follows in `Attach`.
     Add(ConnectionId, Box<Connection>),
     Attach(ConnectionId, io::Result<TcpStream>),
+    /// Adds a connection that another worker has released.
+    Adopt(Box<Entry>),
     Send(ConnectionId, OutgoingFrame, Priority),
     Broadcast(Vec<ConnectionId>, OutgoingFrame, Priority),
     /// Records that the peer is a certified relay.
@@ -252,6 +254,7 @@ impl Worker {
     pub fn apply_command(&mut self, command: WorkerCommand) {
         match command {
             WorkerCommand::Add(id, connection) => self.add_entry(id, connection),
+            WorkerCommand::Adopt(entry) => self.adopt_entry(*entry),
             WorkerCommand::Attach(id, stream) => {
                 self.update_entry(id, |worker, slot| worker.attach_stream(slot, stream?));
             }
@@ -279,6 +282,30 @@ impl Worker {
             .insert(Entry::new(id, connection, Instant::now()));
         self.slots.insert(id, slot);
         self.set_deadline(slot, HANDSHAKE_TIMEOUT);
+    }
+
+    /// Removes a connection, for another worker to adopt.
+    pub fn release_entry(&mut self, id: ConnectionId) -> Option<Entry> {
+        let slot = *self.slots.get(&id)?;
+        let stream = self.entries[slot].stream.as_mut()?;
+        self.poll.registry().deregister(stream).ok()?;
+        Some(self.take_entry(slot))
+    }
+
+    /// Registering the socket reports its readiness, which puts it in the run queues again.
+    fn adopt_entry(&mut self, mut entry: Entry) {
+        entry.read_state = match entry.read_state {
+            ReadState::Accepted | ReadState::AwaitingHandshake(_) => ReadState::Accepted,
+            _ => ReadState::Idle,
+        };
+        entry.write_queue = None;
+        let (id, deadline, stream) = (entry.id, entry.deadline, entry.stream.take());
+        let slot = self.entries.insert(entry);
+        self.slots.insert(id, slot);
+        self.timers
+            .extend(deadline.map(|time| Reverse((time, slot))));
+        let result = stream.map_or(Ok(()), |stream| self.attach_stream(slot, stream));
+        self.finish_update(slot, result);
     }
 
     /// Runs `update` on the connection, if it still exists, and removes it on error.
@@ -324,13 +351,18 @@ impl Worker {
         }
     }
 
-    fn remove_entry(&mut self, slot: usize, error: TransportError) {
+    fn take_entry(&mut self, slot: usize) -> Entry {
         let mut entry = self.entries.remove(slot);
         self.slots.remove(&entry.id);
         if let ReadState::AwaitingHandshake(arrival) = entry.read_state {
             self.run_queues.handshakes.remove(arrival, slot);
         }
         self.memory.update_charge(&mut entry.memory_charge, 0);
+        entry
+    }
+
+    fn remove_entry(&mut self, slot: usize, error: TransportError) {
+        let entry = self.take_entry(slot);
         let was_established = entry.connection.is_established();
         self.events.push((
             entry.id,

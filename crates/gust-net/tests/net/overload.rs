@@ -49,6 +49,7 @@ async fn partial_frames_are_charged_to_the_memory_budget() {
         },
         core_count: 2,
         connections_per_thread: 4,
+        max_local_backlog: Duration::ZERO,
         ..ServerOptions::default()
     });
     let (mut client, connection) = server.connect_client().await;
@@ -160,4 +161,38 @@ async fn newest_viewers_take_the_whole_shortage_of_bandwidth() {
     for viewer in viewers.drain(..2) {
         assert_eq!(viewer.await.unwrap(), PART_COUNT);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn connections_that_move_to_worker_threads_lose_nothing() {
+    let server = ProbeServer::start(ServerOptions {
+        core_count: 3,
+        connections_per_thread: 1,
+        max_local_backlog: Duration::from_millis(300),
+        ..ServerOptions::default()
+    });
+    server.update(|probe| probe.is_echoing = true).await;
+    let expected: Vec<_> = (0..200)
+        .map(|index| create_media_message(40_000 + index))
+        .collect();
+    let mut clients = Vec::new();
+    for _ in 0..6 {
+        let (mut client, connection) = server.connect_client().await;
+        for message in &expected {
+            (client.node_mut().outbox).send(connection, message.clone(), Priority::Bulk);
+        }
+        // Both directions stop in the middle of a frame.
+        step_until(&mut client, |probe| !probe.messages.is_empty()).await;
+        clients.push(client);
+    }
+    let silent_client = TcpStream::connect(server.websocket_address).unwrap();
+    server
+        .update(|_| std::thread::sleep(Duration::from_millis(400)))
+        .await;
+    let finish = async |mut client| {
+        step_until(&mut client, |probe| probe.messages.len() == expected.len()).await;
+        assert_eq!(client.node().messages, expected);
+    };
+    futures_util::future::join_all(clients.into_iter().map(finish)).await;
+    tungstenite::client("ws://localhost/", silent_client).unwrap();
 }

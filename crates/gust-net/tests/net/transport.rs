@@ -84,6 +84,7 @@ async fn broadcasts_and_sends_keep_their_order_on_every_worker() {
     let options = ServerOptions {
         core_count: 4,
         connections_per_thread: 2,
+        max_local_backlog: Duration::ZERO,
         ..ServerOptions::default()
     };
     let server = ProbeServer::start(options);
@@ -237,6 +238,7 @@ async fn worker_loses_no_message_while_the_node_is_busy() {
     let server = ProbeServer::start(ServerOptions {
         core_count: 2,
         connections_per_thread: 0,
+        max_local_backlog: Duration::ZERO,
         ..ServerOptions::default()
     });
     let (mut client, connection) = server.connect_client().await;
