@@ -1,5 +1,6 @@
 import { Player, type PlayerStatus } from "./player";
-import { loadVerifier } from "./session";
+import { downloadSeedLists } from "./seeds";
+import { loadVerifier, type SessionTarget } from "./session";
 import { View } from "./view";
 
 /** Resolution of the viewer's timers and of playback steering. */
@@ -50,15 +51,19 @@ export class GustPlayerElement extends HTMLElement {
     const { signal } = (this.#lifetime = new AbortController());
     this.#setStatus({ state: "starting" });
     try {
-      await loadVerifier();
-      if (!signal.aborted) this.#startPlayer(link, signal);
+      const onlyRelay = this.getAttribute("only-relay");
+      const [seedLists] = await Promise.all([
+        onlyRelay ? [] : downloadSeedLists(link),
+        loadVerifier(),
+      ]);
+      if (!signal.aborted) this.#startPlayer({ link, onlyRelay, seedLists }, signal);
     } catch (error) {
       if (!signal.aborted) this.#handleFailure(error);
     }
   }
 
-  #startPlayer(link: string, signal: AbortSignal): void {
-    const player = new Player(this.#view.video, link, this.getAttribute("only-relay"), {
+  #startPlayer(target: SessionTarget, signal: AbortSignal): void {
+    const player = new Player(this.#view.video, target, {
       handleNotice: (text) => this.#view.showNotice(text),
       handleRaid: () => this.dispatchEvent(new Event("raid")),
     });

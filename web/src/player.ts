@@ -1,5 +1,5 @@
 import { Playback } from "./playback";
-import { Session, type SessionEvent } from "./session";
+import { Session, type SessionEvent, type SessionTarget } from "./session";
 
 /** Relays keep segments for two hours. */
 const RETENTION_SECONDS = 7200;
@@ -57,15 +57,10 @@ export class Player {
   #isBackPressured = false;
   #viewerState = "";
 
-  constructor(
-    video: HTMLVideoElement,
-    link: string,
-    onlyRelay: string | null,
-    listener: PlayerListener,
-  ) {
+  constructor(video: HTMLVideoElement, target: SessionTarget, listener: PlayerListener) {
     this.#video = video;
     this.#listener = listener;
-    this.#session = new Session(link, onlyRelay, (event) => this.#handleEvent(event));
+    this.#session = new Session(target, (event) => this.#handleEvent(event));
     this.#playback = new Playback(video, {
       handleDisplayed: (captureTimeMs) => this.#handleDisplayed(captureTimeMs),
       handleSkip: (seconds) => this.#reportGap(Math.round(seconds), "late"),

@@ -9,6 +9,13 @@ interface Connection {
   pendingFrames?: Uint8Array<ArrayBuffer>[];
 }
 
+/** What to watch, and through which relays. */
+export interface SessionTarget {
+  link: string;
+  onlyRelay: string | null;
+  seedLists: string[];
+}
+
 /** Above the frame limit. A longer message is truncated, so it cannot exhaust wasm memory. */
 const MAX_MESSAGE_SIZE = 1 << 20;
 
@@ -27,8 +34,9 @@ export class Session {
   readonly #connections = new Map<number, Connection>();
   #isClosed = false;
 
-  constructor(link: string, onlyRelay: string | null, handleEvent: (event: SessionEvent) => void) {
-    this.#viewer = new BrowserViewer(link, onlyRelay, crypto.getRandomValues(new Uint8Array(32)));
+  constructor(target: SessionTarget, handleEvent: (event: SessionEvent) => void) {
+    const seed = crypto.getRandomValues(new Uint8Array(32));
+    this.#viewer = new BrowserViewer(target.link, target.onlyRelay, seed, target.seedLists);
     this.#handleEvent = handleEvent;
   }
 

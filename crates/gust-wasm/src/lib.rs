@@ -1,6 +1,7 @@
 //! [`gust_viewer::Viewer`] for browsers. `web/src/session.ts` does its I/O.
 
 mod output;
+mod peer_cache;
 mod record_store;
 
 use std::collections::VecDeque;
@@ -9,8 +10,8 @@ use gust_log::{ChannelId, ControlRecord, Rejection, VerifiedPart};
 use gust_media::{FragmentAssembler, PlayedPart, PlayerAdapter};
 use gust_viewer::{Playback, StartAt, Viewer, ViewerConfig, ViewerEvent};
 use gust_wire::{
-    CloseReason, Command, ConnectionId, FrameError, Input, Instant, Message, Node, Now,
-    PROTOCOL_NAME, ShareLink, Transport, decode_frame, encode_frame,
+    CloseReason, Command, ConnectionId, FrameError, Input, Instant, KnownPeers, Message, Node, Now,
+    PROTOCOL_NAME, ShareLink, Transport, decode_frame, encode_frame, parse_seed_list,
 };
 use wasm_bindgen::prelude::*;
 
@@ -38,24 +39,37 @@ pub struct BrowserViewer {
 #[wasm_bindgen]
 impl BrowserViewer {
     /// Starts watching a share link live. `seed` is 32 secret random bytes. With `only_relay`, no
-    /// other relay is contacted.
+    /// other relay is contacted. `seed_lists` are the texts of seed lists.
     #[wasm_bindgen(constructor)]
-    pub fn new(link: &str, only_relay: Option<String>, seed: &[u8]) -> Result<Self, JsError> {
+    pub fn new(
+        link: &str,
+        only_relay: Option<String>,
+        seed: &[u8],
+        seed_lists: Vec<String>,
+    ) -> Result<Self, JsError> {
         let link: ShareLink = link.parse()?;
         let mut config = ViewerConfig::new(&link.network);
+        let seeded = seed_lists
+            .iter()
+            .map(|text| parse_seed_list(config.network_id, text).into());
+        config.known_peers = KnownPeers {
+            cached: peer_cache::load_peers(config.network_id),
+            seeded: seeded.collect(),
+        };
         if let Some(relay) = only_relay {
             config = config.with_only_relay(relay.parse()?);
         }
         config.transport = Transport::WebSocket;
         config.playback = Playback::Reported;
         config.reports_headers = true;
-        if !config
-            .bootstrap
-            .iter()
+        let KnownPeers { cached, seeded } = &config.known_peers;
+        if !(seeded.iter().flat_map(|list| list.iter()))
+            .chain(cached)
+            .chain(&config.bootstrap)
             .any(|relay| relay.transport() == config.transport)
         {
             return Err(JsError::new(
-                "the link has no relay with a ws:// or wss:// URL; use `gust watch`",
+                "neither the link nor a seed list names a relay with a ws:// or wss:// URL; use `gust watch`",
             ));
         }
         let mut viewer = Viewer::new(config, seed.try_into()?);
@@ -101,6 +115,7 @@ impl BrowserViewer {
     pub fn handle_message(&mut self, id: u32, data: &[u8]) {
         let connection = ConnectionId(id.into());
         let input = match decode_frame(data) {
+            Ok(Some((Message::Unknown, _))) => return,
             Ok(Some((message, length))) if length == data.len() => Input::Message {
                 connection,
                 message,
@@ -133,6 +148,9 @@ impl BrowserViewer {
     /// Runs the timers that are due.
     #[wasm_bindgen(js_name = handleTimeout)]
     pub fn handle_timeout(&mut self) {
+        if let Some(contacts) = self.viewer.take_peer_sample() {
+            peer_cache::save_peers(self.link.network.id(), &contacts);
+        }
         let now = read_clocks();
         if self
             .viewer

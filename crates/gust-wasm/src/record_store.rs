@@ -12,9 +12,9 @@ const KEY_PREFIX: &str = "gust.1/records";
 #[wasm_bindgen]
 extern "C" {
     #[wasm_bindgen(catch, js_namespace = localStorage, js_name = getItem)]
-    fn get_item(key: &str) -> Result<Option<String>, JsValue>;
+    pub fn get_item(key: &str) -> Result<Option<String>, JsValue>;
     #[wasm_bindgen(catch, js_namespace = localStorage, js_name = setItem)]
-    fn set_item(key: &str, value: &str) -> Result<(), JsValue>;
+    pub fn set_item(key: &str, value: &str) -> Result<(), JsValue>;
 }
 
 /// Returns the state that the stored records of `channel` prove.

@@ -1,0 +1,69 @@
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { readFile, rm } from "node:fs/promises";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
+import path from "node:path";
+import { describeSuite, testPlayer } from "./support/fixture";
+import { waitUntil } from "./support/wait";
+
+const CONTENT_TYPES: Record<string, string> = {
+  ".css": "text/css",
+  ".html": "text/html",
+  ".js": "text/javascript",
+  ".svg": "image/svg+xml",
+  ".wasm": "application/wasm",
+};
+
+/** Serves `directory` as a static web server does. A missing file is empty. */
+async function serveDirectory(directory: string): Promise<string> {
+  const server = createServer((request, response) => {
+    const name = path.basename(request.url!) || "index.html";
+    response.setHeader("Content-Type", CONTENT_TYPES[path.extname(name)] ?? "text/plain");
+    readFile(path.join(directory, name)).then(
+      (content) => response.end(content),
+      () => response.end(),
+    );
+  });
+  await once(server.listen(0, "127.0.0.1").unref(), "listening");
+  return `http://127.0.0.1:${(server.address() as AddressInfo).port}/`;
+}
+
+describeSuite("first contact", () => {
+  testPlayer(
+    "an exported player uses relays that the link does not name, and remembers them",
+    async ({ cluster, player }) => {
+      const broadcast = await cluster.startBroadcast();
+      // Only one relay, and no address that a browser can use.
+      const link = /^.*?&relay=[^&]*/.exec(broadcast.link)![0];
+      assert.doesNotMatch(link, /wss?:/);
+      await cluster.runCommand("gust player export --network network.toml --output site");
+      const site = path.join(cluster.directory, "site");
+      await player.page.goto(`${await serveDirectory(site)}#${link}`);
+      await player.waitForState("live");
+      await waitUntil("the peer cache", () =>
+        player.page.evaluate(() => Object.keys(localStorage).some((key) => key.includes("peers"))),
+      );
+      await rm(path.join(site, "seeds.txt"));
+      await player.page.reload();
+      await player.waitForState("live");
+    },
+  );
+
+  testPlayer("a link's relay introduces the player to the others", async ({ cluster, player }) => {
+    const broadcast = await cluster.startBroadcast();
+    const introducer = cluster.relays[0]!.browser_url;
+    await cluster.runCommand("gust player export --network network.toml --output site");
+    const site = path.join(cluster.directory, "site");
+    await rm(path.join(site, "seeds.txt"));
+    const openUrls = new Set<string>();
+    player.page.on("websocket", (socket) => {
+      openUrls.add(socket.url());
+      socket.on("close", () => openUrls.delete(socket.url()));
+    });
+    const link = `${broadcast.link.split("&")[0]}&relay=${introducer}`;
+    await player.page.goto(`${await serveDirectory(site)}#${link}`);
+    await player.waitForState("live");
+    await waitUntil("a connection to every relay", () => openUrls.size === cluster.relays.length);
+  });
+});
