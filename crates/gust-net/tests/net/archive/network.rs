@@ -1,21 +1,21 @@
 //! A virtual network of relays with in-memory disks. Messages arrive at once.
 
-use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use gust_log::fixtures::{create_relay, create_session_key, create_stream, derive_key};
 use gust_log::{
-    Advertisement, ChannelId, ControlRecord, Part, Revocation, SecretKey, Signed, Statement,
+    Advertisement, ChannelId, ControlRecord, Part, RelayId, Revocation, SecretKey, Signed,
+    Statement,
 };
 use gust_swarm::archive::{DiskRequest, DiskResponse, MemoryStore};
 use gust_swarm::control::RecordSet;
 use gust_swarm::{Relay, RelayEvent, RelaySettings};
+use gust_testnet::{Dial, Endpoint, NetworkModel, Packet};
 use gust_viewer::ViewerConfig;
 use gust_viewer::fetch::{FetchConfig, FetchItem, Fetcher};
 use gust_wire::{
-    Admission, ArchiveMessage, CloseReason, Command, ConnectionId, Contact, ControlMessage, Input,
-    Instant, Message, Network, Node, Now,
+    Admission, ArchiveMessage, Contact, ControlMessage, Input, Instant, Message, Network, Node, Now,
 };
 
 /// The wall clock when a test starts, in seconds.
@@ -25,7 +25,6 @@ const STEP: Duration = Duration::from_millis(250);
 const FETCHER: usize = 1000;
 const PROBE: usize = 1001;
 
-type Endpoint = (usize, ConnectionId);
 type MessageFilter = Box<dyn FnMut(ArchiveMessage) -> Option<ArchiveMessage>>;
 type DiskFilter = Box<dyn FnMut(&DiskRequest) -> Option<DiskResponse>>;
 
@@ -48,8 +47,7 @@ pub struct VirtualNetwork {
     /// What the probe has received.
     pub replies: Vec<Message>,
     records: RecordSet,
-    links: BTreeMap<Endpoint, Endpoint>,
-    next_connection: u64,
+    network: gust_testnet::VirtualNetwork,
 }
 
 pub fn get_channel() -> ChannelId {
@@ -132,8 +130,7 @@ impl VirtualNetwork {
             fetcher: None,
             replies: Vec::new(),
             records: RecordSet::default(),
-            links: BTreeMap::new(),
-            next_connection: 1,
+            network: Default::default(),
         };
         network.add_relays(relay_count, u64::MAX);
         network
@@ -184,7 +181,8 @@ impl VirtualNetwork {
     pub fn cut_power(&mut self, index: usize) {
         self.hosts[index].relay = None;
         self.hosts[index].disk.lose_power();
-        self.close_all(index);
+        self.disconnect_host(index);
+        self.deliver_packets();
     }
 
     pub fn get_relay(&self, index: usize) -> &Relay {
@@ -223,15 +221,11 @@ impl VirtualNetwork {
         index: usize,
         messages: impl IntoIterator<Item = M>,
     ) -> Vec<Message> {
-        let connection = self.accept_connection((PROBE, ConnectionId(self.next_connection)), index);
+        let probe = (PROBE, self.network.allocate_connection());
+        self.open_connection(probe, index);
         for message in messages {
-            self.deliver_input(
-                index,
-                Input::Message {
-                    connection,
-                    message: message.into(),
-                },
-            );
+            self.transmit_message(probe, message.into());
+            self.deliver_packets();
             self.drain_disk(index);
         }
         self.drain_nodes();
@@ -269,7 +263,8 @@ impl VirtualNetwork {
     }
 
     pub fn start_fetch(&mut self, config: FetchConfig) {
-        self.close_all(FETCHER);
+        self.disconnect_host(FETCHER);
+        self.deliver_packets();
         self.fetcher = Some(Fetcher::new(self.now, config, 1));
     }
 
@@ -338,6 +333,7 @@ impl VirtualNetwork {
                 while let Some(command) = self.get_node(index).and_then(|node| node.poll_command())
                 {
                     self.execute_command(index, command);
+                    self.deliver_packets();
                     has_progress = true;
                 }
             }
@@ -376,118 +372,32 @@ impl VirtualNetwork {
         }
     }
 
-    fn execute_command(&mut self, sender: usize, command: Command) {
-        match command {
-            Command::Connect {
-                connection,
-                contact,
-            } => {
-                let index = self.find_host(&contact.address);
-                if self.hosts[index].relay.is_none() {
-                    return self.deliver_input(
-                        sender,
-                        Input::Closed {
-                            connection,
-                            reason: CloseReason::ConnectFailed,
-                        },
-                    );
-                }
-                self.accept_connection((sender, connection), index);
-                self.deliver_input(
-                    sender,
-                    Input::Connected {
-                        connection,
-                        peer: Some(self.hosts[index].advertisement.id()),
-                    },
-                );
-            }
-            Command::Send {
-                connection,
-                message,
-                ..
-            } => self.route_message((sender, connection), message),
-            Command::Broadcast {
-                connections,
-                message,
-                ..
-            } => {
-                connections.iter().for_each(|&connection| {
-                    self.route_message((sender, connection), message.clone())
-                });
-            }
-            Command::Close { connection } => self.close_link((sender, connection)),
-        }
-    }
-
-    fn route_message(&mut self, sender: Endpoint, message: Message) {
-        let message = match (message, self.hosts.get_mut(sender.0)) {
-            (Message::Archive(message), Some(host)) => {
-                (host.message_filter)(message).map(Message::Archive)
-            }
-            (message, _) => Some(message),
-        };
-        match (self.links.get(&sender).copied(), message) {
-            (None, _)
-            | (_, None)
-            | (Some((PROBE, _)), Some(Message::Session(_) | Message::Control(_))) => {}
-            (Some((PROBE, _)), Some(message)) => self.replies.push(message),
-            (Some((index, connection)), Some(message)) => self.deliver_input(
-                index,
-                Input::Message {
-                    connection,
-                    message,
-                },
-            ),
-        }
-    }
-
-    fn accept_connection(&mut self, dialler: Endpoint, index: usize) -> ConnectionId {
-        let connection = ConnectionId(self.next_connection);
-        self.next_connection += 2;
-        self.links.extend([
-            (dialler, (index, connection)),
-            ((index, connection), dialler),
-        ]);
-        let peer = self
-            .hosts
-            .get(dialler.0)
-            .map(|host| host.advertisement.id());
-        self.deliver_input(index, Input::Accepted { connection, peer });
-        connection
-    }
-
-    fn close_all(&mut self, index: usize) {
-        while let Some(&endpoint) = self.links.keys().find(|endpoint| endpoint.0 == index) {
-            self.close_link(endpoint);
-        }
-    }
-
     /// Returns the relays' ends of the fetcher's connections, in the order of their dials.
     pub fn list_fetcher_connections(&self) -> Vec<Endpoint> {
-        let links = self
-            .links
-            .iter()
-            .filter(|(endpoint, _)| endpoint.0 == FETCHER);
-        links.map(|(_, &peer)| peer).collect()
+        let connections = self.network.list_connections(FETCHER).into_iter();
+        connections.map(|(_, peer)| peer).collect()
     }
 
     pub fn close_link(&mut self, endpoint: Endpoint) {
-        if let Some((index, connection)) = self.links.remove(&endpoint) {
-            self.links.remove(&(index, connection));
-            self.deliver_input(
-                index,
-                Input::Closed {
-                    connection,
-                    reason: CloseReason::Disconnected,
-                },
-            );
-        }
+        self.close_connection(endpoint);
+        self.deliver_packets();
     }
 
-    fn deliver_input(&mut self, index: usize, input: Input) {
+    fn deliver_packets(&mut self) {
         let now = self.now;
-        if let Some(node) = self.get_node(index) {
-            node.handle_input(now, input);
+        while let Some((_, Packet { target, input, .. })) =
+            self.network.pop_packet(now.instant, |_| false)
+        {
+            match (self.get_node(target), input) {
+                (Some(node), input) => node.handle_input(now, input),
+                (None, Input::Message { message, .. })
+                    if target == PROBE
+                        && !matches!(message, Message::Session(_) | Message::Control(_)) =>
+                {
+                    self.replies.push(message)
+                }
+                _ => {}
+            }
         }
     }
 
@@ -512,5 +422,35 @@ impl VirtualNetwork {
             bootstrap: Vec::new(),
             ..Network::default()
         }
+    }
+}
+
+impl NetworkModel for VirtualNetwork {
+    fn get_network(&mut self) -> &mut gust_testnet::VirtualNetwork {
+        &mut self.network
+    }
+
+    fn get_relay_id(&self, host: usize) -> Option<RelayId> {
+        Some(self.hosts.get(host)?.advertisement.id())
+    }
+
+    fn answer_dial(&mut self, _host: usize, contact: &Contact) -> Dial {
+        let index = self.find_host(&contact.address);
+        match self.hosts[index].relay {
+            Some(_) => Dial::Accepted(index),
+            None => Dial::Refused(index),
+        }
+    }
+
+    fn route_packet(&mut self, packet: &mut Packet) -> Option<Instant> {
+        if let Input::Message {
+            message: Message::Archive(message),
+            ..
+        } = &mut packet.input
+            && let Some(host) = self.hosts.get_mut(packet.sender.0)
+        {
+            *message = (host.message_filter)(message.clone())?;
+        }
+        Some(self.now.instant)
     }
 }

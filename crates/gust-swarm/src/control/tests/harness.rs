@@ -1,10 +1,11 @@
 //! Control planes joined by an in-memory network with 50 ms links.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use gust_log::fixtures::{create_relay, create_session_key, create_stream, derive_key};
-use gust_log::{ChannelId, ConflictProof, ControlRecord, Revocation, Signed};
+use gust_log::{ChannelId, ConflictProof, ControlRecord, RelayId, Revocation, Signed};
+use gust_testnet::{Dial, NetworkModel, Packet, VirtualNetwork};
 use gust_wire::*;
 
 use crate::Budgets;
@@ -71,7 +72,6 @@ pub struct TestRelay {
     pub input_delay: Duration,
     inbox: VecDeque<Input>,
     queue: VecDeque<(Instant, Input)>,
-    peers: BTreeMap<ConnectionId, (usize, ConnectionId)>,
 }
 
 impl TestRelay {
@@ -88,7 +88,6 @@ impl TestRelay {
             input_delay: Duration::ZERO,
             inbox: VecDeque::new(),
             queue: VecDeque::new(),
-            peers: BTreeMap::new(),
         }
     }
 
@@ -125,7 +124,7 @@ impl TestRelay {
 pub struct TestNetwork {
     pub relays: Vec<TestRelay>,
     pub now: Now,
-    next_accepted: u64,
+    network: VirtualNetwork,
 }
 
 impl TestNetwork {
@@ -137,7 +136,7 @@ impl TestNetwork {
         let mut network = Self {
             relays,
             now: START,
-            next_accepted: 1,
+            network: VirtualNetwork::default(),
         };
         network.run_until(|network| {
             network.relays.iter().all(|relay| {
@@ -150,9 +149,8 @@ impl TestNetwork {
     }
 
     pub fn restart_relay(&mut self, index: usize, records: RecordSet) {
-        for connection in self.relays[index].peers.keys().copied().collect::<Vec<_>>() {
-            self.execute_command(index, Command::Close { connection });
-        }
+        self.disconnect_host(index);
+        self.deliver_packets();
         self.relays[index] = TestRelay::new(index, records, self.now);
     }
 
@@ -186,101 +184,57 @@ impl TestNetwork {
             for index in 0..self.relays.len() {
                 while let Some(command) = self.relays[index].outbox.poll_command() {
                     self.execute_command(index, command);
+                    self.deliver_packets();
                 }
             }
             self.now = self.now + STEP;
         }
     }
 
-    fn execute_command(&mut self, source: usize, command: Command) {
-        match command {
-            Command::Connect {
-                connection,
-                contact,
-            } => {
-                self.relays[source].dial_count += 1;
-                let target = self
-                    .relays
-                    .iter()
-                    .position(|relay| relay.plane.advertisement().address == contact.address)
-                    .unwrap();
-                if self.relays[target].side != self.relays[source].side {
-                    return;
-                }
-                let accepted = ConnectionId(self.next_accepted);
-                self.next_accepted += 2;
-                let [dialler, advertisement] =
-                    [source, target].map(|index| self.relays[index].plane.advertisement().clone());
-                self.relays[source]
-                    .peers
-                    .insert(connection, (target, accepted));
-                self.relays[target]
-                    .peers
-                    .insert(accepted, (source, connection));
-                self.relays[source].inbox.push_back(Input::Connected {
-                    connection,
-                    peer: Some(advertisement.id()),
-                });
-                self.relays[target].inbox.push_back(Input::Accepted {
-                    connection: accepted,
-                    peer: Some(dialler.id()),
-                });
-                self.send_message(
-                    target,
-                    accepted,
-                    SessionMessage::Welcome(Welcome {
-                        advertisement,
-                        unix_ms: self.now.unix_ms,
-                    })
-                    .into(),
+    /// Moves every packet to its relay's inbox. A relay greets each connection that it accepts.
+    fn deliver_packets(&mut self) {
+        while let Some((_, Packet { target, input, .. })) =
+            self.network.pop_packet(self.now.instant, |_| false)
+        {
+            if let Input::Accepted { connection, .. } = input {
+                let advertisement = self.relays[target].plane.advertisement().clone();
+                let welcome = Welcome {
+                    advertisement,
+                    unix_ms: self.now.unix_ms,
+                };
+                self.transmit_message(
+                    (target, connection),
+                    SessionMessage::Welcome(welcome).into(),
                 );
             }
-            Command::Send {
-                connection,
-                message,
-                ..
-            } => self.send_message(source, connection, message),
-            Command::Broadcast {
-                connections,
-                message,
-                ..
-            } => {
-                connections
-                    .iter()
-                    .for_each(|&connection| self.send_message(source, connection, message.clone()));
-            }
-            Command::Close { connection } => {
-                if let Some((target, connection)) = self.relays[source].peers.remove(&connection) {
-                    self.relays[target].peers.remove(&connection);
-                    self.deliver_input(
-                        source,
-                        target,
-                        Input::Closed {
-                            connection,
-                            reason: CloseReason::Disconnected,
-                        },
-                    );
-                }
-            }
-        }
-    }
-
-    fn send_message(&mut self, source: usize, connection: ConnectionId, message: Message) {
-        if let Some(&(target, connection)) = self.relays[source].peers.get(&connection) {
-            self.deliver_input(
-                source,
-                target,
-                Input::Message {
-                    connection,
-                    message,
-                },
-            );
-        }
-    }
-
-    fn deliver_input(&mut self, source: usize, target: usize, input: Input) {
-        if self.relays[source].side == self.relays[target].side {
             self.relays[target].inbox.push_back(input);
         }
+    }
+}
+
+impl NetworkModel for TestNetwork {
+    fn get_network(&mut self) -> &mut VirtualNetwork {
+        &mut self.network
+    }
+
+    fn get_relay_id(&self, host: usize) -> Option<RelayId> {
+        Some(self.relays[host].plane.advertisement().id())
+    }
+
+    fn answer_dial(&mut self, host: usize, contact: &Contact) -> Dial {
+        self.relays[host].dial_count += 1;
+        let mut relays = self.relays.iter();
+        let target = relays
+            .position(|relay| relay.plane.advertisement().address == contact.address)
+            .unwrap();
+        match self.relays[target].side == self.relays[host].side {
+            true => Dial::Accepted(target),
+            false => Dial::Lost,
+        }
+    }
+
+    fn route_packet(&mut self, packet: &mut Packet) -> Option<Instant> {
+        (self.relays[packet.sender.0].side == self.relays[packet.target].side)
+            .then_some(self.now.instant)
     }
 }

@@ -6,14 +6,15 @@ use std::time::Duration;
 use gust_log::ControlRecord;
 use gust_log::fixtures::{create_relay, create_session_key, derive_key};
 use gust_log::{
-    BroadcastId, ChannelId, LogWriter, Part, PartDraft, PartFlags, Payload, Position, SecretKey,
-    SessionKey,
+    BroadcastId, ChannelId, LogWriter, Part, PartDraft, PartFlags, Payload, Position, RelayId,
+    SecretKey, SessionKey,
 };
 use gust_swarm::archive::{MemoryStore, Recovered};
 use gust_swarm::control::RecordSet;
 use gust_swarm::{Relay, RelaySettings};
+use gust_testnet::{Dial, Endpoint, NetworkModel, Packet, VirtualNetwork};
 use gust_wire::{
-    Admission, CloseReason, Command, ConnectionId, IngestMessage, Input, Instant, LiveMessage,
+    Admission, CloseReason, ConnectionId, Contact, IngestMessage, Input, Instant, LiveMessage,
     Message, Network, Node, Now, ReferralReason, Start, Subscription, SubscriptionMode,
 };
 
@@ -28,12 +29,12 @@ pub type Filter = fn(&mut LiveMessage) -> Option<Duration>;
 /// Decides whether two ranks can exchange packets.
 pub type Reachability = fn(usize, usize) -> bool;
 
-/// A client's connection.
+/// The relay's end of a client's connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Client(End);
+pub struct Client(Endpoint);
 
-/// One end of a connection: the relay's rank and its name for the connection.
-type End = (usize, ConnectionId);
+/// The host of every scripted client.
+const CLIENTS: usize = usize::MAX;
 
 /// Relays are indexed by their rank for the channel.
 pub struct TestNetwork {
@@ -48,10 +49,8 @@ pub struct TestNetwork {
     stores: Vec<MemoryStore>,
     /// The parts that each publisher link supplies on request.
     announced: BTreeMap<(Client, Position), Part>,
-    peers: BTreeMap<End, End>,
+    network: VirtualNetwork,
     inboxes: BTreeMap<Client, Vec<Message>>,
-    inputs: BTreeMap<(Instant, u64), (usize, usize, Input)>,
-    next_id: u64,
 }
 
 /// Signs parts, pushes them on its first link and announces them on the others.
@@ -105,10 +104,8 @@ impl TestNetwork {
             paused: BTreeSet::new(),
             stores: members.iter().map(|_| MemoryStore::new(1 << 40)).collect(),
             announced: BTreeMap::new(),
-            peers: BTreeMap::new(),
+            network: VirtualNetwork::default(),
             inboxes: BTreeMap::new(),
-            inputs: BTreeMap::new(),
-            next_id: 0,
         };
         network.run_for(Duration::from_secs(3));
         assert!(
@@ -121,46 +118,22 @@ impl TestNetwork {
     }
 
     pub fn connect_client(&mut self, rank: usize) -> Client {
-        let connection = self.allocate_connection();
-        self.schedule_input(
-            rank,
-            rank,
-            Duration::ZERO,
-            Input::Accepted {
-                connection,
-                peer: None,
-            },
-        );
-        self.inboxes.insert(Client((rank, connection)), Vec::new());
-        Client((rank, connection))
+        let dialler = (CLIENTS, self.allocate_connection());
+        let client = Client(self.open_connection(dialler, rank));
+        self.inboxes.insert(client, Vec::new());
+        client
     }
 
-    pub fn close_client(&mut self, Client((rank, connection)): Client) {
-        self.schedule_input(
-            rank,
-            rank,
-            Duration::ZERO,
-            Input::Closed {
-                connection,
-                reason: CloseReason::Disconnected,
-            },
-        );
+    pub fn close_client(&mut self, client: Client) {
+        if let Some(end) = self.network.find_peer(client.0) {
+            self.close_connection(end);
+        }
     }
 
-    pub fn send_message(
-        &mut self,
-        Client((rank, connection)): Client,
-        message: impl Into<Message>,
-    ) {
-        self.schedule_input(
-            rank,
-            rank,
-            Duration::ZERO,
-            Input::Message {
-                connection,
-                message: message.into(),
-            },
-        );
+    pub fn send_message(&mut self, client: Client, message: impl Into<Message>) {
+        if let Some(end) = self.network.find_peer(client.0) {
+            self.transmit_message(end, message.into());
+        }
     }
 
     pub fn subscribe_client(
@@ -315,8 +288,16 @@ impl TestNetwork {
     /// Restores reachability. Connections that had data in flight across the cut are reset.
     pub fn heal_partition(&mut self) {
         let is_reachable = std::mem::replace(&mut self.is_reachable, |_, _| true);
-        for (from, to, input) in self.inputs.values_mut() {
-            if from != to && !is_reachable(*from, *to) {
+        for (
+            _,
+            Packet {
+                sender,
+                target,
+                input,
+            },
+        ) in self.network.iter_packets_mut()
+        {
+            if sender.0 != CLIENTS && !is_reachable(sender.0, *target) {
                 *input = Input::Closed {
                     connection: input.connection(),
                     reason: CloseReason::Disconnected,
@@ -333,22 +314,25 @@ impl TestNetwork {
                 .filter_map(|rank| Some((self.relays[rank].poll_timeout()?, rank)))
                 .min()
                 .unwrap();
-            // Blocked input stays queued, as it does in TCP.
-            let is_deliverable = |from: usize, to: usize| {
-                !self.paused.contains(&to) && (from == to || (self.is_reachable)(from, to))
+            let is_blocked = |&Packet { sender, target, .. }: &Packet| {
+                self.paused.contains(&target)
+                    || sender.0 != CLIENTS && !(self.is_reachable)(sender.0, target)
             };
-            let key = self
-                .inputs
-                .iter()
-                .find(|(_, (from, to, _))| is_deliverable(*from, *to))
-                .map(|(&key, _)| key);
-            let key = key.filter(|&(time, _)| time <= timeout);
-            let time = key.map_or(timeout, |(time, _)| time);
+            let arrival = self.network.pop_packet(timeout.min(end), is_blocked);
+            let time = arrival.as_ref().map_or(timeout, |(time, _)| *time);
             self.now = self.now + (time.min(end) - self.now.instant);
             if time > end {
                 return;
             }
-            if let Some((_, rank, input)) = key.and_then(|key| self.inputs.remove(&key)) {
+            if let Some((
+                _,
+                Packet {
+                    target: rank,
+                    input,
+                    ..
+                },
+            )) = arrival
+            {
                 self.relays[rank].handle_input(self.now, input);
                 self.run_commands(rank);
             } else {
@@ -371,114 +355,32 @@ impl TestNetwork {
         }
         while self.relays[rank].poll_event().is_some() {}
         while let Some(command) = self.relays[rank].poll_command() {
-            match command {
-                Command::Connect {
-                    connection,
-                    contact,
-                } => self.connect_relays((rank, connection), self.find_rank(&contact.address)),
-                Command::Send {
-                    connection,
-                    message,
-                    ..
-                } => self.transmit_message((rank, connection), message),
-                Command::Broadcast {
-                    connections,
-                    message,
-                    ..
-                } => {
-                    for &connection in connections.iter() {
-                        self.transmit_message((rank, connection), message.clone());
+            self.execute_command(rank, command);
+        }
+    }
+
+    /// Gives a client its input at once. A publisher answers requests for what it has announced.
+    fn deliver_to_client(&mut self, client: Client, input: &Input) {
+        match input {
+            Input::Message { message, .. } => {
+                if let Message::Live(LiveMessage::GetParts { first, last, .. }) = *message {
+                    let announced = self.announced.range((client, first)..=(client, last));
+                    for part in Vec::from_iter(announced.map(|(_, part)| part.clone())) {
+                        self.send_message(client, LiveMessage::Part(part));
                     }
                 }
-                Command::Close { connection } => {
-                    self.inboxes.remove(&Client((rank, connection)));
-                    if let Some((peer, connection)) = self.peers.remove(&(rank, connection)) {
-                        self.schedule_input(
-                            rank,
-                            peer,
-                            Duration::ZERO,
-                            Input::Closed {
-                                connection,
-                                reason: CloseReason::Disconnected,
-                            },
-                        );
-                    }
-                }
+                self.inboxes
+                    .entry(client)
+                    .or_default()
+                    .push(message.clone());
             }
+            Input::Closed { .. } => drop(self.inboxes.remove(&client)),
+            _ => {}
         }
-    }
-
-    fn connect_relays(&mut self, (from, connection): End, to: usize) {
-        let accepted = self.allocate_connection();
-        self.peers.extend([
-            ((from, connection), (to, accepted)),
-            ((to, accepted), (from, connection)),
-        ]);
-        let [from_id, to_id] = [from, to].map(|rank| Some(self.relays[rank].advertisement().id()));
-        self.schedule_input(
-            from,
-            to,
-            Duration::ZERO,
-            Input::Accepted {
-                connection: accepted,
-                peer: from_id,
-            },
-        );
-        self.schedule_input(
-            to,
-            from,
-            Duration::ZERO,
-            Input::Connected {
-                connection,
-                peer: to_id,
-            },
-        );
-    }
-
-    fn transmit_message(&mut self, sender: End, mut message: Message) {
-        let extra_delay = match (self.filters.get(&sender.0), &mut message) {
-            (Some(filter), Message::Live(message)) => filter(message),
-            _ => Some(Duration::ZERO),
-        };
-        let Some(extra_delay) = extra_delay else {
-            return;
-        };
-        if let Message::Live(LiveMessage::GetParts { first, last, .. }) = message {
-            let parts: Vec<_> = self
-                .announced
-                .range((Client(sender), first)..=(Client(sender), last))
-                .map(|(_, part)| part.clone())
-                .collect();
-            for part in parts {
-                self.send_message(Client(sender), LiveMessage::Part(part));
-            }
-        }
-        if let Some(inbox) = self.inboxes.get_mut(&Client(sender)) {
-            inbox.push(message);
-        } else if let Some(&(rank, connection)) = self.peers.get(&sender) {
-            self.schedule_input(
-                sender.0,
-                rank,
-                extra_delay,
-                Input::Message {
-                    connection,
-                    message,
-                },
-            );
-        }
-    }
-
-    fn schedule_input(&mut self, from: usize, to: usize, extra_delay: Duration, input: Input) {
-        self.next_id += 1;
-        self.inputs.insert(
-            (self.now.instant + ONE_WAY_DELAY + extra_delay, self.next_id),
-            (from, to, input),
-        );
     }
 
     pub fn allocate_connection(&mut self) -> ConnectionId {
-        self.next_id += 1;
-        ConnectionId(self.next_id * 2 + 1)
+        self.network.allocate_connection()
     }
 
     fn find_rank(&self, address: &str) -> usize {
@@ -486,6 +388,38 @@ impl TestNetwork {
             .iter()
             .position(|relay| *relay.advertisement().address == *address)
             .unwrap()
+    }
+}
+
+impl NetworkModel for TestNetwork {
+    fn get_network(&mut self) -> &mut VirtualNetwork {
+        &mut self.network
+    }
+
+    fn get_relay_id(&self, host: usize) -> Option<RelayId> {
+        Some(self.relays.get(host)?.advertisement().id())
+    }
+
+    fn answer_dial(&mut self, _host: usize, contact: &Contact) -> Dial {
+        Dial::Accepted(self.find_rank(&contact.address))
+    }
+
+    fn route_packet(&mut self, packet: &mut Packet) -> Option<Instant> {
+        let extra_delay = match (self.filters.get(&packet.sender.0), &mut packet.input) {
+            (
+                Some(filter),
+                Input::Message {
+                    message: Message::Live(message),
+                    ..
+                },
+            ) => filter(message)?,
+            _ => Duration::ZERO,
+        };
+        if packet.target == CLIENTS {
+            self.deliver_to_client(Client(packet.sender), &packet.input);
+            return None;
+        }
+        Some(self.now.instant + ONE_WAY_DELAY + extra_delay)
     }
 }
 
