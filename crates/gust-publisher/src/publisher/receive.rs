@@ -101,7 +101,9 @@ impl Publisher {
             Message::Session(SessionMessage::Pong { .. }) => home.handle_pong(now.instant),
             Message::Session(SessionMessage::Draining) => home.handle_draining(),
             Message::Ingest(IngestMessage::Accepted { head, .. }) => {
-                self.homes.handle_accepted(now.instant, connection);
+                self.homes
+                    .handle_accepted(now.instant, connection, &mut self.output.outbox);
+                self.request_tick(now.instant);
                 head.map_or(Ok(()), |head| self.inspect_header(now, head))?;
             }
             Message::Ingest(IngestMessage::Refused {

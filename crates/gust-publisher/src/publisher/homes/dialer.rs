@@ -10,9 +10,11 @@ use gust_wire::{Backoff, ConnectionId, Contact, Instant, RetryBudget};
 use crate::discovery::REQUEST_TIMEOUT;
 use crate::publisher::output::Output;
 
-const HOME_BACKOFF: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(2));
+const HOME_BACKOFF: Backoff = Backoff::new(Duration::from_millis(250), Duration::from_secs(4));
 /// There are five times as many substitutes, and together they must leave the homes some budget.
 const SUBSTITUTE_BACKOFF: Backoff = Backoff::new(Duration::from_secs(8), Duration::from_secs(16));
+/// While every relay refuses connections, one home is dialled this often, since all viewers wait.
+const OUTAGE_POLL_INTERVAL: Duration = Duration::from_millis(300);
 /// A relay that sent an invalid message is not dialled for this long. No relay can ask for longer.
 const BAN_DURATION: Duration = Duration::from_secs(30);
 
@@ -47,6 +49,7 @@ struct Retry {
 pub(super) struct Dialer {
     attempts: Vec<Attempt>,
     retries: BTreeMap<RelayId, Retry>,
+    dialled_at: Instant,
     rng: Rng,
 }
 
@@ -55,6 +58,7 @@ impl Dialer {
         Self {
             attempts: Vec::new(),
             retries: BTreeMap::new(),
+            dialled_at: Instant::default(),
             rng,
         }
     }
@@ -73,6 +77,7 @@ impl Dialer {
             && retry.is_none_or(|retry| now >= retry.retry_at)
             && budget.try_acquire(now)
         {
+            self.dialled_at = now;
             self.attempts.push(Attempt {
                 relay: relay.clone(),
                 connection: output.outbox.connect(Contact::from_relay(relay)),
@@ -125,6 +130,16 @@ impl Dialer {
             failure,
         };
         self.retries.insert(relay, retry);
+    }
+
+    /// Ends the wait for one of `homes` if no attempt is pending or recent.
+    pub fn poll_homes(&mut self, now: Instant, homes: &[RelayId]) {
+        if self.attempts.is_empty()
+            && now - self.dialled_at >= OUTAGE_POLL_INTERVAL
+            && let Some(&relay) = self.rng.choice(homes)
+        {
+            self.expedite_retry(now, relay);
+        }
     }
 
     /// Ends the wait for `relay`, unless the relay asked for it or deserved it.

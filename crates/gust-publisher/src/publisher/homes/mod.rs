@@ -131,10 +131,26 @@ impl Homes {
         self.open_links(now, outbox);
     }
 
-    /// The first acceptance after an outage suggests that the homes are back too.
-    pub fn handle_accepted(&mut self, now: Instant, connection: ConnectionId) {
+    /// The first acceptance after an outage suggests that the homes are back too. Their pending
+    /// attempts start over, since TCP repeats a SYN only after seconds.
+    pub fn handle_accepted(&mut self, now: Instant, connection: ConnectionId, outbox: &mut Outbox) {
         if self.iter_responsive(now).next().is_none() {
-            for &relay in self.order.iter().take(HOME_COUNT) {
+            let homes = &self.order[..self.order.len().min(HOME_COUNT)];
+            let is_stale = |attempt: &Attempt| {
+                homes.contains(&attempt.relay.id())
+                    && attempt.is_retry
+                    && attempt.connected_at.is_none()
+                    && Some(attempt.opened_at)
+                        < self
+                            .links
+                            .iter()
+                            .find(|home| home.connection == connection)
+                            .map(Home::opened_at)
+            };
+            for attempt in self.dialer.take_attempts(is_stale) {
+                outbox.close(attempt.connection);
+            }
+            for &relay in homes {
                 self.dialer.expedite_retry(now, relay);
             }
         }
@@ -218,6 +234,10 @@ impl Homes {
             if home.is_accepted() && home.measure_silence(now) >= SILENCE_TIMEOUT / 2 {
                 home.send_ping(now, now, outbox);
             }
+        }
+        if self.iter_responsive(now).next().is_none() {
+            self.dialer
+                .poll_homes(now, &self.order[..order.len().min(HOME_COUNT)]);
         }
         self.extra_count *= usize::from(now < self.extra_until);
         let is_sufficient = self.walk_order(now, order, budget, output);

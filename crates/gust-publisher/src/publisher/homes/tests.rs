@@ -57,7 +57,8 @@ impl Fixture {
                 .map(|home| home.connection)
                 .collect::<Vec<_>>()
             {
-                self.homes.handle_accepted(self.now, connection);
+                self.homes
+                    .handle_accepted(self.now, connection, &mut self.output.outbox);
             }
             self.homes
                 .iter_accepted_mut()
@@ -142,8 +143,10 @@ fn a_repeated_syn_does_not_count_as_distance() {
     fixture
         .homes
         .handle_connected(connected_at, connection, &mut fixture.output.outbox);
-    fixture
-        .homes
-        .handle_accepted(connected_at + round_trip, connection);
+    fixture.homes.handle_accepted(
+        connected_at + round_trip,
+        connection,
+        &mut fixture.output.outbox,
+    );
     assert_eq!(fixture.homes.links[0].round_trip(), round_trip);
 }
