@@ -118,3 +118,20 @@ Real processes, built with `RUSTFLAGS=" "`, on a shared machine of 32 cores. The
 | Both changes | 42 | 5.5, 6.4, 5.2 s | 8.8, 8.5, 7.8 s |
 
 The total work is the same, and the change has costs: the last cleared proof is verified and stored after 26 to 28 s, and resident memory rises from 83 to 105 MB. If all 30,000 channels are compromised at once, nothing can be postponed, and the margin stays small.
+
+## Bounded recovery
+
+After a pause of all relays, each sent `GetChannel` to all 16 neighbours for every channel that a stalled peer named:
+640 requests and 640 answers each way in one second with 40 channels, against 330 messages a second in health
+(a lab run). The digests were equal, so none of it helped. Channels are now fetched ahead only once 16 answers have
+brought new records.
+
+A relay that is itself late no longer expires links, so a starved network starts no search. Substitutes are
+charged to the relay's one retry budget, and redials have full jitter.
+
+Two of the overlay's own limits stay. The shared budget allows at least 24 retries a second, which suits messages and not
+handshakes: an isolated relay would spend all of it for ever, so a long search still slows to two dials a second. And the
+eight hash-chosen neighbours are redialled even on an empty budget, since live retries could otherwise keep a
+revocation from crossing a healed partition.
+
+The jitter exposed a fault: a ban closed one link to the offender and left the other open. It now closes both.

@@ -1,4 +1,4 @@
-//! Share links, contacts, channel IDs and keys. Whatever parses must print as text that parses.
+//! Share links, seeds, seed lists, contacts, channel IDs and keys. Whatever parses must print as text that parses.
 #![no_main]
 
 use std::fmt::{Debug, Display};
@@ -6,13 +6,20 @@ use std::str::FromStr;
 
 use gust_fuzz::FIXTURE;
 use gust_log::{ChannelId, PublicKey};
-use gust_wire::{Contact, ShareLink};
+use gust_wire::{Contact, Seed, ShareLink, format_seed_list, parse_seed_list};
 
 gust_fuzz::define_target!(create_seeds(), check_input);
 
 fn check_input(input: &[u8]) -> bool {
     let text = String::from_utf8_lossy(input);
+    let network = FIXTURE.network.id();
+    let contacts = parse_seed_list(network, &text);
+    assert_eq!(
+        parse_seed_list(network, &format_seed_list(network, &contacts)),
+        contacts
+    );
     check_round_trip::<ShareLink>(&text)
+        | check_round_trip::<Seed>(&text)
         | check_round_trip::<Contact>(&text)
         | check_round_trip::<ChannelId>(&text)
         | check_round_trip::<PublicKey>(&text)
@@ -34,6 +41,8 @@ fn create_seeds() -> Vec<String> {
         ["[::1]:4100", "wss://relay.example/gust?a=1&b=2"]
             .map(|text| text.parse::<Contact>().unwrap()),
     );
+    network.seeds = vec!["https://example.org/seeds.txt".parse().unwrap()];
+    network.id = Some(gust_log::NetworkId([1; 32]));
     let mut seeds: Vec<_> = network.bootstrap.iter().map(Contact::to_string).collect();
     seeds.extend([channel.to_string(), network.authorities[0].to_string()]);
     seeds.push(format!(

@@ -1,4 +1,4 @@
-//! Pins format version 1 to `docs/log-vectors.json`.
+//! Pins the record formats to `docs/log-vectors.json`.
 
 use data_encoding::HEXLOWER;
 use gust_log::fixtures::{create_relay, create_session_key};
@@ -11,7 +11,19 @@ fn encode_hex(value: &impl Serialize) -> String {
 }
 
 fn describe_record<T: Record>(record: &Signed<T>) -> Value {
-    json!({"tag": T::DOMAIN_TAG, "content": record.content(), "hash": record.hash(), "encoding": encode_hex(record)})
+    let mut description = json!({"tag": T::DOMAIN_TAG, "content": record.content(), "hash": record.hash(), "encoding": encode_hex(record)});
+    if !record.added_fields().is_empty() {
+        description["fields"] = json!(record.added_fields());
+    }
+    description
+}
+
+#[derive(Serialize, serde::Deserialize)]
+struct Example(u8);
+
+impl AttributeValue for Example {
+    type Record = ChannelAttribute;
+    const KIND: u8 = 15;
 }
 
 fn build_vectors() -> Value {
@@ -104,6 +116,13 @@ fn build_vectors() -> Value {
             describe_record(&Signed::sign(ChannelGrant { authority: authority.public_key(), channel }, &authority)),
             describe_record(&Signed::sign(Denial { authority: authority.public_key(), subject: channel.into(), serial: 1, is_denied: true }, &authority)),
             describe_record(&Signed::sign(StorageReceipt { relay: relay.id(), channel, last: head }, relay_key)),
+            describe_record(&key.sign_record(Seal { channel, delegation_hash, delegated_sequence: sequence, last: head })),
+            describe_record(&key.sign_record(Vouch { channel, delegation_hash, delegated_sequence: sequence, first_sequence: sequence, last_hashes: vec![head.hash] })),
+            describe_record(&ChannelAttribute::sign(&key, sequence, &Example(7))),
+            describe_record(&NetworkAttribute::sign(&authority, TierShape::create_subject(sequence), 1, &TierShape::default())),
+            describe_record(&restrict_key(restrict_key(key.clone(), &identity, &NetworkId::from(authority.public_key())), &identity, &IdentityFreshness).delegation),
+            describe_record(&ChannelGrant::sign(&authority, channel, sequence * 1000)),
+            describe_record(&Signed::sign_with_fields(relay.content().clone(), AddedFields::default().with_field(&SoftwareVersion { numbers: [0, 5, 0] }), relay_key)),
         ],
         "parts": parts,
         "invalid_revocation_with_small_order_key": encode_hex(&crate::verification::create_small_order_revocation()),
