@@ -7,8 +7,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::history::PlayRun;
 use crate::interval::IntervalSet;
 use crate::{
-    Author, ChannelRank, Digest, Fetch, KeySerial, Position, RelayIndex, SessionLog, Sign,
-    SiteIndex, Time,
+    Author, ChannelRank, Digest, Fetch, KeySerial, Part, Position, RelayIndex, SessionLog, Sign,
+    SiteIndex, Slice, Time,
 };
 
 #[derive(Default)]
@@ -19,6 +19,8 @@ pub struct ChannelLog {
     /// The signing log, in position order.
     pub signs: Vec<(Time, Sign)>,
     pub delegations: FxHashMap<(KeySerial, Digest), Delegation>,
+    /// The renditions of each part that has several, by header.
+    pub slices: FxHashMap<Digest, Vec<Slice>>,
     pub revocations: Vec<Revocation>,
     /// For the last header of a segment, when it was vouched for and by which key.
     pub vouches: FxHashMap<Digest, Vec<(Time, KeySerial)>>,
@@ -179,6 +181,10 @@ impl ChannelLog {
             .unwrap_or(0)
     }
 
+    pub fn find_slice(&self, header: Digest, rendition: u8) -> Option<&Slice> {
+        self.slices.get(&header)?.get(usize::from(rendition))
+    }
+
     /// Returns the parts of `run` as indices into `signs`, or `None` unless all were signed.
     pub fn resolve_run(&self, run: &PlayRun) -> Option<Vec<usize>> {
         let mut indices: Vec<usize> = self
@@ -186,9 +192,13 @@ impl ChannelLog {
             .take(run.count_plays())
             .collect();
         indices.reverse();
-        let fingerprints = indices
-            .iter()
-            .map(|&index| self.signs[index].1.part.compute_fingerprint());
+        let fingerprints = indices.iter().map(|&index| {
+            let part = self.signs[index].1.part;
+            let payload = self
+                .find_slice(part.header, run.rendition)
+                .map_or(part.payload, |slice| slice.payload);
+            Part { payload, ..part }.compute_fingerprint()
+        });
         (fingerprints.fold(0, u64::wrapping_add) == run.fingerprint).then_some(indices)
     }
 

@@ -61,7 +61,7 @@ pub struct RelayInfo {
 pub struct ChannelInfo {
     /// Its streamer's site.
     pub site: SiteIndex,
-    /// Its mean media rate.
+    /// The mean media rate of its lowest rendition.
     pub mbit_s: f64,
     /// The relays through which its forks must meet. Only needed for a leak or an equivocation.
     pub witnesses: Vec<RelayIndex>,

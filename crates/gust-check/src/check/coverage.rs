@@ -10,6 +10,8 @@ pub enum Check {
     RevokedKey,
     /// P1: a revoked key's part was played under a vouch.
     VouchedPlay,
+    /// P2: a viewer changed its rendition.
+    RenditionSwitch,
     /// P3: honest nodes held rival branches, and no revocation came before the deadline to meet.
     ForkDetection,
     /// P3: a node stayed connected to a proof until its deadline.
@@ -30,9 +32,10 @@ pub enum Check {
 
 impl Check {
     /// Every check, in report order.
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::RevokedKey,
         Self::VouchedPlay,
+        Self::RenditionSwitch,
         Self::ForkDetection,
         Self::ProofSpread,
         Self::RestartMemory,

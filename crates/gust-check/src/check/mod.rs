@@ -411,6 +411,11 @@ impl Grouper {
                     .into_iter()
                     .for_each(|header| vouches.entry(header).or_default().push((time, key)));
             }
+            Record::Slices {
+                channel,
+                header,
+                slices,
+            } => drop(self.get_channel(channel).slices.insert(header, slices)),
             Record::Mark { relay, channel } => self.get_knowledge(channel, relay).marks.push(time),
             Record::Ack {
                 relay,

@@ -5,8 +5,8 @@ use super::{Context, format_time};
 use crate::history::PlayRun;
 use crate::interval::IntervalSet;
 use crate::{
-    Author, Check, Entry, KeySerial, MILLISECOND, Position, Property, SessionLog, Sign, Time,
-    ViewerRecord, ViewerState,
+    Author, Check, Entry, KeySerial, MILLISECOND, Position, Property, SessionLog, Sign, Slice,
+    Time, ViewerRecord, ViewerState,
 };
 
 /// Records of one instant may differ by the rounding of play times and capture times.
@@ -53,6 +53,7 @@ pub fn replay_session(context: &Context, session: &SessionLog, summary: &mut Sum
         display_delay: None,
         live_since: None,
         rival_capture_times: Vec::new(),
+        rendition: None,
     };
     for (time, entry) in &session.entries {
         match entry {
@@ -93,6 +94,8 @@ struct Replay<'a> {
     display_delay: Option<Time>,
     live_since: Option<Time>,
     rival_capture_times: Vec<Time>,
+    /// The rendition of the newest play that had media.
+    rendition: Option<u8>,
 }
 
 impl<'a> Replay<'a> {
@@ -115,6 +118,14 @@ impl<'a> Replay<'a> {
         for (index, time) in indices.into_iter().zip(run.iter_times(first_time)) {
             let (sign_time, sign) = &self.context.channel.signs[index];
             self.check_authenticity(time, *sign_time, sign);
+            let slice = self
+                .context
+                .channel
+                .find_slice(sign.part.header, run.rendition);
+            if let Some(slice) = slice {
+                self.check_rendition(time, sign, run.rendition, slice);
+            }
+            let length = u64::from(slice.map_or(sign.length, |slice| slice.length));
             self.check_order(time, sign);
             self.display_part(time, index);
             self.playback.plays.push((index, time));
@@ -123,8 +134,8 @@ impl<'a> Replay<'a> {
                     .context
                     .convert_bound(self.context.setup.criteria.live_lag_max_s);
             let bucket = self.summary.get_bucket(time);
-            bucket.played_bytes += u64::from(sign.length);
-            bucket.timely_bytes += u64::from(sign.length) * u64::from(is_timely);
+            bucket.played_bytes += length;
+            bucket.timely_bytes += length * u64::from(is_timely);
         }
     }
 
@@ -169,6 +180,31 @@ impl<'a> Replay<'a> {
             time,
             &format!("played {position} of key {key} {problem}"),
         );
+    }
+
+    /// A decoder can change to another rendition only at one of its keyframes.
+    fn check_rendition(&mut self, time: Time, sign: &Sign, rendition: u8, slice: &Slice) {
+        if time >= self.context.setup.warmup_end_time {
+            *self
+                .summary
+                .rendition_play_counts
+                .entry(rendition)
+                .or_default() += 1;
+        }
+        let is_switch = slice.length > 0
+            && self
+                .rendition
+                .replace(rendition)
+                .is_some_and(|previous| previous != rendition);
+        self.summary
+            .mark_exercised(Check::RenditionSwitch, is_switch);
+        if is_switch && !slice.is_keyframe {
+            let message = format!(
+                "switched to rendition {rendition} at {}, which is not one of its keyframes",
+                sign.part.position
+            );
+            self.report(Property::P2, time, &message);
+        }
     }
 
     /// A conflict with a revoked key does not taint the other key.

@@ -105,6 +105,8 @@ pub struct Summary {
     /// What viewers experienced after they were first live.
     pub established: Experience,
     pub steady_latency: Distribution,
+    /// By rendition, the parts with several renditions that were played after the warm-up.
+    pub rendition_play_counts: BTreeMap<u8, u64>,
     /// The time that each excuse covers, and the part of it that was not live.
     pub excuses: BTreeMap<Excuse, Experience>,
     /// The latency on honest paths, with the time that a leak or fork excuses.
@@ -140,7 +142,9 @@ impl Summary {
     }
 
     pub fn mark_exercised(&mut self, check: Check, is_exercised: bool) {
-        self.add_count(Counter::Exercised(check), is_exercised.into());
+        if is_exercised {
+            self.add_count(Counter::Exercised(check), 1);
+        }
     }
 
     pub fn get_count(&self, counter: Counter) -> u64 {
@@ -211,6 +215,9 @@ impl Summary {
         self.unexcused_latency.merge(&other.unexcused_latency);
         for (excuse, experience) in &other.excuses {
             self.excuses.entry(*excuse).or_default().merge(experience);
+        }
+        for (rendition, count) in other.rendition_play_counts {
+            *self.rendition_play_counts.entry(rendition).or_default() += count;
         }
         self.save.merge(&other.save);
         self.fetch.merge(&other.fetch);

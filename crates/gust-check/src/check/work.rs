@@ -19,8 +19,6 @@ const HEALTHY_FACTOR: f64 = 1.5;
 const JOIN_SECONDS: usize = 5;
 /// A shorter healthy period gives no usable rate.
 const MIN_HEALTHY_SECONDS: usize = 5;
-/// The retry budget: the dials a second that any node may add to one rejoin.
-const RETRY_DIAL_RATE: f64 = 1.0;
 /// A relay that uses more than this share of its CPU has none to spare.
 const SATURATED_SHARE: f64 = 0.95;
 
@@ -51,6 +49,7 @@ struct Baseline {
     healthy: Range<i64>,
     rate: Quantities,
     join: Quantities,
+    role: NodeRole,
 }
 
 impl WorkLedger {
@@ -114,10 +113,14 @@ impl WorkLedger {
                 .map(|(&(_, index), node)| (index, node))
                 .collect()
         };
-        let viewer_baseline = Baseline::measure(&list_nodes(NodeRole::Viewer), healthy.clone());
+        let viewer_baseline = Baseline::measure(
+            NodeRole::Viewer,
+            &list_nodes(NodeRole::Viewer),
+            healthy.clone(),
+        );
         let summarize_role = |(&role, messages): (&NodeRole, &BTreeMap<[_; 2], [u64; 2]>)| {
             let nodes = list_nodes(role);
-            let mut baseline = Baseline::measure(&nodes, healthy.clone());
+            let mut baseline = Baseline::measure(role, &nodes, healthy.clone());
             if let (NodeRole::Relay, Some(baseline)) = (role, &mut baseline) {
                 // Readmitting a subscriber or a channel costs a relay what a join costs a viewer.
                 baseline.join = viewer_baseline
@@ -190,7 +193,7 @@ impl WorkLedger {
 }
 
 impl Baseline {
-    fn measure(nodes: &[(u32, &NodeWork)], healthy: Range<i64>) -> Option<Self> {
+    fn measure(role: NodeRole, nodes: &[(u32, &NodeWork)], healthy: Range<i64>) -> Option<Self> {
         let settled = nodes
             .iter()
             .flat_map(|(_, node)| node.get_settled_samples(healthy.clone()));
@@ -217,6 +220,7 @@ impl Baseline {
             healthy,
             rate,
             join,
+            role,
         })
     }
 }
@@ -296,10 +300,10 @@ impl NodeWork {
                     .count(),
             };
             let allowed_rate =
-                HEALTHY_FACTOR * baseline.rate[quantity].max(own_rate) * f64::from(load)
-                    + [0.0, 0.0, RETRY_DIAL_RATE][quantity];
+                HEALTHY_FACTOR * baseline.rate[quantity].max(own_rate) * f64::from(load);
             let bound = allowed_rate * WINDOW_SECONDS as f64
-                + baseline.join[quantity] * f64::from(load) * (1 + join_count) as f64;
+                + baseline.join[quantity] * f64::from(load) * (1 + join_count) as f64
+                + [0.0, 0.0, get_retry_budget(baseline.role)][quantity];
             let count: f64 = counts[window].iter().sum();
             WorkRatio {
                 ratio: count / bound.max(1.0),
@@ -327,6 +331,16 @@ impl WorkSample {
         ]
         .map(f64::from)
     }
+}
+
+/// Returns the dials that a node's documented retry budget allows in one window.
+fn get_retry_budget(role: NodeRole) -> f64 {
+    let (burst, rate_per_second) = match role {
+        NodeRole::Relay => (96.0, 24.0),
+        NodeRole::Streamer => (60.0, 10.0),
+        NodeRole::Viewer | NodeRole::Fetcher => (0.0, 1.0),
+    };
+    burst + rate_per_second * WINDOW_SECONDS as f64
 }
 
 /// Returns the foreground work per second and unit of load.

@@ -133,6 +133,17 @@ pub struct Sign {
     pub is_end: bool,
 }
 
+/// One rendition's share of a part.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slice {
+    /// The digest of its media bytes, and of its own codec init if the part carries one.
+    pub payload: Digest,
+    /// Its length in bytes.
+    pub length: u32,
+    /// Decoding of the rendition can start here.
+    pub is_keyframe: bool,
+}
+
 /// One fetch of a saved segment by a cold client. It is recorded when it completes or fails.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Fetch {
@@ -269,6 +280,12 @@ pub enum Record {
         channel: ChannelRank,
         floor: KeySerial,
         is_marked: bool,
+    },
+    /// The renditions of the signed part with this header, the highest first, if it has several.
+    Slices {
+        channel: ChannelRank,
+        header: Digest,
+        slices: Vec<Slice>,
     },
 }
 

@@ -83,6 +83,9 @@ pub enum ViewerRecord {
     Leave,
     /// A connection to `relay` opened or closed. Only needed for channels that an event names.
     Link { relay: RelayIndex, is_open: bool },
+    /// The plays from now on are of the rendition with this index, and their `payload` is that of
+    /// its [`super::Slice`]. A session starts with 0.
+    Rendition { index: u8 },
 }
 
 /// The compressed records of one session.
@@ -95,6 +98,7 @@ pub struct SessionLog {
     pub(crate) sources: Vec<(Time, RelayIndex)>,
     pub(crate) received_headers: Vec<(Time, Digest)>,
     pub(crate) links: Vec<(Time, RelayIndex, bool)>,
+    rendition: u8,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -110,6 +114,7 @@ pub(crate) struct PlayRun {
     pub last: Part,
     pub last_time: Time,
     pub fingerprint: u64,
+    pub rendition: u8,
     /// The time from each play to the next, in [`PLAY_TIME_UNIT`].
     intervals: Vec<u16>,
 }
@@ -123,6 +128,7 @@ impl SessionLog {
             sources: Vec::new(),
             received_headers: Vec::new(),
             links: Vec::new(),
+            rendition: 0,
         }
     }
 
@@ -132,6 +138,7 @@ impl SessionLog {
             ViewerRecord::Play(part) => self.record_play(time, part),
             ViewerRecord::Got { header } => self.received_headers.push((time, header)),
             ViewerRecord::Link { relay, is_open } => self.links.push((time, relay, is_open)),
+            ViewerRecord::Rendition { index } => self.rendition = index,
             ViewerRecord::Source { relay } => {
                 if self.sources.last().is_none_or(|&(_, last)| last != relay) {
                     self.sources.push((time, relay));
@@ -144,6 +151,7 @@ impl SessionLog {
     fn record_play(&mut self, time: Time, part: Part) {
         if let Some((_, Entry::Plays(run))) = self.entries.last_mut()
             && run.last.header == part.previous
+            && run.rendition == self.rendition
             && let Ok(interval) =
                 u16::try_from((time - run.last_time + PLAY_TIME_UNIT - 1) / PLAY_TIME_UNIT)
         {
@@ -158,6 +166,7 @@ impl SessionLog {
             last: part,
             last_time: time,
             fingerprint: part.compute_fingerprint(),
+            rendition: self.rendition,
             intervals: Vec::new(),
         };
         self.entries.push((time, Entry::Plays(Box::new(run))));

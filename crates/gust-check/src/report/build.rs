@@ -149,6 +149,7 @@ fn build_figures(
         live_share,
     } = (&all).into();
     let usage = sum_honest_usage(faults, summary);
+    let rendition_play_count: u64 = summary.rendition_play_counts.values().sum();
     let played_bytes = summary
         .buckets
         .iter()
@@ -201,6 +202,9 @@ fn build_figures(
             all.judged_time as u64,
         ),
         gap_count: summary.get_count(Counter::Gaps),
+        rendition_shares: (summary.rendition_play_counts.iter())
+            .map(|(&rendition, &count)| (rendition, count as f64 / rendition_play_count as f64))
+            .collect(),
         revocation_max_ms: summary.revocation.get_quantile_ms(1.0),
         proof_max_ms: summary.proof.get_quantile_ms(1.0),
         fork_detect_max_ms: summary.fork_detection.get_quantile_ms(1.0),

@@ -65,6 +65,13 @@ impl Report {
             ),
             ("recovery", format_figure(figures.recovery_s, 1, " s")),
             (
+                "highest rendition",
+                format_share(
+                    (!figures.rendition_shares.is_empty())
+                        .then(|| figures.rendition_shares.get(&0).copied().unwrap_or(0.0)),
+                ),
+            ),
+            (
                 "peak goodput",
                 format!("{:.0} Mbit/s", figures.goodput_peak_mbit_s),
             ),

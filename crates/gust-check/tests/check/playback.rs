@@ -222,3 +222,43 @@ fn unsigned_end_violates_p2() {
     run.stop_viewer(30 * SECOND, ViewerState::Ended);
     run.assert_violates(P2, "without a signed end marker");
 }
+
+/// Every part has two renditions. The viewer plays `payload` as rendition 1 from part `first_index`.
+fn build_switch(first_index: i64, payload: Digest) -> Run {
+    let mut run = Run::new();
+    run.add_viewer_record(
+        get_play_time(first_index) - 1,
+        ViewerRecord::Rendition { index: 1 },
+    );
+    for index in 0..PART_COUNT {
+        let part = build_sign(index).part;
+        let slices = [part.payload, Digest(7)].map(|payload| Slice {
+            payload,
+            length: 500,
+            is_keyframe: part.position.part == 0,
+        });
+        run.add_record(
+            0,
+            Record::Slices {
+                channel: CHANNEL,
+                header: part.header,
+                slices: slices.into(),
+            },
+        );
+        if index >= first_index {
+            run.replace_play(index, Part { payload, ..part });
+        }
+    }
+    run
+}
+
+#[test]
+fn switch_of_rendition_needs_its_signed_bytes_and_its_keyframe() {
+    let shares = build_switch(100, Digest(7))
+        .assert_passes()
+        .figures
+        .rendition_shares;
+    assert!((0.6..0.7).contains(&shares[&1]), "{shares:?}");
+    build_switch(100, Digest(8)).assert_violates(P1, "nobody signed");
+    build_switch(101, Digest(7)).assert_violates(P2, "not one of its keyframes");
+}

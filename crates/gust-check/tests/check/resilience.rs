@@ -122,7 +122,7 @@ fn work_may_grow_by_half_or_with_the_admitted_load() {
             ..HEALTHY
         },
         WorkSample {
-            dial_count: 2,
+            dial_count: 34,
             ..HEALTHY
         },
     ] {

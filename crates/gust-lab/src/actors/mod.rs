@@ -9,6 +9,7 @@ mod auditor;
 mod client;
 mod environment;
 mod key_export;
+mod media;
 mod meter;
 mod relay;
 mod revoker;

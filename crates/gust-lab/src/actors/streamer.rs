@@ -5,20 +5,16 @@ use std::time::Duration;
 
 use gust_check::{Author, ChannelRank, MILLISECOND, Record, RelayIndex, SECOND, Time};
 use gust_log::{Delegation, Part, Statement};
-use gust_publisher::{
-    Chunk, Credentials, MemoryDisk, Publisher, PublisherConfig, PublisherEvent, SegmentHint,
-};
+use gust_publisher::{Credentials, MemoryDisk, Publisher, PublisherConfig, PublisherEvent};
 use gust_wire::{Command, ConnectionId, Input, Node, Now, measure_frame};
 
 use super::client::Role;
 use super::key_export::KeyExporter;
-use super::{Environment, Recorder, convert_to_instant, convert_to_time, derive_key, digest_hash};
+use super::media::{build_chunk, list_slices};
+use super::{Environment, Recorder, convert_to_time, derive_key, digest_hash};
 use crate::director::{ClientAction, Flow, Observation};
 use crate::scenario::Behaviour;
 use crate::workload::{Offer, Party};
-
-/// Stands for the codec init of a video, which is about this long.
-const CODEC_INIT: bytes::Bytes = bytes::Bytes::from_static(&[0x5a; 1200]);
 
 pub(super) struct Streamer {
     channel: ChannelRank,
@@ -212,8 +208,24 @@ impl Streamer {
     }
 
     fn record_part(&mut self, time: Time, part: Part, recorder: &mut Recorder) {
-        let capture_time = self.consume_offers(part.payload.len()).unwrap_or(time);
-        let (position, length) = (part.header.position, part.payload.len());
+        let slices = list_slices(&part);
+        // The first byte of a payload with slices names them.
+        let (position, length) = (
+            part.header.position,
+            part.payload.len() - usize::from(!slices.is_empty()),
+        );
+        let capture_time = self.consume_offers(length).unwrap_or(time);
+        if !slices.is_empty() {
+            let (channel, header) = (self.channel, digest_hash(part.header.hash()));
+            recorder.record(
+                time,
+                Record::Slices {
+                    channel,
+                    header,
+                    slices,
+                },
+            );
+        }
         recorder.trace(format_args!(
             "Signed {position}, {length} bytes captured at {capture_time} us"
         ));
@@ -361,22 +373,6 @@ impl Role for Streamer {
 
     fn is_finished(&self) -> bool {
         false
-    }
-}
-
-fn build_chunk(environment: &Environment, offer: &Offer) -> Chunk {
-    Chunk {
-        is_keyframe: offer.is_keyframe,
-        init: (!environment.plan.scenario.channels.byte_stream).then_some(CODEC_INIT),
-        segment_hint: if offer.is_last {
-            SegmentHint::Ends
-        } else {
-            SegmentHint::Continues
-        },
-        ..Chunk::from_bytes(
-            environment.generate_payload(offer),
-            convert_to_instant(offer.capture_time),
-        )
     }
 }
 

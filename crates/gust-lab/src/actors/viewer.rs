@@ -10,6 +10,7 @@ use gust_viewer::{Playback, StartAt, Viewer, ViewerConfig, ViewerEvent, ViewerSt
 use gust_wire::{Command, ConnectionId, Input, Message, Node, Now};
 
 use super::client::Role;
+use super::media::describe_rendition;
 use super::{
     Environment, Output, Recorder, convert_position, convert_to_time, digest_hash, digest_proof,
 };
@@ -230,7 +231,12 @@ impl ViewingClient {
                     {
                         log.record(time, ViewerRecord::Source { relay });
                     }
-                    ViewerRecord::Play(recorder.describe_part(&play.part))
+                    let mut part = recorder.describe_part(&play.part);
+                    if let Some((index, payload)) = describe_rendition(&play) {
+                        log.record(time, ViewerRecord::Rendition { index });
+                        part.payload = payload;
+                    }
+                    ViewerRecord::Play(part)
                 }
                 ViewerEvent::Gap(gap) => ViewerRecord::Gap {
                     first: convert_position(gap.first),

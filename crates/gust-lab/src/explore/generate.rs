@@ -12,7 +12,7 @@ const SITES: [&str; 3] = ["north", "west", "south"];
 const TARGET_CHANNELS: std::ops::RangeInclusive<u32> = 1..=2;
 /// Saved segments are promised to survive two crashes.
 const MAX_PERMANENT_LOSSES: u32 = 2;
-/// Lower seeds use only the behaviours that every release of the lab has, so that it can be a baseline.
+/// Lower seeds use only what every version of the lab supports, so that any can be a baseline.
 const FIRST_EXTENDED_SEED: u32 = 1_000_000;
 
 /// Returns the text of the scenario for `seed`. It stays within the promises' assumptions: at most
@@ -68,6 +68,11 @@ impl Generator {
         let part_ms = self.choose([100, 200, 200, 500]);
         let bootstrap_relays = self.choose([2, 5, 5]);
         let name = format!("random-{seed}");
+        let renditions = if seed >= FIRST_EXTENDED_SEED && seed.is_multiple_of(2) {
+            vec![1.0, 0.3]
+        } else {
+            Vec::new()
+        };
         toml! {
             name = name
             seed = seed
@@ -91,6 +96,7 @@ impl Generator {
             size_kb = [30, 250, 500]
             size_weights = [1, 2, 1]
             size_sigma = 0.25
+            renditions = renditions
             uplink_factor = 6
 
             [viewers]

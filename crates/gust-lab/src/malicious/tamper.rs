@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gust_log::{PartFlags, SignedHeader};
+use gust_log::{MAX_RENDITION_COUNT, PartFlags, Payload, RenditionSet, SignedHeader};
 use gust_wire::{Command, ConnectionId, ControlMessage, Instant, LiveMessage, Message, Priority};
 use rand::prelude::*;
 
@@ -147,6 +147,30 @@ impl Attack {
                     Some(part) if self.rng.random() => mark_part(&mut self.rng, part),
                     Some(part) => resize_part(&mut self.rng, part),
                     None => alter_header(get_header_mut(message)?),
+                }
+                return Some(());
+            }
+            Behaviour::ForceLowQuality | Behaviour::SwapRenditions => {
+                let part = get_part_mut(message)?;
+                let lowest = (0..MAX_RENDITION_COUNT).rfind(|&index| {
+                    part.header.measure_payload(RenditionSet::from_index(index)) > 1
+                })?;
+                if behaviour == Behaviour::SwapRenditions {
+                    // The bytes stay, under the name of other renditions.
+                    let mut bytes = part.payload.to_vec();
+                    *bytes.first_mut()? ^= 0b11 << self.rng.random_range(0..lowest.clamp(1, 6));
+                    part.payload = Payload::new(bytes);
+                } else if let Some(lowered) =
+                    part.select_renditions(RenditionSet::from_index(lowest))
+                {
+                    *part = lowered;
+                } else {
+                    let first_index = lowest as u8;
+                    *message = LiveMessage::LimitRenditions {
+                        channel,
+                        first_index,
+                    }
+                    .into();
                 }
                 return Some(());
             }

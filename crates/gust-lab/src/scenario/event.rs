@@ -205,6 +205,8 @@ pub enum Behaviour {
     SplitView,
     BackdateFreshness,
     WithholdLater,
+    ForceLowQuality,
+    SwapRenditions,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

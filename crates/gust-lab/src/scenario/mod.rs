@@ -130,6 +130,9 @@ pub struct Channels {
     pub byte_stream: bool,
     pub size_kb: Vec<f64>,
     pub size_weights: Vec<f64>,
+    /// The size of each rendition relative to `size_kb`. Empty is like `[1.0]`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub renditions: Vec<f64>,
     #[serde(default)]
     pub size_sigma: f64,
     /// 0 means no bursts.
@@ -188,6 +191,16 @@ pub enum Bootstrap {
     Link,
     /// From a peer cache that holds an independent random draw.
     Random,
+}
+
+impl Channels {
+    /// Returns the relative size of each rendition, the highest first. There is at least one.
+    pub fn list_renditions(&self) -> Vec<f64> {
+        let mut sizes = self.renditions.clone();
+        sizes.sort_by(|left, right| right.total_cmp(left));
+        sizes.resize(sizes.len().max(1), 1.0);
+        sizes
+    }
 }
 
 impl Scenario {

@@ -113,6 +113,18 @@ impl Scenario {
             channels.size_kb.len(),
         )?;
         check_range("channels.size_sigma", channels.size_sigma, SIGMA)?;
+        check_each("channels.renditions", &channels.renditions, 0.001..=100.0)?;
+        let rendition_counts = 0.0..=gust_log::MAX_RENDITION_COUNT as f64;
+        check_range(
+            "channels.renditions (length)",
+            channels.renditions.len() as f64,
+            rendition_counts,
+        )?;
+        require(
+            channels.renditions.len() < 2 || !channels.byte_stream,
+            "channels.renditions",
+            "cannot be combined with `byte_stream`",
+        )?;
         check_range("channels.burst_factor", channels.burst_factor, 0.01..=100.0)?;
         check_each("channels.size_max_kb", &channels.size_max_kb, SIZE_KB)?;
         check_each(

@@ -24,9 +24,9 @@ pub struct ChannelPlan {
     pub rank: ChannelRank,
     /// Its streamer's site.
     pub site: SiteIndex,
-    /// The mean size of a segment.
+    /// The mean size of a segment, in all renditions together.
     pub mean_segment_bytes: f64,
-    /// Its mean media rate.
+    /// The mean media rate of its lowest rendition.
     pub mbit_s: f64,
     /// The capacity of its streamer's link; `None` is unlimited.
     pub uplink_mbit_s: Option<f64>,
@@ -51,10 +51,12 @@ pub struct Offer {
     pub capture_time: Time,
     /// When it is due at the signer: the end of its capture.
     pub due_time: Time,
-    /// Its size in bytes.
+    /// Its size in bytes, in all renditions together.
     pub length: u32,
     /// It is the first slice of its segment, or any slice of a byte stream.
     pub is_keyframe: bool,
+    /// Its index within its segment.
+    pub slice_index: u32,
     /// It is the last slice of its segment.
     pub is_last: bool,
     /// The seed of its payload.
@@ -88,6 +90,7 @@ impl Plan {
             due_time,
             length: (self.draw_segment_size(rank, segment) / slice_count).max(MIN_OFFER_LENGTH),
             is_keyframe: slice == 0 || settings.byte_stream,
+            slice_index: slice,
             is_last: slice + 1 == slice_count,
             payload_seed: derive_rng(
                 self.scenario.seed,
@@ -120,11 +123,9 @@ impl Plan {
             }
         };
         let size = self.get_channel(rank).mean_segment_bytes * spread * burst;
-        size.min(
-            settings
-                .size_max_kb
-                .map_or(f64::MAX, |size_kb| size_kb * 1000.0),
-        ) as u32
+        size.min(settings.size_max_kb.map_or(f64::MAX, |size_kb| {
+            size_kb * 1000.0 * settings.list_renditions().iter().sum::<f64>()
+        })) as u32
     }
 }
 
@@ -133,6 +134,8 @@ pub(super) fn plan_channels(scenario: &Scenario) -> Vec<ChannelPlan> {
     let sites = WeightedIndex::new(&settings.site_weights).expect("the scenario is validated");
     let sizes = WeightedIndex::new(&settings.size_weights).expect("the scenario is validated");
     let key_lifetime = convert_seconds(scenario.key_lifetime_s);
+    let renditions = settings.list_renditions();
+    let total_size: f64 = renditions.iter().sum();
     let plan_channel = |(rank, go_live_event): (ChannelRank, Option<u32>)| {
         let mut rng = derive_rng(scenario.seed, "channel", rank.into());
         let pinned = settings.pinned.iter().find(|pinned| pinned.rank == rank);
@@ -160,9 +163,11 @@ pub(super) fn plan_channels(scenario: &Scenario) -> Vec<ChannelPlan> {
         ChannelPlan {
             rank,
             site,
-            mean_segment_bytes: size_kb * 1000.0,
-            mbit_s,
-            uplink_mbit_s: settings.uplink_factor.map(|factor| factor * mbit_s),
+            mean_segment_bytes: size_kb * 1000.0 * total_size,
+            mbit_s: mbit_s * renditions[renditions.len() - 1],
+            uplink_mbit_s: settings
+                .uplink_factor
+                .map(|factor| factor * mbit_s * total_size),
             go_live_event,
             start_time: origin.unwrap_or(-STREAMER_LEAD_TIME) + phase % SECOND,
             first_capture_time: origin.unwrap_or(0) + phase,
