@@ -65,9 +65,9 @@ export class BrowserViewer {
     handleTimeout(): void;
     /**
      * Starts watching a share link live. `seed` is 32 secret random bytes. With `only_relay`, no
-     * other relay is contacted.
+     * other relay is contacted. `seed_lists` are the texts of seed lists.
      */
-    constructor(link: string, only_relay: string | null | undefined, seed: Uint8Array | number[]);
+    constructor(link: string, only_relay: string | null | undefined, seed: Uint8Array | number[], seed_lists: string[]);
     /**
      * Returns the next command or event.
      */
@@ -111,7 +111,7 @@ export interface InitOutput {
     readonly browserviewer_handleTimeout: (a: number) => void;
     readonly browserviewer_lagMs: (a: number) => [number, number];
     readonly browserviewer_link: (a: number) => [number, number];
-    readonly browserviewer_new: (a: number, b: number, c: number, d: number, e: number, f: number) => [number, number, number];
+    readonly browserviewer_new: (a: number, b: number, c: number, d: number, e: number, f: number, g: number, h: number) => [number, number, number];
     readonly browserviewer_pollOutput: (a: number) => [number, number, number];
     readonly browserviewer_setPaused: (a: number, b: number) => void;
     readonly browserviewer_state: (a: number) => [number, number];
@@ -122,6 +122,7 @@ export interface InitOutput {
     readonly __wbindgen_exn_store: (a: number) => void;
     readonly __externref_table_alloc: () => number;
     readonly __wbindgen_externrefs: WebAssembly.Table;
+    readonly __externref_drop_slice: (a: number, b: number) => void;
     readonly __externref_table_dealloc: (a: number) => void;
     readonly __wbindgen_start: () => void;
 }

@@ -10,6 +10,7 @@
 
 mod aac;
 mod bits;
+pub mod clip;
 #[cfg(not(target_arch = "wasm32"))]
 pub mod hls;
 mod mp4;

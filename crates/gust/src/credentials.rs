@@ -37,21 +37,26 @@ impl IdentityOption {
     /// Reads the given identity key, or the default one.
     pub fn read_identity(&self) -> anyhow::Result<SecretKey> {
         let path = resolve_config_path(self.identity.clone(), "identity.key", "--identity FILE")?;
-        let IdentityFile {
-            public_key,
-            secret_key,
-        } = IdentityFile::read_file(&path)?;
-        ensure!(
-            secret_key.public_key() == public_key,
-            "{} is damaged: secret_key does not match public_key",
-            path.display()
-        );
-        Ok(secret_key)
+        read_identity_file(&path)
     }
 
     fn is_from_command_line(&self) -> bool {
         self.identity != std::env::var_os("GUST_IDENTITY").map(PathBuf::from)
     }
+}
+
+/// Reads an identity key, and checks it against the public key in its file.
+pub fn read_identity_file(path: &Path) -> anyhow::Result<SecretKey> {
+    let IdentityFile {
+        public_key,
+        secret_key,
+    } = IdentityFile::read_file(path)?;
+    ensure!(
+        secret_key.public_key() == public_key,
+        "{} is damaged: secret_key does not match public_key",
+        path.display()
+    );
+    Ok(secret_key)
 }
 
 /// `--identity` or `--session-key`.

@@ -45,7 +45,9 @@ enum Command {
     Status(commands::status::StatusArgs),
     /// Save a range of segments as a self-contained recording
     Fetch(commands::fetch::FetchArgs),
-    /// Verify a recording or a conflict proof
+    /// Turn a recording into an MP4 file with C2PA content credentials
+    Export(commands::export::ExportArgs),
+    /// Verify a recording, an exported MP4 file or a conflict proof
     Verify(commands::verify::VerifyArgs),
     /// Set up, run and check a relay
     #[command(subcommand)]
@@ -91,6 +93,7 @@ async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Watch(args) => commands::watch::run_watch(args).await,
         Command::Status(args) => commands::status::run_status(args).await,
         Command::Fetch(args) => commands::fetch::run_fetch(args).await,
+        Command::Export(args) => commands::export::run_export(args),
         Command::Verify(args) => commands::verify::run_verify(args).await,
         Command::Relay(command) => commands::relay::run_relay_command(command).await,
         Command::Demo(args) => commands::demo::run_demo(args).await,

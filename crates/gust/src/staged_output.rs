@@ -53,6 +53,11 @@ impl StagedOutput {
         self.file.as_file()
     }
 
+    /// Creates an unnamed file on the same file system.
+    pub fn create_scratch_file(&self) -> io::Result<File> {
+        tempfile::tempfile_in(self.file.path().parent().unwrap_or(Path::new(".")))
+    }
+
     /// Moves the data to the destination. A regular file is durable on return.
     pub fn commit(mut self) -> io::Result<()> {
         self.file.rewind()?;

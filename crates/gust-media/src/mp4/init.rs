@@ -34,6 +34,8 @@ pub(crate) struct Track {
     pub codec_name: String,
     /// The body of the `trak` box.
     pub data: Bytes,
+    /// The sample entry box inside it.
+    pub sample_entry: Bytes,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -97,20 +99,12 @@ impl InitSegment {
 
 /// Encodes an initialization segment from pairs of a track ID and a `trak` body.
 pub(crate) fn encode_init(tracks: &[(u32, &[u8])]) -> Bytes {
-    const ONE: u32 = 1 << 16;
     let mut output = Vec::new();
     write_box(&mut output, b"ftyp", |output| {
         output.put_slice(b"iso6\0\0\0\0iso6mp41")
     });
     write_box(&mut output, b"moov", |output| {
-        let times_rate_and_volume = [0, 0, 0, 1000, 0, ONE, 1 << 24, 0, 0];
-        let matrix = [ONE, 0, 0, 0, ONE, 0, 0, 0, 1 << 30];
-        let next_track_id = [0, 0, 0, 0, 0, 0, u32::MAX];
-        write_fields(
-            output,
-            b"mvhd",
-            [&times_rate_and_volume[..], &matrix, &next_track_id].concat(),
-        );
+        write_movie_header(output, 0);
         for (_, body) in tracks {
             write_box(output, b"trak", |output| output.put_slice(body));
         }
@@ -124,6 +118,19 @@ pub(crate) fn encode_init(tracks: &[(u32, &[u8])]) -> Bytes {
     output.into()
 }
 
+/// Appends an `mvhd` whose timescale is milliseconds.
+pub(crate) fn write_movie_header(output: &mut Vec<u8>, duration_ms: u32) {
+    const ONE: u32 = 1 << 16;
+    let times_rate_and_volume = [0, 0, 0, 1000, duration_ms, ONE, 1 << 24, 0, 0];
+    let matrix = [ONE, 0, 0, 0, ONE, 0, 0, 0, 1 << 30];
+    let next_track_id = [0, 0, 0, 0, 0, 0, u32::MAX];
+    write_fields(
+        output,
+        b"mvhd",
+        [&times_rate_and_volume[..], &matrix, &next_track_id].concat(),
+    );
+}
+
 impl Track {
     fn parse(data: Bytes) -> Result<Self, Mp4Error> {
         let media = BoxBody(&data).find_child(b"mdia")?;
@@ -133,6 +140,7 @@ impl Track {
         }
         let table = media.find_child(b"minf")?.find_child(b"stbl")?;
         let mut entries = table.find_child(b"stsd")?.skip_bytes(STSD_FIELDS_SIZE);
+        let all_entries = entries.0;
         let (codec, codec_name) = entries
             .next_child()
             .and_then(|(kind, entry)| read_codec(kind.into(), entry, &data))
@@ -144,6 +152,7 @@ impl Track {
             timescale,
             codec,
             codec_name,
+            sample_entry: data.slice_ref(&all_entries[..all_entries.len() - entries.0.len()]),
             data,
         })
     }

@@ -9,7 +9,7 @@ pub(crate) use fragment::{Run, Sample, decode_fragment, encode_fragment};
 pub use init::InitSegment;
 #[cfg(not(target_arch = "wasm32"))]
 pub(crate) use init::encode_init;
-pub(crate) use init::{Codec, Track};
+pub(crate) use init::{Codec, Track, write_movie_header};
 
 /// Why a payload is not playable video.
 #[derive(Debug, thiserror::Error)]

@@ -8,9 +8,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
+use gust_log::{Manifest, VerifiedPart};
 
 use crate::mp4::boxes::BoxBody;
-use crate::mp4::{InitSegment, Mp4Error, Run, Track, decode_fragment, encode_fragment};
+use crate::mp4::{InitSegment, Mp4Error, Run, Sample, Track, decode_fragment, encode_fragment};
 pub use adapter::PlayerAdapter;
 use splice::Splicer;
 
@@ -32,15 +33,32 @@ pub struct PlayedPart {
     pub init: Option<Bytes>,
 }
 
-impl From<&gust_log::VerifiedPart> for PlayedPart {
-    fn from(part: &gust_log::VerifiedPart) -> Self {
+impl PlayedPart {
+    /// Returns rendition `index` of `part`, or all of a stream without renditions.
+    pub fn from_rendition(part: &VerifiedPart, index: usize) -> Self {
+        let init = part
+            .init
+            .as_ref()
+            .map(|init| match Manifest::from_init(init.bytes()) {
+                Ok(Some(mut manifest)) if index < manifest.renditions.len() => {
+                    manifest.renditions.swap_remove(index).init
+                }
+                _ => init.bytes().clone(),
+            });
         Self {
-            payload: part.payload.bytes().clone(),
-            is_keyframe: part.header.flags.is_keyframe,
+            payload: part.get_media(index).unwrap_or_default(),
+            is_keyframe: part.header.is_rendition_keyframe(index),
             is_discontinuity: part.header.flags.is_discontinuity,
             needs_init: part.header.init_hash.is_some(),
-            init: part.init.as_ref().map(|init| init.bytes().clone()),
+            init,
         }
+    }
+}
+
+impl From<&VerifiedPart> for PlayedPart {
+    /// Selects the highest rendition.
+    fn from(part: &VerifiedPart) -> Self {
+        Self::from_rendition(part, 0)
     }
 }
 
@@ -58,6 +76,8 @@ pub struct Fragment {
     /// The decode time that the fragment adds to the output timeline.
     pub time: Range<Duration>,
     sequence_number: u32,
+    /// The signed bytes that the samples are slices of, and the payload bytes pushed before them.
+    source: (Bytes, u64),
     /// Each run has a sample, and a track in `init`.
     pub(crate) video: Option<Run>,
     pub(crate) audio: Option<Run>,
@@ -68,6 +88,18 @@ impl Fragment {
     pub fn encode_boxes(&self) -> Bytes {
         let runs: Vec<Run> = self.video.iter().chain(&self.audio).cloned().collect();
         encode_fragment(self.sequence_number, &runs)
+    }
+
+    /// Returns the offset of `sample`, as assembled, in the concatenation of the pushed payloads.
+    pub(crate) fn locate_sample(&self, sample: &Sample) -> u64 {
+        let (source, offset) = &self.source;
+        offset
+            + sample
+                .data
+                .as_ptr()
+                .addr()
+                .saturating_sub(source.as_ptr().addr())
+                .min(source.len()) as u64
     }
 
     /// Returns whether the fragment holds a picture.
@@ -87,6 +119,7 @@ pub struct FragmentAssembler {
     /// The presentation time of the first sync picture since then.
     entry_time: Option<i128>,
     buffer: BytesMut,
+    pushed_size: u64,
     is_keyframe_buffered: bool,
     splicer: Splicer,
 }
@@ -94,6 +127,7 @@ pub struct FragmentAssembler {
 impl FragmentAssembler {
     /// Adds a part and returns the fragments that it completes. An error acts like a gap.
     pub fn push_part(&mut self, part: PlayedPart) -> Result<Vec<Fragment>, Mp4Error> {
+        self.pushed_size += part.payload.len() as u64;
         self.append_part(part).inspect_err(|_| self.handle_gap())
     }
 
@@ -150,7 +184,9 @@ impl FragmentAssembler {
         length: usize,
         init: &Arc<InitSegment>,
     ) -> Result<Option<Fragment>, Mp4Error> {
-        let (sequence_number, mut runs) = decode_fragment(&self.buffer.split_to(length).freeze())?;
+        let offset = self.pushed_size - self.buffer.len() as u64;
+        let source = self.buffer.split_to(length).freeze();
+        let (sequence_number, mut runs) = decode_fragment(&source)?;
         if runs
             .iter()
             .any(|run| init.find_track(run.track_id).is_none())
@@ -179,6 +215,7 @@ impl FragmentAssembler {
             is_discontinuity,
             time,
             sequence_number,
+            source: (source, offset),
             video,
             audio,
         }))

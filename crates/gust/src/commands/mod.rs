@@ -2,6 +2,7 @@
 
 pub mod cluster;
 pub mod demo;
+pub mod export;
 pub mod fetch;
 pub mod key;
 pub mod network;

@@ -22,7 +22,7 @@ const MAX_PROOF_FILE_LENGTH: u64 = 64 * 1024;
 
 #[derive(Args, Debug)]
 pub struct VerifyArgs {
-    /// Recording or conflict proof
+    /// Recording, MP4 file from `gust export`, or conflict proof
     file: PathBuf,
     /// Channel ID (did:key:...) or share link that the file must belong to
     #[arg(long)]
@@ -44,7 +44,12 @@ pub async fn run_verify(args: VerifyArgs) -> anyhow::Result<()> {
         .take(PROOF_FILE_MAGIC.len() as u64)
         .read_to_end(&mut magic)
         .with_context(describe_failure)?;
-    let input = magic.as_slice().chain(&file);
+    let (mut input, mut clip_note): (Box<dyn Read>, _) =
+        (Box::new(magic.as_slice().chain(&file)), None);
+    if gust_media::clip::is_mp4(&magic) {
+        let (recording, note) = super::export::open_clip(&args.file, channel)?;
+        (input, clip_note) = (Box::new(recording), Some(note));
+    }
 
     let mut status = None;
     if args.network.is_some() {
@@ -108,6 +113,9 @@ pub async fn run_verify(args: VerifyArgs) -> anyhow::Result<()> {
             sequences.start(),
             sequences.end()
         );
+    }
+    if let Some(note) = clip_note {
+        eprintln!("{note}");
     }
     for sequences in &contents.omissions {
         let (first, last) = (sequences.start(), sequences.end());

@@ -6,7 +6,7 @@ use std::process::{Command, Output};
 
 use crate::harness::*;
 
-fn run_ffmpeg(directory: &Path, arguments: &str) -> Output {
+pub fn run_ffmpeg(directory: &Path, arguments: &str) -> Output {
     Command::new("ffmpeg")
         .current_dir(directory)
         .args(["-v", "error", "-nostdin"])
@@ -16,7 +16,7 @@ fn run_ffmpeg(directory: &Path, arguments: &str) -> Output {
 }
 
 /// Returns the stream index and hash of each decoded frame, grouped by stream.
-fn decode_frames(directory: &Path, input: &str) -> Vec<String> {
+pub fn decode_frames(directory: &Path, input: &str) -> Vec<String> {
     let arguments =
         format!("-i {input} -fps_mode passthrough -enc_time_base:v 1:1000 -f framemd5 -");
     let output = run_ffmpeg(directory, &arguments);

@@ -1,0 +1,144 @@
+//! Clips: ordinary MP4 files that are also signed recordings. `docs/export.md` specifies the format.
+//!
+//! The `mdat` holds the signed media verbatim, and a `uuid` box holds the rest of the recording.
+//! Every other byte is a function of that recording, so a verifier recomputes it.
+
+mod layout;
+mod movie;
+
+use std::cell::RefCell;
+use std::io::{self, BufReader, Read, Seek, SeekFrom, Write};
+
+use gust_log::ChannelId;
+use gust_viewer::fetch::{RecordingContents, RecordingError, RecordingReader};
+
+use crate::{Mp4Error, PlayedPart};
+pub use layout::EmbeddedRecording;
+use layout::{CHAIN_BOX_PREFIX, FILE_TYPE, Layout, encode_large_header};
+use movie::Movie;
+
+/// Why a clip cannot be written, or is not authentic.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "the error messages document the variants")]
+pub enum ClipError {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error(transparent)]
+    Recording(#[from] RecordingError),
+    #[error("the recording is not playable video: {0}")]
+    Media(#[from] Mp4Error),
+    #[error(
+        "the MP4 file carries no Gust signatures; only the unedited output of `gust export` does"
+    )]
+    Unsigned,
+    #[error("clip format version {0} is unsupported")]
+    UnsupportedVersion(u8),
+    #[error("the MP4 file was altered: {0}")]
+    Altered(&'static str),
+}
+
+/// Returns whether a file that starts with `prefix`, of at least 8 bytes, is an MP4 file.
+pub fn is_mp4(prefix: &[u8]) -> bool {
+    prefix.get(4..8) == Some(b"ftyp")
+}
+
+/// Verifies the signatures of `recording` and writes its highest rendition to the empty `output`.
+/// `scratch` is empty temporary storage. The caller must check the trust of the returned contents.
+pub fn write_clip(
+    recording: impl Read,
+    channel: ChannelId,
+    output: &mut (impl Write + Seek),
+    scratch: &mut (impl Read + Write + Seek),
+) -> Result<RecordingContents, ClipError> {
+    output.write_all(FILE_TYPE)?;
+    output.write_all(&encode_large_header(b"mdat", 0))?;
+    let media_offset = output.stream_position()?;
+    scratch.write_all(CHAIN_BOX_PREFIX)?;
+    let (movie, contents) = split_recording(recording, channel, |remainder, media| {
+        layout::write_piece(scratch, remainder, media.len())?;
+        output.write_all(media)
+    })?;
+    let media_size = output.stream_position()? - media_offset;
+    output.write_all(&movie.encode_moov(media_offset)?)?;
+    output.write_all(&encode_large_header(b"uuid", scratch.stream_position()?))?;
+    scratch.rewind()?;
+    io::copy(scratch, output)?;
+    output.seek(SeekFrom::Start(FILE_TYPE.len() as u64))?;
+    output.write_all(&encode_large_header(b"mdat", media_size))?;
+    output.flush()?;
+    Ok(contents)
+}
+
+/// Returns the recording inside `clip`, unverified.
+pub fn open_recording<R: Read + Seek>(mut clip: R) -> Result<EmbeddedRecording<R>, ClipError> {
+    Ok(Layout::read(&mut clip)?.open_recording(clip))
+}
+
+/// Verifies that `clip`, apart from its C2PA boxes, is what [`write_clip`] makes of a recording
+/// of `channel`. The caller must check the trust of the returned contents.
+pub fn verify_clip(
+    clip: &mut (impl Read + Seek),
+    channel: ChannelId,
+) -> Result<RecordingContents, ClipError> {
+    let layout = Layout::read(clip)?;
+    // Equal hashes show that the `mdat` holds the media and nothing else, in the same positions.
+    let mut expected_media = blake3::Hasher::new();
+    let recording = BufReader::new(layout.open_recording(&mut *clip));
+    let (movie, contents) = split_recording(recording, channel, |_, media| {
+        expected_media.write_all(media)
+    })?;
+    let mut hash_range = |range: &std::ops::Range<u64>| {
+        clip.seek(SeekFrom::Start(range.start))?;
+        let mut hasher = blake3::Hasher::new();
+        io::copy(&mut clip.take(range.end - range.start), &mut hasher).map(|_| hasher.finalize())
+    };
+    if hash_range(&layout.media)? != expected_media.finalize() {
+        return Err(ClipError::Altered("its media data is not the signed media"));
+    }
+    if hash_range(&layout.movie)? != blake3::hash(&movie.encode_moov(layout.media.start)?) {
+        return Err(ClipError::Altered(
+            "its tracks do not describe the signed media",
+        ));
+    }
+    Ok(contents)
+}
+
+/// Calls `handle_piece` with consecutive pieces of `recording`: other bytes, then media.
+fn split_recording(
+    recording: impl Read,
+    channel: ChannelId,
+    mut handle_piece: impl FnMut(&[u8], &[u8]) -> io::Result<()>,
+) -> Result<(Movie, RecordingContents), ClipError> {
+    let consumed = RefCell::new(Vec::new());
+    let mut reader = RecordingReader::new(CopyingReader(recording, &consumed), channel)?;
+    let (mut movie, mut next_position) = (Movie::default(), None);
+    while let Some(part) = reader.read_part()? {
+        if next_position
+            .replace(part.header.next_position())
+            .is_some_and(|next| next != part.header.position)
+        {
+            movie.handle_gap();
+        }
+        let (part, mut bytes) = (PlayedPart::from(&part), consumed.borrow_mut());
+        if !part.payload.is_empty() {
+            let offset = memchr::memmem::rfind(&bytes, &part.payload)
+                .ok_or(Mp4Error::Unsupported("a payload is not stored verbatim"))?;
+            handle_piece(&bytes[..offset], &part.payload)?;
+            bytes.drain(..offset + part.payload.len());
+        }
+        movie.push_part(part)?;
+    }
+    handle_piece(&consumed.borrow(), &[])?;
+    Ok((movie, reader.into_contents()))
+}
+
+/// Appends what it reads to a buffer.
+struct CopyingReader<'a, R>(R, &'a RefCell<Vec<u8>>);
+
+impl<R: Read> Read for CopyingReader<'_, R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let length = self.0.read(buffer)?;
+        self.1.borrow_mut().extend_from_slice(&buffer[..length]);
+        Ok(length)
+    }
+}

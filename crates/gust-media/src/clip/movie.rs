@@ -1,0 +1,272 @@
+//! Builds the `moov` of an unfragmented MP4 file whose `mdat` is a stream's payload.
+
+use std::mem::discriminant;
+
+use bytes::{BufMut, Bytes};
+use mp4_atom::{self as atom, Encode};
+
+use crate::mp4::boxes::{BoxBody, write_box, write_fields};
+use crate::mp4::{Mp4Error, Run, Track, write_movie_header};
+use crate::{Fragment, FragmentAssembler, PlayedPart};
+
+const VERSION_1: u32 = 1 << 24;
+/// Decoder configurations of one track. ffmpeg reads no more.
+const MAX_SAMPLE_ENTRY_COUNT: usize = 1024;
+
+#[derive(Default)]
+pub(super) struct Movie {
+    assembler: FragmentAssembler,
+    /// Video and audio.
+    tables: [Option<SampleTable>; 2],
+}
+
+struct SampleTable {
+    /// The first track, whose timescale applies.
+    track: Track,
+    sample_entries: Vec<Bytes>,
+    samples: Vec<SampleRecord>,
+    end_time: u64,
+}
+
+struct SampleRecord {
+    offset: u64,
+    size: u32,
+    decode_time: u64,
+    composition_offset: i32,
+    is_sync: bool,
+    /// Counts from 1.
+    entry_number: u32,
+}
+
+impl Movie {
+    pub fn push_part(&mut self, part: PlayedPart) -> Result<(), Mp4Error> {
+        if !part.needs_init && !part.payload.is_empty() {
+            return Err(Mp4Error::Unsupported(
+                "the stream was not published with --rtmp",
+            ));
+        }
+        for fragment in self.assembler.push_part(part)? {
+            let tracks = [
+                (&fragment.video, &fragment.init.video),
+                (&fragment.audio, &fragment.init.audio),
+            ];
+            for (table, (run, track)) in self.tables.iter_mut().zip(tracks) {
+                if let (Some(run), Some(track)) = (run, track) {
+                    table
+                        .get_or_insert_with(|| SampleTable::new(track))
+                        .push_run(&fragment, run, track)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn handle_gap(&mut self) {
+        self.assembler.handle_gap();
+    }
+
+    /// `media_offset` is the file position of the first payload.
+    pub fn encode_moov(&self, media_offset: u64) -> Result<Vec<u8>, Mp4Error> {
+        let tables = || self.tables.iter().flatten();
+        let duration_ms = tables()
+            .map(|table| table.convert_to_ms(table.end_time))
+            .max();
+        let duration_ms = duration_ms.ok_or(Mp4Error::Unsupported("there is no keyframe"))?;
+        let (mut output, mut result) = (Vec::new(), Ok(()));
+        write_box(&mut output, b"moov", |output| {
+            write_movie_header(output, duration_ms);
+            result = (1..)
+                .zip(tables())
+                .try_for_each(|(id, table)| table.write_track(output, id, media_offset));
+        });
+        result.map(|()| output)
+    }
+}
+
+impl SampleTable {
+    fn new(track: &Track) -> Self {
+        Self {
+            track: track.clone(),
+            sample_entries: Vec::new(),
+            samples: Vec::new(),
+            end_time: 0,
+        }
+    }
+
+    fn push_run(&mut self, fragment: &Fragment, run: &Run, source: &Track) -> Result<(), Mp4Error> {
+        let entry_index = self
+            .sample_entries
+            .iter()
+            .position(|entry| *entry == source.sample_entry);
+        let entry_index = entry_index.unwrap_or_else(|| {
+            self.sample_entries.push(source.sample_entry.clone());
+            self.sample_entries.len() - 1
+        });
+        if discriminant(&source.codec) != discriminant(&self.track.codec)
+            || entry_index == MAX_SAMPLE_ENTRY_COUNT
+        {
+            return Err(Mp4Error::Unsupported(
+                "the codec changes; save the ranges separately",
+            ));
+        }
+        let mut time = run.start;
+        for sample in &run.samples {
+            let earliest_time = self.samples.last().map_or(0, |last| last.decode_time);
+            self.samples.push(SampleRecord {
+                offset: fragment.locate_sample(sample),
+                size: sample.data.len() as u32,
+                decode_time: self.track.convert_time(time, source).max(earliest_time),
+                composition_offset: sample.composition_offset,
+                is_sync: sample.is_sync,
+                entry_number: entry_index as u32 + 1,
+            });
+            time = time.saturating_add(sample.duration.into());
+        }
+        let last_time = self.samples.last().map_or(0, |last| last.decode_time);
+        self.end_time = self.track.convert_time(time, source).max(last_time);
+        Ok(())
+    }
+
+    fn convert_to_ms(&self, time: u64) -> u32 {
+        (time.saturating_mul(1000) / u64::from(self.track.timescale))
+            .try_into()
+            .unwrap_or(u32::MAX)
+    }
+
+    fn write_track(
+        &self,
+        output: &mut Vec<u8>,
+        track_id: u32,
+        media_offset: u64,
+    ) -> Result<(), Mp4Error> {
+        let source = BoxBody(&self.track.data);
+        let media = source.find_child(b"mdia")?;
+        let (handler, mut information) = (media.find_child(b"hdlr")?, media.find_child(b"minf")?);
+        let start_time = self.samples[0].decode_time;
+        let [start_ms, end_ms] = [start_time, self.end_time].map(|time| self.convert_to_ms(time));
+        let (mut track_header, mut media_header) = (Vec::new(), Vec::new());
+        atom::Tkhd {
+            track_id,
+            duration: end_ms.into(),
+            ..source.decode_child()?
+        }
+        .encode(&mut track_header)?;
+        atom::Mdhd {
+            duration: self.end_time - start_time,
+            ..media.decode_child()?
+        }
+        .encode(&mut media_header)?;
+        write_box(output, b"trak", |output| {
+            output.put_slice(&track_header);
+            if start_ms > 0 {
+                // An empty edit delays a track that starts after the other.
+                let offsets = self
+                    .samples
+                    .iter()
+                    .map(|sample| sample.composition_offset.max(0) as u64);
+                let duration_ms = (end_ms - start_ms)
+                    .saturating_add(self.convert_to_ms(offsets.max().unwrap_or(0)));
+                let edits = [0, 2, start_ms, u32::MAX, 1 << 16, duration_ms, 0, 1 << 16];
+                write_box(output, b"edts", |output| {
+                    write_fields(output, b"elst", edits)
+                });
+            }
+            write_box(output, b"mdia", |output| {
+                output.put_slice(&media_header);
+                write_box(output, b"hdlr", |output| output.put_slice(handler.0));
+                write_box(output, b"minf", |output| {
+                    while let Some((kind, body)) = information.next_child() {
+                        write_box(output, &kind.into(), |output| {
+                            match kind == b"stbl".into() {
+                                true => self.write_tables(output, media_offset),
+                                false => output.put_slice(body.0),
+                            }
+                        });
+                    }
+                });
+            });
+        });
+        Ok(())
+    }
+
+    /// Each sample is a chunk of its own, since `moof` boxes lie between them.
+    fn write_tables(&self, output: &mut Vec<u8>, media_offset: u64) {
+        let samples = &self.samples;
+        write_box(output, b"stsd", |output| {
+            output.put_u64(self.sample_entries.len() as u64);
+            self.sample_entries
+                .iter()
+                .for_each(|entry| output.put_slice(entry));
+        });
+        let end_times = samples[1..]
+            .iter()
+            .map(|next| next.decode_time)
+            .chain([self.end_time]);
+        let durations = samples
+            .iter()
+            .zip(end_times)
+            .map(|(sample, end)| (end - sample.decode_time).min(i32::MAX as u64) as u32);
+        write_table(output, b"stts", 0, count_repetitions(durations));
+        if samples.iter().any(|sample| sample.composition_offset != 0) {
+            let offsets = samples
+                .iter()
+                .map(|sample| sample.composition_offset as u32);
+            write_table(output, b"ctts", VERSION_1, count_repetitions(offsets));
+        }
+        if samples.iter().any(|sample| !sample.is_sync) {
+            let numbers = (1..).zip(samples).filter(|(_, sample)| sample.is_sync);
+            write_table(
+                output,
+                b"stss",
+                0,
+                numbers.map(|(number, _)| [number]).collect(),
+            );
+        }
+        let mut chunks: Vec<[u32; 3]> = (1..)
+            .zip(samples)
+            .map(|(number, sample)| [number, 1, sample.entry_number])
+            .collect();
+        chunks.dedup_by_key(|[.., entry_number]| *entry_number);
+        write_table(output, b"stsc", 0, chunks);
+        write_fields(
+            output,
+            b"stsz",
+            [0, 0, samples.len() as u32]
+                .into_iter()
+                .chain(samples.iter().map(|sample| sample.size)),
+        );
+        let offsets = samples.iter().map(|sample| media_offset + sample.offset);
+        write_table(
+            output,
+            b"co64",
+            0,
+            offsets
+                .map(|offset| [(offset >> 32) as u32, offset as u32])
+                .collect(),
+        );
+    }
+}
+
+fn write_table<const WIDTH: usize>(
+    output: &mut Vec<u8>,
+    kind: &[u8; 4],
+    version: u32,
+    rows: Vec<[u32; WIDTH]>,
+) {
+    write_fields(
+        output,
+        kind,
+        [version, rows.len() as u32]
+            .into_iter()
+            .chain(rows.into_iter().flatten()),
+    );
+}
+
+/// Returns the length and the value of each run of equal `values`.
+fn count_repetitions(values: impl Iterator<Item = u32>) -> Vec<[u32; 2]> {
+    let values: Vec<u32> = values.collect();
+    values
+        .chunk_by(u32::eq)
+        .map(|run| [run.len() as u32, run[0]])
+        .collect()
+}

@@ -1,0 +1,104 @@
+//! `gust export`: turns a recording into an ordinary MP4 file with C2PA content credentials.
+
+mod credentials;
+
+use std::fs::File;
+use std::io::{BufReader, Read, Seek};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail};
+use clap::Args;
+use gust_log::ChannelId;
+use gust_media::clip::{self, ClipError};
+use gust_viewer::fetch::RecordingError;
+
+use crate::credentials::read_identity_file;
+use crate::exit::{UsageError, VerificationError};
+use crate::options::ChannelArgument;
+use crate::staged_output::StagedOutput;
+
+#[derive(Args, Debug)]
+pub struct ExportArgs {
+    /// Recording from `gust fetch` or `gust publish --record`
+    recording: PathBuf,
+    /// Channel ID (did:key:...) or share link that the recording must belong to
+    #[arg(long)]
+    channel: ChannelArgument,
+    /// The channel's identity key, which makes the credentials say that the streamer exported the file
+    #[arg(long, value_name = "FILE")]
+    identity: Option<PathBuf>,
+    /// MP4 file to write, or - for standard output
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+}
+
+pub fn run_export(args: ExportArgs) -> anyhow::Result<()> {
+    let channel = args.channel.id();
+    let identity = args
+        .identity
+        .as_deref()
+        .map(read_identity_file)
+        .transpose()?;
+    if identity
+        .as_ref()
+        .is_some_and(|key| key.public_key().0 != channel.0)
+    {
+        bail!(UsageError(format!(
+            "--identity is not the key of {channel}; omit it to export another streamer's recording"
+        )));
+    }
+    let recording = File::open(&args.recording)
+        .with_context(|| format!("cannot read {}", args.recording.display()))?;
+    let describe_failure = || format!("cannot write {}", args.output.display());
+    let output = StagedOutput::create(&args.output).with_context(describe_failure)?;
+    let create_scratch = || output.create_scratch_file().with_context(describe_failure);
+    let mut unsigned = create_scratch()?;
+    let contents = clip::write_clip(
+        BufReader::new(recording),
+        channel,
+        &mut unsigned,
+        &mut create_scratch()?,
+    )
+    .map_err(|error| match error {
+        ClipError::Media(_) => error.into(),
+        error => classify_error(error),
+    })?;
+    contents
+        .check_trust()
+        .map_err(|error| VerificationError(error.to_string()))?;
+    unsigned.rewind()?;
+    let exporter = credentials::add_credentials(
+        &mut unsigned,
+        &mut output.as_file(),
+        &contents,
+        identity.as_ref(),
+    )
+    .context("cannot add the content credentials")?;
+    output.commit().with_context(describe_failure)?;
+    eprintln!(
+        "wrote {}: {} segments of {channel}, {exporter}",
+        args.output.display(),
+        contents.segments.len()
+    );
+    Ok(())
+}
+
+/// Verifies the exported clip at `path` and its credentials. Returns the recording that it holds,
+/// and a note about its exporter.
+pub fn open_clip(path: &Path, channel: ChannelId) -> anyhow::Result<(impl Read + use<>, String)> {
+    let mut file = File::open(path)?;
+    let contents = clip::verify_clip(&mut file, channel).map_err(classify_error)?;
+    file.rewind()?;
+    let note = match credentials::check_credentials(&mut file, &contents)? {
+        Some(exporter) => format!("the C2PA content credentials are valid: {exporter}"),
+        None => "the file has no C2PA content credentials".into(),
+    };
+    Ok((clip::open_recording(file)?, note))
+}
+
+fn classify_error(error: ClipError) -> anyhow::Error {
+    match error {
+        ClipError::Io(error) | ClipError::Recording(RecordingError::Io(error)) => error.into(),
+        error => VerificationError(error.to_string()).into(),
+    }
+}

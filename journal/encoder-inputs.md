@@ -1,0 +1,33 @@
+# Encoder inputs
+
+## Problem
+
+Fifteen inputs modelled on real encoders were damaged or refused by 0.4.0, mostly without a message.
+They had three causes. The transmuxer took an FLV message for a frame and its flag for a keyframe. It
+timed both tracks with one clock. And a browser stops as soon as one declared track has no sample.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| What is a frame? | Patch each input; or parse NAL units | Parse. A sequence header is just more NAL units, which removed the special cases for in-band, late and repeated parameter sets |
+| Reading the resolution | `h264-reader` rejects a whole SPS for a bad tail | Read only up to the cropping fields |
+| Different time bases, or one track sent late? | Compare current timestamps; or the first one with the range that the other track has covered | The range. Comparing current timestamps would shift a track that is merely 4 s behind in the interleaving |
+| Missing audio, still pictures | Fill in at the publisher; or in the player | In the player, so that signed media and files hold exactly the encoder's frames, and old recordings gain too |
+| A track that starts late | Wait for it; announce it with a second `moov`; or rewrite the header | Wait 1 s, then rewrite a file's header in reserved space. ffmpeg ignores a second `moov`. A pipe cannot be rewritten, so it omits the track and says so |
+| A new AAC configuration in a file | A second track; or ADTS headers in the samples | ADTS. It is outside the MP4 specification, but ffmpeg follows it and a second track is not played. `gust export` uses a second sample entry |
+
+## Experiments (Chromium 156, real processes)
+
+- Marking a still picture by a 400 ms duration made a 20.02 s recording 20.41 s long when the encoder
+  idled before it closed. It is now a sample flag, and only the browser gets the long duration.
+- 5.1(side): Chromium refuses channel configuration 0. Naming layout 6 and repeating the program config
+  element in each frame plays, and ffmpeg decodes identical samples.
+- Intra refresh: no frame for a late joiner. A recovery point with a count of 0, or a leading IDR
+  picture, each gave 84 frames in 2.5 s. The recovery point is nine constant bytes, so it was chosen.
+- Open GOP: dropping the leading pictures plays without B-pyramid. With it, a later picture fails to
+  decode, even after a leading IDR picture. Not solved: the streamer is warned.
+- A still picture of 8 s with B-frames stalled for 0.8 s: the picture on display is not the last in
+  decode order, and only that one can be extended. Not solved; a pause of 3 s plays.
+- hls.js joining 14 s into a 25 s group of pictures showed 8 to 32 frames in 36 s. With `EXT-X-START`
+  at a keyframe and a playlist that reaches back to it, 364.
