@@ -13,6 +13,7 @@ mod network;
 mod node;
 mod rate;
 mod retry;
+pub mod schedule;
 mod segment;
 mod time;
 

@@ -1,0 +1,696 @@
+//! Decides which peer sends the next parts of a live feed.
+//!
+//! Each missing part belongs to an **assignment**: a push, which is an open range, or a request. An
+//! assignment that misses its deadline is hedged at the peer with the earliest expected arrival. The
+//! first to deliver wins, and the loser is cancelled. `journal/scheduler.md` has the measurements.
+
+mod estimate;
+mod peer;
+
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use gust_log::{MAX_PART_LENGTH, Position};
+
+pub use self::estimate::PeerEstimate;
+pub use self::peer::Peer;
+use crate::{ConnectionId, Instant, RetryBudget};
+
+/// The end of a push.
+const LAST_POSITION: Position = Position::new(u64::MAX, u16::MAX);
+/// Time beyond an expected arrival, for jitter and for a part that was forwarded out of order.
+const SLACK: Duration = Duration::from_millis(100);
+/// Peers must together deliver a backlog at this percentage of the stream's rate. A usable path carries
+/// 150%, so the receiver's own link is never taken for a slow peer.
+const MIN_RATE_PERCENT: u32 = 120;
+/// Round trips from a request until a new connection has reached several times the stream's rate.
+const SLOW_START_ROUND_TRIP_COUNT: u32 = 6;
+/// The most time that fast or competing parts earn for a pause.
+const MAX_CREDIT: Duration = Duration::from_millis(300);
+/// A peer keeps a request for parts that it lacks for a little longer. It may then be asked again.
+const REQUEST_LIFETIME: Duration = Duration::from_secs(2);
+/// A standby that is on average this much earlier than the source gets a trial. It bounds what a
+/// source gains by delivering just inside its deadline.
+const MIN_GAIN: Duration = Duration::from_millis(170);
+/// A source with this many more misses than a standby is replaced although it delivers.
+const MAX_MISS_COUNT: u8 = 2;
+
+/// Consecutive parts that are announced and missing.
+#[derive(Clone, Debug)]
+pub struct Want {
+    /// The positions.
+    pub positions: RangeInclusive<Position>,
+    /// When a header first showed that they exist.
+    pub announced_at: Instant,
+    /// The length of one of them.
+    pub length: u32,
+    /// How long that length lasts at the stream's mean rate.
+    pub duration: Duration,
+    /// No held part lies between this and the preceding want.
+    pub is_adjacent: bool,
+}
+
+/// A verified part that a peer sent.
+#[derive(Clone, Copy, Debug)]
+pub struct Arrival {
+    /// Its position.
+    pub position: Position,
+    /// The position after it.
+    pub next_position: Position,
+    /// See [`Want::announced_at`].
+    pub announced_at: Instant,
+    /// Its length.
+    pub length: u32,
+    /// See [`Want::duration`].
+    pub duration: Duration,
+    /// It was missing.
+    pub is_new: bool,
+}
+
+/// What the receiver lacks.
+#[derive(Clone, Copy, Debug)]
+pub struct Demand<'a> {
+    /// In position order.
+    pub wants: &'a [Want],
+    /// The position after the highest held part, or `None` if a push should start at a keyframe.
+    pub frontier: Option<Position>,
+    /// The position after the highest announced part.
+    pub edge: Option<Position>,
+    /// No deadline passes before this time, because the receiver itself was late.
+    pub excused_until: Instant,
+}
+
+/// A message to send to a peer.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Action {
+    /// Subscribe to parts, from this position or else from the newest keyframe.
+    Push(Option<Position>),
+    /// Subscribe to headers instead.
+    StopPush,
+    /// Request these parts.
+    Request(RangeInclusive<Position>),
+    /// Withdraw every request for these parts.
+    Cancel(RangeInclusive<Position>),
+}
+
+/// Assigns the parts of one channel to peers. Drain [`Scheduler::poll_action`] after each call.
+#[derive(Debug, Default)]
+pub struct Scheduler {
+    peers: Vec<Peer>,
+    /// The oldest first.
+    assignments: Vec<Assignment>,
+    actions: VecDeque<(ConnectionId, Action)>,
+    /// When a link of `MIN_RATE_PERCENT` would have carried the parts so far, and when the last arrived.
+    paced_at: Instant,
+    received_at: Instant,
+    /// When a part last arrived so soon after another that the link may be full.
+    saturated_at: Instant,
+    /// When a duplicate that was asked for last arrived.
+    duplicated_at: Instant,
+    /// Until when duplicates are expected, because they were in flight at a cancellation.
+    draining_until: Instant,
+    trial_count: u8,
+    pushed_at: Instant,
+}
+
+#[derive(Debug)]
+struct Assignment {
+    connection: ConnectionId,
+    kind: Kind,
+    /// The positions that the peer has yet to send.
+    first: Position,
+    last: Position,
+    asked_at: Instant,
+    /// When the peer last sent one of them that was missing.
+    progressed_at: Option<Instant>,
+    is_overdue: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Kind {
+    Request,
+    /// It ends when an older push resumes.
+    Push,
+    /// A push that competes with a working one until `ends_at`. It wins with a missing part, or with a
+    /// duplicate that is at most `tolerance` late. It loses with one that is `max_wait` late.
+    Trial {
+        ends_at: Instant,
+        tolerance: Duration,
+        max_wait: Duration,
+    },
+}
+
+impl Scheduler {
+    /// Adds a peer that has been asked for headers or parts, unless it is known.
+    pub fn add_peer(&mut self, now: Instant, connection: ConnectionId, estimate: PeerEstimate) {
+        if self.find_peer(connection).is_none() {
+            self.peers.reserve_exact(1);
+            self.peers.push(Peer::new(now, connection, estimate));
+        }
+    }
+
+    /// Forgets the other peers and their assignments.
+    pub fn retain_peers(&mut self, is_kept: impl Fn(ConnectionId) -> bool) {
+        self.peers.retain(|peer| is_kept(peer.connection()));
+        self.assignments
+            .retain(|assignment| is_kept(assignment.connection));
+    }
+
+    /// Returns the peer on `connection`.
+    pub fn find_peer(&self, connection: ConnectionId) -> Option<&Peer> {
+        self.peers
+            .iter()
+            .find(|peer| peer.connection() == connection)
+    }
+
+    /// Returns the peer on `connection`, to record its headers and replies.
+    pub fn find_peer_mut(&mut self, connection: ConnectionId) -> Option<&mut Peer> {
+        self.peers
+            .iter_mut()
+            .find(|peer| peer.connection() == connection)
+    }
+
+    /// Returns the peer with the oldest push.
+    pub fn source(&self) -> Option<&Peer> {
+        self.find_peer(self.iter_pushes().next()?.connection)
+    }
+
+    /// Returns whether exactly one peer pushes, and nothing else is assigned.
+    pub fn is_settled(&self) -> bool {
+        matches!(&self.assignments[..], [only] if only.kind == Kind::Push)
+    }
+
+    /// Returns whether the peer on `connection` has a push or a request.
+    pub fn is_assigned(&self, connection: ConnectionId) -> bool {
+        self.assignments
+            .iter()
+            .any(|assignment| assignment.connection == connection)
+    }
+
+    /// Returns whether some peer is within its time to deliver `position`.
+    pub fn is_in_flight(&self, position: Position) -> bool {
+        self.assignments.iter().any(|assignment| {
+            assignment.is_pending(position)
+                && self
+                    .find_peer(assignment.connection)
+                    .is_some_and(|peer| peer.head().is_some())
+        })
+    }
+
+    /// Returns the next message and its recipient.
+    pub fn poll_action(&mut self) -> Option<(ConnectionId, Action)> {
+        self.actions.pop_front()
+    }
+
+    /// Asks the peer on `connection` to push, as a hedge if another one does.
+    pub fn start_push(&mut self, now: Instant, connection: ConnectionId, start: Option<Position>) {
+        self.assign_push(now, connection, start, Kind::Push);
+    }
+
+    /// Lets the peer on `connection` replace a working source, if its parts from `start` on are at most
+    /// `tolerance` later.
+    pub fn start_trial(
+        &mut self,
+        now: Instant,
+        connection: ConnectionId,
+        start: Option<Position>,
+        tolerance: Duration,
+    ) {
+        if let Some(peer) = self.find_peer(connection) {
+            // Slow start must also clear the queue that builds up meanwhile.
+            let ends_at =
+                now + peer.estimate_response_time(MAX_PART_LENGTH as u32) * 2 + MAX_CREDIT * 2;
+            let max_wait = self
+                .source()
+                .map_or(Duration::MAX, |source| source.lateness() + MAX_CREDIT);
+            self.assign_push(
+                now,
+                connection,
+                start,
+                Kind::Trial {
+                    ends_at,
+                    tolerance,
+                    max_wait,
+                },
+            );
+        }
+    }
+
+    /// Ends every assignment.
+    pub fn cancel_all(&mut self, now: Instant) {
+        self.cancel_assignments(now, |_| true);
+    }
+
+    /// Withdraws the parts before `position`, which the receiver has given up.
+    pub fn cancel_before(&mut self, now: Instant, position: Position) {
+        let last = get_previous(position);
+        for assignment in &mut self.assignments {
+            if assignment.first < position && position <= assignment.last {
+                let first = std::mem::replace(&mut assignment.first, position);
+                (assignment.asked_at, assignment.progressed_at) = (now, None);
+                self.actions
+                    .push_back((assignment.connection, Action::Cancel(first..=last)));
+                self.draining_until = now + REQUEST_LIFETIME;
+            }
+        }
+    }
+
+    /// Forgets the positions above `highest`, which a revoked key signed, and the misses they caused.
+    pub fn reset_positions(&mut self, highest: Position) {
+        self.peers
+            .iter_mut()
+            .for_each(|peer| peer.reset_head(highest));
+        for assignment in &mut self.assignments {
+            (assignment.first, assignment.is_overdue) = (assignment.first.min(highest), false);
+        }
+    }
+
+    /// Records a part, and ends the race that it decides.
+    pub fn record_part(&mut self, now: Instant, connection: ConnectionId, arrival: &Arrival) {
+        let Some(peer) = self.find_peer_mut(connection) else {
+            return;
+        };
+        let slow_start = peer.estimate().round_trip() * SLOW_START_ROUND_TRIP_COUNT;
+        peer.record_part(now, arrival);
+        let position = arrival.position;
+        let index = self.assignments.iter().rposition(|assignment| {
+            assignment.connection == connection && assignment.covers(position)
+        });
+        let assignment = index.map(|index| &self.assignments[index]);
+        // An unrequested duplicate earns no peer any time.
+        let is_expected = assignment.map_or(now < self.draining_until, |assignment| {
+            assignment.kind != Kind::Push
+        });
+        if arrival.is_new || is_expected {
+            let is_restart = arrival.is_new
+                && assignment.is_some_and(|assignment| {
+                    now - assignment.asked_at < slow_start
+                        || assignment.is_overdue
+                        || assignment.progressed_at.is_none()
+                });
+            let paced_at = self.paced_at + get_transfer_limit(arrival.duration);
+            self.paced_at = paced_at.clamp(
+                if is_restart { now } else { paced_at.min(now) },
+                now + MAX_CREDIT,
+            );
+            if now - std::mem::replace(&mut self.received_at, now)
+                <= get_transfer_limit(arrival.duration)
+            {
+                self.saturated_at = now;
+            }
+            if !arrival.is_new {
+                self.duplicated_at = now;
+            }
+        }
+        let Some(index) = index else {
+            return;
+        };
+        let assignment = &mut self.assignments[index];
+        assignment.first = arrival.next_position;
+        let (kind, asked_at) = (assignment.kind, assignment.asked_at);
+        let is_winner = arrival.is_new
+            || matches!(kind, Kind::Trial { tolerance, .. } if now - arrival.announced_at < tolerance);
+        if !is_winner {
+            // A trial doubles the download, which a slow link cannot carry.
+            let is_lost = matches!(kind, Kind::Trial { max_wait, .. } if now - arrival.announced_at > max_wait);
+            return self.cancel_assignments(now, |other| is_lost && other.connection == connection);
+        }
+        (assignment.progressed_at, assignment.is_overdue) = (Some(now), false);
+        if kind == Kind::Request {
+            return self.cancel_assignments(now, |other| {
+                other.kind == Kind::Request
+                    && other.connection != connection
+                    && other.covers(position)
+            });
+        }
+        assignment.kind = Kind::Push;
+        let is_reliable = self
+            .source()
+            .is_some_and(|source| source.miss_count() < MAX_MISS_COUNT);
+        // The earlier parts of a replaced source that is sending are probably in flight.
+        for other in &mut self.assignments {
+            if (is_reliable || other.asked_at > asked_at)
+                && other.kind == Kind::Push
+                && !other.is_overdue
+                && other.first < position
+            {
+                let action = Action::Cancel(position..=LAST_POSITION);
+                self.actions
+                    .extend([Action::StopPush, action].map(|action| (other.connection, action)));
+                (other.kind, other.last) = (Kind::Request, get_previous(position));
+            }
+        }
+        self.cancel_assignments(now, |other| {
+            other.connection != connection
+                && match other.kind {
+                    Kind::Request => false,
+                    Kind::Push => true,
+                    Kind::Trial { .. } => other.is_overdue || other.asked_at <= asked_at,
+                }
+        });
+    }
+
+    /// Makes the assignments that are due, and returns the next deadline. Only a peer that `is_idle`,
+    /// with no unanswered message, is asked. Each new peer in a race costs one retry of `budget`.
+    pub fn assign_parts(
+        &mut self,
+        now: Instant,
+        demand: &Demand,
+        is_idle: impl Fn(ConnectionId) -> bool,
+        budget: &mut RetryBudget,
+    ) -> Option<Instant> {
+        self.peers
+            .iter_mut()
+            .for_each(|peer| peer.forget_old_misses(now));
+        self.end_finished_assignments(now, demand);
+        self.mark_overdue_assignments(now, demand);
+        self.assign_pushes(now, demand, &is_idle, budget);
+        let reorder_deadline = self.assign_requests(now, demand, &is_idle, budget);
+        let trial_deadlines =
+            self.assignments
+                .iter()
+                .filter_map(|assignment| match assignment.kind {
+                    Kind::Trial { ends_at, .. } => Some(ends_at).filter(|&ends_at| ends_at > now),
+                    _ => None,
+                });
+        let deadlines = trial_deadlines.chain(reorder_deadline).min();
+        self.mark_overdue_assignments(now, demand)
+            .into_iter()
+            .chain(deadlines)
+            .min()
+    }
+
+    fn end_finished_assignments(&mut self, now: Instant, demand: &Demand) {
+        self.assignments.retain(|assignment| {
+            assignment.kind != Kind::Request
+                || assignment.first <= assignment.last && !assignment.has_expired(now)
+        });
+        let has_source =
+            (self.iter_pushes()).any(|push| push.kind == Kind::Push && !push.is_overdue);
+        let source = self.source().map(Peer::connection);
+        self.cancel_assignments(now, |assignment| match assignment.kind {
+            Kind::Request => assignment.find_want(demand).is_none(),
+            Kind::Trial { ends_at, .. } if has_source && now >= ends_at => true,
+            _ => Some(assignment.connection) != source && assignment.has_expired(now),
+        });
+    }
+
+    /// Judges each assignment by the first want that it covers. Returns the earliest future deadline.
+    fn mark_overdue_assignments(&mut self, now: Instant, demand: &Demand) -> Option<Instant> {
+        self.paced_at = self.paced_at.max(demand.wants.first()?.announced_at);
+        let deadlines = (0..self.assignments.len()).filter_map(|index| {
+            let assignment =
+                Some(&self.assignments[index]).filter(|assignment| !assignment.is_overdue)?;
+            let (connection, want) = (assignment.connection, assignment.find_want(demand)?);
+            let deadline = self.get_deadline(assignment, self.find_peer(connection)?, want);
+            let deadline = deadline.max(demand.excused_until);
+            if deadline <= now {
+                self.assignments[index].is_overdue = true;
+                self.find_peer_mut(connection)?.record_miss(now);
+            }
+            (deadline > now).then_some(deadline)
+        });
+        deadlines.min()
+    }
+
+    fn get_deadline(&self, assignment: &Assignment, peer: &Peer, want: &Want) -> Instant {
+        let round_trip = peer.estimate().round_trip();
+        let response_time =
+            peer.estimate_response_time(want.length) + SLACK.max(round_trip * 2 / 3);
+        let deadline =
+            (want.announced_at + peer.get_push_timeout()).max(assignment.asked_at + response_time);
+        let transfer_time = get_transfer_limit(want.duration);
+        let started_at = want.announced_at.max(assignment.asked_at);
+        let pause = transfer_time + round_trip + SLACK;
+        let progressed_at = assignment.progressed_at.filter(|&time| time >= started_at);
+        let deadline = progressed_at.map_or(deadline, |time| {
+            deadline.max(self.paced_at.min(time + MAX_CREDIT) + pause)
+        });
+        // Other parts may be filling the link. If duplicates do, a hedge would only add more.
+        let limit = deadline.max(self.duplicated_at + REQUEST_LIFETIME / 2) + MAX_CREDIT;
+        match self.saturated_at >= started_at {
+            true => (self.saturated_at + pause).clamp(deadline, limit),
+            false => deadline,
+        }
+    }
+
+    /// Appoints a source, hedges one that is overdue, or tries a better one.
+    fn assign_pushes(
+        &mut self,
+        now: Instant,
+        demand: &Demand,
+        is_idle: &impl Fn(ConnectionId) -> bool,
+        budget: &mut RetryBudget,
+    ) {
+        let want = demand
+            .wants
+            .iter()
+            .find(|want| demand.is_beyond_frontier(want));
+        let length = want.map_or(MAX_PART_LENGTH as u32, |want| want.length);
+        let mut candidates: Vec<_> = (self.peers.iter())
+            .filter(|peer| is_idle(peer.connection()) && !self.is_pushing(peer.connection()))
+            .filter(|peer| want.is_none_or(|want| peer.has_announced(*want.positions.start())))
+            .collect();
+        candidates.sort_by_key(|peer| peer.estimate_cost(now, length));
+        let Some(&best) = candidates.first() else {
+            return;
+        };
+        let candidates: Vec<_> = candidates.iter().map(|peer| peer.connection()).collect();
+        let Some(source) = self.source() else {
+            return self.start_push(now, candidates[0], demand.frontier);
+        };
+        let is_unreliable = source.miss_count() >= best.miss_count().saturating_add(MAX_MISS_COUNT);
+        let hedge_count = want.map_or(0, |want| self.count_due_hedges(now, want, best, is_idle));
+        let is_trial_due = hedge_count == 0
+            && self.iter_pushes().count() == 1
+            && self.is_trial_due(now, source, best, is_unreliable);
+        // A source that is sending would stay ahead of a peer that starts where it is.
+        let is_sending = want.is_some_and(|want| {
+            source.has_delivered_since(want.announced_at.max(now - MAX_CREDIT))
+        });
+        if is_trial_due || hedge_count > 0 && (is_unreliable || is_sending) {
+            if budget.try_acquire(now) {
+                self.trial_count = self.trial_count.saturating_add(is_trial_due.into());
+                let start = demand.edge.filter(|_| is_trial_due || is_sending);
+                self.start_trial(
+                    now,
+                    candidates[0],
+                    start.or(demand.frontier),
+                    Duration::ZERO,
+                );
+            }
+            return;
+        }
+        for connection in candidates.into_iter().take(hedge_count) {
+            if budget.try_acquire(now) {
+                self.start_push(now, connection, demand.frontier);
+            }
+        }
+    }
+
+    /// Returns how many peers join the race for `want`. Each peer that answers but withholds adds one,
+    /// so a run of them costs few rounds.
+    fn count_due_hedges(
+        &self,
+        now: Instant,
+        want: &Want,
+        best: &Peer,
+        is_idle: &impl Fn(ConnectionId) -> bool,
+    ) -> usize {
+        let arrival_at = now + best.estimate_response_time(want.length) + MIN_GAIN;
+        let is_overtaken = |push: &Assignment| {
+            push.progressed_at.is_none()
+                && best.is_warm()
+                && best.miss_count() == 0
+                && self.find_peer(push.connection).is_some_and(|peer| {
+                    arrival_at < push.asked_at + peer.estimate_response_time(want.length)
+                })
+        };
+        if self
+            .iter_pushes()
+            .any(|push| !push.is_overdue && !is_overtaken(push))
+        {
+            return 0;
+        }
+        let withheld = self
+            .iter_pushes()
+            .filter(|push| push.is_overdue && is_idle(push.connection));
+        withheld.count().max(1)
+    }
+
+    /// Each trial quadruples the interval to the next, since on a slow link headers are always earlier.
+    fn is_trial_due(&self, now: Instant, source: &Peer, best: &Peer, is_unreliable: bool) -> bool {
+        let interval = REQUEST_LIFETIME * 4u32.pow(self.trial_count.min(3).into());
+        // Distance alone is no reason: every receiver would move to the near peers and fill them.
+        let distance =
+            (source.estimate().round_trip()).saturating_sub(best.estimate().round_trip()) / 2;
+        let gain = MIN_GAIN * (1 + u32::from(!best.is_warm())) + distance;
+        now - self.pushed_at >= interval
+            && best.is_announcing(now)
+            && best.is_sampled()
+            && best.miss_count() == 0
+            && self.paced_at < now
+            && now - self.saturated_at >= MAX_CREDIT
+            && (is_unreliable || source.get_excess_lateness() > best.lateness() + gain)
+    }
+
+    /// Requests the wants that no push will bring. Returns when a skipped part is next due.
+    fn assign_requests(
+        &mut self,
+        now: Instant,
+        demand: &Demand,
+        is_idle: &impl Fn(ConnectionId) -> bool,
+        budget: &mut RetryBudget,
+    ) -> Option<Instant> {
+        let old_count = self.assignments.len();
+        let (mut deadline, mut previous_last) = (None, None);
+        for want in demand.wants {
+            let (first, last) = want.positions.clone().into_inner();
+            let previous_last = previous_last.replace(last).filter(|_| want.is_adjacent);
+            let is_pending = |assignment: &Assignment| assignment.is_pending(first);
+            if demand.is_beyond_frontier(want) && self.iter_pushes().any(|push| push.covers(first))
+                || self.assignments.iter().any(is_pending)
+            {
+                continue;
+            }
+            if now < want.announced_at + SLACK {
+                deadline = Some(want.announced_at + SLACK);
+                break;
+            }
+            let is_asked = |peer: &Peer| {
+                let mut assignments = self.assignments.iter();
+                assignments
+                    .any(|other| other.connection == peer.connection() && other.covers(first))
+            };
+            let peers = (self.peers.iter()).filter(|peer| {
+                peer.has_announced(first) && is_idle(peer.connection()) && !is_asked(peer)
+            });
+            let Some(peer) = peers.min_by_key(|peer| peer.estimate_cost(now, want.length)) else {
+                continue;
+            };
+            let (connection, is_delivering) = (peer.connection(), peer.is_delivering(now));
+            let new_request = self.assignments[old_count..].last_mut();
+            match new_request.filter(|request| request.connection == connection) {
+                Some(request) if Some(request.last) == previous_last => request.last = last,
+                request if is_delivering || request.is_some() || budget.try_acquire(now) => {
+                    self.assignments.push(Assignment::new(
+                        now,
+                        connection,
+                        Kind::Request,
+                        first..=last,
+                    ));
+                }
+                _ => break,
+            }
+        }
+        for request in &self.assignments[old_count..] {
+            let action = Action::Request(request.first..=request.last);
+            self.actions.push_back((request.connection, action));
+        }
+        deadline
+    }
+
+    fn assign_push(
+        &mut self,
+        now: Instant,
+        connection: ConnectionId,
+        start: Option<Position>,
+        kind: Kind,
+    ) {
+        let positions = start.unwrap_or_default()..=LAST_POSITION;
+        self.assignments
+            .push(Assignment::new(now, connection, kind, positions));
+        self.actions.push_back((connection, Action::Push(start)));
+        self.pushed_at = now;
+    }
+
+    fn cancel_assignments(&mut self, now: Instant, is_cancelled: impl Fn(&Assignment) -> bool) {
+        for assignment in self
+            .assignments
+            .extract_if(.., |assignment| is_cancelled(assignment))
+        {
+            let Assignment {
+                connection,
+                first,
+                last,
+                ..
+            } = assignment;
+            if assignment.kind != Kind::Request {
+                self.actions.push_back((connection, Action::StopPush));
+            }
+            self.actions
+                .push_back((connection, Action::Cancel(first..=last)));
+            self.draining_until = now + REQUEST_LIFETIME;
+        }
+    }
+
+    fn iter_pushes(&self) -> impl Iterator<Item = &Assignment> {
+        self.assignments
+            .iter()
+            .filter(|assignment| assignment.kind != Kind::Request)
+    }
+
+    fn is_pushing(&self, connection: ConnectionId) -> bool {
+        self.iter_pushes().any(|push| push.connection == connection)
+    }
+}
+
+impl Demand<'_> {
+    fn is_beyond_frontier(&self, want: &Want) -> bool {
+        self.frontier
+            .is_none_or(|frontier| *want.positions.start() >= frontier)
+    }
+}
+
+impl Assignment {
+    fn new(
+        now: Instant,
+        connection: ConnectionId,
+        kind: Kind,
+        positions: RangeInclusive<Position>,
+    ) -> Self {
+        let (first, last) = positions.into_inner();
+        Self {
+            connection,
+            kind,
+            first,
+            last,
+            asked_at: now,
+            progressed_at: None,
+            is_overdue: false,
+        }
+    }
+
+    fn covers(&self, position: Position) -> bool {
+        (self.first..=self.last).contains(&position)
+    }
+
+    fn has_expired(&self, now: Instant) -> bool {
+        self.is_overdue && now - self.asked_at >= REQUEST_LIFETIME
+    }
+
+    fn is_pending(&self, position: Position) -> bool {
+        !self.is_overdue && self.covers(position)
+    }
+
+    fn find_want<'a>(&self, demand: &Demand<'a>) -> Option<&'a Want> {
+        let mut wants = demand.wants.iter();
+        wants.find(|want| {
+            *want.positions.start() <= self.last && *want.positions.end() >= self.first
+        })
+    }
+}
+
+/// Returns the highest position below `position`.
+fn get_previous(position: Position) -> Position {
+    match position.part.checked_sub(1) {
+        Some(part) => Position::new(position.sequence, part),
+        None => Position::new(position.sequence.saturating_sub(1), u16::MAX),
+    }
+}
+
+/// Returns the longest time in which a usable link carries a part of `duration`.
+fn get_transfer_limit(duration: Duration) -> Duration {
+    duration * 100 / MIN_RATE_PERCENT
+}

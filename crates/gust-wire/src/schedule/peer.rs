@@ -1,0 +1,214 @@
+//! What a scheduler knows of one peer.
+
+use std::time::Duration;
+
+use gust_log::Position;
+
+use super::{Arrival, PeerEstimate, get_transfer_limit};
+use crate::{ConnectionId, Instant};
+
+/// A peer counts as delivering or announcing for a little longer than the longest part.
+const ACTIVITY_DURATION: Duration = Duration::from_millis(1200);
+/// Time for a peer that holds only headers to fetch a first part. Each recent miss costs a peer as much.
+const COLD_FEED_DELAY: Duration = Duration::from_millis(400);
+/// Misses are forgotten this long after the latest.
+const MISS_MEMORY: Duration = Duration::from_secs(10);
+/// Limits on the time for a push to deliver a part that any peer has announced. Within them it follows
+/// the peer's own lateness, like a retransmission timeout.
+const MIN_PUSH_TIMEOUT: Duration = Duration::from_millis(120);
+const MAX_PUSH_TIMEOUT: Duration = Duration::from_millis(400);
+
+/// A peer that announces parts, and can be asked for them.
+#[derive(Debug)]
+pub struct Peer {
+    connection: ConnectionId,
+    estimate: PeerEstimate,
+    added_at: Instant,
+    /// It holds payloads.
+    is_warm: bool,
+    /// The highest position that it has announced, and when.
+    head: Option<(Position, Instant)>,
+    /// When it last sent any part.
+    received_at: Instant,
+    /// The interval between its last two parts that arrived faster than the stream.
+    transfer_time: Duration,
+    /// When it last sent a part that was missing.
+    delivered_at: Option<Instant>,
+    /// Smoothed delay of its messages after each part's first announcement, and the mean deviation.
+    lateness: Duration,
+    deviation: Duration,
+    sample_count: u8,
+    miss_count: u8,
+    missed_at: Instant,
+    /// It has delivered nothing since its latest miss.
+    is_overdue: bool,
+}
+
+impl Peer {
+    pub(super) fn new(now: Instant, connection: ConnectionId, estimate: PeerEstimate) -> Self {
+        Self {
+            connection,
+            estimate,
+            added_at: now,
+            is_warm: false,
+            head: None,
+            received_at: Instant::default(),
+            transfer_time: Duration::ZERO,
+            delivered_at: None,
+            lateness: Duration::ZERO,
+            deviation: MIN_PUSH_TIMEOUT / 4,
+            sample_count: 0,
+            miss_count: 0,
+            missed_at: Instant::default(),
+            is_overdue: false,
+        }
+    }
+
+    /// Records the peer's acceptance of a subscription. It `is_warm` if it holds payloads.
+    pub fn record_acceptance(&mut self, is_warm: bool) {
+        self.is_warm = is_warm;
+    }
+
+    /// Records the time from a request to its short reply.
+    pub fn record_round_trip(&mut self, sample: Duration) {
+        self.estimate.record_round_trip(sample);
+    }
+
+    /// Records a header, alone or with its part, that some peer first sent at `announced_at`.
+    pub fn record_header(&mut self, now: Instant, position: Position, announced_at: Instant) {
+        if self.has_announced(position) {
+            return;
+        }
+        if self.head.replace((position, now)).is_some() && announced_at > self.added_at {
+            let (sample, weight) = (now - announced_at, u32::from(self.sample_count.min(3)));
+            self.deviation = (self.deviation * 15 + sample.abs_diff(self.lateness)) / 16;
+            self.lateness = (self.lateness * weight + sample) / (weight + 1);
+            self.sample_count = self.sample_count.saturating_add(1);
+        }
+    }
+
+    pub(super) fn record_part(&mut self, now: Instant, arrival: &Arrival) {
+        let previous_at = std::mem::replace(&mut self.received_at, now);
+        let interval = now - previous_at;
+        let was_queued = arrival.announced_at <= previous_at && interval < ACTIVITY_DURATION
+            || interval < arrival.duration / 2;
+        self.estimate
+            .record_delivery(arrival.length.into(), was_queued.then_some(interval));
+        if interval < get_transfer_limit(arrival.duration) {
+            self.transfer_time = interval;
+        }
+        self.is_warm = true;
+        if arrival.is_new {
+            (self.delivered_at, self.is_overdue) = (Some(now), false);
+        }
+    }
+
+    /// Records that the peer did not deliver in time.
+    pub fn record_miss(&mut self, now: Instant) {
+        if !std::mem::replace(&mut self.is_overdue, true) {
+            self.miss_count = self.miss_count.saturating_add(1);
+        }
+        self.missed_at = now;
+    }
+
+    pub(super) fn forget_old_misses(&mut self, now: Instant) {
+        if now - self.missed_at >= MISS_MEMORY {
+            (self.miss_count, self.is_overdue) = (0, false);
+        }
+    }
+
+    pub(super) fn reset_head(&mut self, highest: Position) {
+        self.head = self.head.map(|(head, time)| (head.min(highest), time));
+        (self.miss_count, self.is_overdue) = (0, false);
+    }
+
+    /// Returns the connection.
+    pub fn connection(&self) -> ConnectionId {
+        self.connection
+    }
+
+    /// Returns the estimate of the connection.
+    pub fn estimate(&self) -> &PeerEstimate {
+        &self.estimate
+    }
+
+    /// Returns whether the peer holds payloads.
+    pub fn is_warm(&self) -> bool {
+        self.is_warm
+    }
+
+    /// Returns the highest position that the peer has announced, and when.
+    pub fn head(&self) -> Option<(Position, Instant)> {
+        self.head
+    }
+
+    /// Returns the smoothed delay of the peer after the earliest one.
+    pub fn lateness(&self) -> Duration {
+        self.lateness
+    }
+
+    /// Returns the number of recent misses.
+    pub fn miss_count(&self) -> u8 {
+        self.miss_count
+    }
+
+    /// Returns whether the peer has delivered nothing since it missed a deadline.
+    pub fn is_overdue(&self) -> bool {
+        self.is_overdue
+    }
+
+    /// Returns whether the peer has announced `position` or a later one.
+    pub fn has_announced(&self, position: Position) -> bool {
+        self.head.is_some_and(|(head, _)| head >= position)
+    }
+
+    /// Returns whether the peer has lately announced a new part.
+    pub fn is_announcing(&self, now: Instant) -> bool {
+        self.head
+            .is_some_and(|(_, time)| now - time < ACTIVITY_DURATION)
+    }
+
+    /// Returns whether the peer has lately sent a part that was missing.
+    pub fn is_delivering(&self, now: Instant) -> bool {
+        self.has_delivered_since(now - ACTIVITY_DURATION)
+    }
+
+    pub(super) fn has_delivered_since(&self, time: Instant) -> bool {
+        self.delivered_at
+            .is_some_and(|delivered_at| delivered_at > time)
+    }
+
+    /// Returns whether the peer's lateness rests on enough headers to compare it.
+    pub(super) fn is_sampled(&self) -> bool {
+        self.sample_count >= 2
+    }
+
+    /// Returns the lateness that the receiver's own link cannot explain.
+    pub(super) fn get_excess_lateness(&self) -> Duration {
+        self.lateness.saturating_sub(self.transfer_time)
+    }
+
+    /// Returns the time for a pushed part.
+    pub(super) fn get_push_timeout(&self) -> Duration {
+        (self.lateness + self.deviation * 4 + self.estimate.round_trip() / 2)
+            .clamp(MIN_PUSH_TIMEOUT, MAX_PUSH_TIMEOUT)
+    }
+
+    /// Returns how long an honest peer needs from a request to the end of a part of `length` bytes.
+    pub(super) fn estimate_response_time(&self, length: u32) -> Duration {
+        self.estimate.estimate_latency(length.into()) + COLD_FEED_DELAY * u32::from(!self.is_warm)
+    }
+
+    /// Returns the response time with penalties for risk. The peer with the lowest is asked first.
+    pub(super) fn estimate_cost(&self, now: Instant, length: u32) -> Duration {
+        let risk_count = u32::from(self.miss_count)
+            + u32::from(!self.is_delivering(now))
+            + u32::from(!self.is_warm)
+            + 8 * u32::from(self.is_overdue);
+        let silence = now - self.head.map_or(Instant::default(), |(_, time)| time);
+        self.estimate_response_time(length)
+            + self.lateness
+            + silence.min(MISS_MEMORY).saturating_sub(COLD_FEED_DELAY / 2) * 2
+            + COLD_FEED_DELAY * risk_count
+    }
+}
