@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::rejection::ensure;
 use crate::{
-    ATTRIBUTE_KIND_COUNT, Advertisement, ChannelAttribute, ChannelGrant, ChannelId,
-    ChannelVerifier, ConflictProof, Delegated, Delegation, Denial, NetworkAttribute, NetworkId,
-    PublicKey, Record, Rejection, SessionRecord, Signed,
+    ATTRIBUTE_KIND_COUNT, Advertisement, AttributeValue, ChannelAttribute, ChannelGrant, ChannelId,
+    ChannelProfile, ChannelVerifier, ConflictProof, Delegated, Delegation, Denial,
+    NetworkAttribute, NetworkId, PublicKey, Record, Rejection, SessionRecord, Signed,
 };
 
 /// Revokes every delegation whose serial is below `floor`. Signed by the identity key.
@@ -163,7 +163,7 @@ impl ControlRecord {
     }
 }
 
-/// One channel's revocation floor and conflict proof.
+/// One channel's revocation floor, conflict proof and profile.
 #[derive(Clone, Debug)]
 pub struct ChannelControl {
     channel: ChannelId,
@@ -171,6 +171,7 @@ pub struct ChannelControl {
     floor: u64,
     floor_record: Option<ControlRecord>,
     proof: Option<ConflictProof>,
+    profile: Option<Delegated<ChannelAttribute>>,
 }
 
 impl ChannelControl {
@@ -182,6 +183,7 @@ impl ChannelControl {
             floor: 0,
             floor_record: None,
             proof: None,
+            profile: None,
         }
     }
 
@@ -223,6 +225,40 @@ impl ChannelControl {
             self.floor_record = Some(record.clone());
         }
         Ok(true)
+    }
+
+    /// Verifies and stores `record` if it is a newer profile of this channel, and returns whether it
+    /// did. Any other record is ignored.
+    pub fn apply_profile(&mut self, record: &ControlRecord) -> Result<bool, Rejection> {
+        let ControlRecord::ChannelAttribute(attribute) = record else {
+            return Ok(false);
+        };
+        if (attribute.channel(), attribute.kind()) != (self.channel, ChannelProfile::KIND)
+            || Some(attribute.version()) <= self.profile.as_ref().map(Delegated::version)
+        {
+            return Ok(false);
+        }
+        // Relays rightly carry an attribute whose key has restrictions that they cannot judge.
+        record.verify(&[])?;
+        let is_valid = attribute.verify(self.channel).is_ok()
+            && self
+                .network
+                .is_none_or(|network| attribute.delegation.check_network(network).is_ok());
+        if is_valid {
+            self.profile = Some(attribute.clone());
+        }
+        Ok(is_valid)
+    }
+
+    /// Returns the name and title. They are empty if their key is revoked or they are not valid text.
+    pub fn profile(&self) -> ChannelProfile {
+        let attribute = self
+            .profile
+            .as_ref()
+            .filter(|attribute| !self.is_revoked(attribute.serial()));
+        attribute
+            .and_then(|attribute| attribute.decode_value())
+            .unwrap_or_default()
     }
 
     /// Returns a verifier for the same channel and network.

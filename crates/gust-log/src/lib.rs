@@ -20,6 +20,7 @@ mod membership;
 mod notice;
 mod part;
 mod placement;
+mod profile;
 mod rejection;
 mod rendition;
 mod session_key;
@@ -54,6 +55,7 @@ pub use placement::{
     HOME_COUNT, MAX_RANK_WEIGHT_MBIT, RankKey, SAVED_DOMAIN_COUNT, compute_rank_order,
     compute_sample_rank, compute_storage_order, count_domains,
 };
+pub use profile::{ChannelProfile, MAX_NAME_LENGTH, MAX_TITLE_LENGTH, ProfileError};
 pub use rejection::Rejection;
 pub use rendition::{MAX_RENDITION_COUNT, RenditionChunk, RenditionSet};
 pub use session_key::{IDENTITY_SERIAL, SessionKey, delegate_key};

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use gust_log::{
-    ChannelId, MAX_INIT_LENGTH, MAX_RENDITION_COUNT, RenditionChunk, SecretKey, SessionKey,
+    ChannelId, ChannelProfile, MAX_INIT_LENGTH, MAX_RENDITION_COUNT, RenditionChunk, SecretKey,
+    SessionKey,
 };
 use gust_wire::{Instant, Network};
 
@@ -33,6 +34,8 @@ pub struct PublisherConfig {
     pub network: Network,
     /// The signing key.
     pub credentials: Credentials,
+    /// The name and title. They replace those of an earlier run, even if they are empty.
+    pub profile: ChannelProfile,
     /// Lifetime of automatic session keys, clamped to between 1 s and [`MAX_KEY_LIFETIME`].
     pub key_lifetime: Duration,
     /// Limit on the segments that await receipts.
@@ -105,6 +108,7 @@ impl PublisherConfig {
         Self {
             network,
             credentials,
+            profile: ChannelProfile::default(),
             key_lifetime: DEFAULT_KEY_LIFETIME,
             max_spool_bytes: DEFAULT_MAX_SPOOL_BYTES,
             connect_timeout: None,

@@ -1,10 +1,13 @@
-//! Share links: `gust://CHANNEL?authority=KEY&seed=SEED&relay=ADDRESS`.
+//! Share links: `gust://CHANNEL?authority=KEY&seed=SEED&relay=ADDRESS`, alone or as the fragment of
+//! a player's URL.
 
+use std::borrow::Cow;
 use std::fmt;
 use std::str::FromStr;
 
 use data_encoding::BASE32_NOPAD_NOCASE;
 use gust_log::{ChannelId, KeyParseError, PublicKey};
+use serde::{Deserialize, Serialize};
 
 use crate::{Admission, ContactError, MIN_SEARCH_WIDTH, Network, SeedError, Transport};
 
@@ -27,12 +30,23 @@ pub struct ShareLink {
     pub network: Network,
 }
 
+/// The `https://` or `http://` URL of a player page, without a fragment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub struct PlayerAddress(String);
+
 /// Why text is not a share link.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "the error messages document the variants")]
 pub enum LinkError {
     #[error("a share link starts with \"{SCHEME}\"")]
     MissingScheme,
+    #[error("the URL has no \"#{SCHEME}\" part; copy the whole link and quote it in the shell")]
+    MissingFragment,
+    #[error(
+        "invalid player address {0:?}: expected an https:// or http:// URL without spaces or '#'"
+    )]
+    InvalidPlayer(String),
     #[error("the share link exceeds {MAX_LINK_LENGTH} bytes")]
     Oversized,
     #[error("the share link has no `{0}` parameter; copy the whole link and quote it in the shell")]
@@ -76,6 +90,66 @@ impl ShareLink {
         };
         Self { channel, network }
     }
+
+    /// Returns the link that opens in a browser, if the network names a player. The fragment is not
+    /// sent to the web server.
+    pub fn to_player_url(&self) -> Option<String> {
+        let PlayerAddress(address) = self.network.player.as_ref()?;
+        Some(format!("{address}#{self}"))
+    }
+}
+
+impl TryFrom<String> for PlayerAddress {
+    type Error = LinkError;
+
+    fn try_from(text: String) -> Result<Self, LinkError> {
+        let address = text.trim().trim_end_matches('#');
+        let is_invalid = |character: char| {
+            character == '#' || character.is_whitespace() || character.is_control()
+        };
+        match strip_web_scheme(address)
+            .is_some_and(|rest| !rest.is_empty() && !rest.contains(is_invalid))
+        {
+            true => Ok(Self(address.into())),
+            false => Err(LinkError::InvalidPlayer(text)),
+        }
+    }
+}
+
+fn strip_prefix<'a>(text: &'a str, prefix: &str) -> Option<&'a str> {
+    let (start, rest) = text.split_at_checked(prefix.len())?;
+    start.eq_ignore_ascii_case(prefix).then_some(rest)
+}
+
+fn strip_web_scheme(text: &str) -> Option<&str> {
+    strip_prefix(text, "https://").or(strip_prefix(text, "http://"))
+}
+
+/// Undoes the percent-encoding of a whole URL, which shows in the absence of its `://`.
+fn decode_url(text: &str) -> Cow<'_, str> {
+    match form_urlencoded::parse(text.as_bytes()).next() {
+        Some((decoded, value)) if !text.contains("://") && value.is_empty() => decoded,
+        _ => text.into(),
+    }
+}
+
+/// Returns what follows `gust://`, in a link as people paste it: quoted, encoded, or in a player's URL.
+fn extract_location(text: &str) -> Result<String, LinkError> {
+    let is_delimiter =
+        |character: char| character.is_whitespace() || "\"'`<>“”‘’\u{feff}".contains(character);
+    let text = decode_url(text.trim_matches(is_delimiter));
+    let location = match strip_web_scheme(&text) {
+        None => strip_prefix(&text, SCHEME)
+            .ok_or(LinkError::MissingScheme)?
+            .to_owned(),
+        Some(rest) => {
+            let fragment = decode_url(rest.split_once('#').map_or("", |(_, fragment)| fragment));
+            strip_prefix(&fragment, SCHEME)
+                .ok_or(LinkError::MissingFragment)?
+                .to_owned()
+        }
+    };
+    Ok(location.replace("&amp;", "&"))
 }
 
 /// Reads a key in base32, or in the hexadecimal of `network.toml` and of earlier links.
@@ -100,12 +174,8 @@ impl FromStr for ShareLink {
         if text.len() > MAX_LINK_LENGTH {
             return Err(LinkError::Oversized);
         }
-        let (_, location) = text
-            .trim()
-            .split_at_checked(SCHEME.len())
-            .filter(|(scheme, _)| scheme.eq_ignore_ascii_case(SCHEME))
-            .ok_or(LinkError::MissingScheme)?;
-        let (channel, query) = location.split_once('?').unwrap_or((location, ""));
+        let location = extract_location(text)?;
+        let (channel, query) = location.split_once('?').unwrap_or((&location, ""));
         let channel = channel
             .trim_end_matches('/')
             .parse()
@@ -141,6 +211,7 @@ impl FromStr for ShareLink {
             bootstrap,
             id,
             seeds,
+            player: None,
         };
         Ok(Self { channel, network })
     }

@@ -9,6 +9,8 @@ use gust_log::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::link::PlayerAddress;
+
 use crate::Seed;
 
 /// Version of `network.toml`.
@@ -32,6 +34,9 @@ pub struct Network {
     /// Sources of many more relays, which clients prefer to `bootstrap`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub seeds: Vec<Seed>,
+    /// The page of a browser player, which share links open.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub player: Option<PlayerAddress>,
 }
 
 impl Network {

@@ -2,6 +2,7 @@
 
 mod evolution;
 mod placement;
+mod profile;
 mod renditions;
 mod vectors;
 mod verification;

@@ -179,6 +179,9 @@ impl Publisher {
             self.output
                 .emit_event(PublisherEvent::KeyChanged(delegation));
         }
+        if let Some(key) = self.keys.current_key() {
+            self.profile.sign_profile(key, sequence, &self.control);
+        }
         let remaining_seconds = self.keys.final_sequence().map(|last| last - sequence);
         if let Some(remaining_seconds) =
             remaining_seconds.filter(|seconds| KEY_WARNING_SECONDS.contains(seconds))

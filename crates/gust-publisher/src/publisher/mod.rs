@@ -4,6 +4,7 @@ mod broadcast;
 mod homes;
 mod output;
 mod probe;
+mod profile;
 mod receive;
 mod replication;
 mod segmenter;
@@ -14,12 +15,15 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use gust_log::{ChannelControl, ChannelId, HOME_COUNT, Position, SessionKey, SignedHeader};
-use gust_wire::{Command, IngestMessage, Input, Instant, LocalHealth, Node, Now, RetryBudget};
+use gust_wire::{
+    Command, Contact, IngestMessage, Input, Instant, LocalHealth, Node, Now, RetryBudget, Transport,
+};
 
 use self::broadcast::Broadcast;
 use self::homes::{Homes, LinkFailure};
 use self::output::Output;
 use self::probe::Prober;
+use self::profile::ProfileSender;
 use self::replication::ReplicationQueue;
 use self::segmenter::Segmenter;
 use self::spool::Spool;
@@ -81,6 +85,7 @@ pub struct Publisher {
     queue: ReplicationQueue,
     spool: Spool,
     prober: Prober,
+    profile: ProfileSender,
     retries: RetryBudget,
     health: LocalHealth,
     output: Output,
@@ -141,6 +146,7 @@ impl Publisher {
             discovery,
             homes: Homes::new(channel, rng.fork()),
             queue: ReplicationQueue::default(),
+            profile: ProfileSender::new(config.profile),
             retries: RetryBudget::new(RETRY_RATE, RETRY_BURST),
             health: LocalHealth::default(),
             spool,
@@ -192,6 +198,18 @@ impl Publisher {
     /// Returns the key of the newest signed part.
     pub fn session_key(&self) -> Option<&SessionKey> {
         self.keys.current_key()
+    }
+
+    /// Returns the WebSocket addresses of the known relays, for a share link.
+    pub fn list_browser_contacts(&self) -> Vec<Contact> {
+        let directory = &self.discovery.directory;
+        let relays = directory.sample().iter().chain(directory.order());
+        let mut contacts: Vec<_> = relays
+            .filter_map(|relay| Contact::from_advertisement(relay, Transport::WebSocket))
+            .collect();
+        contacts.sort_by_key(|contact| contact.id);
+        contacts.dedup();
+        contacts
     }
 
     /// Returns a snapshot for status displays.
@@ -289,6 +307,8 @@ impl Publisher {
             }
             _ => self.run_probes(now),
         }
+        self.profile
+            .send_record(now, &self.homes, &mut self.output.outbox);
         let is_in_handover = self.queue.is_in_handover(now, &self.homes);
         self.spool
             .handle_tick(now, is_in_handover, &mut self.homes, &mut self.output);

@@ -150,6 +150,9 @@ impl Publisher {
             Message::Archive(ArchiveMessage::StoreRefused { sequence, .. }) => {
                 self.spool.handle_refusal(now.instant, home, sequence)
             }
+            Message::Control(ControlMessage::Stored { key, version }) => {
+                self.profile.handle_stored(connection, key, version)
+            }
             Message::Live(message) => self.handle_home_request(now, connection, message)?,
             _ => {}
         }
@@ -236,6 +239,7 @@ impl Publisher {
             self.homes
                 .remove_relay(now, denial.subject.into(), &mut self.output.outbox);
         }
+        self.control.apply_profile(record)?;
         if record.channel() != Some(self.channel()) || !self.control.apply_record(record)? {
             return Ok(());
         }

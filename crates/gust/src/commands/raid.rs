@@ -1,6 +1,6 @@
 //! `gust raid`: sends a channel's viewers to another channel.
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use clap::Args;
 use gust_log::{NetworkId, RaidNotice, SessionKey, VerifiedHeader, delegate_key, restrict_key};
 use gust_net::DriverOptions;
@@ -19,6 +19,9 @@ pub struct RaidArgs {
     target: ChannelOptions,
     #[command(flatten)]
     credentials: CredentialOptions,
+    /// Raid CHANNEL even if it is not live or the relays do not admit it
+    #[arg(long)]
+    force: bool,
 }
 
 pub async fn run_raid(args: RaidArgs) -> anyhow::Result<()> {
@@ -33,6 +36,20 @@ pub async fn run_raid(args: RaidArgs) -> anyhow::Result<()> {
             "CHANNEL is your own channel; name the one that your viewers should move to".into()
         )
     );
+    if !args.force {
+        let status = query_status(ViewerConfig::new(&link.network), target).await;
+        let result = status
+            .map_err(anyhow::Error::from)
+            .and_then(|status| match status.state {
+                ChannelState::Live => Ok(()),
+                state => Err(anyhow!("it is {}", state.as_str())),
+            });
+        result.map_err(|error| {
+            anyhow!(
+                "your viewers could not watch {target}: {error}. Pass --force to raid it anyway"
+            )
+        })?;
+    }
     let status = query_status(ViewerConfig::new(&link.network), channel).await?;
     let head = status.head.filter(|_| status.state == ChannelState::Live);
     let head = head.with_context(|| {

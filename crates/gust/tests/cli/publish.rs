@@ -338,12 +338,38 @@ fn a_raid_notice_reaches_a_viewer() {
         "--network",
         "network.toml",
     ];
-    assert_failure(cluster.run(&raid), 1, "is not live");
+    let forced_raid = [&raid[..], &["--force"]].concat();
+    assert_failure(cluster.run(&forced_raid), 1, "is not live");
     let viewer = cluster.spawn_viewer("viewer", &[]);
     let publisher = cluster.spawn_publisher("publisher", SYNTHETIC);
     wait_until_following(&viewer, &publisher);
+    assert_failure(cluster.run(&raid), 1, "it is offline. Pass --force");
+    let arguments = [&["publish", "--identity", "target.key"], SYNTHETIC].concat();
+    let target_publisher = cluster.spawn_client("target", &arguments);
+    target_publisher.wait_for_events("saved", 1);
     assert_success(cluster.run(&raid));
     assert_eq!(viewer.wait_for_events("raid", 1)["target"], target);
+}
+
+#[test]
+fn the_printed_link_opens_the_player_and_carries_the_advertised_browser_urls() {
+    let cluster = Cluster::start(5, 5);
+    let path = cluster.path("network.toml");
+    let mut network = Network::read_file(&path).unwrap();
+    network
+        .bootstrap
+        .retain(|contact| contact.transport() == gust_wire::Transport::Tls);
+    network.player = Some("https://example.org/play/".to_owned().try_into().unwrap());
+    fs::remove_file(&path).unwrap();
+    network.create_file(&path).unwrap();
+    let publisher = cluster.spawn_publisher("publisher", SYNTHETIC);
+    let url = crate::video::wait_for_setting(&publisher, "Share link:");
+    assert!(
+        url.starts_with("https://example.org/play/#gust://") && url.contains("relay=ws://"),
+        "{url}"
+    );
+    publisher.wait_for_events("saved", 1);
+    assert!(assert_success(cluster.run(&["status", &url])).contains("state: live"));
 }
 
 #[test]
@@ -366,6 +392,6 @@ fn every_command_works_while_27_of_30_relays_are_paused() {
     };
     assert!(run_command(&["status", &cluster.channel]).contains("state: live"));
     let target = assert_success(cluster.run(&["key", "generate", "--output", "target.key"]));
-    run_command(&["raid", &target, "--identity", "identity.key"]);
+    run_command(&["raid", &target, "--identity", "identity.key", "--force"]);
     assert_success(cluster.run(REVOKE));
 }

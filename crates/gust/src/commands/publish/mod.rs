@@ -1,6 +1,7 @@
 //! `gust publish`: signs a stream and delivers it to the channel's relays.
 
 mod capture_time;
+mod link;
 mod report;
 pub mod rtmp;
 mod source;
@@ -10,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use clap::{ArgGroup, Args, value_parser};
-use gust_log::ChannelId;
+use gust_log::{ChannelId, ChannelProfile};
 use gust_media::rtmp::IngestConfig;
 use gust_net::DriverOptions;
 use gust_net::client::{OpenError, Publication};
@@ -19,13 +20,13 @@ use gust_publisher::{
 };
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
+use self::link::LinkPrinter;
 use self::report::Reporter;
 use self::source::Source;
 use crate::credentials::CredentialOptions;
 use crate::events::EventWriter;
-use crate::options::{
-    NetworkOption, add_known_peers, create_share_link, get_state_home, parse_key_lifetime,
-};
+use crate::exit::UsageError;
+use crate::options::{NetworkOption, add_known_peers, get_state_home, parse_key_lifetime};
 use crate::shutdown::ShutdownSignal;
 
 /// Time in which a first home must accept the channel.
@@ -60,6 +61,12 @@ pub struct PublishArgs {
     /// Length of the --synthetic stream [default: until interrupted]
     #[arg(long, conflicts_with_all = ["input", "rtmp"], value_parser = humantime::parse_duration)]
     duration: Option<Duration>,
+    /// Name that viewers see beside the channel ID, up to 64 characters
+    #[arg(long, env = "GUST_NAME")]
+    name: Option<String>,
+    /// Title of this broadcast, up to 140 characters
+    #[arg(long)]
+    title: Option<String>,
     /// Media per signed part, from 20ms to 1s. Shorter parts lower the delay and cost relays more
     #[arg(long, default_value = "200ms", value_name = "DURATION", value_parser = parse_part_duration)]
     part_duration: Duration,
@@ -79,9 +86,13 @@ pub struct PublishArgs {
 
 pub async fn run_publish(args: PublishArgs) -> anyhow::Result<()> {
     let mut shutdown = ShutdownSignal::new()?;
+    let [name, title] = [&args.name, &args.title].map(|text| text.as_deref().unwrap_or_default());
+    let profile =
+        ChannelProfile::new(name, title).map_err(|error| UsageError(error.to_string()))?;
     let credentials = args.credentials.read_credentials()?;
     let network = args.network.read_network()?;
     let config = PublisherConfig {
+        profile,
         key_lifetime: args.key_lifetime,
         max_spool_bytes: args.spool_mib << 20,
         connect_timeout: Some(CONNECT_TIMEOUT),
@@ -103,11 +114,16 @@ pub async fn run_publish(args: PublishArgs) -> anyhow::Result<()> {
         result = open_both => result?,
         () = shutdown.recv() => bail!("interrupted before the broadcast started"),
     };
-    eprintln!(
-        "Share link: {}",
-        create_share_link(config.credentials.channel(), &network)
-    );
-    let result = forward_source(source, &mut publication, &mut reporter, &mut shutdown).await;
+    let mut link = LinkPrinter::new(config.credentials.channel(), network);
+    link.print_link(publication.publisher(), &reporter);
+    let result = forward_source(
+        source,
+        &mut publication,
+        &mut reporter,
+        &mut link,
+        &mut shutdown,
+    )
+    .await;
     let status = publication.publisher().status();
     publication.close().await;
     if status.unsaved_segment_count > 0 {
@@ -178,6 +194,7 @@ async fn forward_source(
     mut source: Source,
     publication: &mut Publication,
     reporter: &mut Reporter,
+    link: &mut LinkPrinter,
     shutdown: &mut ShutdownSignal,
 ) -> anyhow::Result<()> {
     let mut status_timer = interval(STATUS_INTERVAL);
@@ -207,6 +224,7 @@ async fn forward_source(
                 let status = publication.publisher().status();
                 let is_overdue = start_deadline.is_some_and(|deadline| now >= deadline);
                 ensure!(!(is_overdue && status.phase == PublisherPhase::Starting), "interrupted before the broadcast started");
+                link.print_link(publication.publisher(), reporter);
                 reporter.show_status(&status, &source.detail.borrow());
             }
         }
