@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::rejection::ensure;
 use crate::{
-    ChannelId, Delegated, Hash, Link, MAX_SEQUENCE, Record, Rejection, SessionKey, SessionRecord,
+    ChannelId, Delegated, Delegation, Hash, Link, MAX_SEQUENCE, Record, Rejection, SessionKey,
+    SessionRecord, Signed,
 };
 
 /// Most segments in one [`Vouch`], which then takes 2.3 KB.
@@ -155,12 +156,17 @@ impl Statement {
         }
     }
 
-    /// Returns the serial of the signer's delegation.
-    pub fn serial(&self) -> u64 {
+    /// Returns the signer's delegation.
+    pub fn delegation(&self) -> &Signed<Delegation> {
         match self {
-            Self::Seal(seal) => seal.serial(),
-            Self::Vouch(vouch) => vouch.serial(),
+            Self::Seal(seal) => &seal.delegation,
+            Self::Vouch(vouch) => &vouch.delegation,
         }
+    }
+
+    /// Returns the serial of that delegation.
+    pub fn serial(&self) -> u64 {
+        self.delegation().serial
     }
 
     /// Returns the sequences of the segments that it names.

@@ -98,3 +98,8 @@ pub struct Recovered {
     /// The highest recorded value of the retention clock.
     pub clock_seconds: u64,
 }
+
+/// Returns the approximate size of `part` in memory or on disk, with 400 bytes for its signed header.
+pub(super) fn measure_part(part: &Part) -> u64 {
+    (400 + part.payload.len() + part.init.as_ref().map_or(0, |init| init.len())) as u64
+}

@@ -6,18 +6,12 @@ use std::ops::RangeInclusive;
 use gust_log::{ChannelId, Hash, SignedHeader};
 use gust_wire::{Instant, SegmentId};
 
-use super::Location;
-use super::save::Origin;
+use super::disk::Location;
+use super::settings::ArchiveStats;
 
 /// Complete segments per sequence and key: both branches of a fork. The limits are per key, so a
 /// thief cannot use up the space of the key that replaces the stolen one.
 const MAX_COMPLETE_VARIANTS: usize = 2;
-/// Segments cut short per sequence and key. Anyone can submit each prefix of a valid segment.
-const MAX_INCOMPLETE_VARIANTS: usize = 4;
-/// The limit for a complete segment that comes by repair: it may be saved on other relays.
-const MAX_REPAIRED_COMPLETE_VARIANTS: usize = 4;
-/// The limit for a shortened segment that is longer than the others, so that prefixes do not exclude it.
-const MAX_LONGEST_INCOMPLETE_VARIANTS: usize = 8;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Entry {
@@ -34,8 +28,8 @@ pub(super) struct Entry {
 #[derive(Debug, Default)]
 pub(super) struct Index {
     channels: BTreeMap<ChannelId, ChannelIndex>,
-    pub segment_count: u64,
-    pub stored_bytes: u64,
+    segment_count: u64,
+    stored_bytes: u64,
 }
 
 #[derive(Debug, Default)]
@@ -47,8 +41,14 @@ struct ChannelIndex {
 }
 
 impl Index {
-    pub fn channel_count(&self) -> usize {
-        self.channels.len()
+    /// Returns `stats` with the gauges of the index.
+    pub fn add_gauges(&self, stats: ArchiveStats) -> ArchiveStats {
+        ArchiveStats {
+            channel_count: self.channels.len() as u64,
+            segment_count: self.segment_count,
+            stored_bytes: self.stored_bytes,
+            ..stats
+        }
     }
 
     pub fn get_entries(&self, channel: ChannelId) -> &[Entry] {
@@ -156,20 +156,19 @@ impl Index {
 /// Returns whether `id` may be stored beside the `existing` segments of its channel.
 pub(super) fn has_variant_capacity(
     id: SegmentId,
-    origin: Origin,
+    is_repair: bool,
     existing: impl Iterator<Item = SegmentId>,
 ) -> bool {
     let get_class = |id: SegmentId| (id.sequence, id.serial, id.is_complete);
     let variants: Vec<_> = existing
         .filter(|&other| get_class(other) == get_class(id))
         .collect();
-    let limit = match id.is_complete {
-        true if origin == Origin::Repair => MAX_REPAIRED_COMPLETE_VARIANTS,
-        true => MAX_COMPLETE_VARIANTS,
-        false if variants.iter().all(|other| other.last_part < id.last_part) => {
-            MAX_LONGEST_INCOMPLETE_VARIANTS
-        }
-        false => MAX_INCOMPLETE_VARIANTS,
+    let factor = match id.is_complete {
+        // One that comes by repair may be saved on other relays.
+        true => 1 + usize::from(is_repair),
+        // Anyone can submit each prefix of a valid segment, and those must not exclude a longer one.
+        false if variants.iter().all(|other| other.last_part < id.last_part) => 4,
+        false => 2,
     };
-    variants.len() < limit
+    variants.len() < factor * MAX_COMPLETE_VARIANTS
 }

@@ -5,10 +5,10 @@ use std::collections::VecDeque;
 use gust_log::{ChannelId, Part, Statement};
 use gust_wire::SegmentId;
 
-use super::statements::measure_statement;
-use super::{
+use super::disk::{
     DiskError, DiskRequest, DiskResponse, Location, Recovered, StoredSegment, measure_part,
 };
+use super::statements::measure_statement;
 
 /// Executes [`DiskRequest`]s in memory, with each record as a file of its own.
 #[derive(Clone, Debug)]

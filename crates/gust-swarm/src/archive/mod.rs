@@ -1,17 +1,22 @@
 //! The archive: saving segments, keeping five copies of them, and serving them.
 //!
-//! [`Archive`] holds the index and makes every decision. A store executes its [`DiskRequest`]s on
-//! other threads, so the disk never blocks live delivery. `docs/storage.md` describes the protocol.
+//! [`Archive`] only routes. `catalog` owns what the disk holds, and the state machines `save`,
+//! `listing`, `serve`, `replicate`, `repair` and `proxy` each own one protocol. A store executes the
+//! [`DiskRequest`]s on other threads. `docs/storage.md` describes the whole.
 
 mod assembly;
+mod catalog;
 mod disk;
+mod disk_queue;
+mod environment;
 mod index;
 mod inventory;
+mod listing;
 #[cfg(any(test, feature = "fixtures"))]
 mod memory_store;
 mod placement;
 mod proxy;
-mod read;
+mod reads;
 mod repair;
 mod replicate;
 mod save;
@@ -20,171 +25,203 @@ mod settings;
 mod statements;
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
-use gust_log::{ChannelId, ConflictProof, Part, Rejection, RelayId, SignedHeader, Statement};
-use gust_wire::{ArchiveMessage, ConnectionId, Input, Instant, Message, Now, Outbox};
+use gust_log::{
+    ChannelId, Hash, Part, Rejection, RelayId, SignedHeader, StatementSet, VerifiedPart,
+};
+use gust_wire::{ArchiveMessage, ConnectionId, Input, Instant, Message, Now};
 use rustc_hash::FxHashMap;
 
-use crate::ChannelPolicy;
-use crate::control::ControlPlane;
-pub use disk::{DiskError, DiskRequest, DiskResponse, Location, Recovered, StoredSegment};
+use self::catalog::{Catalog, CatalogEvent, Origin};
+pub use self::disk::{DiskError, DiskRequest, DiskResponse, Location, Recovered, StoredSegment};
+use self::disk_queue::DiskClass;
+use self::environment::Environment;
+pub use self::environment::{ArchiveContext, ArchiveEvent};
 #[cfg(any(test, feature = "fixtures"))]
-pub use memory_store::MemoryStore;
-pub use settings::{ArchiveSettings, ArchiveStats, DEFAULT_RETENTION};
-
-const MIB: u64 = 1 << 20;
-/// Resolution of the archive's timeouts, the shortest of which is 3 s, and of repair pacing.
-const TICK_INTERVAL: Duration = Duration::from_millis(500);
-/// Approximate size of a part's signed header and delegation.
-const PART_OVERHEAD_BYTES: usize = 400;
-
-/// What the archive borrows from its relay during a call.
-#[derive(Debug)]
-pub struct ArchiveContext<'a> {
-    /// The current time.
-    pub now: Now,
-    /// The relay's command queue.
-    pub outbox: &'a mut Outbox,
-    /// The roster, admission and revocation state.
-    pub control: &'a ControlPlane,
-}
-
-/// What the archive reports to its relay.
-#[derive(Clone, Debug, PartialEq, Eq)]
-#[allow(missing_docs, reason = "each variant documents its fields")]
-pub enum ArchiveEvent {
-    /// A header conflicts with a stored one.
-    Conflict(ConflictProof),
-    /// A message on `connection` was invalid.
-    Rejected {
-        connection: ConnectionId,
-        reason: Rejection,
-    },
-    /// The peer does not read the segments that it requested. The relay closes the connection.
-    Unresponsive(ConnectionId),
-}
+pub use self::memory_store::MemoryStore;
+use self::placement::Placement;
+use self::reads::ReadPurpose;
+use self::serve::Get;
+use self::settings::TICK_INTERVAL;
+pub use self::settings::{ArchiveSettings, ArchiveStats, DEFAULT_RETENTION};
+use crate::ChannelPolicy;
 
 /// The storage state machine of one relay.
 #[derive(Debug)]
 pub struct Archive {
-    settings: ArchiveSettings,
-    own_id: RelayId,
-    channel_policy: ChannelPolicy,
+    catalog: Catalog,
+    placement: Placement,
+    protocols: Protocols,
     rng: fastrand::Rng,
-    index: index::Index,
-    placement: placement::Placement,
+    stats: ArchiveStats,
+    events: VecDeque<ArchiveEvent>,
+    /// The time of the latest call.
+    now: Instant,
+    next_tick_at: Instant,
+}
+
+#[derive(Debug)]
+struct Protocols {
     saves: save::Saves,
-    statements: statements::Statements,
-    reads: read::Reads,
+    listings: listing::Listings,
     readers: serve::Readers,
     replication: replicate::Replication,
     repairs: repair::Repairs,
     proxy: proxy::Proxy,
     /// The relay that TLS authenticated on each accepted connection.
     accepted_peers: FxHashMap<ConnectionId, RelayId>,
-    disk_requests: VecDeque<DiskRequest>,
-    events: VecDeque<ArchiveEvent>,
-    stats: ArchiveStats,
-    started_at: Instant,
-    clock_seconds_at_start: u64,
-    next_tick_at: Instant,
-    next_expiry_at: Instant,
+    exported_segments: VecDeque<(u64, Vec<Part>)>,
 }
 
 impl Archive {
     /// Creates an archive from what its store `recovered`.
     pub fn new(settings: ArchiveSettings, recovered: Recovered, now: Now) -> Self {
         let mut archive = Self {
-            own_id: settings.key.public_key().into(),
-            channel_policy: ChannelPolicy::default(),
+            placement: Placement::new(settings.key.public_key().into()),
+            protocols: Protocols {
+                saves: save::Saves::new(settings.key.clone()),
+                listings: Default::default(),
+                readers: Default::default(),
+                replication: Default::default(),
+                repairs: repair::Repairs::new(settings.repair_bytes_per_second),
+                proxy: Default::default(),
+                accepted_peers: FxHashMap::default(),
+                exported_segments: VecDeque::new(),
+            },
             rng: fastrand::Rng::with_seed(settings.seed),
-            index: Default::default(),
-            placement: Default::default(),
-            saves: Default::default(),
-            statements: statements::Statements::new(recovered.statements),
-            reads: Default::default(),
-            proxy: Default::default(),
-            readers: Default::default(),
-            replication: Default::default(),
-            repairs: repair::Repairs::new(settings.repair_bytes_per_second),
-            accepted_peers: FxHashMap::default(),
-            disk_requests: VecDeque::new(),
-            events: VecDeque::new(),
             stats: ArchiveStats::default(),
-            started_at: now.instant,
-            clock_seconds_at_start: recovered.clock_seconds,
+            events: VecDeque::new(),
+            now: now.instant,
             next_tick_at: now.instant + TICK_INTERVAL,
-            next_expiry_at: now.instant + settings.expiry_interval(),
-            settings,
+            catalog: Catalog::new(settings, recovered, now),
         };
-        for StoredSegment {
-            channel,
-            id,
-            location,
-        } in recovered.segments
-        {
-            let offer_until = archive.estimate_retention_end(now, id.sequence);
-            archive.insert_entry(
-                now,
-                channel,
-                index::Entry {
-                    id,
-                    location,
-                    is_recovered: true,
-                    offer_from: now.instant,
-                    offer_until,
-                },
-            );
-        }
-        for channel in archive.index.list_channels() {
-            archive.load_heads(channel);
+        for channel in archive.catalog.index().list_channels() {
+            archive
+                .protocols
+                .replication
+                .add_channel(now.instant, channel, &mut archive.rng);
         }
         archive
     }
 
     /// Restricts storage to the channels that the operator allows.
     pub fn set_channel_policy(&mut self, channel_policy: ChannelPolicy) {
-        self.channel_policy = channel_policy;
+        self.placement.set_policy(channel_policy);
+    }
+
+    /// Returns whether the heads are loaded, so that [`Self::head`] reflects the disk.
+    pub fn is_ready(&self) -> bool {
+        self.catalog.is_ready()
+    }
+
+    /// Returns whether every part that the archive accepted has reached the disk.
+    pub fn is_flushed(&self) -> bool {
+        !self.protocols.saves.has_live_parts() && !self.catalog.has_pending_writes()
     }
 
     /// Returns the newest stored header of `channel` whose key `floor` does not revoke.
     pub fn head(&self, channel: ChannelId, floor: u64) -> Option<&SignedHeader> {
-        self.index.get_head(channel, floor)
+        self.catalog.index().get_head(channel, floor)
+    }
+
+    /// Returns the lowest stored sequence of `channel`.
+    pub fn get_oldest_sequence(&self, channel: ChannelId) -> Option<u64> {
+        Some(
+            self.catalog
+                .index()
+                .get_entries(channel)
+                .first()?
+                .id
+                .sequence,
+        )
+    }
+
+    /// Returns the durable seals and vouches of `channel`.
+    pub fn statements(&self, channel: ChannelId) -> Option<&StatementSet> {
+        self.catalog.statements().get(channel)
     }
 
     /// Returns the counters and gauges.
     pub fn stats(&self) -> ArchiveStats {
-        ArchiveStats {
-            channel_count: self.index.channel_count() as u64,
-            segment_count: self.index.segment_count,
-            stored_bytes: self.index.stored_bytes,
-            ..self.stats
-        }
+        self.catalog.index().add_gauges(self.stats)
+    }
+
+    /// Returns whether only a read can show that no stored header conflicts with `header`.
+    pub fn needs_comparison(&self, header: &SignedHeader) -> bool {
+        self.catalog.needs_comparison(header)
+    }
+
+    /// Compares `header` with the stored segments of its sequence. A rival yields
+    /// [`ArchiveEvent::Conflict`]. Returns false if a read exceeds a limit.
+    pub fn compare_header(&mut self, header: &SignedHeader) -> bool {
+        self.catalog.compare_header(header)
+    }
+
+    /// Reads a segment in the background, for [`Self::poll_exported_segment`]. Returns false if it
+    /// is not stored, or if too many reads are pending.
+    pub fn export_segment(
+        &mut self,
+        channel: ChannelId,
+        sequence: u64,
+        last_hash: Hash,
+        token: u64,
+    ) -> bool {
+        let entry = self
+            .catalog
+            .index()
+            .find_entry(channel, sequence, last_hash);
+        entry.is_some_and(|entry| {
+            self.catalog
+                .try_read_segment(channel, entry, ReadPurpose::Export(token))
+        })
+    }
+
+    /// Returns the token and the parts of a finished export. There are none if the read failed.
+    pub fn poll_exported_segment(&mut self) -> Option<(u64, Vec<Part>)> {
+        self.protocols.exported_segments.pop_front()
+    }
+
+    /// Sends the receipts for live segments of `channel` to `connection` until it closes.
+    pub fn add_publisher(&mut self, channel: ChannelId, connection: ConnectionId) {
+        self.protocols.saves.add_publisher(channel, connection);
+    }
+
+    /// Lets `byte_count` more bytes for readers overtake live viewers. Zero withdraws what is left.
+    pub(crate) fn grant_reader_allowance(&mut self, byte_count: u64) {
+        self.protocols.readers.grant_allowance(byte_count);
+    }
+
+    /// Takes a part of a channel for which the relay is a home. Parts may come in any order.
+    pub fn handle_live_part(&mut self, context: &mut ArchiveContext, part: &VerifiedPart) {
+        self.run_step(context, |protocols, environment| {
+            protocols.saves.handle_live_part(environment, part)
+        });
     }
 
     /// Consumes archive messages and all input on connections that the archive dialled. Returns
     /// any other input.
     pub fn handle_input(&mut self, context: &mut ArchiveContext, input: Input) -> Option<Input> {
-        let connection = input.connection();
+        let (connection, protocols) = (input.connection(), &mut self.protocols);
         let is_dialled =
-            self.replication.is_dialled(connection) || self.proxy.is_dialled(connection);
+            protocols.replication.is_dialled(connection) || protocols.proxy.is_dialled(connection);
         match input {
             Input::Message {
                 message: Message::Archive(message),
                 ..
             } => {
-                if let Err(reason) = self.handle_message(context, connection, message) {
-                    self.events
-                        .push_back(ArchiveEvent::Rejected { connection, reason });
-                }
+                self.run_step(context, |protocols, environment| {
+                    if let Err(reason) = protocols.handle_message(environment, connection, message)
+                    {
+                        environment
+                            .events
+                            .push_back(ArchiveEvent::Rejected { connection, reason });
+                    }
+                });
                 return None;
             }
             Input::Accepted {
                 peer: Some(peer), ..
-            } => {
-                self.accepted_peers.insert(connection, peer);
-            }
+            } => drop(protocols.accepted_peers.insert(connection, peer)),
             Input::Closed { .. } => self.remove_connection(connection),
             _ => {}
         }
@@ -193,15 +230,17 @@ impl Archive {
 
     /// Discards the state of a connection. The relay calls it for each one that it closes itself.
     pub fn remove_connection(&mut self, connection: ConnectionId) {
-        if self.accepted_peers.remove(&connection).is_some()
-            || self.replication.is_dialled(connection)
+        let protocols = &mut self.protocols;
+        if protocols.accepted_peers.remove(&connection).is_some()
+            || protocols.replication.is_dialled(connection)
         {
-            self.repairs.remove_connection(connection);
+            protocols.repairs.remove_connection(connection);
         }
-        self.saves.remove_connection(connection);
-        self.proxy.remove_connection(connection);
-        self.readers.remove_connection(connection);
-        self.replication.remove_connection(connection);
+        protocols.saves.remove_connection(connection);
+        protocols.listings.remove_connection(connection);
+        protocols.proxy.remove_connection(connection);
+        protocols.readers.remove_connection(connection);
+        protocols.replication.remove_connection(connection);
     }
 
     /// Runs the timers that are due.
@@ -210,26 +249,24 @@ impl Archive {
         if now < self.next_tick_at {
             return;
         }
+        // After a pause, the parts that would complete a segment are still unread.
+        let was_paused =
+            now - self.next_tick_at >= 2 * TICK_INTERVAL && now - self.now >= 2 * TICK_INTERVAL;
         self.next_tick_at = now + TICK_INTERVAL;
-        self.flush_idle_segments(context);
-        self.update_readers(context);
-        self.proxy.close_expired(context);
-        self.update_replication(context);
-        self.update_repairs(context);
-        if now >= self.next_expiry_at {
-            self.next_expiry_at = now + self.settings.expiry_interval();
-            self.placement.remove_expired(now);
-            let clock_seconds = self.read_retention_clock(now);
-            let lifetime = self
-                .settings
-                .retention
-                .saturating_add(self.settings.expiry_margin());
-            let cutoff_seconds = clock_seconds.saturating_sub(lifetime.as_secs());
-            self.disk_requests.push_back(DiskRequest::Expire {
-                clock_seconds,
-                cutoff_seconds,
-            });
-        }
+        self.run_step(context, |protocols, environment| {
+            if !was_paused {
+                protocols.saves.handle_tick(environment);
+                protocols.proxy.close_expired(environment);
+            }
+            protocols.readers.handle_tick(environment);
+            protocols.repairs.handle_tick(environment);
+            protocols
+                .replication
+                .handle_tick(environment, &mut protocols.repairs);
+            if environment.catalog.expire_files(now) {
+                environment.placement.remove_expired(now);
+            }
+        });
     }
 
     /// Returns when [`Self::handle_timeout`] is next due.
@@ -244,76 +281,94 @@ impl Archive {
 
     /// Returns the next request for the store.
     pub fn poll_disk_request(&mut self) -> Option<DiskRequest> {
-        self.disk_requests.pop_front()
+        self.catalog.poll_disk_request(self.now)
     }
 
     /// Processes a response from the store.
     pub fn handle_disk_response(&mut self, context: &mut ArchiveContext, response: DiskResponse) {
-        match response {
-            DiskResponse::Written { token, result } => self.handle_written(context, token, result),
-            DiskResponse::StatementWritten { token, result } => {
-                self.handle_statement_written(context, token, result.ok())
-            }
-            DiskResponse::Read { token, result } => self.handle_read(context, token, result),
-            DiskResponse::Expired { last_file } => {
-                for channel in self.index.list_channels() {
-                    self.index
-                        .remove_entries(channel, |location| location.file <= last_file);
-                }
-                let clock_seconds = self.read_retention_clock(context.now.instant);
-                let is_needed = |statement: &Statement| {
-                    let entries = self
-                        .index
-                        .get_range(statement.channel(), statement.sequences());
-                    entries
-                        .iter()
-                        .any(|entry| statement.names_segment(entry.id.link()))
-                };
-                self.disk_requests.extend(self.statements.expire_files(
-                    last_file,
-                    clock_seconds,
-                    is_needed,
-                ));
-            }
-        }
+        self.run_step(context, |_, environment| {
+            environment
+                .catalog
+                .handle_disk_response(environment.now, response)
+        });
     }
 
-    fn handle_message(
+    /// Runs `step`, and then hands each event of the catalog to the protocol that it concerns.
+    fn run_step(
         &mut self,
         context: &mut ArchiveContext,
+        step: impl FnOnce(&mut Protocols, &mut Environment),
+    ) {
+        self.now = context.now.instant;
+        let mut environment = Environment {
+            now: context.now,
+            outbox: context.outbox,
+            control: context.control,
+            budgets: context.budgets,
+            catalog: &mut self.catalog,
+            placement: &mut self.placement,
+            rng: &mut self.rng,
+            stats: &mut self.stats,
+            events: &mut self.events,
+        };
+        step(&mut self.protocols, &mut environment);
+        while let Some(event) = environment.catalog.poll_event() {
+            self.protocols.handle_catalog_event(&mut environment, event);
+        }
+    }
+}
+
+impl Protocols {
+    fn handle_message(
+        &mut self,
+        environment: &mut Environment,
         connection: ConnectionId,
         message: ArchiveMessage,
     ) -> Result<(), Rejection> {
+        // A relay that repairs pulls over the connection on which it got the offer.
+        let is_repair = self.replication.is_dialled(connection);
         match message {
             message if self.proxy.is_dialled(connection) => {
-                self.forward_reply(context, connection, message)
+                self.proxy.forward_reply(environment, connection, message)
             }
             ArchiveMessage::Proxied { relay, message } => {
-                self.forward_request(context, connection, relay, (*message).into())
+                self.proxy
+                    .forward_request(environment, connection, relay, (*message).into())
             }
             ArchiveMessage::Store { part, is_final } => {
-                self.handle_store(context, connection, part, is_final)?
+                self.saves
+                    .handle_store(environment, connection, part, is_final)?
             }
             ArchiveMessage::Statement(statement) => {
-                self.store_statement(context, statement, Some(connection))?
+                environment.store_statement(statement, Some(connection))?
             }
             ArchiveMessage::List {
                 channel,
                 first_sequence,
                 last_sequence,
-            } => {
-                self.send_listing(context, connection, channel, first_sequence..=last_sequence);
-            }
+            } => self.listings.handle_list(
+                environment,
+                connection,
+                channel,
+                first_sequence..=last_sequence,
+                is_repair,
+            ),
             ArchiveMessage::Get {
                 request,
                 channel,
                 sequence,
                 last_hash,
             } => {
-                self.handle_get(
-                    context,
+                let class = if is_repair {
+                    DiskClass::Background
+                } else {
+                    DiskClass::Read
+                };
+                self.readers.handle_get(
+                    environment,
                     connection,
-                    serve::Get {
+                    class,
+                    Get {
                         request,
                         channel,
                         sequence,
@@ -321,61 +376,108 @@ impl Archive {
                     },
                 );
             }
-            ArchiveMessage::Received { token } => self.handle_received(context, connection, token),
-            ArchiveMessage::Offer(offer) => self.handle_offer(context, connection, &offer)?,
-            ArchiveMessage::OfferReply { channel, status } => {
-                self.handle_offer_reply(context, connection, channel, status)
+            ArchiveMessage::CancelGet { request } => {
+                self.readers.handle_cancel(environment, connection, request)
             }
+            ArchiveMessage::Received { token } => {
+                self.readers.handle_received(environment, connection, token)
+            }
+            ArchiveMessage::Offer(offer) => {
+                let source = self.accepted_peers.get(&connection).copied();
+                self.repairs
+                    .handle_offer(environment, connection, source, &offer)?
+            }
+            ArchiveMessage::OfferReply { channel, status } => self.replication.handle_offer_reply(
+                environment,
+                &mut self.repairs,
+                connection,
+                channel,
+                status,
+            ),
             ArchiveMessage::Listing(listing) => {
-                self.handle_listing(context, connection, *listing)?
+                self.repairs
+                    .handle_listing(environment, connection, *listing)?
             }
             ArchiveMessage::Data { request, part } => {
-                self.handle_data(context, connection, request, part)?
+                self.repairs
+                    .handle_data(environment, connection, request, part)?
             }
             ArchiveMessage::NotHeld { request } => {
-                self.handle_not_held(context, connection, request)
+                self.repairs
+                    .handle_not_held(environment, connection, request)
             }
-            ArchiveMessage::Sent { token } => context
+            ArchiveMessage::Busy => self
+                .repairs
+                .handle_busy(environment.now.instant, connection),
+            ArchiveMessage::Sent { token } => environment
                 .outbox
                 .send_control(connection, ArchiveMessage::Received { token }),
             ArchiveMessage::Receipt(_)
             | ArchiveMessage::StatementStored { .. }
+            | ArchiveMessage::Stored { .. }
             | ArchiveMessage::ProxyFailed { .. }
             | ArchiveMessage::StoreRefused { .. } => {}
         }
         Ok(())
     }
 
-    fn insert_entry(&mut self, now: Now, channel: ChannelId, entry: index::Entry) {
-        self.index.insert_entry(channel, entry);
-        self.replication
-            .add_channel(now.instant, channel, &mut self.rng);
+    fn handle_catalog_event(&mut self, environment: &mut Environment, event: CatalogEvent) {
+        match event {
+            CatalogEvent::Stored {
+                channel,
+                id,
+                origins,
+                is_sealed,
+            } => {
+                environment.stats.repaired_count += u64::from(origins == [Origin::Repair]);
+                self.replication
+                    .add_channel(environment.now.instant, channel, environment.rng);
+                self.listings.announce_segment(environment, channel, id);
+                if is_sealed {
+                    self.saves.send_receipt(environment, channel, id, &origins);
+                }
+            }
+            CatalogEvent::Refused {
+                channel,
+                sequence,
+                origins,
+            } => self
+                .saves
+                .send_refusal(environment, channel, sequence, &origins),
+            CatalogEvent::StatementStored(statement, sender) => {
+                let (channel, hash) = (statement.channel(), statement.hash());
+                environment
+                    .outbox
+                    .send_control(sender, ArchiveMessage::StatementStored { channel, hash });
+            }
+            CatalogEvent::Read {
+                channel,
+                purpose,
+                parts,
+            } => match purpose {
+                ReadPurpose::Serve {
+                    connection,
+                    request,
+                    token,
+                } => self
+                    .readers
+                    .send_segment(environment, connection, request, token, parts),
+                ReadPurpose::PrepareAudit(audit) => {
+                    self.replication
+                        .start_round(environment, channel, audit, &parts)
+                }
+                ReadPurpose::AnswerAudit { connection, nonce } => {
+                    repair::answer_audit(environment, connection, channel, nonce, &parts)
+                }
+                ReadPurpose::Export(token) => self.exported_segments.push_back((token, parts)),
+                ReadPurpose::LoadHead
+                | ReadPurpose::CompareHeader(_)
+                | ReadPurpose::CompareVariants => {}
+            },
+            CatalogEvent::Corrupt => environment.stats.corrupt_count += 1,
+            CatalogEvent::Conflict(proof) => {
+                environment.events.push_back(ArchiveEvent::Conflict(proof))
+            }
+        }
     }
-
-    /// Returns whether both the network and the operator admit `channel`.
-    fn is_permitted(&self, control: &ControlPlane, channel: ChannelId) -> bool {
-        control.is_admitted(channel) && self.channel_policy.is_allowed(channel)
-    }
-
-    /// Returns the lowest sequence within retention, by the wall clock.
-    fn compute_retained_from(&self, now: Now) -> u64 {
-        (now.unix_ms / 1000).saturating_sub(self.settings.retention.as_secs())
-    }
-
-    fn read_retention_clock(&self, now: Instant) -> u64 {
-        self.clock_seconds_at_start + (now - self.started_at).as_secs()
-    }
-
-    /// Estimates the end of retention for a segment whose save this process did not see. The wall
-    /// clock only limits repair here, and deletes nothing.
-    fn estimate_retention_end(&self, now: Now, sequence: u64) -> Instant {
-        let age = Duration::from_secs((now.unix_ms / 1000).saturating_sub(sequence));
-        now.instant + self.settings.retention.saturating_sub(age)
-    }
-}
-
-/// Returns the approximate size of `part` in memory or on disk.
-fn measure_part(part: &Part) -> u64 {
-    (PART_OVERHEAD_BYTES + part.payload.len() + part.init.as_ref().map_or(0, |init| init.len()))
-        as u64
 }

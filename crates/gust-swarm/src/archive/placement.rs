@@ -8,7 +8,8 @@ use std::time::Duration;
 use gust_log::{Advertisement, ChannelId, RelayId};
 use gust_wire::{Instant, MAX_LISTING_POINTERS};
 
-use crate::control::Roster;
+use crate::ChannelPolicy;
+use crate::control::{ControlPlane, Roster};
 
 /// Candidates that are enough while few relays fail. Each further five cost a pass over the roster.
 pub(super) const SHORT_ORDER_LENGTH: usize = 10;
@@ -20,8 +21,10 @@ const POINTER_LIFETIME: Duration = Duration::from_secs(35);
 /// Channels with a cached order, or with pointers: 160 times a relay's usual share.
 const MAX_CHANNELS: usize = 4096;
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(super) struct Placement {
+    own_id: RelayId,
+    policy: ChannelPolicy,
     orders: BTreeMap<ChannelId, Arc<[Advertisement]>>,
     roster_generation: u64,
     pointers: BTreeMap<ChannelId, Vec<Pointer>>,
@@ -35,6 +38,39 @@ struct Pointer {
 }
 
 impl Placement {
+    pub fn new(own_id: RelayId) -> Self {
+        Self {
+            own_id,
+            policy: ChannelPolicy::default(),
+            orders: BTreeMap::new(),
+            roster_generation: 0,
+            pointers: BTreeMap::new(),
+        }
+    }
+
+    pub fn own_id(&self) -> RelayId {
+        self.own_id
+    }
+
+    pub fn set_policy(&mut self, policy: ChannelPolicy) {
+        self.policy = policy;
+    }
+
+    /// Returns whether both the network and the operator admit `channel`.
+    pub fn is_permitted(&self, control: &ControlPlane, channel: ChannelId) -> bool {
+        control.is_admitted(channel) && self.policy.is_allowed(channel)
+    }
+
+    /// Reading needs no grant, which a relay that lost its control records may lack.
+    pub fn is_blocked(&self, control: &ControlPlane, channel: ChannelId) -> bool {
+        control.records().is_denied(channel) || !self.policy.is_allowed(channel)
+    }
+
+    /// Returns whether this relay is among the first [`MAX_ORDER_LENGTH`] of the storage order.
+    pub fn is_ranked(&mut self, roster: &Roster, channel: ChannelId) -> bool {
+        self.find_rank(roster, channel, self.own_id).is_some()
+    }
+
     /// Returns at least the first `count` storage candidates of `channel`, or the whole roster.
     pub fn get_order(
         &mut self,
@@ -54,12 +90,7 @@ impl Placement {
     }
 
     /// Returns the index of `relay` in the storage order, if it is below [`MAX_ORDER_LENGTH`].
-    pub fn find_rank(
-        &mut self,
-        roster: &Roster,
-        channel: ChannelId,
-        relay: RelayId,
-    ) -> Option<usize> {
+    fn find_rank(&mut self, roster: &Roster, channel: ChannelId, relay: RelayId) -> Option<usize> {
         [SHORT_ORDER_LENGTH, MAX_ORDER_LENGTH]
             .into_iter()
             .find_map(|count| {

@@ -13,7 +13,7 @@ use gust_wire::{
     Priority, TokenBucket, measure_frame,
 };
 
-use super::{Archive, ArchiveContext, ArchiveEvent, MIB};
+use super::environment::{ArchiveEvent, Environment};
 
 /// The 20 ranks of a wide search, and the pointers of one listing.
 const MAX_TUNNELS_PER_CLIENT: usize = 36;
@@ -22,7 +22,7 @@ const MAX_TUNNELS: usize = 256;
 /// Tunnels opened a second, which bounds the handshakes that clients can cause.
 const DIAL_RATE: u64 = 256;
 /// Unacknowledged bytes over all tunnels above which the client with the most is disconnected.
-const MAX_UNACKNOWLEDGED_BYTES: u64 = 128 * MIB;
+const MAX_UNACKNOWLEDGED_BYTES: u64 = 128 << 20;
 /// A tunnel whose client sends nothing for this long is closed.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 /// A tunnel whose holder owes a listing and sends nothing for this long is closed, just before the
@@ -90,36 +90,40 @@ impl Proxy {
             .for_each(|(_, tunnel)| tunnel.closes_at = Instant::default());
     }
 
-    pub fn close_expired(&mut self, context: &mut ArchiveContext) {
+    pub fn close_expired(&mut self, environment: &mut Environment) {
         let expired = self
             .tunnels
             .iter()
-            .filter(|(_, tunnel)| context.now.instant >= tunnel.closes_at);
+            .filter(|(_, tunnel)| environment.now.instant >= tunnel.closes_at);
         for key in expired.map(|(&key, _)| key).collect::<Vec<_>>() {
-            self.close_tunnel(context.outbox, key);
+            self.close_tunnel(environment.outbox, key);
         }
     }
 
-    fn get_or_dial(&mut self, context: &mut ArchiveContext, key: TunnelKey) -> Option<&mut Tunnel> {
+    fn get_or_dial(
+        &mut self,
+        environment: &mut Environment,
+        key: TunnelKey,
+    ) -> Option<&mut Tunnel> {
         if self
             .tunnels
             .get(&key)
-            .is_none_or(|tunnel| context.now.instant >= tunnel.closes_at)
+            .is_none_or(|tunnel| environment.now.instant >= tunnel.closes_at)
         {
-            let holder = context.control.records().roster().get(key.1)?;
-            self.close_expired(context);
+            let holder = environment.control.records().roster().get(key.1)?;
+            self.close_expired(environment);
             if self.tunnels.len() >= MAX_TUNNELS {
                 let (&idle_key, _) = self.tunnels.iter().find(|(_, tunnel)| tunnel.is_idle())?;
-                self.close_tunnel(context.outbox, idle_key);
+                self.close_tunnel(environment.outbox, idle_key);
             }
             if self.tunnels.range(get_client_keys(key.0)).count() >= MAX_TUNNELS_PER_CLIENT
-                || !self.dial_budget.try_acquire(context.now.instant, 1)
+                || !self.dial_budget.try_acquire(environment.now.instant, 1)
             {
                 return None;
             }
-            let upstream = context.outbox.connect(Contact::from_relay(holder));
+            let upstream = environment.outbox.connect(Contact::from_relay(holder));
             self.keys.insert(upstream, key);
-            let closes_at = context.now.instant + IDLE_TIMEOUT;
+            let closes_at = environment.now.instant + IDLE_TIMEOUT;
             self.tunnels.insert(
                 key,
                 Tunnel {
@@ -153,7 +157,7 @@ impl Proxy {
         }
     }
 
-    fn acknowledge_segment(&mut self, context: &mut ArchiveContext, key: TunnelKey, token: u64) {
+    fn acknowledge_segment(&mut self, environment: &mut Environment, key: TunnelKey, token: u64) {
         if let Some(tunnel) = self.tunnels.get_mut(&key)
             && let Some(checkpoint) = tunnel
                 .checkpoints
@@ -161,12 +165,99 @@ impl Proxy {
         {
             self.unacknowledged_bytes -= checkpoint.forwarded_bytes - tunnel.acknowledged_bytes;
             tunnel.acknowledged_bytes = checkpoint.forwarded_bytes;
-            context.outbox.send_control(
+            environment.outbox.send_control(
                 tunnel.upstream,
                 ArchiveMessage::Received {
                     token: checkpoint.upstream_token,
                 },
             );
+        }
+    }
+
+    pub fn forward_request(
+        &mut self,
+        environment: &mut Environment,
+        client: ConnectionId,
+        relay: RelayId,
+        message: ArchiveMessage,
+    ) {
+        let channel = match message {
+            ArchiveMessage::List { channel, .. } | ArchiveMessage::Get { channel, .. } => channel,
+            ArchiveMessage::Received { token } => {
+                return self.acknowledge_segment(environment, (client, relay), token);
+            }
+            ArchiveMessage::CancelGet { .. } => {
+                if let Some(tunnel) = self
+                    .tunnels
+                    .get(&(client, relay))
+                    .filter(|tunnel| !tunnel.is_idle())
+                {
+                    environment.outbox.send_control(tunnel.upstream, message);
+                }
+                return;
+            }
+            _ => return,
+        };
+        if environment
+            .placement
+            .is_permitted(environment.control, channel)
+            && let Some(tunnel) = self.get_or_dial(environment, (client, relay))
+            && tunnel.pending_request_count < MAX_PENDING_GETS
+        {
+            tunnel.pending_request_count += 1;
+            if !tunnel.is_reply_due {
+                tunnel.is_reply_due = matches!(message, ArchiveMessage::List { .. });
+                let timeout = if tunnel.is_reply_due {
+                    REPLY_TIMEOUT
+                } else {
+                    IDLE_TIMEOUT
+                };
+                tunnel.closes_at = environment.now.instant + timeout;
+            }
+            environment.outbox.send_control(tunnel.upstream, message);
+        } else {
+            environment
+                .outbox
+                .send_control(client, ArchiveMessage::ProxyFailed { relay });
+        }
+    }
+
+    pub fn forward_reply(
+        &mut self,
+        environment: &mut Environment,
+        upstream: ConnectionId,
+        message: ArchiveMessage,
+    ) {
+        let Some(&key @ (client, relay)) = self.keys.get(&upstream) else {
+            return;
+        };
+        let Some(tunnel) = self.tunnels.get_mut(&key).filter(|tunnel| {
+            tunnel.pending_request_count > 0 || matches!(message, ArchiveMessage::Stored { .. })
+        }) else {
+            return;
+        };
+        if std::mem::take(&mut tunnel.is_reply_due) && environment.now.instant < tunnel.closes_at {
+            tunnel.closes_at = environment.now.instant + IDLE_TIMEOUT;
+        }
+        let Ok(message) = FetchMessage::try_from(message) else {
+            return;
+        };
+        let (message, priority) = tunnel.convert_reply(relay, message, environment.rng);
+        let message = message.into();
+        let length = measure_frame(&message) as u64;
+        tunnel.forwarded_bytes += length;
+        self.unacknowledged_bytes += length;
+        environment.outbox.send(client, message, priority);
+        if self.unacknowledged_bytes > MAX_UNACKNOWLEDGED_BYTES
+            && let Some((&key, _)) = self
+                .tunnels
+                .iter()
+                .max_by_key(|(_, tunnel)| tunnel.unacknowledged_bytes())
+        {
+            self.close_tunnel(environment.outbox, key);
+            environment
+                .events
+                .push_back(ArchiveEvent::Unresponsive(key.0));
         }
     }
 }
@@ -179,7 +270,10 @@ impl Tunnel {
         mut message: FetchMessage,
         rng: &mut fastrand::Rng,
     ) -> (ArchiveMessage, Priority) {
-        self.pending_request_count -= usize::from(!matches!(message, FetchMessage::Data { .. }));
+        self.pending_request_count -= usize::from(!matches!(
+            message,
+            FetchMessage::Data { .. } | FetchMessage::Busy {} | FetchMessage::Stored { .. }
+        ));
         let mut priority = Priority::Bulk;
         match &mut message {
             FetchMessage::Sent { token } => {
@@ -207,86 +301,6 @@ impl Tunnel {
 
     fn unacknowledged_bytes(&self) -> u64 {
         self.forwarded_bytes - self.acknowledged_bytes
-    }
-}
-
-impl Archive {
-    pub(super) fn forward_request(
-        &mut self,
-        context: &mut ArchiveContext,
-        client: ConnectionId,
-        relay: RelayId,
-        message: ArchiveMessage,
-    ) {
-        let channel = match message {
-            ArchiveMessage::List { channel, .. } | ArchiveMessage::Get { channel, .. } => channel,
-            ArchiveMessage::Received { token } => {
-                return self
-                    .proxy
-                    .acknowledge_segment(context, (client, relay), token);
-            }
-            _ => return,
-        };
-        if self.is_permitted(context.control, channel)
-            && let Some(tunnel) = self.proxy.get_or_dial(context, (client, relay))
-            && tunnel.pending_request_count < MAX_PENDING_GETS
-        {
-            tunnel.pending_request_count += 1;
-            if !tunnel.is_reply_due {
-                tunnel.is_reply_due = matches!(message, ArchiveMessage::List { .. });
-                let timeout = if tunnel.is_reply_due {
-                    REPLY_TIMEOUT
-                } else {
-                    IDLE_TIMEOUT
-                };
-                tunnel.closes_at = context.now.instant + timeout;
-            }
-            context.outbox.send_control(tunnel.upstream, message);
-        } else {
-            context
-                .outbox
-                .send_control(client, ArchiveMessage::ProxyFailed { relay });
-        }
-    }
-
-    pub(super) fn forward_reply(
-        &mut self,
-        context: &mut ArchiveContext,
-        upstream: ConnectionId,
-        message: ArchiveMessage,
-    ) {
-        let proxy = &mut self.proxy;
-        let Some(&key @ (client, relay)) = proxy.keys.get(&upstream) else {
-            return;
-        };
-        let Some(tunnel) = proxy
-            .tunnels
-            .get_mut(&key)
-            .filter(|tunnel| tunnel.pending_request_count > 0)
-        else {
-            return;
-        };
-        if std::mem::take(&mut tunnel.is_reply_due) && context.now.instant < tunnel.closes_at {
-            tunnel.closes_at = context.now.instant + IDLE_TIMEOUT;
-        }
-        let Ok(message) = FetchMessage::try_from(message) else {
-            return;
-        };
-        let (message, priority) = tunnel.convert_reply(relay, message, &mut self.rng);
-        let message = message.into();
-        let length = measure_frame(&message) as u64;
-        tunnel.forwarded_bytes += length;
-        proxy.unacknowledged_bytes += length;
-        context.outbox.send(client, message, priority);
-        if proxy.unacknowledged_bytes > MAX_UNACKNOWLEDGED_BYTES
-            && let Some((&key, _)) = proxy
-                .tunnels
-                .iter()
-                .max_by_key(|(_, tunnel)| tunnel.unacknowledged_bytes())
-        {
-            proxy.close_tunnel(context.outbox, key);
-            self.events.push_back(ArchiveEvent::Unresponsive(key.0));
-        }
     }
 }
 

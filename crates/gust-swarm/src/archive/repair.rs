@@ -10,20 +10,24 @@ use gust_wire::{
     Outbox, ReplicaStatus, SegmentDownload, SegmentId,
 };
 
-use super::index::has_variant_capacity;
-use super::inventory::{compare_inventory, get_last_sequence, includes_sequence, is_well_formed};
-use super::read::ReadPurpose;
-use super::save::Origin;
-use super::{Archive, ArchiveContext, TICK_INTERVAL, measure_part};
+use super::catalog::Origin;
+use super::disk::measure_part;
+use super::environment::Environment;
+use super::inventory::{
+    compare_inventory, compute_audit_hash, get_last_sequence, includes_sequence, is_well_formed,
+};
+use super::reads::ReadPurpose;
+use super::settings::TICK_INTERVAL;
+use crate::WorkClass;
 
 /// Downloads in progress: the default rate with typical segments at a round trip of 300 ms.
 const MAX_DOWNLOADS: usize = 16;
 /// Downloads from one relay, so that a slow one cannot occupy every slot.
-const MAX_DOWNLOADS_PER_SOURCE: usize = 4;
-/// Offers being worked on: four holders of each of 500 channels. The others come again.
+const MAX_DOWNLOADS_PER_SOURCE: usize = MAX_DOWNLOADS / 4;
+/// The budget for reading or downloading a typical segment: five signature checks, and as many hashes.
+pub(super) const SEGMENT_OPERATION_COUNT: u64 = 10;
+/// Offers being worked on: four holders of each of 500 channels. One relay gets an eighth, and the others come again.
 const MAX_JOBS: usize = 2048;
-/// Offers from one relay being worked on.
-const MAX_JOBS_PER_SOURCE: usize = 256;
 /// Time allowed for a download before its first part.
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(4);
 /// Each part extends the deadline by its transfer time at this rate, half of a typical channel's.
@@ -41,6 +45,7 @@ pub(super) struct Repairs {
     /// When each relay that failed a download is trusted again.
     suspects: BTreeMap<RelayId, Instant>,
     tests: BTreeMap<RelayId, SupplyTest>,
+    failed_channels: Vec<ChannelId>,
     next_request: u32,
     bytes_per_second: u64,
     /// When the bytes received so far conform to `bytes_per_second`.
@@ -74,6 +79,7 @@ struct Download {
     channel: ChannelId,
     verifier: ChannelVerifier,
     segment: SegmentDownload,
+    started_at: Instant,
     deadline: Instant,
     is_test: bool,
 }
@@ -85,6 +91,7 @@ impl Repairs {
             downloads: BTreeMap::new(),
             suspects: BTreeMap::new(),
             tests: BTreeMap::new(),
+            failed_channels: Vec::new(),
             next_request: 0,
             bytes_per_second: bytes_per_second.max(1),
             rate_limited_until: Instant::default(),
@@ -138,7 +145,7 @@ impl Repairs {
         if let Some(job) = self.find_job(connection, channel) {
             job.blocks = blocks;
         } else if self.jobs.len() < MAX_JOBS
-            && self.jobs.iter().filter(|job| job.source == source).count() < MAX_JOBS_PER_SOURCE
+            && self.jobs.iter().filter(|job| job.source == source).count() < MAX_JOBS / 8
         {
             self.jobs.push_back(Job {
                 connection,
@@ -159,13 +166,12 @@ impl Repairs {
             .next()
             .map(|(_, download)| download)
     }
-}
 
-impl Archive {
-    pub(super) fn handle_offer(
+    pub fn handle_offer(
         &mut self,
-        context: &mut ArchiveContext,
+        environment: &mut Environment,
         connection: ConnectionId,
+        source: Option<RelayId>,
         offer: &Offer,
     ) -> Result<(), Rejection> {
         if !is_well_formed(&offer.blocks) {
@@ -174,16 +180,19 @@ impl Archive {
             ));
         }
         let channel = offer.channel;
-        let mut status = self.evaluate_offer(context, connection, offer);
+        let mut status = self.evaluate_offer(environment, connection, source, offer);
         if let (ReplicaStatus::Complete { .. }, Some(audit)) = (status, offer.audit) {
-            let variants = self.index.get_variants(channel, audit.sequence);
+            let variants = environment
+                .catalog
+                .index()
+                .get_variants(channel, audit.sequence);
             status = match variants
                 .iter()
                 .find(|entry| entry.id.last_hash == audit.last_hash)
                 .copied()
             {
                 Some(entry)
-                    if self.try_read_segment(
+                    if environment.catalog.try_read_segment(
                         channel,
                         entry,
                         ReadPurpose::AnswerAudit {
@@ -199,7 +208,7 @@ impl Archive {
                 None => ReplicaStatus::Repairing { missing_count: 1 },
             };
         }
-        context
+        environment
             .outbox
             .send_control(connection, ArchiveMessage::OfferReply { channel, status });
         Ok(())
@@ -208,8 +217,9 @@ impl Archive {
     /// Keeps `offer` as a pointer, and starts to download what the index lacks.
     fn evaluate_offer(
         &mut self,
-        context: &mut ArchiveContext,
+        environment: &mut Environment,
         connection: ConnectionId,
+        source: Option<RelayId>,
         offer: &Offer,
     ) -> ReplicaStatus {
         let Offer {
@@ -217,25 +227,34 @@ impl Archive {
             ref blocks,
             ..
         } = *offer;
-        let roster = context.control.records().roster();
-        let source = self.accepted_peers.get(&connection).copied();
+        let roster = environment.control.records().roster();
         let Some(source) = source.filter(|&source| {
-            roster.get(source).is_some() && self.is_storage_candidate(context, channel)
+            roster.get(source).is_some() && environment.is_storage_candidate(channel)
         }) else {
             return ReplicaStatus::Refused;
         };
         let sequences = blocks[0].first_sequence..=get_last_sequence(&blocks[blocks.len() - 1]);
-        self.placement
-            .insert_pointer(context.now.instant, roster, channel, source, sequences);
-        let floor = context.control.records().floor(channel);
-        let difference = compare_inventory(&self.index, &self.statements, channel, floor, blocks);
+        environment.placement.insert_pointer(
+            environment.now.instant,
+            roster,
+            channel,
+            source,
+            sequences,
+        );
+        let floor = environment.control.records().floor(channel);
+        let difference = compare_inventory(
+            environment.catalog.index(),
+            environment.catalog.statements(),
+            channel,
+            floor,
+            blocks,
+        );
         if !difference.blocks.is_empty() {
-            if !self.is_accepting(context.now) {
+            if !environment.catalog.accepts_repair(environment.now.instant) {
                 return ReplicaStatus::Refused;
             }
-            self.repairs
-                .insert_job(connection, source, channel, difference.blocks);
-            self.advance_jobs(context);
+            self.insert_job(connection, source, channel, difference.blocks);
+            self.advance_jobs(environment);
         }
         match difference.missing_count {
             0 => ReplicaStatus::Complete { audit_hash: None },
@@ -243,13 +262,13 @@ impl Archive {
         }
     }
 
-    pub(super) fn handle_listing(
+    pub fn handle_listing(
         &mut self,
-        context: &mut ArchiveContext,
+        environment: &mut Environment,
         connection: ConnectionId,
         listing: Listing,
     ) -> Result<(), Rejection> {
-        if let Some(job) = self.repairs.find_job(connection, listing.channel)
+        if let Some(job) = self.find_job(connection, listing.channel)
             && let Some((block, _)) = job.listing.take()
         {
             let listed = listing
@@ -259,44 +278,43 @@ impl Archive {
                 .take(MAX_LISTING_LENGTH);
             job.segments.splice(..0, listed);
             for statement in listing.statements {
-                self.store_statement(context, statement, None)?;
+                environment.store_statement(statement, None)?;
             }
-            self.advance_jobs(context);
+            self.advance_jobs(environment);
         }
         Ok(())
     }
 
-    pub(super) fn handle_data(
+    pub fn handle_data(
         &mut self,
-        context: &mut ArchiveContext,
+        environment: &mut Environment,
         connection: ConnectionId,
         request: u32,
         part: Part,
     ) -> Result<(), Rejection> {
-        let (now, repairs) = (context.now.instant, &mut self.repairs);
-        let Some(mut download) = repairs.take_download(connection, request) else {
+        let now = environment.now.instant;
+        let Some(mut download) = self.take_download(connection, request) else {
             return Ok(());
         };
         let byte_count = measure_part(&part);
         // Unused time carries over for one tick, which is how often a limited repair resumes.
-        repairs.rate_limited_until = repairs.rate_limited_until.max(now - TICK_INTERVAL)
-            + compute_transfer_time(byte_count, repairs.bytes_per_second);
+        self.rate_limited_until = self.rate_limited_until.max(now - TICK_INTERVAL)
+            + compute_transfer_time(byte_count, self.bytes_per_second);
         download.deadline += compute_transfer_time(byte_count, MIN_DOWNLOAD_BYTES_PER_SECOND);
         match download.segment.push_part(&mut download.verifier, part) {
             Ok(None) => {
-                repairs.downloads.insert(request, download);
+                self.downloads.insert(request, download);
             }
             Ok(Some(_)) if download.is_test => {}
             Ok(Some(parts)) => {
-                self.save_segment(
-                    context,
-                    parts.iter().map(VerifiedPart::to_part).collect(),
-                    Origin::Repair,
-                );
-                self.advance_jobs(context);
+                let parts = parts.iter().map(VerifiedPart::to_part).collect();
+                environment
+                    .catalog
+                    .write_segment(environment.now, parts, Origin::Repair);
+                self.advance_jobs(environment);
             }
             Err(rejection) => {
-                repairs.remove_connection(connection);
+                self.remove_connection(connection);
                 self.fail_download(now, &download);
                 return Err(rejection);
             }
@@ -304,101 +322,120 @@ impl Archive {
         Ok(())
     }
 
-    pub(super) fn handle_not_held(
+    pub fn handle_not_held(
         &mut self,
-        context: &mut ArchiveContext,
+        environment: &mut Environment,
         connection: ConnectionId,
         request: u32,
     ) {
-        if let Some(download) = self.repairs.take_download(connection, request) {
-            self.fail_download(context.now.instant, &download);
-            self.advance_jobs(context);
+        if let Some(download) = self.take_download(connection, request) {
+            self.fail_download(environment.now.instant, &download);
+            self.advance_jobs(environment);
         }
     }
 
-    pub(super) fn update_repairs(&mut self, context: &mut ArchiveContext) {
-        let now = context.now.instant;
-        self.repairs
-            .suspects
-            .retain(|_, trusted_at| now < *trusted_at);
-        self.repairs.tests.retain(|_, test| now < test.expires_at);
-        let expired = self
-            .repairs
-            .downloads
-            .extract_if(.., |_, download| now >= download.deadline);
-        for (_, download) in expired.collect::<Vec<_>>() {
+    /// A busy source gets further time, but not for a test, which it could otherwise always pass.
+    pub fn handle_busy(&mut self, now: Instant, connection: ConnectionId) {
+        for download in self.downloads.values_mut() {
+            if download.connection == connection && !download.is_test {
+                let deadline = now.min(download.started_at + TEST_TIMEOUT) + DOWNLOAD_TIMEOUT;
+                download.deadline = download.deadline.max(deadline);
+            }
+        }
+    }
+
+    /// Returns the next channel of which a relay failed a test.
+    pub fn poll_failed_channel(&mut self) -> Option<ChannelId> {
+        self.failed_channels.pop()
+    }
+
+    pub fn handle_tick(&mut self, environment: &mut Environment) {
+        let now = environment.now.instant;
+        self.suspects.retain(|_, trusted_at| now < *trusted_at);
+        self.tests.retain(|_, test| now < test.expires_at);
+        let expired = self.downloads.extract_if(.., |_, download| {
+            now >= environment.budgets.extend_deadline(download.deadline)
+        });
+        for (request, download) in expired.collect::<Vec<_>>() {
+            environment
+                .outbox
+                .send_control(download.connection, ArchiveMessage::CancelGet { request });
             self.fail_download(now, &download);
-            self.repairs
-                .jobs
-                .retain(|job| job.source != download.source);
+            self.jobs.retain(|job| job.source != download.source);
         }
         // A holder stops offering once five other relays count, as when a restarted home is back.
-        self.repairs.jobs.retain(|job| {
-            job.listing.is_none_or(|(_, deadline)| now < deadline)
-                && self.placement.has_pointer(now, job.channel, job.source)
+        self.jobs.retain(|job| {
+            job.listing
+                .is_none_or(|(_, deadline)| now < environment.budgets.extend_deadline(deadline))
+                && environment
+                    .placement
+                    .has_pointer(now, job.channel, job.source)
         });
-        self.advance_jobs(context);
+        self.advance_jobs(environment);
     }
 
     /// Downloads segment `id` from `source`, unless it was tested recently or repair needs the slots.
-    pub(super) fn test_supply(
+    pub fn test_supply(
         &mut self,
-        context: &mut ArchiveContext,
+        environment: &mut Environment,
         connection: ConnectionId,
         source: RelayId,
         channel: ChannelId,
         id: SegmentId,
     ) {
-        let (now, repairs) = (context.now.instant, &mut self.repairs);
-        if repairs.downloads.len() >= MAX_DOWNLOADS / 2 || repairs.tests.contains_key(&source) {
+        let now = environment.now.instant;
+        if self.downloads.len() >= MAX_DOWNLOADS / 2 || self.tests.contains_key(&source) {
             return;
         }
         let test = SupplyTest {
             expires_at: now + SUSPICION_DURATION,
             has_failed: false,
         };
-        repairs.tests.insert(source, test);
+        self.tests.insert(source, test);
         let download = Download {
             connection,
             source,
             channel,
-            verifier: ChannelVerifier::new(channel),
+            verifier: ChannelVerifier::new(channel).with_network(environment.control.network_id()),
             segment: SegmentDownload::new(id),
+            started_at: now,
             deadline: now + TEST_TIMEOUT,
             is_test: true,
         };
-        repairs.start_download(context.outbox, download);
+        self.start_download(environment.outbox, download);
     }
 
     fn fail_download(&mut self, now: Instant, download: &Download) {
-        let Repairs {
-            suspects, tests, ..
-        } = &mut self.repairs;
-        suspects.insert(download.source, now + SUSPICION_DURATION);
-        if let Some(test) = tests.get_mut(&download.source).filter(|_| download.is_test) {
+        self.suspects
+            .insert(download.source, now + SUSPICION_DURATION);
+        if let Some(test) = self
+            .tests
+            .get_mut(&download.source)
+            .filter(|_| download.is_test)
+        {
             test.has_failed = true;
-            self.replication.request_round(now, download.channel);
+            self.failed_channels.push(download.channel);
         }
     }
 
     /// Gives each job a turn until the limits are reached or none can proceed.
-    fn advance_jobs(&mut self, context: &mut ArchiveContext) {
-        if context.now.instant < self.repairs.rate_limited_until || !self.is_accepting(context.now)
+    fn advance_jobs(&mut self, environment: &mut Environment) {
+        if environment.now.instant < self.rate_limited_until
+            || !environment.catalog.accepts_repair(environment.now.instant)
         {
             return;
         }
         let mut blocked_count = 0;
-        while self.repairs.downloads.len() < MAX_DOWNLOADS
-            && blocked_count < self.repairs.jobs.len()
-            && let Some(mut job) = self.repairs.jobs.pop_front()
+        while self.downloads.len() < MAX_DOWNLOADS
+            && blocked_count < self.jobs.len()
+            && let Some(mut job) = self.jobs.pop_front()
         {
             let download_count = self
-                .repairs
                 .downloads
                 .values()
                 .filter(|download| download.source == job.source)
                 .count();
-            let download_limit = if self.repairs.suspects.contains_key(&job.source) {
+            let download_limit = if self.suspects.contains_key(&job.source) {
                 1
             } else {
                 MAX_DOWNLOADS_PER_SOURCE
@@ -406,34 +443,37 @@ impl Archive {
             // The job outlasts the downloads from other sources, which may fail.
             let is_waiting = job.blocks.is_empty()
                 && !job.segments.is_empty()
-                && job
-                    .segments
-                    .iter()
-                    .all(|&id| self.repairs.is_downloading(id));
+                && job.segments.iter().all(|&id| self.is_downloading(id));
             if job.listing.is_some() || download_count >= download_limit || is_waiting {
                 blocked_count += 1;
-                self.repairs.jobs.push_back(job);
-            } else if self.send_next_request(context, &mut job) {
+                self.jobs.push_back(job);
+            } else if !environment.budgets.try_acquire(
+                environment.now.instant,
+                WorkClass::Repair,
+                SEGMENT_OPERATION_COUNT,
+            ) {
+                return self.jobs.push_front(job);
+            } else if self.send_next_request(environment, &mut job) {
                 blocked_count = 0;
-                self.repairs.jobs.push_back(job);
+                self.jobs.push_back(job);
             }
         }
     }
 
     /// Requests the job's next segment or listing, and returns false if the job is finished.
-    fn send_next_request(&mut self, context: &mut ArchiveContext, job: &mut Job) -> bool {
+    fn send_next_request(&mut self, environment: &mut Environment, job: &mut Job) -> bool {
         let Job {
             connection,
             source,
             channel,
             ..
         } = *job;
-        let deadline = context.now.instant + DOWNLOAD_TIMEOUT;
+        let deadline = environment.now.instant + DOWNLOAD_TIMEOUT;
         let mut deferred = Vec::new();
         let next_id = std::iter::from_fn(|| job.segments.pop()).find(|&id| {
-            let is_downloading = self.repairs.is_downloading(id);
+            let is_downloading = self.is_downloading(id);
             deferred.extend(Some(id).filter(|id| is_downloading && !deferred.contains(id)));
-            !is_downloading && self.needs_segment(channel, id)
+            !is_downloading && environment.catalog.needs_segment(channel, id)
         });
         job.segments.append(&mut deferred);
         if let Some(id) = next_id {
@@ -441,12 +481,14 @@ impl Archive {
                 connection,
                 source,
                 channel,
-                verifier: ChannelVerifier::new(channel),
+                verifier: ChannelVerifier::new(channel)
+                    .with_network(environment.control.network_id()),
                 segment: SegmentDownload::new(id),
+                started_at: environment.now.instant,
                 deadline,
                 is_test: false,
             };
-            self.repairs.start_download(context.outbox, download);
+            self.start_download(environment.outbox, download);
         } else if let Some(block) = job.blocks.pop() {
             job.listing = Some((block, deadline));
             let request = ArchiveMessage::List {
@@ -454,19 +496,27 @@ impl Archive {
                 first_sequence: block.first_sequence,
                 last_sequence: get_last_sequence(&block),
             };
-            context.outbox.send_control(connection, request);
+            environment.outbox.send_control(connection, request);
         } else {
             return !job.segments.is_empty();
         }
         true
     }
+}
 
-    fn needs_segment(&self, channel: ChannelId, id: SegmentId) -> bool {
-        !self
-            .list_variants(channel, id.sequence)
-            .any(|held| held == id)
-            && has_variant_capacity(id, Origin::Repair, self.list_variants(channel, id.sequence))
-    }
+/// Answers an offer's audit with the hash of `parts`, which is empty if the read failed.
+pub(super) fn answer_audit(
+    environment: &mut Environment,
+    connection: ConnectionId,
+    channel: ChannelId,
+    nonce: u64,
+    parts: &[Part],
+) {
+    let audit_hash = (!parts.is_empty()).then(|| compute_audit_hash(nonce, parts));
+    let status = ReplicaStatus::Complete { audit_hash };
+    environment
+        .outbox
+        .send_control(connection, ArchiveMessage::OfferReply { channel, status });
 }
 
 fn compute_transfer_time(byte_count: u64, bytes_per_second: u64) -> Duration {

@@ -7,26 +7,26 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use gust_log::{
-    Advertisement, ChannelId, HOME_COUNT, Hash, RelayId, SAVED_DOMAIN_COUNT, count_domains,
+    Advertisement, ChannelId, HOME_COUNT, Hash, Part, RelayId, SAVED_DOMAIN_COUNT, count_domains,
 };
 use gust_wire::{
     ArchiveMessage, Audit, ConnectionId, Contact, Instant, Offer, ReplicaStatus, SessionMessage,
 };
 use rustc_hash::FxHashMap;
 
-use super::inventory::{select_offered, summarize_inventory};
+use super::disk_queue::DiskClass;
+use super::environment::Environment;
+use super::inventory::{compute_audit_hash, select_offered, summarize_inventory};
 use super::placement::{MAX_ORDER_LENGTH, SHORT_ORDER_LENGTH};
-use super::read::ReadPurpose;
-use super::{Archive, ArchiveContext};
-use crate::dial_budget::DialBudget;
+use super::reads::ReadPurpose;
+use super::repair::{Repairs, SEGMENT_OPERATION_COUNT};
+use crate::WorkClass;
 
 /// Leaves time for two rounds within the 30 s after which further holders may fail.
 const ROUND_INTERVAL: Duration = Duration::from_secs(10);
 /// A relay that has not answered an offer in this time is passed over. A shorter timeout would
 /// mistake overload for loss, and add repair traffic to the overload.
 const OFFER_TIMEOUT: Duration = Duration::from_secs(8);
-/// A link that carried no offer for three rounds is closed.
-const LINK_IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Consecutive passed audits after which a relay that failed one counts as a copy again.
 const PROBATION_AUDIT_COUNT: u8 = 3;
 /// Copies that count although they failed a test download. The other three outlast two crashes, and
@@ -55,13 +55,14 @@ struct Round {
     expected_audit_hash: Option<Hash>,
     outcomes: Vec<(RelayId, Outcome)>,
     withholding_count: usize,
+    /// The retry budget has postponed an offer.
+    awaits_dial: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Outcome {
     Pending {
-        /// `None` if the dial budget was spent. The round waits as for a dial that times out.
-        connection: Option<ConnectionId>,
+        connection: ConnectionId,
         deadline: Instant,
     },
     Counted,
@@ -80,8 +81,6 @@ struct ReplicaHistory {
 struct Links {
     by_relay: BTreeMap<RelayId, Link>,
     relays: FxHashMap<ConnectionId, RelayId>,
-    /// Separate from that of live delivery, which repair must not exhaust.
-    dial_budget: DialBudget,
 }
 
 #[derive(Debug)]
@@ -108,81 +107,107 @@ impl Replication {
             });
     }
 
-    pub fn request_round(&mut self, now: Instant, channel: ChannelId) {
-        if let Some(state) = self.channels.get_mut(&channel) {
-            state.next_round_at = now;
-        }
-    }
-
     pub fn remove_connection(&mut self, connection: ConnectionId) {
         if let Some(relay) = self.links.relays.remove(&connection) {
             self.links.by_relay.remove(&relay);
-            self.links.dial_budget.end_dial(relay);
         }
     }
-}
 
-impl Archive {
-    pub(super) fn update_replication(&mut self, context: &mut ArchiveContext) {
-        let now = context.now.instant;
-        let Replication { channels, links } = &mut self.replication;
-        links.close_idle(context);
+    /// Starts the rounds that are due, longest overdue first, as far as the background budget allows.
+    pub fn handle_tick(&mut self, environment: &mut Environment, repairs: &mut Repairs) {
+        let now = environment.now.instant;
+        while let Some(channel) = repairs.poll_failed_channel() {
+            self.channels
+                .entry(channel)
+                .and_modify(|state| state.next_round_at = now);
+        }
+        let is_late = environment.budgets.is_late(now);
+        self.links.close_idle(environment, is_late);
         let (mut due_channels, mut stalled_channels) = (Vec::new(), Vec::new());
-        for (&channel, state) in channels {
+        for (&channel, state) in &mut self.channels {
             if let Some(round) = &mut state.round {
-                if round.skip_unresponsive(now, links) {
+                if round.skip_unresponsive(now, is_late, &mut self.links) || round.awaits_dial {
                     stalled_channels.push(channel);
                 }
-            } else if now >= state.next_round_at && context.control.is_synchronized(context.now) {
-                state.next_round_at = now + ROUND_INTERVAL;
-                due_channels.push(channel);
+            } else if now >= state.next_round_at
+                && environment.control.is_synchronized(environment.now)
+            {
+                due_channels.push((state.next_round_at, channel));
             }
         }
         for channel in stalled_channels {
-            self.advance_round(context, channel);
+            self.advance_round(environment, channel);
         }
-        for channel in due_channels {
-            self.prepare_round(context, channel);
+        due_channels.sort_unstable();
+        for (_, channel) in due_channels {
+            if !environment
+                .budgets
+                .try_acquire(now, WorkClass::Repair, SEGMENT_OPERATION_COUNT)
+            {
+                break;
+            }
+            self.channels
+                .entry(channel)
+                .and_modify(|state| state.next_round_at = now + ROUND_INTERVAL);
+            self.prepare_round(environment, channel);
         }
     }
 
     /// Reads a random segment for the round's audit, which also scrubs the relay's own disk.
-    fn prepare_round(&mut self, context: &ArchiveContext, channel: ChannelId) {
-        let entries = self.index.get_entries(channel);
+    fn prepare_round(&mut self, environment: &mut Environment, channel: ChannelId) {
+        let entries = environment.catalog.index().get_entries(channel);
         if entries.is_empty() {
-            self.replication.channels.remove(&channel);
+            self.channels.remove(&channel);
         }
-        let offered: Vec<_> = select_offered(entries, context.now.instant).collect();
-        if self.is_permitted(context.control, channel)
-            && let Some(&entry) = self.rng.choice(offered)
+        let offered: Vec<_> = select_offered(entries, environment.now.instant).collect();
+        if environment
+            .placement
+            .is_permitted(environment.control, channel)
+            && let Some(&entry) = environment.rng.choice(offered)
         {
             let audit = Audit {
                 sequence: entry.id.sequence,
                 last_hash: entry.id.last_hash,
-                nonce: self.rng.u64(..),
+                nonce: environment.rng.u64(..),
             };
-            self.read_segment(channel, entry, ReadPurpose::PrepareAudit(audit));
+            environment.catalog.read_segment(
+                DiskClass::Background,
+                channel,
+                entry,
+                ReadPurpose::PrepareAudit(audit),
+            );
         }
     }
 
-    /// Starts a round with an audit and its expected answer, unless the segment was unreadable.
-    pub(super) fn start_round(
+    /// Starts a round with `audit` of `parts`, or with none if the segment was unreadable.
+    pub fn start_round(
         &mut self,
-        context: &mut ArchiveContext,
+        environment: &mut Environment,
         channel: ChannelId,
-        audit: Option<(Audit, Hash)>,
+        audit: Audit,
+        parts: &[Part],
     ) {
-        let (now, floor) = (context.now, context.control.records().floor(channel));
-        let blocks = summarize_inventory(
-            select_offered(self.index.get_entries(channel), now.instant),
-            self.statements.iter_range(channel, 0..=u64::MAX, floor),
-            self.compute_retained_from(now),
+        let (now, floor) = (
+            environment.now,
+            environment.control.records().floor(channel),
         );
-        if let Some(state) = self.replication.channels.get_mut(&channel)
+        let blocks = summarize_inventory(
+            select_offered(
+                environment.catalog.index().get_entries(channel),
+                now.instant,
+            ),
+            environment
+                .catalog
+                .statements()
+                .iter_range(channel, 0..=u64::MAX, floor),
+            environment.catalog.compute_retained_from(now),
+        );
+        if let Some(state) = self.channels.get_mut(&channel)
             && state.round.is_none()
             && !blocks.is_empty()
         {
-            let (audit, expected_audit_hash) = audit.unzip();
+            let audit = Some(audit).filter(|_| !parts.is_empty());
+            let expected_audit_hash = audit.map(|audit| compute_audit_hash(audit.nonce, parts));
             state.round = Some(Box::new(Round {
                 offer: Offer {
                     channel,
@@ -191,24 +216,22 @@ impl Archive {
                 },
                 expected_audit_hash,
                 withholding_count: 0,
-                outcomes: vec![(self.own_id, Outcome::Counted)],
+                awaits_dial: false,
+                outcomes: vec![(environment.placement.own_id(), Outcome::Counted)],
             }));
-            self.advance_round(context, channel);
+            self.advance_round(environment, channel);
         }
     }
 
-    pub(super) fn handle_offer_reply(
+    pub fn handle_offer_reply(
         &mut self,
-        context: &mut ArchiveContext,
+        environment: &mut Environment,
+        repairs: &mut Repairs,
         connection: ConnectionId,
         channel: ChannelId,
         status: ReplicaStatus,
     ) {
-        let Some(relay) = self
-            .replication
-            .links
-            .record_reply(context.now.instant, connection)
-        else {
+        let Some(relay) = self.links.record_reply(environment.now.instant, connection) else {
             return;
         };
         let Some(ChannelReplication {
@@ -216,7 +239,7 @@ impl Archive {
             histories,
             is_degraded,
             ..
-        }) = self.replication.channels.get_mut(&channel)
+        }) = self.channels.get_mut(&channel)
         else {
             return;
         };
@@ -231,7 +254,7 @@ impl Archive {
                 if round.expected_audit_hash.is_some()
                     && audit_hash != round.expected_audit_hash =>
             {
-                self.stats.failed_audit_count += 1;
+                environment.stats.failed_audit_count += 1;
                 history.remaining_probation = PROBATION_AUDIT_COUNT;
                 false
             }
@@ -254,7 +277,7 @@ impl Archive {
             ReplicaStatus::Refused => false,
         };
         let is_copy = is_copy && history.remaining_probation == 0;
-        let is_withholding = is_copy && self.repairs.has_failed_test(relay);
+        let is_withholding = is_copy && repairs.has_failed_test(relay);
         round.withholding_count += usize::from(is_withholding);
         *outcome = if !is_copy || is_withholding && round.withholding_count > MAX_WITHHOLDING_COUNT
         {
@@ -270,29 +293,33 @@ impl Archive {
             && matches!(status, ReplicaStatus::Complete { .. })
             && (*is_degraded || round.has_skipped())
             && let Some(audit) = round.offer.audit
-            && let Some(entry) = self
-                .index
-                .find_entry(channel, audit.sequence, audit.last_hash)
+            && let Some(entry) =
+                environment
+                    .catalog
+                    .index()
+                    .find_entry(channel, audit.sequence, audit.last_hash)
         {
-            self.test_supply(context, connection, relay, channel, entry.id);
+            repairs.test_supply(environment, connection, relay, channel, entry.id);
         }
-        self.advance_round(context, channel);
+        self.advance_round(environment, channel);
     }
 
     /// Sends the offers that the round still needs, and ends it once none is pending.
-    fn advance_round(&mut self, context: &mut ArchiveContext, channel: ChannelId) {
-        let Some(state) = self.replication.channels.get_mut(&channel) else {
+    fn advance_round(&mut self, environment: &mut Environment, channel: ChannelId) {
+        let Some(state) = self.channels.get_mut(&channel) else {
             return;
         };
         let Some(round) = &mut state.round else {
             return;
         };
-        let roster = context.control.records().roster();
+        let roster = environment.control.records().roster();
         let is_available =
             |relay: &Advertisement| round.get_outcome(relay.id()) != Some(Outcome::Skipped);
         let mut targets = Vec::new();
         for order_length in [SHORT_ORDER_LENGTH, MAX_ORDER_LENGTH] {
-            let order = self.placement.get_order(roster, channel, order_length);
+            let order = environment
+                .placement
+                .get_order(roster, channel, order_length);
             targets = choose_targets(order.iter().filter(|relay| is_available(relay)));
             if targets.len() == HOME_COUNT
                 && count_domains(targets.iter().map(|relay| relay.domain())) >= SAVED_DOMAIN_COUNT
@@ -300,28 +327,33 @@ impl Archive {
                 break;
             }
         }
+        round.awaits_dial = false;
         for relay in targets {
-            if round.get_outcome(relay.id()).is_none() {
-                let connection = self.replication.links.get_or_dial(context, &relay);
-                if let Some(connection) = connection {
-                    context.outbox.send_control(
-                        connection,
-                        ArchiveMessage::Offer(Box::new(round.offer.clone())),
-                    );
-                }
-                round.outcomes.push((
-                    relay.id(),
-                    Outcome::Pending {
-                        connection,
-                        deadline: context.now.instant + OFFER_TIMEOUT,
-                    },
-                ));
+            if round.get_outcome(relay.id()).is_some() {
+                continue;
             }
+            let Some(connection) = self.links.get_or_dial(environment, &relay) else {
+                round.awaits_dial = true;
+                continue;
+            };
+            environment.outbox.send_control(
+                connection,
+                ArchiveMessage::Offer(Box::new(round.offer.clone())),
+            );
+            let deadline = environment.now.instant + OFFER_TIMEOUT;
+            round.outcomes.push((
+                relay.id(),
+                Outcome::Pending {
+                    connection,
+                    deadline,
+                },
+            ));
         }
-        if !round
-            .outcomes
-            .iter()
-            .any(|(_, outcome)| matches!(outcome, Outcome::Pending { .. }))
+        if !round.awaits_dial
+            && !round
+                .outcomes
+                .iter()
+                .any(|(_, outcome)| matches!(outcome, Outcome::Pending { .. }))
         {
             state
                 .histories
@@ -347,17 +379,20 @@ impl Round {
     }
 
     /// Skips the relays whose offer timed out or whose link closed, and returns whether any did.
-    fn skip_unresponsive(&mut self, now: Instant, links: &mut Links) -> bool {
+    /// A relay that `is_late` itself restarts the timeouts instead.
+    fn skip_unresponsive(&mut self, now: Instant, is_late: bool, links: &mut Links) -> bool {
         let mut has_changed = false;
         for (relay, outcome) in &mut self.outcomes {
-            if let Outcome::Pending {
+            let Outcome::Pending {
                 connection,
                 deadline,
-            } = *outcome
-                && connection.map_or(now >= deadline, |connection| {
-                    links.detect_failure(now, *relay, connection, deadline)
-                })
-            {
+            } = outcome
+            else {
+                continue;
+            };
+            if is_late {
+                *deadline = now + OFFER_TIMEOUT;
+            } else if links.detect_failure(now, *relay, *connection, *deadline) {
                 *outcome = Outcome::Skipped;
                 has_changed = true;
             }
@@ -379,20 +414,20 @@ impl ReplicaHistory {
 impl Links {
     fn get_or_dial(
         &mut self,
-        context: &mut ArchiveContext,
+        environment: &mut Environment,
         relay: &Advertisement,
     ) -> Option<ConnectionId> {
-        let now = context.now.instant;
-        if !self.by_relay.contains_key(&relay.id()) && !self.dial_budget.can_dial(now, relay.id()) {
+        let now = environment.now.instant;
+        if !self.by_relay.contains_key(&relay.id())
+            && !environment.budgets.try_speculative_retry(now)
+        {
             return None;
         }
         let link = self.by_relay.entry(relay.id()).or_insert_with(|| {
-            // The transport's handshake timeout applies, which exceeds the budget's longest.
-            self.dial_budget.start_dial(now, relay.id());
-            let connection = context.outbox.connect(Contact::from_relay(relay));
-            context.outbox.send_control(
+            let connection = environment.outbox.connect(Contact::from_relay(relay));
+            environment.outbox.send_control(
                 connection,
-                SessionMessage::Hello(context.control.advertisement().clone()),
+                SessionMessage::Hello(environment.control.advertisement().clone()),
             );
             self.relays.insert(connection, relay.id());
             Link {
@@ -408,7 +443,6 @@ impl Links {
         let relay = *self.relays.get(&connection)?;
         let link = self.by_relay.get_mut(&relay)?;
         (link.active_at, link.is_silent) = (now, false);
-        self.dial_budget.record_success(now, relay);
         Some(relay)
     }
 
@@ -424,23 +458,24 @@ impl Links {
             .get_mut(&relay)
             .filter(|link| link.connection == connection)
             .is_none_or(|link| {
-                if now >= deadline && !std::mem::replace(&mut link.is_silent, true) {
-                    self.dial_budget.record_timeout(now, relay);
-                }
+                link.is_silent |= now >= deadline;
                 link.is_silent
             })
     }
 
-    fn close_idle(&mut self, context: &mut ArchiveContext) {
-        let now = context.now.instant;
-        self.dial_budget.expire_timeouts(now);
-        for (relay, link) in self
+    fn close_idle(&mut self, environment: &mut Environment, is_late: bool) {
+        let now = environment.now.instant;
+        if is_late {
+            self.by_relay
+                .values_mut()
+                .for_each(|link| link.active_at = now);
+        }
+        for (_, link) in self
             .by_relay
-            .extract_if(.., |_, link| now - link.active_at >= LINK_IDLE_TIMEOUT)
+            .extract_if(.., |_, link| now - link.active_at >= 3 * ROUND_INTERVAL)
         {
-            self.dial_budget.end_dial(relay);
             self.relays.remove(&link.connection);
-            context.outbox.close(link.connection);
+            environment.outbox.close(link.connection);
         }
     }
 }

@@ -1,43 +1,53 @@
-//! Serving listings and segments, with a window that bounds the memory of send queues.
+//! Serves segments. Each reader has a window that follows its speed, so that the rest of its
+//! requests wait here, where they cost nothing and can be cancelled. A waiting reader is told so.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use gust_log::{ChannelId, Hash, Part};
-use gust_wire::{
-    ArchiveMessage, ConnectionId, Instant, Listing, MAX_LISTING_LENGTH, MAX_PENDING_GETS, Priority,
-};
+use gust_wire::{ArchiveMessage, ConnectionId, Instant, MAX_PENDING_GETS, Priority};
 
-use super::read::ReadPurpose;
-use super::{Archive, ArchiveContext, ArchiveEvent, MIB};
+use super::disk_queue::DiskClass;
+use super::environment::{ArchiveEvent, Environment};
+use super::reads::ReadPurpose;
 
-/// Unacknowledged bytes per connection: 640 Mbit/s at a round trip of 100 ms.
-const CONNECTION_WINDOW_BYTES: u64 = 8 * MIB;
-/// Unacknowledged bytes over all connections above which each gets one segment at a time, so that
-/// slow readers cannot exclude the others.
-const SHARED_WINDOW_BYTES: u64 = 64 * MIB;
-/// Unacknowledged bytes over all connections above which every request waits.
-const MAX_UNACKNOWLEDGED_BYTES: u64 = 256 * MIB;
-/// Most allowance that is saved up.
-const MAX_ALLOWANCE: i64 = 2 * MIB as i64;
+/// The largest window of a connection: 640 Mbit/s at a round trip of 100 ms. It starts at an eighth.
+const MAX_WINDOW_BYTES: u64 = 8 << 20;
+/// A window shrinks if a segment takes this long, and a reader that waits this long is sent `Busy`.
+const TARGET_DELAY: Duration = Duration::from_secs(1);
+/// Unacknowledged bytes over all connections above which every request waits. Above a quarter of
+/// it each gets one segment at a time, so that slow readers cannot exclude the others.
+const MAX_UNACKNOWLEDGED_BYTES: u64 = 256 << 20;
 /// A reader that acknowledges no segment for this long is disconnected.
 const READER_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Debug, Default)]
 pub(super) struct Readers {
     connections: BTreeMap<ConnectionId, Reader>,
+    /// The readers with no transfer that wait for the shared limit, longest first.
+    starved: VecDeque<ConnectionId>,
     unacknowledged_bytes: u64,
     /// Bytes that may overtake live viewers. A segment may overdraw it.
     allowance: i64,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 struct Reader {
+    class: DiskClass,
     queue: VecDeque<Get>,
-    /// The length of each segment that is being read or sent, by token.
-    transfers: BTreeMap<u64, u64>,
+    /// The segments that are being read or sent, oldest first.
+    transfers: VecDeque<Transfer>,
+    window_bytes: u64,
+    is_starved: bool,
     progressed_at: Instant,
+    notified_at: Instant,
+}
+
+#[derive(Debug)]
+struct Transfer {
+    token: u64,
+    length: u64,
+    started_at: Instant,
 }
 
 #[derive(Debug)]
@@ -48,119 +58,58 @@ pub(super) struct Get {
     pub last_hash: Hash,
 }
 
-impl Readers {
-    pub fn remove_connection(&mut self, connection: ConnectionId) {
-        if let Some(reader) = self.connections.remove(&connection) {
-            self.unacknowledged_bytes -= reader.transfers.values().sum::<u64>();
+impl Reader {
+    fn new(now: Instant, class: DiskClass) -> Self {
+        Self {
+            class,
+            queue: VecDeque::new(),
+            transfers: VecDeque::new(),
+            window_bytes: MAX_WINDOW_BYTES / 8,
+            is_starved: false,
+            progressed_at: now,
+            notified_at: now,
         }
     }
 
-    /// Only a reader's oldest transfer overtakes, so no later one can make its queue drop frames.
-    fn choose_priority(&mut self, connection: ConnectionId, token: u64) -> Priority {
-        let oldest = self
-            .connections
-            .get(&connection)
-            .and_then(|reader| reader.transfers.first_key_value());
-        match oldest {
-            Some((&oldest, &length)) if oldest == token && self.allowance > 0 => {
-                self.allowance -= length as i64;
-                Priority::Relay
-            }
-            _ => Priority::Bulk,
-        }
-    }
-
-    /// Removes the next request of `connection`, if the windows allow another transfer.
-    fn pop_request(&mut self, connection: ConnectionId) -> Option<Get> {
-        let reader = self.connections.get_mut(&connection)?;
-        let limit = if reader.transfers.is_empty() {
-            MAX_UNACKNOWLEDGED_BYTES
-        } else {
-            SHARED_WINDOW_BYTES
-        };
-        let is_open = self.unacknowledged_bytes < limit
-            && reader.transfers.values().sum::<u64>() < CONNECTION_WINDOW_BYTES;
-        reader.queue.pop_front_if(|_| is_open)
-    }
-
-    fn insert_transfer(&mut self, now: Instant, connection: ConnectionId, token: u64, length: u64) {
-        let reader = self.connections.entry(connection).or_default();
-        if reader.transfers.is_empty() {
-            reader.progressed_at = now;
-        }
-        reader.transfers.insert(token, length);
-        self.unacknowledged_bytes += length;
+    fn measure_transfers(&self) -> u64 {
+        self.transfers.iter().map(|transfer| transfer.length).sum()
     }
 }
 
-impl Archive {
-    pub(super) fn send_listing(
-        &self,
-        context: &mut ArchiveContext,
-        connection: ConnectionId,
-        channel: ChannelId,
-        sequences: RangeInclusive<u64>,
-    ) {
-        let (now, control) = (context.now, context.control);
-        let mut listing = Listing {
-            channel,
-            segments: Vec::new(),
-            statements: Vec::new(),
-            is_truncated: false,
-            pointers: self.placement.find_holders(
-                now.instant,
-                control.records().roster(),
-                channel,
-                &sequences,
-            ),
-            retained_from_sequence: self.compute_retained_from(now),
-            is_synchronized: control.is_channel_synchronized(now, channel),
-        };
-
-        let entries = if self.is_blocked(context, channel) {
-            &[]
-        } else {
-            self.index.get_range(channel, *sequences.start()..=u64::MAX)
-        };
-        for variants in entries.chunk_by(|left, right| left.id.sequence == right.id.sequence) {
-            listing.is_truncated = listing.segments.len() + variants.len() > MAX_LISTING_LENGTH;
-            if listing.is_truncated {
-                break;
-            }
-            listing
-                .segments
-                .extend(variants.iter().map(|entry| entry.id));
-            if variants[0].id.sequence > *sequences.end() {
-                break;
-            }
+impl Readers {
+    pub fn remove_connection(&mut self, connection: ConnectionId) {
+        if let Some(reader) = self.connections.remove(&connection) {
+            self.unacknowledged_bytes -= reader.measure_transfers();
         }
-        if !self.is_blocked(context, channel) {
-            let last_listed = listing.segments.last().map(|id| id.sequence);
-            let last_sequence = match last_listed {
-                Some(sequence) if listing.is_truncated || sequence > *sequences.end() => sequence,
-                _ => *sequences.end(),
-            };
-            let (listed, floor) = (
-                *sequences.start()..=last_sequence,
-                control.records().floor(channel),
-            );
-            listing.statements = self.statements.select_listed(channel, listed, floor);
-        }
-        context
-            .outbox
-            .send_control(connection, ArchiveMessage::Listing(Box::new(listing)));
     }
 
-    pub(super) fn handle_get(
+    /// Lets `byte_count` more bytes overtake live viewers. Zero withdraws what is left.
+    pub fn grant_allowance(&mut self, byte_count: u64) {
+        let limit = if byte_count == 0 {
+            0
+        } else {
+            MAX_WINDOW_BYTES / 4
+        };
+        self.allowance = (self.allowance + byte_count as i64).min(limit as i64);
+    }
+
+    pub fn handle_get(
         &mut self,
-        context: &mut ArchiveContext,
+        environment: &mut Environment,
         connection: ConnectionId,
+        class: DiskClass,
         get: Get,
     ) {
-        let is_blocked = self.is_blocked(context, get.channel);
-        let reader = self.readers.connections.entry(connection).or_default();
-        if is_blocked || reader.queue.len() >= MAX_PENDING_GETS {
-            return context.outbox.send_control(
+        let reader = self
+            .connections
+            .entry(connection)
+            .or_insert_with(|| Reader::new(environment.now.instant, class));
+        if environment
+            .placement
+            .is_blocked(environment.control, get.channel)
+            || reader.queue.len() >= MAX_PENDING_GETS
+        {
+            return environment.outbox.send_control(
                 connection,
                 ArchiveMessage::NotHeld {
                     request: get.request,
@@ -168,112 +117,194 @@ impl Archive {
             );
         }
         reader.queue.push_back(get);
-        self.start_transfers(context, connection);
+        self.start_transfers(environment, connection);
     }
 
-    pub(super) fn handle_received(
+    pub fn handle_cancel(
         &mut self,
-        context: &mut ArchiveContext,
+        environment: &mut Environment,
+        connection: ConnectionId,
+        request: u32,
+    ) {
+        if let Some(reader) = self.connections.get_mut(&connection)
+            && let Some(index) = reader.queue.iter().position(|get| get.request == request)
+        {
+            reader.queue.remove(index);
+            environment
+                .outbox
+                .send_control(connection, ArchiveMessage::NotHeld { request });
+        }
+    }
+
+    pub fn handle_received(
+        &mut self,
+        environment: &mut Environment,
         connection: ConnectionId,
         token: u64,
     ) {
-        if let Some(reader) = self.readers.connections.get_mut(&connection)
-            && let Some(length) = reader.transfers.remove(&token)
+        let now = environment.now.instant;
+        if let Some(reader) = self.connections.get_mut(&connection)
+            && let Some(index) = reader
+                .transfers
+                .iter()
+                .position(|transfer| transfer.token == token)
+            && let Some(Transfer {
+                length, started_at, ..
+            }) = reader.transfers.remove(index)
         {
-            reader.progressed_at = context.now.instant;
-            self.readers.unacknowledged_bytes -= length;
-            self.start_transfers(context, connection);
+            reader.progressed_at = now;
+            reader.window_bytes = match now - started_at < TARGET_DELAY {
+                true => (reader.window_bytes + length).min(MAX_WINDOW_BYTES),
+                false => reader.window_bytes.saturating_sub(length),
+            };
+            self.unacknowledged_bytes -= length;
+            self.resume_starved(environment);
+            self.start_transfers(environment, connection);
         }
     }
 
     /// Answers `request` with `parts`, which is empty if the read failed.
-    pub(super) fn send_segment(
+    pub fn send_segment(
         &mut self,
-        context: &mut ArchiveContext,
+        environment: &mut Environment,
         connection: ConnectionId,
         request: u32,
         token: u64,
-        parts: &[Part],
+        parts: Vec<Part>,
     ) {
         if parts.is_empty() {
-            context
+            environment
                 .outbox
                 .send_control(connection, ArchiveMessage::NotHeld { request });
-            self.handle_received(context, connection, token);
-        } else if self.readers.connections.contains_key(&connection) {
-            self.stats.served_count += 1;
-            let priority = self.readers.choose_priority(connection, token);
-            for part in parts.iter().cloned() {
-                context
-                    .outbox
-                    .send(connection, ArchiveMessage::Data { request, part }, priority);
+            self.handle_received(environment, connection, token);
+        } else if self.connections.contains_key(&connection) {
+            environment.stats.served_count += 1;
+            let priority = self.choose_priority(connection, token);
+            for part in parts {
+                environment.outbox.send(
+                    connection,
+                    ArchiveMessage::Data { request, part },
+                    priority,
+                );
             }
-            context
+            environment
                 .outbox
                 .send(connection, ArchiveMessage::Sent { token }, priority);
         }
     }
 
-    /// Lets `byte_count` more bytes overtake live viewers. Zero withdraws what is left.
-    pub(crate) fn grant_reader_allowance(&mut self, byte_count: u64) {
-        let limit = if byte_count == 0 { 0 } else { MAX_ALLOWANCE };
-        self.readers.allowance = (self.readers.allowance + byte_count as i64).min(limit);
+    /// Tells waiting readers that the relay is busy, and disconnects unresponsive ones.
+    pub fn handle_tick(&mut self, environment: &mut Environment) {
+        let now = environment.now.instant;
+        self.connections.retain(|&connection, reader| {
+            if reader.transfers.is_empty() {
+                reader.progressed_at = reader.progressed_at.max(now - TARGET_DELAY);
+            } else if now
+                >= environment
+                    .budgets
+                    .extend_deadline(reader.progressed_at + READER_TIMEOUT)
+            {
+                self.unacknowledged_bytes -= reader.measure_transfers();
+                environment
+                    .events
+                    .push_back(ArchiveEvent::Unresponsive(connection));
+                return false;
+            }
+            let has_requests = !reader.queue.is_empty() || !reader.transfers.is_empty();
+            if has_requests && now - reader.progressed_at.max(reader.notified_at) >= TARGET_DELAY {
+                reader.notified_at = now;
+                environment
+                    .outbox
+                    .send_control(connection, ArchiveMessage::Busy);
+            }
+            has_requests
+        });
+        self.resume_starved(environment);
     }
 
-    /// Disconnects unresponsive readers, and resumes those that waited for the shared window.
-    pub(super) fn update_readers(&mut self, context: &mut ArchiveContext) {
-        self.readers
-            .connections
-            .retain(|_, reader| !reader.queue.is_empty() || !reader.transfers.is_empty());
-        for connection in self.readers.connections.keys().copied().collect::<Vec<_>>() {
-            let reader = &self.readers.connections[&connection];
-            if !reader.transfers.is_empty()
-                && context.now.instant - reader.progressed_at >= READER_TIMEOUT
-            {
-                self.readers.remove_connection(connection);
-                self.events
-                    .push_back(ArchiveEvent::Unresponsive(connection));
-            } else {
-                self.start_transfers(context, connection);
+    fn resume_starved(&mut self, environment: &mut Environment) {
+        while let Some(connection) = self
+            .starved
+            .pop_front_if(|_| self.unacknowledged_bytes < MAX_UNACKNOWLEDGED_BYTES)
+        {
+            if let Some(reader) = self.connections.get_mut(&connection) {
+                reader.is_starved = false;
+                self.start_transfers(environment, connection);
             }
         }
     }
 
-    /// Reading needs no grant, which a relay that lost its control records may lack.
-    fn is_blocked(&self, context: &ArchiveContext, channel: ChannelId) -> bool {
-        context.control.records().is_denied(channel) || !self.channel_policy.is_allowed(channel)
+    /// Only a reader's oldest transfer overtakes, so no later one can make its queue drop frames.
+    fn choose_priority(&mut self, connection: ConnectionId, token: u64) -> Priority {
+        match self
+            .connections
+            .get(&connection)
+            .and_then(|reader| reader.transfers.front())
+        {
+            Some(oldest) if oldest.token == token && self.allowance > 0 => {
+                self.allowance -= oldest.length as i64;
+                Priority::Relay
+            }
+            _ => Priority::Bulk,
+        }
     }
 
-    fn start_transfers(&mut self, context: &mut ArchiveContext, connection: ConnectionId) {
-        while let Some(Get {
-            request,
-            channel,
-            sequence,
-            last_hash,
-        }) = self.readers.pop_request(connection)
-        {
-            let Some(entry) = self.index.find_entry(channel, sequence, last_hash) else {
-                context
+    fn start_transfers(&mut self, environment: &mut Environment, connection: ConnectionId) {
+        let Some(reader) = self.connections.get_mut(&connection) else {
+            return;
+        };
+        loop {
+            let is_open = match reader.transfers.is_empty() {
+                true => self.unacknowledged_bytes < MAX_UNACKNOWLEDGED_BYTES,
+                false => {
+                    self.unacknowledged_bytes < MAX_UNACKNOWLEDGED_BYTES / 4
+                        && reader.measure_transfers() < reader.window_bytes
+                }
+            };
+            let Some(Get {
+                request,
+                channel,
+                sequence,
+                last_hash,
+            }) = reader.queue.pop_front_if(|_| is_open)
+            else {
+                break;
+            };
+            let Some(entry) = environment
+                .catalog
+                .index()
+                .find_entry(channel, sequence, last_hash)
+            else {
+                environment
                     .outbox
                     .send_control(connection, ArchiveMessage::NotHeld { request });
                 continue;
             };
-            let token = self.rng.u64(..);
-            self.readers.insert_transfer(
-                context.now.instant,
-                connection,
-                token,
+            let (token, length, started_at) = (
+                environment.rng.u64(..),
                 entry.location.length.into(),
+                environment.now.instant,
             );
-            self.read_segment(
-                channel,
-                entry,
-                ReadPurpose::Serve {
-                    connection,
-                    request,
-                    token,
-                },
-            );
+            reader.transfers.push_back(Transfer {
+                token,
+                length,
+                started_at,
+            });
+            self.unacknowledged_bytes += length;
+            let purpose = ReadPurpose::Serve {
+                connection,
+                request,
+                token,
+            };
+            environment
+                .catalog
+                .read_segment(reader.class, channel, entry, purpose);
+        }
+        if reader.transfers.is_empty()
+            && !reader.queue.is_empty()
+            && !std::mem::replace(&mut reader.is_starved, true)
+        {
+            self.starved.push_back(connection);
         }
     }
 }
@@ -284,14 +315,22 @@ mod tests {
 
     #[test]
     fn oldest_transfer_overtakes_live_viewers_until_the_allowance_is_spent() {
-        let connection = ConnectionId(1);
+        let (connection, started_at) = (ConnectionId(1), Instant::default());
+        let mut reader = Reader::new(started_at, DiskClass::Read);
+        reader.transfers = [8, 7]
+            .map(|token| Transfer {
+                token,
+                length: 100,
+                started_at,
+            })
+            .into();
         let mut readers = Readers {
             allowance: 1,
+            connections: [(connection, reader)].into(),
             ..Readers::default()
         };
-        readers.connections.entry(connection).or_default().transfers = [(7, 100), (8, 100)].into();
         assert_eq!(
-            [8, 7, 7].map(|token| readers.choose_priority(connection, token)),
+            [7, 8, 8].map(|token| readers.choose_priority(connection, token)),
             [Priority::Bulk, Priority::Relay, Priority::Bulk]
         );
     }

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use gust_log::SecretKey;
 
+/// Resolution of the archive's timeouts, and of repair pacing.
+pub(super) const TICK_INTERVAL: Duration = Duration::from_millis(500);
 /// The promised two hours.
 pub const DEFAULT_RETENTION: Duration = Duration::from_secs(7200);
 /// 100 Mbit/s: a fifth of a typical relay's link, and twice the rate at which it stores live data.

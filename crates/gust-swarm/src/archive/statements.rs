@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 use gust_log::{ChannelId, Rejection, Statement, StatementSet};
 use gust_wire::{ConnectionId, INVENTORY_BLOCK_LENGTH, MAX_LISTING_STATEMENT_BYTES};
 
-use super::DiskRequest;
+use super::disk::DiskRequest;
 
 /// Approximate size of a statement without its hashes.
 const OVERHEAD_BYTES: usize = 320;

@@ -110,6 +110,7 @@ impl Context {
                 now: self.now,
                 outbox: &mut self.outbox,
                 control: &self.control,
+                budgets: &mut self.budgets,
             },
         )
     }

@@ -8,7 +8,7 @@ use gust_log::{
 };
 use gust_wire::SegmentId;
 
-use super::FetchedSegment;
+use super::types::FetchedSegment;
 
 /// Headers of one sequence that are kept for comparison: two branches of the greatest length.
 const MAX_HEADER_COUNT: usize = 2 * MAX_PARTS_PER_SEGMENT as usize;
@@ -65,10 +65,6 @@ impl BranchSet {
         self.segments
             .retain(|branch| !segment.has_prefix(branch.id));
         self.segments.push(segment);
-    }
-
-    pub fn into_vec(self) -> Vec<FetchedSegment> {
-        self.segments
     }
 }
 

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use gust_log::SignedHeader;
 
-use super::{MissingRange, MissingReason};
+use super::types::{MissingRange, MissingReason};
 
 /// What is known around a range that no relay supplied.
 pub(super) struct Evidence<'a> {

@@ -3,7 +3,8 @@
 use gust_log::{ChannelControl, Rejection, RelayId};
 use gust_wire::{Command, Input, Instant, Node, Now, Outbox};
 
-use super::{FetchConfig, FetchItem, RangeFetcher};
+use super::range::RangeFetcher;
+use super::types::{FetchConfig, FetchItem};
 
 /// A [`RangeFetcher`] as a [`Node`] of its own. It closes its connections after the last item.
 #[derive(Debug)]
@@ -39,6 +40,11 @@ impl Fetcher {
     /// See [`RangeFetcher::is_finished`].
     pub fn is_finished(&self) -> bool {
         self.range.is_finished()
+    }
+
+    /// See [`RangeFetcher::is_busy`].
+    pub fn is_busy(&self, now: Instant) -> bool {
+        self.range.is_busy(now)
     }
 
     /// See [`RangeFetcher::control`].

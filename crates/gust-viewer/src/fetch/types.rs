@@ -3,6 +3,7 @@
 use std::fmt;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
 use gust_log::{ChannelId, NetworkId, PublicKey, RelayId, Statement, VerifiedPart};
 use gust_wire::{Contact, KnownPeers, SegmentId, Transport};
@@ -35,6 +36,9 @@ pub struct FetchConfig {
     pub allows_proxy: bool,
     /// Most segments that are requested or buffered ahead of the consumer.
     pub window_segments: usize,
+    /// How long after its last segment the fetch keeps trying for an unreachable one. It is twenty
+    /// times longer while relays say that they are busy.
+    pub retry_duration: Duration,
     /// What the segments are needed for.
     pub mode: FetchMode,
 }
@@ -65,6 +69,7 @@ impl FetchConfig {
             transport: viewer.transport,
             is_pinned: viewer.is_pinned,
             window_segments: DEFAULT_WINDOW_SEGMENTS,
+            retry_duration: Duration::ZERO,
             mode: FetchMode::Recording,
             allows_proxy: true,
         }

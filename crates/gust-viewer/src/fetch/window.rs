@@ -1,85 +1,156 @@
-//! The request window: retrieves every claimed segment that would add to the known branches.
+//! The sequences between the consumer and the newest request, with their verified branches.
 //!
 //! A claim is unsigned, so it never justifies omitting another one. It stays pending until a
 //! verified segment contains it, or until every relay that made it has failed.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
-use std::time::Duration;
 
-use gust_wire::{ArchiveMessage, Instant, Outbox, SegmentId};
+use gust_log::{ConflictProof, MAX_SEQUENCE, RelayId, SignedHeader, Statement};
+use gust_wire::{Instant, Outbox, SegmentId};
 
 use super::branches::BranchSet;
-use super::pipeline::Pipeline;
-use super::{FetchMode, FetchedSegment, RangeFetcher};
+use super::download::{Downloads, ReceivedPart, Urgency};
+use super::missing::Evidence;
+use super::search::Search;
+use super::types::{FetchMode, FetchedSegment};
+use super::verdict::Judge;
 
-/// The downloads of the next segment double each time that it takes this long, even if its holders
-/// keep sending. Only idle relays are added: if all are busy, the client's own link is the limit.
-const HEDGE_DELAY: Duration = Duration::from_secs(1);
-/// How long a silent relay can delay the wide search, or the first segment.
-pub(super) const SEARCH_DELAY: Duration = Duration::from_secs(1);
-/// The search widens once this many homes have failed or lack the segment, and none has listed it.
-const WIDENING_HOME_COUNT: usize = 2;
 /// Parts in the window, which bounds it to 24 MiB, so that it fits in the send queue of a proxy.
 const MAX_WINDOW_PARTS: usize = 384;
 /// Branches of one sequence beyond which only those that a later key vouches for are requested.
 /// A stolen key can sign any number.
 const MAX_BRANCH_COUNT: usize = 128;
-/// The end of a viewer's range that its source also supplies. It is not requested while an older
-/// segment awaits its upload, since that one would then queue behind it.
-const LIVE_SEQUENCE_COUNT: u64 = 4;
-/// Holders whose round trips differ by less than this take turns.
-const ROUND_TRIP_RESOLUTION_MS: u128 = 50;
+/// The newest sequences, which may still be on their way to the relays: one second of media, and
+/// the 3 s after which a relay stores a segment that was cut short.
+pub const LIVE_SEQUENCE_COUNT: u64 = 4;
 
-/// One sequence in the window.
-#[derive(Debug, Default)]
-pub(super) struct Slot {
-    pub branches: BranchSet,
-    requested_at: Instant,
-    /// Parts that are downloaded or claimed.
-    part_count: usize,
-    /// Every pending claim is being downloaded from a relay that has not stalled.
-    is_covered: bool,
+#[derive(Debug)]
+pub struct Window {
+    /// The first sequence that has not been released.
+    cursor: u64,
+    last_sequence: u64,
+    slots: BTreeMap<u64, Slot>,
+    /// The last valid header that was released.
+    previous: Option<SignedHeader>,
 }
 
-impl RangeFetcher {
-    /// Sends every request that the current state calls for.
-    pub(super) fn advance_window(&mut self, now: Instant, outbox: &mut Outbox) {
-        if self.is_finished() {
-            return;
-        }
-        let remaining = self.get_remaining();
-        self.fill_window(now, outbox);
-        self.search.is_wide = self.search.is_wide || self.needs_wide_search(now);
-        self.search.send_requests(now, outbox, &remaining);
-        if !self.search.is_wide && self.search.is_settled(self.cursor) && !self.has_supply(now) {
-            self.search.is_wide = true;
-            self.search.send_requests(now, outbox, &remaining);
-        }
-        if self.needs_new_search(now) && !self.is_awaiting_publisher(now) {
-            self.search.restart(now, outbox, &remaining);
-        } else if self.needs_polling(now) {
-            self.search.poll_holders(now, outbox, &self.get_window());
+#[derive(Debug, Default)]
+struct Slot {
+    branches: BranchSet,
+    /// The parts that are downloaded or claimed, if every pending claim has been requested.
+    requested_part_count: Option<usize>,
+}
+
+impl Window {
+    pub fn new(sequences: &RangeInclusive<u64>) -> Self {
+        Self {
+            cursor: *sequences.start(),
+            last_sequence: MAX_SEQUENCE.min(*sequences.end()),
+            slots: BTreeMap::new(),
+            previous: None,
         }
     }
 
-    pub(super) fn get_remaining(&self) -> RangeInclusive<u64> {
+    pub fn cursor(&self) -> u64 {
+        self.cursor
+    }
+
+    /// Returns the sequences that have not been released.
+    pub fn get_remaining(&self) -> RangeInclusive<u64> {
         self.cursor..=self.last_sequence
     }
 
-    pub(super) fn get_branches(&self, sequence: u64) -> &[FetchedSegment] {
+    pub fn has_previous(&self) -> bool {
+        self.previous.is_some()
+    }
+
+    pub fn set_previous(&mut self, header: Option<SignedHeader>) {
+        self.previous = header;
+    }
+
+    pub fn move_cursor(&mut self, sequence: u64) {
+        self.cursor = sequence;
+        self.slots
+            .extract_if(..sequence, |_, _| true)
+            .for_each(drop);
+    }
+
+    pub fn extend_to(&mut self, last_sequence: u64) {
+        self.last_sequence = last_sequence.clamp(self.last_sequence, MAX_SEQUENCE);
+    }
+
+    pub fn get_judge<'a>(&'a self, search: &'a Search) -> Judge<'a> {
+        Judge {
+            control: search.control(),
+            statements: search.statements(),
+            previous: self.previous.as_ref(),
+        }
+    }
+
+    pub fn get_branches(&self, sequence: u64) -> &[FetchedSegment] {
         self.slots.get(&sequence).map_or(&[], |slot| &slot.branches)
     }
 
+    /// Returns the branches of the next stored sequence after the cursor.
+    pub fn get_successors(&self, search: &Search) -> &[FetchedSegment] {
+        let sequence = self.find_next_sequence(search, self.cursor + 1);
+        sequence.map_or(&[], |sequence| self.get_branches(sequence))
+    }
+
+    pub fn has_playable_branch(&self, search: &Search, sequence: u64) -> bool {
+        self.get_branches(sequence)
+            .iter()
+            .any(|branch| self.get_judge(search).is_playable(branch))
+    }
+
+    pub fn has_sealed_branch(&self, search: &Search, sequence: u64) -> bool {
+        self.get_branches(sequence)
+            .iter()
+            .any(|branch| self.get_judge(search).has_signed_end(branch))
+    }
+
+    /// Returns whether segment `id` would add a part to the window.
+    pub fn needs_segment(&self, id: SegmentId) -> bool {
+        self.slots
+            .get(&id.sequence)
+            .is_some_and(|slot| slot.branches.needs_segment(id))
+    }
+
+    /// Returns whether the next stored sequence must explain a gap or a partial segment at the cursor.
+    pub fn needs_successor(&self, search: &Search) -> bool {
+        match self.get_branches(self.cursor) {
+            [] => true,
+            [_] => {
+                search.config().mode == FetchMode::Recording
+                    && !self.has_sealed_branch(search, self.cursor)
+            }
+            _ => false,
+        }
+    }
+
+    /// Returns the claimed segments on which the item at the cursor depends.
+    pub fn list_awaited(&self, search: &Search, includes_successor: bool) -> Vec<SegmentId> {
+        let mut awaited = self.list_pending(search, self.cursor);
+        if includes_successor
+            && self.needs_successor(search)
+            && let Some(successor) = self.find_next_sequence(search, self.cursor + 1)
+        {
+            awaited.extend(self.list_pending(search, successor));
+        }
+        awaited
+    }
+
     /// Returns the claimed segments of `sequence` that remain to be retrieved.
-    pub(super) fn list_pending(&self, sequence: u64) -> Vec<SegmentId> {
-        if self.search.config.mode == FetchMode::Playback && self.has_playable_branch(sequence) {
+    pub fn list_pending(&self, search: &Search, sequence: u64) -> Vec<SegmentId> {
+        if search.config().mode == FetchMode::Playback && self.has_playable_branch(search, sequence)
+        {
             return Vec::new();
         }
         let slot = self.slots.get(&sequence);
-        let holders = self.search.holders.iter();
-        let mut pending: Vec<_> = holders
-            .filter(|holder| holder.is_usable())
+        let usable = search.holders().iter().filter(|holder| holder.is_usable());
+        let mut pending: Vec<_> = usable
             .flat_map(|holder| holder.get_claims(sequence))
             .filter(|&id| slot.is_none_or(|slot| slot.branches.needs_segment(id)))
             .collect();
@@ -88,7 +159,9 @@ impl RangeFetcher {
         let capacity = MAX_BRANCH_COUNT.saturating_sub(self.get_branches(sequence).len());
         if pending.len() > capacity {
             let is_vouched = |id: &SegmentId| {
-                let vouch = self.statements.find_vouch(id.link(), self.control.floor());
+                let vouch = search
+                    .statements()
+                    .find_vouch(id.link(), search.control().floor());
                 vouch.is_some_and(|vouch| vouch.serial() > id.serial)
             };
             pending.sort_by_cached_key(|id| Reverse(is_vouched(id)));
@@ -98,235 +171,156 @@ impl RangeFetcher {
     }
 
     /// Returns the lowest sequence from `sequence` on that is claimed or downloaded.
-    pub(super) fn find_next_sequence(&self, sequence: u64) -> Option<u64> {
-        let mut slots = self.slots.range(sequence..);
-        let downloaded = slots.find(|(_, slot)| !slot.branches.is_empty());
-        let claimed = self.search.find_next_claimed(sequence);
+    pub fn find_next_sequence(&self, search: &Search, sequence: u64) -> Option<u64> {
+        let downloaded = self
+            .slots
+            .range(sequence..)
+            .find(|(_, slot)| !slot.branches.is_empty());
+        let claimed = search.find_next_claimed(sequence);
         claimed
             .into_iter()
             .chain(downloaded.map(|(&sequence, _)| sequence))
             .min()
     }
 
-    /// Returns whether the publisher is expected to store a segment that the window lacks. A
-    /// download does not end the polling, since the first relay to list a segment may send it slowly.
-    pub(super) fn needs_polling(&self, now: Instant) -> bool {
-        let is_absent = |sequence| {
-            !self
-                .get_branches(sequence)
-                .iter()
-                .any(|branch| self.get_judge().has_signed_end(branch))
-        };
-        self.search.is_wide
-            && (self.is_awaiting_publisher(now) || now < self.upload_deadline)
-            && self.get_window().any(is_absent)
+    /// Makes the next [`Self::request_segments`] review every request.
+    pub fn invalidate_requests(&mut self) {
+        self.slots
+            .values_mut()
+            .for_each(|slot| slot.requested_part_count = None);
     }
 
-    fn get_window(&self) -> RangeInclusive<u64> {
-        let length = self.search.config.window_segments.max(1) as u64;
-        self.cursor
-            ..=self
-                .cursor
-                .saturating_add(length - 1)
-                .min(self.last_sequence)
-    }
-
-    /// Returns whether to ask substitutes before every home has answered.
-    fn needs_wide_search(&self, now: Instant) -> bool {
-        self.may_have_remote_branch()
-            || !self.has_supply(now)
-                && (now < self.upload_deadline
-                    || now >= self.search.started_at + SEARCH_DELAY
-                        && now >= self.waiting_since + SEARCH_DELAY
-                    || self.search.first_sequence == self.cursor
-                        && self.search.count_settled_homes() >= WIDENING_HOME_COUNT)
-    }
-
-    /// Returns whether a playable segment of the cursor has arrived, or is arriving in time.
-    fn has_supply(&self, now: Instant) -> bool {
-        self.has_playable_branch(self.cursor)
-            || now < self.waiting_since + SEARCH_DELAY + HEDGE_DELAY
-                && self.is_downloading_playable(self.cursor)
-    }
-
-    /// Returns whether the downloads outpace the stream, and include a playable segment of `sequence`.
-    pub(crate) fn is_supplying(&self, now: Instant, sequence: u64) -> bool {
-        self.downlink.is_faster_than_stream(now)
-            && (self.has_playable_branch(sequence) || self.is_downloading_playable(sequence))
-    }
-
-    fn is_downloading_playable(&self, sequence: u64) -> bool {
-        self.list_pending(sequence).into_iter().any(|id| {
-            id.is_complete && self.get_judge().is_valid(id) && self.has_active_download(id)
-        })
-    }
-
-    /// A segment beyond the range is requested only to explain a gap or a short segment at its end.
-    fn fill_window(&mut self, now: Instant, outbox: &mut Outbox) {
-        if std::mem::take(&mut self.needs_rescan) {
-            self.slots
-                .values_mut()
-                .for_each(|slot| slot.is_covered = false);
-        }
-        let (mut sequence, mut part_count) = (self.cursor, 0);
-        let urgent_count = 1 + usize::from(self.needs_truncation_check());
-        let mut awaits_upload = false;
-        for index in 0..self.search.config.window_segments.max(urgent_count) {
+    /// Requests the pending claims in the window. `urgency` is that of the item at the cursor. While
+    /// an older segment `awaits_upload`, the newest ones are left to the viewer's live source, since
+    /// that segment would queue behind them.
+    pub fn request_segments(
+        &mut self,
+        now: Instant,
+        (search, downloads, outbox): (&mut Search, &mut Downloads, &mut Outbox),
+        urgency: Urgency,
+        awaits_upload: bool,
+    ) {
+        let has_cursor_branch = !self.get_branches(self.cursor).is_empty();
+        let urgent_count = 1 + usize::from(has_cursor_branch && self.needs_successor(search));
+        let (mut sequence, mut part_count, mut has_hole) = (self.cursor, 0, false);
+        for index in 0..search.config().window_segments.max(urgent_count) {
             let is_urgent = index < urgent_count;
-            part_count += match self.slots.get(&sequence) {
-                Some(slot) if slot.is_covered && !is_urgent => slot.part_count,
+            part_count += match self
+                .slots
+                .get(&sequence)
+                .and_then(|slot| slot.requested_part_count)
+            {
+                Some(requested_count) if !is_urgent => requested_count,
                 _ => {
-                    let is_in_window = |&next: &u64| {
-                        is_urgent || next <= self.last_sequence && part_count < MAX_WINDOW_PARTS
-                    };
-                    let Some(next) = self.find_next_sequence(sequence).filter(is_in_window) else {
+                    let Some(next) = self.find_next_sequence(search, sequence) else {
                         return;
                     };
-                    awaits_upload |= next > sequence && now < self.upload_deadline;
-                    if awaits_upload
-                        && !is_urgent
-                        && self.last_sequence - next < LIVE_SEQUENCE_COUNT
+                    has_hole |= next > sequence && awaits_upload;
+                    let reserved_count = LIVE_SEQUENCE_COUNT * u64::from(has_hole);
+                    if !is_urgent
+                        && (next.saturating_add(reserved_count) > self.last_sequence
+                            || part_count >= MAX_WINDOW_PARTS)
                     {
                         return;
                     }
                     sequence = next;
-                    self.request_pending(now, outbox, sequence, is_urgent)
+                    let urgency = if is_urgent {
+                        urgency
+                    } else {
+                        Urgency::Prefetch
+                    };
+                    self.request_pending(now, (search, downloads, outbox), sequence, urgency)
                 }
             };
             sequence = sequence.saturating_add(1);
         }
     }
 
-    /// Requests the pending claims of `sequence`, and returns its part count. `is_urgent` means
-    /// that the next item depends on it.
+    /// Adds a part from `relay`, and returns the proof if it conflicts with an earlier one.
+    pub fn insert_part(&mut self, part: ReceivedPart, relay: RelayId) -> Option<ConflictProof> {
+        let branches = &mut self.slots.get_mut(&part.id.sequence)?.branches;
+        if let Some(parts) = part.parts.filter(|_| branches.needs_segment(part.id)) {
+            branches.insert_segment(part.id, parts, relay);
+        }
+        branches.compare_header(part.header)
+    }
+
+    /// Returns the best branch of the sequence at the cursor, with the others as its rivals.
+    pub fn choose_branch(&self, search: &Search) -> Option<FetchedSegment> {
+        let holders = search.holders().iter().filter(|holder| !holder.is_banned());
+        let has_unsupplied_claim = holders
+            .flat_map(|holder| holder.get_claims(self.cursor))
+            .any(|id| self.needs_segment(id));
+        let mut branches = self.get_branches(self.cursor).to_vec();
+        for branch in &mut branches {
+            branch.has_unsupplied_claim = has_unsupplied_claim;
+        }
+        self.get_judge(search)
+            .choose_branch(branches, search.config().mode == FetchMode::Evidence)
+    }
+
+    /// Returns what is known around the cursor. `start_sequence` is the time at which the fetch began.
+    pub fn collect_evidence<'a>(&'a self, search: &'a Search, start_sequence: u64) -> Evidence<'a> {
+        // A sequence was never published only if no valid branch indicates that it was.
+        let judge = self.get_judge(search);
+        let next = self.get_successors(search).iter().max_by_key(|branch| {
+            let header = branch.first_header();
+            let backlink = header.previous.map(|link| link.position.sequence);
+            (
+                judge.has_valid_prefix(branch),
+                backlink,
+                Reverse(header.broadcast.first_sequence),
+            )
+        });
+        let floor = search.control().floor();
+        let mut vouched = search
+            .statements()
+            .iter_range(self.get_remaining())
+            .filter(|statement| {
+                matches!(statement, Statement::Vouch(_)) && !statement.is_void(floor)
+            })
+            .map(|vouch| *vouch.sequences().start()..vouch.sequences().end() + 1);
+        let vouched = vouched.next().map(|first| {
+            vouched.fold(first, |run, next| match next.start <= run.end {
+                true => run.start..run.end.max(next.end),
+                false => run,
+            })
+        });
+        Evidence {
+            previous: self.previous.as_ref(),
+            next: next.map(FetchedSegment::first_header),
+            is_next_revoked: next.is_some_and(|next| !judge.has_valid_prefix(next)),
+            vouched,
+            retained_from_sequence: search.estimate_retained_from(),
+            has_home_quorum: search.has_home_quorum(),
+            may_be_partitioned: search.may_be_partitioned(),
+            start_sequence,
+        }
+    }
+
+    /// Requests the pending claims of `sequence`, and returns its part count.
     fn request_pending(
         &mut self,
         now: Instant,
-        outbox: &mut Outbox,
+        (search, downloads, outbox): (&mut Search, &mut Downloads, &mut Outbox),
         sequence: u64,
-        is_urgent: bool,
+        urgency: Urgency,
     ) -> usize {
-        let slot = self.slots.entry(sequence).or_insert_with(|| Slot {
-            requested_at: now,
-            ..Slot::default()
-        });
-        // A viewer that is catching up cannot wait that long again for each segment of a slow relay.
-        let waiting_since = if now < self.upload_deadline {
-            slot.requested_at
-        } else {
-            slot.requested_at.max(self.waiting_since)
-        };
-        let is_overdue = is_urgent && now >= waiting_since + HEDGE_DELAY;
+        let pending = self.list_pending(search, sequence);
+        let slot = self.slots.entry(sequence).or_default();
         let mut part_count = slot.branches.iter().map(|branch| branch.parts.len()).sum();
-        // A shortened claim is usually a prefix of a complete one, whose download then resolves it.
-        let may_defer = slot.branches.is_empty() && !is_overdue;
-        let (mut is_covered, mut has_complete_download) = (true, false);
-        for id in self.list_pending(sequence) {
-            if may_defer && has_complete_download && !id.is_complete {
-                is_covered = false;
-                continue;
-            }
-            let hedge_count = if is_overdue {
-                self.find_pipelines(id).count()
-            } else {
-                0
-            };
-            for _ in 0..hedge_count {
-                if let Some(index) = self.choose_holder(id, Pipeline::is_empty)
-                    && self.downlink.try_hedge(now, self.next_request)
-                {
-                    self.request_segment(now, outbox, index, id);
-                }
-            }
-            while self.needs_download(id, is_urgent)
-                && let Some(index) =
-                    self.choose_holder(id, |pipeline| self.may_request(pipeline, id, is_urgent))
-            {
-                self.request_segment(now, outbox, index, id);
-            }
-            let is_active = self.has_active_download(id);
-            is_covered &= is_active;
-            has_complete_download |= is_active && id.is_complete;
+        let (mut is_requested, mut has_complete_download) = (true, false);
+        for id in pending {
+            // A shortened claim is usually a prefix of a complete one, whose download then resolves it.
+            let is_deferred =
+                has_complete_download && !id.is_complete && urgency == Urgency::Prefetch;
+            let is_pending =
+                !is_deferred && downloads.request_segment(now, search, outbox, id, urgency);
+            is_requested &= is_pending;
+            has_complete_download |= is_pending && id.is_complete;
             part_count += usize::from(id.last_part) + 1;
         }
-        let slot = self.slots.entry(sequence).or_default();
-        (slot.is_covered, slot.part_count) = (is_covered, part_count);
+        slot.requested_part_count = is_requested.then_some(part_count);
         part_count
-    }
-
-    /// Each stall doubles the downloads of an urgent segment from unproven relays, so that four
-    /// withholding holders cost two timeouts. After the rival timeout, every remaining holder is asked.
-    fn needs_download(&self, id: SegmentId, is_urgent: bool) -> bool {
-        if is_urgent && self.is_rival_wait_over {
-            return true;
-        }
-        let (mut active_count, mut stalled_count) = (0, 0);
-        for pipeline in self.find_pipelines(id) {
-            if pipeline.is_proven() {
-                return false;
-            }
-            active_count += usize::from(!pipeline.is_stalled);
-            stalled_count += usize::from(pipeline.is_stalled);
-        }
-        active_count == 0 || is_urgent && active_count <= stalled_count
-    }
-
-    /// A request cannot be cancelled, so repeating it at a busy relay adds to a congestion that stalls
-    /// them all. That is done only if the stalled relays have sent nothing at all.
-    fn may_request(&self, pipeline: &Pipeline, id: SegmentId, is_urgent: bool) -> bool {
-        let is_first = self.find_pipelines(id).next().is_none();
-        let is_withheld = !self.find_pipelines(id).any(|asked| asked.has_sent_part);
-        pipeline.has_capacity(is_urgent)
-            && (is_first
-                || pipeline.is_empty()
-                || is_withheld && (is_urgent || pipeline.has_short_queue())
-                || is_urgent && self.is_rival_wait_over)
-    }
-
-    /// Returns the index of the least loaded eligible holder of `id` that is not yet sending it.
-    fn choose_holder(
-        &self,
-        id: SegmentId,
-        is_eligible: impl Fn(&Pipeline) -> bool,
-    ) -> Option<usize> {
-        let holders = &self.search.holders;
-        let candidates = holders.iter().enumerate().filter(|(_, holder)| {
-            is_eligible(&holder.pipeline)
-                && holder.can_supply(id)
-                && !holder.pipeline.is_downloading(id)
-        });
-        let best = candidates.min_by_key(|(index, holder)| {
-            (
-                holder.pipeline.is_stalled,
-                holder.pipeline.compute_load(),
-                holder.round_trip.as_millis() / ROUND_TRIP_RESOLUTION_MS,
-                (*index as u64).wrapping_add(id.sequence) % holders.len() as u64,
-            )
-        });
-        best.map(|(index, _)| index)
-    }
-
-    fn request_segment(&mut self, now: Instant, outbox: &mut Outbox, index: usize, id: SegmentId) {
-        let request = self.next_request;
-        self.next_request = request.wrapping_add(1);
-        let message = ArchiveMessage::Get {
-            request,
-            channel: self.control.channel(),
-            sequence: id.sequence,
-            last_hash: id.last_hash,
-        };
-        let holder = &mut self.search.holders[index];
-        holder.send_message(outbox, message);
-        holder.pipeline.start_download(now, request, id);
-        self.slots.entry(id.sequence).or_default().requested_at = now;
-    }
-
-    fn has_active_download(&self, id: SegmentId) -> bool {
-        self.find_pipelines(id).any(|pipeline| !pipeline.is_stalled)
-    }
-
-    fn find_pipelines(&self, id: SegmentId) -> impl Iterator<Item = &Pipeline> {
-        let pipelines = self.search.holders.iter().map(|holder| &holder.pipeline);
-        pipelines.filter(move |pipeline| pipeline.is_downloading(id))
     }
 }

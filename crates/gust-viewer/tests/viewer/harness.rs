@@ -38,6 +38,8 @@ pub struct Harness {
     pub received_part_count: usize,
     pub timeout_count: usize,
     connections: BTreeMap<ConnectionId, (usize, Option<Subscriber>)>,
+    /// For each connection with a listing, how many parts of the relay's archive it was told of.
+    listed_counts: BTreeMap<ConnectionId, usize>,
     /// Keyed by arrival time and sending order.
     in_flight: BTreeMap<(u64, usize), Packet>,
     packet_count: usize,
@@ -135,6 +137,7 @@ impl Harness {
             dialled: Vec::new(),
             received_part_count: 0,
             timeout_count: 0,
+            listed_counts: BTreeMap::new(),
             connections: BTreeMap::new(),
             in_flight: BTreeMap::new(),
             packet_count: 0,
@@ -321,6 +324,13 @@ impl Harness {
         let time_ms = self.get_true_time_ms();
         let mut batches = Vec::new();
         for (connection, (index, subscriber)) in &mut self.connections {
+            if let Some(count) = self.listed_counts.get_mut(connection) {
+                batches.push((
+                    *connection,
+                    *index,
+                    self.relays[*index].announce_segments(count),
+                ));
+            }
             if let Some(subscriber) = subscriber
                 .as_mut()
                 .filter(|_| !self.relays[*index].is_paused)
@@ -367,6 +377,10 @@ impl Harness {
                 self.send_packet(index, 0, Packet::ToViewer(connection, welcome.into()));
             }
             Packet::ToRelay(_, message) => {
+                if let Message::Archive(gust_wire::ArchiveMessage::List { .. }) = message {
+                    self.listed_counts
+                        .insert(connection, relay.archive.as_ref().map_or(0, Vec::len));
+                }
                 let replies = relay.handle_message(time_ms, subscriber, message);
                 self.send_replies(connection, index, replies);
             }

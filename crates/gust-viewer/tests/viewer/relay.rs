@@ -103,6 +103,21 @@ impl Relay {
         }
     }
 
+    /// Announces the stored segments if their number of parts differs from `listed_count`.
+    pub fn announce_segments(&self, listed_count: &mut usize) -> Vec<Message> {
+        let archive = self.archive.as_deref().unwrap_or_default();
+        if std::mem::replace(listed_count, archive.len()) == archive.len() {
+            return Vec::new();
+        }
+        let segments = archive.chunk_by(|_, next| next.header.position.part > 0);
+        let announce_segment = |parts: &[Part]| {
+            let last = &parts[parts.len() - 1].header;
+            let (channel, id) = (last.channel, SegmentId::from_last_header(last));
+            ArchiveMessage::Stored { channel, id }.into()
+        };
+        segments.map(announce_segment).collect()
+    }
+
     fn answer_archive_request(&self, message: ArchiveMessage) -> Vec<Message> {
         let Some(archive) = &self.archive else {
             return Vec::new();
@@ -122,6 +137,7 @@ impl Relay {
                         .filter(|id| (first_sequence..=last_sequence).contains(&id.sequence))
                         .collect(),
                     statements: Vec::new(),
+                    previous_sequence: None,
                     is_truncated: false,
                     pointers: Vec::new(),
                     retained_from_sequence: 0,

@@ -1,5 +1,7 @@
 //! Saving, fetching and repair of segments.
 
+use std::time::Duration;
+
 use gust_log::{Advertisement, ChannelId, Hash, Part, RelayId, Signed, Statement, StorageReceipt};
 use serde::{Deserialize, Serialize};
 
@@ -11,6 +13,8 @@ pub const MAX_LISTING_LENGTH: usize = 1024;
 pub const MAX_LISTING_POINTERS: usize = 16;
 /// Most bytes of statements in one [`Listing`].
 pub const MAX_LISTING_STATEMENT_BYTES: usize = 160 * 1024;
+/// How long after a `List` a relay announces further segments by `Stored`.
+pub const LISTING_WATCH_DURATION: Duration = Duration::from_secs(16);
 /// Most unanswered `Get` requests on one connection.
 pub const MAX_PENDING_GETS: usize = 128;
 /// Sequences covered by one [`InventoryBlock`].
@@ -69,6 +73,12 @@ define_messages! {
         Statement(Statement) = 15,
         /// The statement with the record hash `hash` is durable. A refusal has no answer.
         StatementStored { channel: ChannelId, hash: Hash } = 16,
+        /// Withdraws a `Get`. If the relay has not started on it, it answers `NotHeld`.
+        CancelGet { request: u32 } = 17,
+        /// The relay has no capacity for the pending `Get` requests yet. They stay queued.
+        Busy = 18,
+        /// Adds a segment to the latest `Listing` on this connection.
+        Stored { channel: ChannelId, id: SegmentId } = 19,
     }
 }
 
@@ -81,6 +91,8 @@ pub struct Listing {
     pub segments: Vec<SegmentId>,
     /// The seals and vouches that name a listed sequence or another of the range.
     pub statements: Vec<Statement>,
+    /// The highest held sequence below the range.
+    pub previous_sequence: Option<u64>,
     /// The range holds more segments, all with higher sequences than those listed.
     pub is_truncated: bool,
     /// Other relays that recently announced segments in the range.
@@ -161,6 +173,14 @@ pub enum FetchMessage {
     NotHeld {
         request: u32,
     },
+    CancelGet {
+        request: u32,
+    },
+    Busy {},
+    Stored {
+        channel: ChannelId,
+        id: SegmentId,
+    },
 }
 
 macro_rules! impl_fetch_conversions {
@@ -193,5 +213,8 @@ impl_fetch_conversions! {
     Data { request, part },
     Sent { token },
     Received { token },
-    NotHeld { request }
+    NotHeld { request },
+    CancelGet { request },
+    Busy {},
+    Stored { channel, id }
 }

@@ -401,7 +401,7 @@ fn reader_that_never_acknowledges_gets_one_window() {
     let stats = network.get_relay(0).archive_stats();
     assert_eq!(
         stats.served_count,
-        (8_u64 << 20).div_ceil(stats.stored_bytes)
+        (1_u64 << 20).div_ceil(stats.stored_bytes)
     );
     assert_eq!(
         refused_count,

@@ -1,6 +1,6 @@
 //! Connects a fetcher to modelled relays, with handshakes, round trips and a shared downlink.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::sync::LazyLock;
 
@@ -13,7 +13,7 @@ use gust_viewer::ViewerConfig;
 use gust_viewer::fetch::{FetchConfig, FetchItem, FetchedSegment, RangeFetcher};
 use gust_wire::{
     Admission, ArchiveMessage, CloseReason, Command, ConnectionId, Contact, ControlMessage, Input,
-    Instant, Message, Network, Now, Outbox, SessionMessage, StorageOrder, Welcome,
+    Instant, Message, Network, Now, Outbox, SegmentId, SessionMessage, StorageOrder, Welcome,
 };
 
 use super::relay::{Behaviour, ModelRelay};
@@ -64,6 +64,8 @@ struct Connection {
     inputs: VecDeque<(u64, Input)>,
     /// Bytes of the next inputs that have crossed the downlink.
     transferred_bytes: usize,
+    /// The end of the listed range, and the segments that the relay has listed or announced.
+    watch: Option<(u64, BTreeSet<SegmentId>)>,
 }
 
 pub fn get_channel() -> ChannelId {
@@ -226,6 +228,7 @@ impl ModelNetwork {
         while let Some(command) = self.outbox.poll_command() {
             self.execute_command(command);
         }
+        self.announce_segments();
         self.time_ms = self.find_next_event().clamp(self.time_ms + 1, limit_ms);
         let now = self.now();
         for input in self.take_inputs() {
@@ -233,6 +236,41 @@ impl ModelNetwork {
             self.fetcher.handle_input(now, &mut self.outbox, input);
         }
         self.fetcher.handle_timeout(now, &mut self.outbox);
+    }
+
+    fn announce_segments(&mut self) {
+        for (&connection, state) in &mut self.connections {
+            let (relay, Some((last_sequence, known))) =
+                (&self.relays[state.relay_index], &mut state.watch)
+            else {
+                continue;
+            };
+            for &id in relay
+                .segments
+                .keys()
+                .filter(|id| id.sequence <= *last_sequence && known.insert(**id))
+            {
+                let message = ArchiveMessage::Stored {
+                    channel: get_channel(),
+                    id,
+                }
+                .into();
+                let due_ms = self.time_ms + relay.round_trip_ms / 2;
+                let index = state
+                    .inputs
+                    .partition_point(|&(time_ms, _)| time_ms <= due_ms);
+                state.inputs.insert(
+                    index,
+                    (
+                        due_ms,
+                        Input::Message {
+                            connection,
+                            message,
+                        },
+                    ),
+                );
+            }
+        }
     }
 
     fn find_next_event(&self) -> u64 {
@@ -304,6 +342,9 @@ impl ModelNetwork {
                     return;
                 };
                 let relay = &self.relays[state.relay_index];
+                if let Message::Archive(ArchiveMessage::List { last_sequence, .. }) = message {
+                    state.watch = Some((last_sequence, relay.segments.keys().copied().collect()));
+                }
                 let arrival_ms = self.time_ms.max(state.established_at_ms) + relay.round_trip_ms;
                 for (delay_ms, message) in relay.answer_message(message, &ROSTER) {
                     let due_ms = arrival_ms + delay_ms;
@@ -367,6 +408,7 @@ impl ModelNetwork {
             established_at_ms,
             inputs: inputs.into(),
             transferred_bytes: 0,
+            watch: None,
         };
         self.connections.insert(connection, state);
     }

@@ -125,6 +125,7 @@ impl ModelRelay {
                     channel,
                     segments: ids.filter(|id| sequences.contains(&id.sequence)).collect(),
                     statements: self.statements.clone(),
+                    previous_sequence: None,
                     is_truncated: false,
                     pointers: self.pointers.clone(),
                     retained_from_sequence: 0,

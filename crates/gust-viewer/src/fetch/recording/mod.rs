@@ -1,5 +1,7 @@
 //! Recordings: self-contained files of signed parts. `docs/storage.md` specifies the format.
 
+mod contents;
+
 use std::io::{self, ErrorKind, Read, Write};
 
 use gust_log::{
@@ -9,8 +11,8 @@ use gust_log::{
 use gust_wire::MAX_FRAME_LENGTH;
 use serde::{Deserialize, Serialize};
 
+pub use self::contents::{RecordingContents, TrustError};
 use super::branches::is_link_broken;
-use super::contents::RecordingContents;
 
 /// The first bytes of a recording. The version follows.
 const RECORDING_MAGIC: &[u8; 8] = b"GUSTRECD";

@@ -1,0 +1,567 @@
+//! What the disk holds, and every change to it: writes, reads, comparison with rivals, and expiry.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use gust_log::{
+    CLOCK_TOLERANCE_SECONDS, ChannelId, ConflictProof, Part, Position, Rejection, SignedHeader,
+    Statement, is_conflict,
+};
+use gust_wire::{ConnectionId, Digest, Instant, Now, SegmentId, compute_digest};
+
+use super::disk::{
+    DiskError, DiskRequest, DiskResponse, Location, Recovered, StoredSegment, measure_part,
+};
+use super::disk_queue::{DiskClass, DiskQueue};
+use super::index::{Entry, Index, has_variant_capacity};
+use super::reads::{PendingRead, ReadPurpose, Reads};
+use super::settings::ArchiveSettings;
+use super::statements::{self, Statements};
+use crate::recent_set::RecentSet;
+
+/// Bytes that may wait for the disk: 4 s of 250 typical channels. Backlogs and repair get half.
+const MAX_QUEUED_BYTES: u64 = 256 << 20;
+/// A segment is promised to be saved within this time. An older upload belongs to a backlog.
+const CURRENT_SEGMENT_SECONDS: u64 = 10;
+/// How long the archive refuses repair after a failed write.
+const WRITE_FAILURE_BACKOFF: Duration = Duration::from_secs(15);
+/// How long a full disk refuses a publisher's segments, which may need this relay's domain to be saved.
+const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// Inventories omit a segment for this long, while the other homes receive it from the publisher.
+const OFFER_DELAY: Duration = Duration::from_secs(2);
+/// Digests in one generation of [`Catalog::header_digests`], 9 MB: two hours of twelve channels.
+const HEADER_DIGEST_COUNT: usize = 458_000;
+
+#[derive(Debug)]
+pub struct Catalog {
+    settings: ArchiveSettings,
+    index: Index,
+    statements: Statements,
+    disk: DiskQueue,
+    reads: Reads,
+    writes: BTreeMap<u64, PendingWrite>,
+    next_token: u64,
+    queued_bytes: u64,
+    /// After a failed write: when a publisher's segments are tried again, and when repair is.
+    retry_at: Instant,
+    repair_at: Instant,
+    /// The headers of the segments that were read for a comparison. Their replays need no read.
+    header_digests: RecentSet<Digest, HEADER_DIGEST_COUNT>,
+    pending_head_count: usize,
+    /// When the retention clock had the given value.
+    clock_origin: (Instant, u64),
+    next_expiry_at: Instant,
+    events: VecDeque<CatalogEvent>,
+}
+
+#[derive(Debug)]
+struct PendingWrite {
+    id: SegmentId,
+    last_header: SignedHeader,
+    byte_count: u64,
+    origins: Vec<Origin>,
+}
+
+/// How a segment arrived, which decides who is told the result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Origin {
+    Live,
+    Upload(ConnectionId),
+    Repair,
+}
+
+#[derive(Debug)]
+pub enum CatalogEvent {
+    /// A segment is durable for the whole retention from now, and its end is signed or not.
+    Stored {
+        channel: ChannelId,
+        id: SegmentId,
+        origins: Vec<Origin>,
+        is_sealed: bool,
+    },
+    Refused {
+        channel: ChannelId,
+        sequence: u64,
+        origins: Vec<Origin>,
+    },
+    StatementStored(Statement, ConnectionId),
+    /// `parts` is empty if the read failed.
+    Read {
+        channel: ChannelId,
+        purpose: ReadPurpose,
+        parts: Vec<Part>,
+    },
+    Corrupt,
+    Conflict(ConflictProof),
+}
+
+impl Catalog {
+    pub fn new(settings: ArchiveSettings, recovered: Recovered, now: Now) -> Self {
+        let mut catalog = Self {
+            index: Index::default(),
+            statements: Statements::new(recovered.statements),
+            disk: DiskQueue::default(),
+            reads: Reads::default(),
+            writes: BTreeMap::new(),
+            next_token: 0,
+            queued_bytes: 0,
+            retry_at: Instant::default(),
+            repair_at: Instant::default(),
+            header_digests: RecentSet::default(),
+            pending_head_count: 0,
+            clock_origin: (now.instant, recovered.clock_seconds),
+            next_expiry_at: now.instant + settings.expiry_interval(),
+            events: VecDeque::new(),
+            settings,
+        };
+        for StoredSegment {
+            channel,
+            id,
+            location,
+        } in recovered.segments
+        {
+            let entry = Entry {
+                id,
+                location,
+                is_recovered: true,
+                offer_from: now.instant,
+                offer_until: catalog.estimate_retention_end(now, id.sequence),
+            };
+            catalog.index.insert_entry(channel, entry);
+        }
+        for channel in catalog.index.list_channels() {
+            catalog.load_heads(channel);
+        }
+        catalog
+    }
+
+    pub fn index(&self) -> &Index {
+        &self.index
+    }
+
+    pub fn statements(&self) -> &Statements {
+        &self.statements
+    }
+
+    /// Returns whether the heads are loaded.
+    pub fn is_ready(&self) -> bool {
+        self.pending_head_count == 0
+    }
+
+    pub fn has_pending_writes(&self) -> bool {
+        !self.writes.is_empty()
+    }
+
+    /// Returns false while the disk is full, failing or too far behind.
+    pub fn accepts_repair(&self, now: Instant) -> bool {
+        now >= self.repair_at && self.queued_bytes < MAX_QUEUED_BYTES / 2
+    }
+
+    /// Returns the lowest sequence within retention, by the wall clock.
+    pub fn compute_retained_from(&self, now: Now) -> u64 {
+        (now.unix_ms / 1000).saturating_sub(self.settings.retention.as_secs())
+    }
+
+    pub fn poll_event(&mut self) -> Option<CatalogEvent> {
+        self.events.pop_front()
+    }
+
+    /// Returns the next request for the store. `now` may be that of the latest call.
+    pub fn poll_disk_request(&mut self, now: Instant) -> Option<DiskRequest> {
+        self.disk.pop().or_else(|| {
+            self.disk
+                .start_requests(now, self.read_retention_clock(now));
+            self.disk.pop()
+        })
+    }
+
+    /// Requests the expiry of old files, and returns whether that was due.
+    pub fn expire_files(&mut self, now: Instant) -> bool {
+        let is_due = now >= self.next_expiry_at;
+        if is_due {
+            self.next_expiry_at = now + self.settings.expiry_interval();
+            let clock_seconds = self.read_retention_clock(now);
+            let lifetime = self
+                .settings
+                .retention
+                .saturating_add(self.settings.expiry_margin());
+            let cutoff_seconds = clock_seconds.saturating_sub(lifetime.as_secs());
+            self.disk.push(
+                DiskClass::Current,
+                DiskRequest::Expire {
+                    clock_seconds,
+                    cutoff_seconds,
+                },
+                0,
+            );
+        }
+        is_due
+    }
+
+    /// Returns whether repair should download segment `id`.
+    pub fn needs_segment(&self, channel: ChannelId, id: SegmentId) -> bool {
+        let iter_variants = || self.iter_variants(channel, id.sequence);
+        !iter_variants().any(|held| held == id) && has_variant_capacity(id, true, iter_variants())
+    }
+
+    /// Stores a verified chain of parts from part 0, unless it is already stored.
+    pub fn write_segment(&mut self, now: Now, parts: Vec<Part>, origin: Origin) {
+        let Some(last_header) = parts.last().map(|part| part.header.clone()) else {
+            return;
+        };
+        let (channel, id) = (
+            last_header.channel,
+            SegmentId::from_last_header(&last_header),
+        );
+        if self.has_full_retention(now.instant, channel, id) {
+            return self.report_stored(channel, id, vec![origin]);
+        }
+        if let Some(write) = self.writes.values_mut().find(|write| write.id == id) {
+            if !write.origins.contains(&origin) {
+                write.origins.push(origin);
+            }
+            return;
+        }
+        for part in &parts {
+            self.compare_header(&part.header);
+        }
+        let iter_variants = || self.iter_variants(channel, id.sequence);
+        let has_capacity = iter_variants().any(|held| held == id)
+            || has_variant_capacity(id, origin == Origin::Repair, iter_variants());
+        let is_recent = id.sequence + CURRENT_SEGMENT_SECONDS >= now.unix_ms / 1000;
+        let (class, limit, accepted_at) = match origin {
+            Origin::Live => (DiskClass::Current, MAX_QUEUED_BYTES, self.retry_at),
+            Origin::Upload(_) if is_recent => (DiskClass::Current, MAX_QUEUED_BYTES, self.retry_at),
+            Origin::Upload(_) => (DiskClass::Background, MAX_QUEUED_BYTES / 2, self.retry_at),
+            Origin::Repair => (DiskClass::Background, MAX_QUEUED_BYTES / 2, self.repair_at),
+        };
+        let (sequence, origins) = (id.sequence, vec![origin]);
+        if !has_capacity || self.queued_bytes >= limit || now.instant < accepted_at {
+            return self.events.push_back(CatalogEvent::Refused {
+                channel,
+                sequence,
+                origins,
+            });
+        }
+        let (token, byte_count) = (self.next_token, parts.iter().map(measure_part).sum());
+        self.next_token += 1;
+        self.queued_bytes += byte_count;
+        self.writes.insert(
+            token,
+            PendingWrite {
+                id,
+                last_header,
+                byte_count,
+                origins,
+            },
+        );
+        let clock_seconds = self.read_retention_clock(now.instant);
+        self.disk.push(
+            class,
+            DiskRequest::Write {
+                token,
+                clock_seconds,
+                parts,
+            },
+            byte_count,
+        );
+    }
+
+    /// Verifies and stores a seal or vouch, and then acknowledges it to `sender`.
+    pub fn write_statement(
+        &mut self,
+        now: Now,
+        statement: Statement,
+        sender: Option<ConnectionId>,
+    ) -> Result<(), Rejection> {
+        if self.statements.contains(&statement) {
+            self.events
+                .extend(sender.map(|sender| CatalogEvent::StatementStored(statement, sender)));
+        } else if now.instant >= self.retry_at {
+            let retained =
+                self.compute_retained_from(now)..=now.unix_ms / 1000 + CLOCK_TOLERANCE_SECONDS;
+            let (write, clock_seconds) = (
+                statements::PendingWrite { statement, sender },
+                self.read_retention_clock(now.instant),
+            );
+            if let Some(request) = self
+                .statements
+                .start_write(write, retained, clock_seconds)?
+            {
+                self.disk.push(DiskClass::Current, request, 0);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn read_segment(
+        &mut self,
+        class: DiskClass,
+        channel: ChannelId,
+        entry: Entry,
+        purpose: ReadPurpose,
+    ) {
+        self.reads
+            .start_read(&mut self.disk, class, channel, entry, purpose);
+    }
+
+    /// Starts a background read that a peer caused, and returns false if it exceeds a limit.
+    pub fn try_read_segment(
+        &mut self,
+        channel: ChannelId,
+        entry: Entry,
+        purpose: ReadPurpose,
+    ) -> bool {
+        let has_capacity = self.reads.has_capacity(&entry, &purpose);
+        if has_capacity {
+            self.read_segment(DiskClass::Background, channel, entry, purpose);
+        }
+        has_capacity
+    }
+
+    /// Returns whether only a read can show that no stored header conflicts with `header`.
+    pub fn needs_comparison(&self, header: &SignedHeader) -> bool {
+        self.iter_possible_rivals(header).next().is_some()
+            && !self.header_digests.contains(&compute_digest(header))
+    }
+
+    /// Compares `header` with the stored segments of its sequence. Returns false if a read exceeds a limit.
+    pub fn compare_header(&mut self, header: &SignedHeader) -> bool {
+        let entries: Vec<_> = self.iter_possible_rivals(header).collect();
+        entries.into_iter().all(|entry| {
+            self.try_read_segment(
+                header.channel,
+                entry,
+                ReadPurpose::CompareHeader(header.clone()),
+            )
+        })
+    }
+
+    pub fn handle_disk_response(&mut self, now: Now, response: DiskResponse) {
+        self.disk.handle_response(&response);
+        match response {
+            DiskResponse::Written { token, result } => self.handle_written(now, token, result),
+            DiskResponse::StatementWritten { token, result } => {
+                self.handle_statement_written(now.instant, token, result.ok())
+            }
+            DiskResponse::Read { token, result } => self.handle_read(token, result),
+            DiskResponse::Expired { last_file } => {
+                for channel in self.index.list_channels() {
+                    self.index
+                        .remove_entries(channel, |location| location.file <= last_file);
+                }
+                let is_needed = |statement: &Statement| {
+                    let entries = self
+                        .index
+                        .get_range(statement.channel(), statement.sequences());
+                    entries
+                        .iter()
+                        .any(|entry| statement.names_segment(entry.id.link()))
+                };
+                let clock_seconds = self.read_retention_clock(now.instant);
+                for request in self
+                    .statements
+                    .expire_files(last_file, clock_seconds, is_needed)
+                {
+                    self.disk.push(DiskClass::Current, request, 0);
+                }
+            }
+        }
+    }
+
+    fn handle_written(&mut self, now: Now, token: u64, result: Result<Location, DiskError>) {
+        let Some(PendingWrite {
+            id,
+            last_header,
+            byte_count,
+            origins,
+        }) = self.writes.remove(&token)
+        else {
+            return;
+        };
+        let (channel, sequence) = (last_header.channel, id.sequence);
+        self.queued_bytes -= byte_count;
+        let Ok(location) = result else {
+            self.repair_at = now.instant + WRITE_FAILURE_BACKOFF;
+            // Each write to a failing disk abandons a file, so only a full disk is retried early.
+            self.retry_at = match result {
+                Err(DiskError::Full) => now.instant + WRITE_RETRY_INTERVAL,
+                _ => self.repair_at,
+            };
+            return self.events.push_back(CatalogEvent::Refused {
+                channel,
+                sequence,
+                origins,
+            });
+        };
+        let entry = Entry {
+            id,
+            location,
+            is_recovered: false,
+            offer_from: now.instant + OFFER_DELAY,
+            offer_until: match origins[..] {
+                [Origin::Repair] => self.estimate_retention_end(now, sequence),
+                _ => now.instant + self.settings.retention,
+            },
+        };
+        self.index.insert_entry(channel, entry);
+        self.index.insert_head(&last_header);
+        // The other variants may have been written concurrently.
+        if self.index.get_variants(channel, sequence).len() > 1 {
+            self.read_segment(
+                DiskClass::Background,
+                channel,
+                entry,
+                ReadPurpose::CompareVariants,
+            );
+        }
+        self.report_stored(channel, id, origins);
+    }
+
+    /// `file` is `None` if the write failed.
+    fn handle_statement_written(&mut self, now: Instant, token: u64, file: Option<u32>) {
+        let Some(statements::PendingWrite {
+            statement,
+            sender: Some(sender),
+        }) = self.statements.finish_write(token, file)
+        else {
+            return;
+        };
+        if let Statement::Seal(seal) = &statement
+            && let Some(entry) =
+                self.index
+                    .find_entry(seal.channel, seal.last.position.sequence, seal.last.hash)
+            && self.has_full_retention(now, seal.channel, entry.id)
+        {
+            self.report_stored(seal.channel, entry.id, vec![Origin::Upload(sender)]);
+        }
+        self.events
+            .push_back(CatalogEvent::StatementStored(statement, sender));
+    }
+
+    fn handle_read(&mut self, token: u64, result: Result<Vec<Part>, DiskError>) {
+        let Some(PendingRead {
+            channel,
+            entry,
+            purposes,
+        }) = self.reads.finish_read(token)
+        else {
+            return;
+        };
+        let result = result.and_then(|parts| {
+            let is_expected = parts
+                .last()
+                .is_some_and(|part| part.header.hash() == entry.id.last_hash);
+            is_expected.then_some(parts).ok_or(DiskError::Corrupt)
+        });
+        // Without its entry the segment differs from the next offer, and is repaired from there.
+        if matches!(result, Err(DiskError::Corrupt))
+            && self
+                .index
+                .remove_entries(channel, |location| location == entry.location)
+        {
+            self.events.push_back(CatalogEvent::Corrupt);
+            if purposes.contains(&ReadPurpose::LoadHead) {
+                self.load_heads(channel);
+            }
+        }
+        let parts = result.unwrap_or_default();
+        for purpose in purposes {
+            match purpose {
+                ReadPurpose::LoadHead => {
+                    self.pending_head_count -= 1;
+                    if let Some(part) = parts.last() {
+                        self.index.insert_head(&part.header);
+                    }
+                }
+                ReadPurpose::CompareHeader(second) => {
+                    for part in &parts {
+                        self.header_digests.insert(compute_digest(&part.header));
+                    }
+                    if let Some(part) = parts.iter().find(|part| is_conflict(&part.header, &second))
+                    {
+                        let first = part.header.clone();
+                        self.events
+                            .push_back(CatalogEvent::Conflict(ConflictProof { first, second }));
+                    }
+                }
+                ReadPurpose::CompareVariants => {
+                    for part in &parts {
+                        self.compare_header(&part.header);
+                    }
+                }
+                purpose => self.events.push_back(CatalogEvent::Read {
+                    channel,
+                    purpose,
+                    parts: parts.clone(),
+                }),
+            }
+        }
+    }
+
+    fn report_stored(&mut self, channel: ChannelId, id: SegmentId, origins: Vec<Origin>) {
+        let has_seal = || {
+            self.statements
+                .get(channel)
+                .is_some_and(|set| set.find_seal(id.link(), id.serial).is_some())
+        };
+        let is_sealed = id.is_complete || has_seal();
+        self.events.push_back(CatalogEvent::Stored {
+            channel,
+            id,
+            origins,
+            is_sealed,
+        });
+    }
+
+    /// Returns the stored segments of one sequence, and those that are being written.
+    fn iter_variants(&self, channel: ChannelId, sequence: u64) -> impl Iterator<Item = SegmentId> {
+        let writes = self.writes.values().filter(move |write| {
+            write.id.sequence == sequence && write.last_header.channel == channel
+        });
+        let entries = self.index.get_variants(channel, sequence).iter();
+        entries
+            .map(|entry| entry.id)
+            .chain(writes.map(|write| write.id))
+    }
+
+    fn iter_possible_rivals(&self, header: &SignedHeader) -> impl Iterator<Item = Entry> {
+        let Position { sequence, part } = header.position;
+        let variants = self
+            .index
+            .get_variants(header.channel, sequence)
+            .iter()
+            .copied();
+        variants.filter(move |Entry { id, .. }| {
+            (id.is_complete || part <= id.last_part) && id.last_hash != header.hash()
+        })
+    }
+
+    fn load_heads(&mut self, channel: ChannelId) {
+        for entry in self.index.find_head_entries(channel) {
+            self.pending_head_count += 1;
+            self.read_segment(DiskClass::Current, channel, entry, ReadPurpose::LoadHead);
+        }
+    }
+
+    /// Returns whether a record of `id` outlasts a receipt issued now. If not, the segment is
+    /// written again, since retention counts from the receipt.
+    fn has_full_retention(&self, now: Instant, channel: ChannelId, id: SegmentId) -> bool {
+        self.index
+            .find_entry(channel, id.sequence, id.last_hash)
+            .is_some_and(|entry| {
+                !entry.is_recovered && now - entry.offer_from < self.settings.expiry_margin() / 2
+            })
+    }
+
+    fn read_retention_clock(&self, now: Instant) -> u64 {
+        self.clock_origin.1 + (now - self.clock_origin.0).as_secs()
+    }
+
+    /// Estimates the end of retention for a segment whose save this process did not see. The wall
+    /// clock only limits repair here, and deletes nothing.
+    fn estimate_retention_end(&self, now: Now, sequence: u64) -> Instant {
+        let age = Duration::from_secs((now.unix_ms / 1000).saturating_sub(sequence));
+        now.instant + self.settings.retention.saturating_sub(age)
+    }
+}

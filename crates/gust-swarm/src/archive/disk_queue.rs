@@ -1,0 +1,187 @@
+//! The order of disk work: current saves, then readers, then backlogs and repair.
+//!
+//! A store executes requests in order, so the lower classes are held back here. Each may have a few
+//! megabytes in the store, and only one request while current saves are slow.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use gust_wire::Instant;
+
+use super::disk::{DiskRequest, DiskResponse};
+
+/// Bytes of reads that the store may hold: 30 ms of an SSD. Background work gets a quarter.
+const MAX_READ_BYTES: u64 = 16 << 20;
+/// A current save that takes this long shows a saturated disk. Its receipt is due after twice that.
+const SAVE_DELAY_LIMIT: Duration = Duration::from_secs(1);
+
+/// A kind of disk work, highest priority first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskClass {
+    /// Segments that are still live, statements, and the store's own upkeep.
+    Current,
+    /// Rewind and fetch.
+    Read,
+    /// Backlogs, repair, audits and fork comparison.
+    Background,
+}
+
+/// Tokens are unique only within one kind of request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum RequestKey {
+    Write(u64),
+    Read(u64),
+}
+
+#[derive(Debug, Default)]
+pub struct DiskQueue {
+    /// Indexed by [`DiskClass`].
+    classes: [ClassQueue; 3],
+    ready: VecDeque<DiskRequest>,
+}
+
+#[derive(Debug, Default)]
+struct ClassQueue {
+    waiting: VecDeque<(DiskRequest, u64)>,
+    /// The size and start time of each request in the store.
+    started: BTreeMap<RequestKey, (u64, Instant)>,
+    started_bytes: u64,
+}
+
+impl DiskQueue {
+    /// Queues a request that transfers `byte_count` bytes. It starts with the next [`Self::start_requests`].
+    pub fn push(&mut self, class: DiskClass, request: DiskRequest, byte_count: u64) {
+        self.classes[class as usize]
+            .waiting
+            .push_back((request, byte_count));
+    }
+
+    /// Returns the next request for the store.
+    pub fn pop(&mut self) -> Option<DiskRequest> {
+        self.ready.pop_front()
+    }
+
+    pub fn handle_response(&mut self, response: &DiskResponse) {
+        let key = match *response {
+            DiskResponse::Written { token, .. } => RequestKey::Write(token),
+            DiskResponse::Read { token, .. } => RequestKey::Read(token),
+            _ => return,
+        };
+        for class in &mut self.classes {
+            class.started_bytes -= class
+                .started
+                .remove(&key)
+                .map_or(0, |(byte_count, _)| byte_count);
+        }
+    }
+
+    /// Releases what the limits allow. A segment's retention counts from `retention_seconds`.
+    pub fn start_requests(&mut self, now: Instant, retention_seconds: u64) {
+        let oldest_save = self.classes[DiskClass::Current as usize]
+            .started
+            .values()
+            .next();
+        let is_saturated =
+            oldest_save.is_some_and(|&(_, started_at)| now - started_at >= SAVE_DELAY_LIMIT);
+        let read_limit = if is_saturated { 0 } else { MAX_READ_BYTES };
+        for (class, limit) in self
+            .classes
+            .iter_mut()
+            .zip([u64::MAX, read_limit, read_limit / 4])
+        {
+            while let Some((mut request, byte_count)) =
+                class.waiting.pop_front_if(|_| class.started_bytes <= limit)
+            {
+                let key = match &mut request {
+                    DiskRequest::Write {
+                        token,
+                        clock_seconds,
+                        ..
+                    } => {
+                        *clock_seconds = retention_seconds;
+                        Some(RequestKey::Write(*token))
+                    }
+                    DiskRequest::Read { token, .. } => Some(RequestKey::Read(*token)),
+                    _ => None,
+                };
+                if let Some(key) = key {
+                    class.started.insert(key, (byte_count, now));
+                    class.started_bytes += byte_count;
+                }
+                self.ready.push_back(request);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::archive::{DiskError, Location};
+
+    const MIB: u64 = 1 << 20;
+    const LOCATION: Location = Location {
+        file: 0,
+        offset: 0,
+        length: 0,
+    };
+
+    fn push_reads(queue: &mut DiskQueue, class: DiskClass, tokens: std::ops::Range<u64>) {
+        for token in tokens {
+            queue.push(
+                class,
+                DiskRequest::Read {
+                    token,
+                    location: LOCATION,
+                },
+                MIB,
+            );
+        }
+    }
+
+    fn start_tokens(queue: &mut DiskQueue, now: Instant) -> Vec<u64> {
+        queue.start_requests(now, 0);
+        let get_token = |request| match request {
+            DiskRequest::Read { token, .. } | DiskRequest::Write { token, .. } => token,
+            _ => unreachable!("the tests queue only reads and writes"),
+        };
+        std::iter::from_fn(|| queue.pop()).map(get_token).collect()
+    }
+
+    #[test]
+    fn current_saves_overtake_and_a_saturated_disk_leaves_each_lower_class_one_request() {
+        let (mut queue, start) = (DiskQueue::default(), Instant::default());
+        push_reads(&mut queue, DiskClass::Background, 200..300);
+        push_reads(&mut queue, DiskClass::Read, 100..200);
+        let write = DiskRequest::Write {
+            token: 0,
+            clock_seconds: 0,
+            parts: Vec::new(),
+        };
+        queue.push(DiskClass::Current, write, MIB);
+        let tokens = start_tokens(&mut queue, start);
+        assert_eq!(
+            tokens,
+            Vec::from_iter((0..1).chain(100..117).chain(200..205))
+        );
+
+        for &token in &tokens[1..] {
+            queue.handle_response(&DiskResponse::Read {
+                token,
+                result: Err(DiskError::Io),
+            });
+        }
+        assert_eq!(
+            start_tokens(&mut queue, start + SAVE_DELAY_LIMIT),
+            [117, 205]
+        );
+        queue.handle_response(&DiskResponse::Written {
+            token: 0,
+            result: Ok(LOCATION),
+        });
+        assert_eq!(
+            start_tokens(&mut queue, start + SAVE_DELAY_LIMIT).len(),
+            16 + 4
+        );
+    }
+}

@@ -1,0 +1,83 @@
+//! What the archive's state machines borrow during a call.
+
+use std::collections::VecDeque;
+
+use gust_log::{ChannelId, ConflictProof, Rejection, Statement};
+use gust_wire::{ConnectionId, Now, Outbox};
+
+use super::catalog::Catalog;
+use super::placement::Placement;
+use super::settings::ArchiveStats;
+use crate::Budgets;
+use crate::control::ControlPlane;
+
+/// What the archive borrows from its relay during a call.
+#[derive(Debug)]
+pub struct ArchiveContext<'a> {
+    /// The current time.
+    pub now: Now,
+    /// The relay's command queue.
+    pub outbox: &'a mut Outbox,
+    /// The roster, admission and revocation state.
+    pub control: &'a ControlPlane,
+    /// What repair and redials may spend.
+    pub budgets: &'a mut Budgets,
+}
+
+/// What the archive reports to its relay.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "each variant documents its fields")]
+pub enum ArchiveEvent {
+    /// A header conflicts with a stored one.
+    Conflict(ConflictProof),
+    /// A message on `connection` was invalid.
+    Rejected {
+        connection: ConnectionId,
+        reason: Rejection,
+    },
+    /// The peer does not read the segments that it requested. The relay closes the connection.
+    Unresponsive(ConnectionId),
+}
+
+/// An [`ArchiveContext`] with the archive's shared parts.
+pub(super) struct Environment<'a> {
+    pub now: Now,
+    pub outbox: &'a mut Outbox,
+    pub control: &'a ControlPlane,
+    pub budgets: &'a mut Budgets,
+    pub catalog: &'a mut Catalog,
+    pub placement: &'a mut Placement,
+    pub rng: &'a mut fastrand::Rng,
+    pub stats: &'a mut ArchiveStats,
+    pub events: &'a mut VecDeque<ArchiveEvent>,
+}
+
+impl Environment<'_> {
+    /// Returns whether the relay takes segments of `channel` outside live delivery.
+    pub fn is_storage_candidate(&mut self, channel: ChannelId) -> bool {
+        self.placement.is_permitted(self.control, channel)
+            && self.control.is_channel_synchronized(self.now, channel)
+            && (!self.catalog.index().get_entries(channel).is_empty()
+                || self
+                    .placement
+                    .is_ranked(self.control.records().roster(), channel))
+    }
+
+    /// Stores a seal or vouch that the relay is responsible for, and then acknowledges it to `sender`.
+    pub fn store_statement(
+        &mut self,
+        statement: Statement,
+        sender: Option<ConnectionId>,
+    ) -> Result<(), Rejection> {
+        let channel = statement.channel();
+        statement
+            .delegation()
+            .check_network(self.control.network_id())?;
+        if !self.is_storage_candidate(channel)
+            || statement.is_void(self.control.records().floor(channel))
+        {
+            return Ok(());
+        }
+        self.catalog.write_statement(self.now, statement, sender)
+    }
+}

@@ -1,0 +1,124 @@
+//! Answers `List`, and then announces further segments of the range, so that clients need not poll.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use gust_log::ChannelId;
+use gust_wire::{
+    ArchiveMessage, ConnectionId, Instant, LISTING_WATCH_DURATION, Listing, MAX_LISTING_LENGTH,
+    SegmentId,
+};
+
+use super::environment::Environment;
+
+#[derive(Debug, Default)]
+pub(super) struct Listings {
+    /// The channel that each connection last listed.
+    channels: BTreeMap<ConnectionId, ChannelId>,
+    /// The end of that range, and when announcements stop.
+    watches: BTreeMap<(ChannelId, ConnectionId), (u64, Instant)>,
+}
+
+impl Listings {
+    /// Sends the listing of `sequences`. A relay that repairs gets no announcements.
+    pub fn handle_list(
+        &mut self,
+        environment: &mut Environment,
+        connection: ConnectionId,
+        channel: ChannelId,
+        sequences: RangeInclusive<u64>,
+        is_repair: bool,
+    ) {
+        let listing = create_listing(environment, channel, sequences.clone());
+        environment
+            .outbox
+            .send_control(connection, ArchiveMessage::Listing(Box::new(listing)));
+        if !is_repair
+            && !environment
+                .placement
+                .is_blocked(environment.control, channel)
+        {
+            self.remove_connection(connection);
+            self.channels.insert(connection, channel);
+            let watch = (
+                *sequences.end(),
+                environment.now.instant + LISTING_WATCH_DURATION,
+            );
+            self.watches.insert((channel, connection), watch);
+        }
+    }
+
+    pub fn announce_segment(
+        &self,
+        environment: &mut Environment,
+        channel: ChannelId,
+        id: SegmentId,
+    ) {
+        let watches = self
+            .watches
+            .range((channel, ConnectionId(0))..=(channel, ConnectionId(u64::MAX)));
+        for (&(_, connection), &(last_sequence, expires_at)) in watches {
+            if id.sequence <= last_sequence && environment.now.instant < expires_at {
+                environment
+                    .outbox
+                    .send_control(connection, ArchiveMessage::Stored { channel, id });
+            }
+        }
+    }
+
+    pub fn remove_connection(&mut self, connection: ConnectionId) {
+        if let Some(channel) = self.channels.remove(&connection) {
+            self.watches.remove(&(channel, connection));
+        }
+    }
+}
+
+fn create_listing(
+    environment: &Environment,
+    channel: ChannelId,
+    sequences: RangeInclusive<u64>,
+) -> Listing {
+    let (now, control, catalog) = (environment.now, environment.control, &*environment.catalog);
+    let mut listing = Listing {
+        channel,
+        segments: Vec::new(),
+        statements: Vec::new(),
+        previous_sequence: None,
+        is_truncated: false,
+        pointers: environment.placement.find_holders(
+            now.instant,
+            control.records().roster(),
+            channel,
+            &sequences,
+        ),
+        retained_from_sequence: catalog.compute_retained_from(now),
+        is_synchronized: control.is_channel_synchronized(now, channel),
+    };
+    if environment.placement.is_blocked(control, channel) {
+        return listing;
+    }
+    let (first_sequence, mut last_sequence) = sequences.into_inner();
+    let entries = catalog.index().get_entries(channel);
+    let (earlier, entries) =
+        entries.split_at(entries.partition_point(|entry| entry.id.sequence < first_sequence));
+    listing.previous_sequence = earlier.last().map(|entry| entry.id.sequence);
+    for variants in entries.chunk_by(|left, right| left.id.sequence == right.id.sequence) {
+        let sequence = variants[0].id.sequence;
+        listing.is_truncated = listing.segments.len() + variants.len() > MAX_LISTING_LENGTH;
+        if !listing.is_truncated {
+            listing
+                .segments
+                .extend(variants.iter().map(|entry| entry.id));
+        }
+        if listing.is_truncated || sequence > last_sequence {
+            last_sequence = sequence;
+            break;
+        }
+    }
+    let floor = control.records().floor(channel);
+    listing.statements =
+        catalog
+            .statements()
+            .select_listed(channel, first_sequence..=last_sequence, floor);
+    listing
+}

@@ -1,0 +1,283 @@
+//! Decides who sends each segment: the holder from which it is expected first. A request is repeated
+//! once another holder is expected in half the time, and the loser is cancelled.
+//!
+//! A slow or overloaded link delays every holder alike, so it causes no repeats.
+
+mod pipeline;
+
+use std::time::Duration;
+
+use gust_log::{ChannelVerifier, Part, Rejection, VerifiedHeader, VerifiedPart};
+use gust_wire::{ArchiveMessage, Instant, Outbox, SegmentId};
+
+pub use self::pipeline::BUSY_TIMEOUT;
+use self::pipeline::Pipeline;
+use super::search::Search;
+use super::types::{FetchConfig, FetchMode};
+
+/// The time assumed for a part before any is measured. A viewer's link carries a 200 ms part in
+/// less than twice this time. That of any other client may be three times slower.
+const PLAYBACK_PART_INTERVAL: Duration = Duration::from_millis(100);
+/// Parts that repeats may waste at once. Each needed part then allows a sixteenth of another.
+const MAX_WASTED_PARTS: i32 = 16;
+/// From this rate of needed parts, the client's own link may be what delays a download: 1 Mbit/s.
+const SATURATION_BYTES_PER_SECOND: u32 = 125_000;
+/// Downloads that together deliver a second of media in this time outpace the stream.
+const CATCH_UP_DURATION: Duration = Duration::from_millis(800);
+
+#[derive(Debug)]
+pub struct Downloads {
+    /// Indexed like the holders.
+    pipelines: Vec<Pipeline>,
+    verifier: ChannelVerifier,
+    assumed_interval: Duration,
+    next_request: u32,
+    /// In units of one over [`MAX_WASTED_PARTS`] parts. While it is negative, repeats need a far larger gain.
+    waste_allowance: i32,
+    /// Until then, needed parts have arrived at [`SATURATION_BYTES_PER_SECOND`].
+    saturated_until: Instant,
+    /// When the parts so far would have arrived at the pace of [`CATCH_UP_DURATION`].
+    paced_at: Instant,
+}
+
+/// How much depends on a segment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Urgency {
+    /// It is read ahead.
+    Prefetch,
+    /// The next item depends on it.
+    Next,
+    /// The wait for it is about to end, so every holder is asked.
+    LastChance,
+}
+
+/// A verified part of a requested segment.
+#[derive(Debug)]
+pub struct ReceivedPart {
+    pub id: SegmentId,
+    pub header: VerifiedHeader,
+    /// All parts, if this one completed the segment.
+    pub parts: Option<Vec<VerifiedPart>>,
+}
+
+impl Downloads {
+    pub fn new(config: &FetchConfig) -> Self {
+        Self {
+            pipelines: Vec::new(),
+            verifier: ChannelVerifier::new(config.channel).with_network(config.network_id),
+            assumed_interval: PLAYBACK_PART_INTERVAL
+                * if config.mode == FetchMode::Playback {
+                    1
+                } else {
+                    3
+                },
+            next_request: 0,
+            waste_allowance: MAX_WASTED_PARTS.pow(2),
+            saturated_until: Instant::default(),
+            paced_at: Instant::default(),
+        }
+    }
+
+    /// Follows the holders of `search`, and drops those whose downloads have failed.
+    pub fn update_holders(&mut self, now: Instant, search: &mut Search, outbox: &mut Outbox) {
+        self.pipelines.resize_with(search.holders().len(), || {
+            Pipeline::new(self.assumed_interval)
+        });
+        // An untried relay is assumed to be as fast as the best, or it would never be tried.
+        let measured = self
+            .pipelines
+            .iter()
+            .filter_map(Pipeline::measured_interval);
+        let best_interval = measured.fold(self.assumed_interval, Duration::min);
+        // A viewer cannot wait for every relay that claims a segment and says that it is busy.
+        let excuses_busy = search.config().mode != FetchMode::Playback || search.is_overloaded(now);
+        for (index, pipeline) in self.pipelines.iter_mut().enumerate() {
+            pipeline.assume_interval(best_interval);
+            let holder = &search.holders()[index];
+            pipeline.update_connection(now, holder.epoch(), holder.round_trip());
+            if pipeline.has_failed(now, holder.busy_at().filter(|_| excuses_busy)) {
+                search.fail_holder(outbox, index);
+                let holder = &search.holders()[index];
+                pipeline.update_connection(now, holder.epoch(), holder.round_trip());
+            }
+        }
+    }
+
+    /// Sends the requests for segment `id` that are due, and returns whether one is pending.
+    pub fn request_segment(
+        &mut self,
+        now: Instant,
+        search: &mut Search,
+        outbox: &mut Outbox,
+        id: SegmentId,
+        urgency: Urgency,
+    ) -> bool {
+        let pending_count = self.iter_pending(id).count();
+        let pending_delay = self
+            .iter_pending(id)
+            .map(|pipeline| pipeline.estimate_delay(now, id))
+            .min();
+        let required_gain = if self.waste_allowance >= 0 { 2 } else { 8 };
+        // Each round triples the requests, so that four withholding holders cost two rounds.
+        let request_count = match urgency {
+            Urgency::Prefetch => 1,
+            Urgency::Next => (2 * pending_count).max(1),
+            Urgency::LastChance => usize::MAX,
+        };
+        let mut candidates: Vec<_> = std::iter::zip(&self.pipelines, search.holders())
+            .enumerate()
+            .filter(|(_, (pipeline, holder))| {
+                holder.can_supply(id) && pipeline.find_request_time(id).is_none()
+            })
+            .map(|(index, (pipeline, _))| (pipeline.estimate_delay(now, id), index))
+            .filter(|&(delay, _)| {
+                urgency == Urgency::LastChance
+                    || pending_delay.is_none_or(|pending| delay * required_gain < pending)
+            })
+            .collect();
+        let holder_count = self.pipelines.len() as u64;
+        candidates.sort_by_key(|&(delay, index)| {
+            (
+                delay,
+                self.pipelines[index].request_count(),
+                (index as u64).wrapping_add(id.sequence) % holder_count,
+            )
+        });
+        for (_, index) in candidates.into_iter().take(request_count) {
+            if self.pipelines[index].has_capacity(now, urgency != Urgency::Prefetch) {
+                let request = self.next_request;
+                self.next_request = request.wrapping_add(1);
+                self.pipelines[index].start_download(now, request, id);
+                let (channel, sequence, last_hash) =
+                    (self.verifier.channel(), id.sequence, id.last_hash);
+                search.send_message(
+                    outbox,
+                    index,
+                    ArchiveMessage::Get {
+                        request,
+                        channel,
+                        sequence,
+                        last_hash,
+                    },
+                );
+            }
+        }
+        self.iter_pending(id).next().is_some()
+    }
+
+    /// Cancels the pending requests for which `is_needed` is false.
+    pub fn cancel_unneeded(
+        &mut self,
+        search: &mut Search,
+        outbox: &mut Outbox,
+        is_needed: impl Fn(SegmentId) -> bool,
+    ) {
+        for (index, pipeline) in self.pipelines.iter_mut().enumerate() {
+            for request in pipeline.cancel_downloads(&is_needed) {
+                search.send_message(outbox, index, ArchiveMessage::CancelGet { request });
+            }
+        }
+    }
+
+    /// Verifies a part from the holder at `index`. Returns `None` if it was not requested.
+    pub fn handle_part(
+        &mut self,
+        now: Instant,
+        index: usize,
+        request: u32,
+        part: Part,
+        is_needed: impl Fn(SegmentId) -> bool,
+    ) -> Result<Option<ReceivedPart>, Rejection> {
+        let Some(id) = self
+            .pipelines
+            .get(index)
+            .and_then(|pipeline| pipeline.find_id(request))
+        else {
+            return Ok(None);
+        };
+        // A part caches its verification, so the download's own check costs almost nothing.
+        let part = self.verifier.verify_part(part)?;
+        let parts =
+            self.pipelines[index].push_part(now, &mut self.verifier, request, part.to_part())?;
+        let limit = MAX_WASTED_PARTS.pow(2);
+        if is_needed(id) {
+            self.waste_allowance = limit.min(self.waste_allowance + 1);
+            let duration =
+                Duration::from_secs(part.payload.len() as u64) / SATURATION_BYTES_PER_SECOND;
+            self.saturated_until =
+                (self.saturated_until.max(now) + duration).min(now + Duration::from_secs(2));
+        } else {
+            self.waste_allowance = (self.waste_allowance - MAX_WASTED_PARTS).max(-limit);
+        }
+        let duration = CATCH_UP_DURATION / (u32::from(id.last_part) + 1);
+        self.paced_at = (self.paced_at.max(now) + duration).min(now + CATCH_UP_DURATION);
+        let header = part.to_verified_header();
+        Ok(Some(ReceivedPart { id, header, parts }))
+    }
+
+    pub fn handle_refusal(
+        &mut self,
+        now: Instant,
+        search: &mut Search,
+        index: usize,
+        request: u32,
+    ) {
+        if let Some(id) = self
+            .pipelines
+            .get_mut(index)
+            .and_then(|pipeline| pipeline.handle_refusal(now, request))
+        {
+            search.remove_claim(index, id);
+        }
+    }
+
+    /// Forgets the time for which the client itself was not reading.
+    pub fn restart_timers(&mut self, now: Instant) {
+        self.pipelines
+            .iter_mut()
+            .for_each(|pipeline| pipeline.restart_timers(now));
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.pipelines.iter().all(Pipeline::is_empty)
+    }
+
+    /// Returns whether segment `id` is pending, and at most half of the holders that were asked are slow.
+    pub fn is_arriving(&self, now: Instant, id: SegmentId) -> bool {
+        let slow = self
+            .iter_pending(id)
+            .filter(|pipeline| pipeline.is_slow(now, self.assumed_interval));
+        self.is_pending(id) && 2 * slow.count() <= self.iter_pending(id).count()
+    }
+
+    pub fn is_pending(&self, id: SegmentId) -> bool {
+        self.iter_pending(id).next().is_some()
+    }
+
+    /// Returns the indices of the holders that have owed one of `ids` since `instant`.
+    pub fn list_owing(&self, ids: &[SegmentId], instant: Instant) -> Vec<usize> {
+        let is_owing = |&index: &usize| {
+            let mut request_times = ids
+                .iter()
+                .filter_map(|&id| self.pipelines[index].find_request_time(id));
+            request_times.any(|requested_at| requested_at <= instant)
+        };
+        (0..self.pipelines.len()).filter(is_owing).collect()
+    }
+
+    /// Returns whether the client's own link may be what delays a download.
+    pub fn is_saturated(&self, now: Instant) -> bool {
+        now < self.saturated_until
+    }
+
+    /// Returns whether all downloads together gain on the stream.
+    pub fn is_faster_than_stream(&self, now: Instant) -> bool {
+        self.paced_at - now >= CATCH_UP_DURATION / 4
+    }
+
+    fn iter_pending(&self, id: SegmentId) -> impl Iterator<Item = &Pipeline> {
+        self.pipelines
+            .iter()
+            .filter(move |pipeline| pipeline.find_request_time(id).is_some())
+    }
+}

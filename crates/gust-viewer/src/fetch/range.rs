@@ -1,0 +1,551 @@
+//! Drives the stages of a fetch, and decides when the sequence at the cursor is final.
+
+use std::time::Duration;
+
+use gust_log::{
+    Advertisement, ChannelControl, ControlRecord, Part, Rejection, RelayId, SAVED_DOMAIN_COUNT,
+};
+use gust_wire::{ArchiveMessage, Contact, Input, Instant, Now, Outbox, SegmentId};
+
+use super::download::{BUSY_TIMEOUT, Downloads, Urgency};
+use super::missing::Evidence;
+use super::search::{Holder, POLL_INTERVAL, RESPONSE_TIMEOUT, Search};
+use super::types::{
+    FetchConfig, FetchItem, FetchMode, FetchedSegment, MissingRange, MissingReason,
+};
+use super::window::{LIVE_SEQUENCE_COUNT, Window};
+
+/// How long a silent relay can delay the wide search, or the first segment.
+const SEARCH_DELAY: Duration = Duration::from_secs(1);
+/// How long a sequence that has a segment waits for further branches. A relay can send a false
+/// claim's first parts just often enough to avoid its own timeout, and a fetch is promised in 10 s.
+const RIVAL_TIMEOUT: Duration = Duration::from_secs(7);
+
+/// Fetches one range over connections of its own, in an [`Outbox`] that it may share.
+#[derive(Debug)]
+pub struct RangeFetcher {
+    search: Search,
+    downloads: Downloads,
+    window: Window,
+    started_at: Now,
+    /// When the fetch began to wait for the sequence at the cursor.
+    waiting_since: Instant,
+    /// When it last released a segment.
+    released_at: Instant,
+    /// The wait for further branches of the sequence at the cursor has timed out.
+    is_rival_wait_over: bool,
+    /// That sequence is unreachable so far, and the relays are polled for it.
+    is_retrying: bool,
+    /// Until then, the relays are polled for a segment that is absent or partial.
+    upload_deadline: Instant,
+    next_tick_at: Option<Instant>,
+}
+
+impl RangeFetcher {
+    /// Starts the fetch that `config` describes.
+    pub fn new(now: Now, config: FetchConfig, seed: u64, outbox: &mut Outbox) -> Self {
+        let mut fetcher = Self {
+            downloads: Downloads::new(&config),
+            window: Window::new(&config.sequences),
+            search: Search::new(now.instant, config, seed),
+            started_at: now,
+            waiting_since: now.instant,
+            released_at: now.instant,
+            is_rival_wait_over: false,
+            is_retrying: false,
+            upload_deadline: now.instant,
+            next_tick_at: None,
+        };
+        fetcher.update_requests(now.instant, outbox);
+        fetcher
+    }
+
+    /// Returns whether every sequence of the range has been released.
+    pub fn is_finished(&self) -> bool {
+        self.window.get_remaining().is_empty()
+    }
+
+    /// Returns whether a relay has recently said that it is busy.
+    pub fn is_busy(&self, now: Instant) -> bool {
+        self.search.count_busy(now - 2 * RESPONSE_TIMEOUT) > 0
+    }
+
+    /// Returns the revocation floor and conflict proof that the relays reported.
+    pub fn control(&self) -> &ChannelControl {
+        self.search.control()
+    }
+
+    /// Returns the roster entry of a relay that has answered.
+    pub fn find_advertisement(&self, id: RelayId) -> Option<&Advertisement> {
+        let mut relays = self.search.holders().iter().flat_map(Holder::relay);
+        relays.find(|relay| relay.id() == id)
+    }
+
+    /// Returns the next item in order. Requests stop once a window of segments is waiting here.
+    pub fn poll_item(&mut self, now: Now, outbox: &mut Outbox) -> Option<FetchItem> {
+        if self.is_finished() || !self.is_decided(now.instant) {
+            return None;
+        }
+        let item = self.take_item(now.instant);
+        self.update_requests(now.instant, outbox);
+        item
+    }
+
+    /// Returns the next relay that sent something invalid. Each is reported once.
+    pub fn poll_rejection(&mut self) -> Option<(Option<RelayId>, Rejection)> {
+        self.search.poll_rejection()
+    }
+
+    /// Polls the relays until `deadline` for segments that are absent or partial, because the
+    /// publisher is expected to upload them.
+    pub fn set_upload_deadline(&mut self, deadline: Instant) {
+        self.upload_deadline = deadline;
+    }
+
+    /// Also asks the relays of `contacts`, if none so far has supplied or lists the next sequence.
+    pub fn add_bootstrap(&mut self, now: Now, outbox: &mut Outbox, contacts: Vec<Contact>) {
+        let cursor = self.window.cursor();
+        if !self.is_finished()
+            && self.window.find_next_sequence(&self.search, cursor) != Some(cursor)
+        {
+            for contact in contacts {
+                self.search.add_bootstrap(now.instant, outbox, contact);
+            }
+            self.update_requests(now.instant, outbox);
+        }
+    }
+
+    /// Stops waiting for the relays that have yet to answer. Listed segments are still retrieved.
+    pub fn settle_search(&mut self) {
+        self.search.settle();
+    }
+
+    /// Drops the relays that are slow to send the next item, until the next search. If most relays
+    /// say that they are busy, none is to blame.
+    pub fn drop_stalled_holders(&mut self, now: Now, outbox: &mut Outbox) {
+        if !self.search.is_overloaded(now.instant) {
+            let mut awaited = self.window.list_awaited(&self.search, true);
+            awaited.retain(|&id| !self.downloads.is_arriving(now.instant, id));
+            for index in self.downloads.list_owing(&awaited, now.instant) {
+                self.search.fail_holder(outbox, index);
+            }
+            self.update_requests(now.instant, outbox);
+        }
+    }
+
+    /// Raises the end of the range to `last_sequence`.
+    pub fn extend_to(&mut self, now: Now, outbox: &mut Outbox, last_sequence: u64) {
+        if self.is_finished() {
+            self.move_cursor(now.instant, self.window.cursor());
+        }
+        self.window.extend_to(last_sequence);
+        self.update_requests(now.instant, outbox);
+    }
+
+    /// Omits the unreleased sequences below `sequence`.
+    pub fn skip_to(&mut self, now: Now, outbox: &mut Outbox, sequence: u64) {
+        if sequence > self.window.cursor() {
+            self.move_cursor(now.instant, sequence);
+            self.update_requests(now.instant, outbox);
+        }
+    }
+
+    /// Searches again from `sequence`, which may have been released. Unlike a new fetch, it keeps
+    /// the connections, the storage order and the record of which relays misbehaved.
+    pub fn retry_from(&mut self, now: Now, outbox: &mut Outbox, sequence: u64) {
+        self.move_cursor(now.instant, sequence);
+        self.window.set_previous(None);
+        if !self.is_finished() {
+            self.search.restart(now.instant, outbox);
+        }
+        self.update_requests(now.instant, outbox);
+    }
+
+    /// Closes every connection and ends the fetch.
+    pub fn close(&mut self, outbox: &mut Outbox) {
+        self.window.move_cursor(u64::MAX);
+        self.next_tick_at = None;
+        self.search.close(outbox);
+    }
+
+    /// Processes input on a connection that the fetcher opened, and ignores any other.
+    pub fn handle_input(&mut self, now: Now, outbox: &mut Outbox, input: Input) {
+        let now = now.instant;
+        match self.search.handle_input(now, outbox, input) {
+            Some((index, ArchiveMessage::Data { request, part })) => {
+                match self.handle_part(now, outbox, index, request, part) {
+                    Ok(false) => return,
+                    Ok(true) => {}
+                    Err(rejection) => self.search.ban_holder(outbox, index, rejection),
+                }
+            }
+            Some((index, ArchiveMessage::Sent { token })) => {
+                return self
+                    .search
+                    .send_message(outbox, index, ArchiveMessage::Received { token });
+            }
+            Some((index, ArchiveMessage::NotHeld { request })) => {
+                self.downloads
+                    .handle_refusal(now, &mut self.search, index, request)
+            }
+            _ if !self.search.has_changed() => return,
+            _ => {}
+        }
+        self.update_requests(now, outbox);
+    }
+
+    /// Runs the timers that are due.
+    pub fn handle_timeout(&mut self, now: Now, outbox: &mut Outbox) {
+        let now = now.instant;
+        let Some(due_at) = self.next_tick_at.take_if(|due_at| *due_at <= now) else {
+            return;
+        };
+        let is_late = self.excuse_own_delay(now, due_at);
+        self.search.handle_timeout(now, outbox, is_late);
+        self.window.invalidate_requests();
+        self.enforce_rival_timeout(now, outbox);
+        self.update_requests(now, outbox);
+    }
+
+    /// Returns when [`Self::handle_timeout`] is next due.
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        self.next_tick_at
+    }
+
+    /// Returns whether the downloads outpace the stream, and include a playable segment of `sequence`.
+    pub(crate) fn is_supplying(&self, now: Instant, sequence: u64) -> bool {
+        self.downloads.is_faster_than_stream(now)
+            && (self.window.has_playable_branch(&self.search, sequence)
+                || self.is_playable_pending(sequence, |id| self.downloads.is_pending(id)))
+    }
+
+    /// Sends every request that the current state calls for.
+    fn update_requests(&mut self, now: Instant, outbox: &mut Outbox) {
+        self.search.set_sequences(self.window.get_remaining());
+        // Input that waited out the client's own pause may come before the overdue tick.
+        if self
+            .next_tick_at
+            .is_some_and(|due_at| now >= due_at + SEARCH_DELAY)
+        {
+            return;
+        }
+        self.downloads.update_holders(now, &mut self.search, outbox);
+        self.downloads
+            .cancel_unneeded(&mut self.search, outbox, |id| self.window.needs_segment(id));
+        if self.search.take_change() {
+            self.window.invalidate_requests();
+        }
+        let mut needs_polling = false;
+        if !self.is_finished() {
+            let urgency = if self.is_rival_wait_over {
+                Urgency::LastChance
+            } else {
+                Urgency::Next
+            };
+            let stages = (&mut self.search, &mut self.downloads, &mut *outbox);
+            self.window
+                .request_segments(now, stages, urgency, now < self.upload_deadline);
+            self.search.send_requests(now, outbox);
+            if !self.search.is_wide() && self.needs_wide_search(now) {
+                self.search.widen();
+                self.search.send_requests(now, outbox);
+            }
+            needs_polling = self.needs_polling(now);
+            if self.needs_new_search(now) && !self.is_awaiting_publisher(now) {
+                self.search.restart(now, outbox);
+            } else if needs_polling {
+                self.search.poll_holders(now, outbox);
+            }
+        }
+        let interval = match self.downloads.is_empty() {
+            false => Some(POLL_INTERVAL / 4),
+            true => (needs_polling || self.search.is_searching()).then_some(POLL_INTERVAL / 2),
+        };
+        self.next_tick_at = interval.map(|interval| self.next_tick_at.unwrap_or(now + interval));
+    }
+
+    /// Verifies one part, and returns whether it completed a segment.
+    fn handle_part(
+        &mut self,
+        now: Instant,
+        outbox: &mut Outbox,
+        index: usize,
+        request: u32,
+        part: Part,
+    ) -> Result<bool, Rejection> {
+        let part = self
+            .downloads
+            .handle_part(now, index, request, part, |id| {
+                self.window.needs_segment(id)
+            })?;
+        let Some((part, relay)) =
+            part.zip(self.search.holders()[index].relay().map(|relay| relay.id()))
+        else {
+            return Ok(false);
+        };
+        let is_complete = part.parts.is_some();
+        self.search.record_part(now, index, is_complete);
+        self.search.add_record(
+            outbox,
+            ControlRecord::Delegation(part.header.delegation.clone()),
+        )?;
+        if let Some(proof) = self.window.insert_part(part, relay) {
+            self.search
+                .add_record(outbox, ControlRecord::Conflict(proof))?;
+        }
+        Ok(is_complete)
+    }
+
+    fn move_cursor(&mut self, now: Instant, sequence: u64) {
+        self.window.move_cursor(sequence);
+        self.search.set_sequences(self.window.get_remaining());
+        self.search.remove_passed_statements();
+        (
+            self.waiting_since,
+            self.is_rival_wait_over,
+            self.is_retrying,
+        ) = (now, false, false);
+    }
+
+    /// Removes the item at the cursor, unless it is unreachable and may still be retried.
+    fn take_item(&mut self, now: Instant) -> Option<FetchItem> {
+        let cursor = self.window.cursor();
+        let segment = self.window.choose_branch(&self.search);
+        let missing = match &segment {
+            None => Some(self.explain_gap()),
+            Some(segment) => self.find_defect(segment).map(|reason| MissingRange {
+                first_sequence: cursor,
+                last_sequence: cursor,
+                reason,
+            }),
+        };
+        self.is_retrying = missing.is_some_and(|range| range.reason == MissingReason::Unreachable)
+            && now < self.compute_retry_deadline(now);
+        if self.is_retrying {
+            return None;
+        }
+        if let Some(segment) = segment.as_ref().filter(|segment| !segment.is_revoked) {
+            self.window
+                .set_previous(Some(segment.last_header().clone()));
+        }
+        self.move_cursor(now, missing.map_or(cursor, |range| range.last_sequence) + 1);
+        if let Some(range) = missing {
+            return Some(FetchItem::Missing(range));
+        }
+        self.released_at = now;
+        segment.map(FetchItem::Segment)
+    }
+
+    /// Relays that say they are busy are waited for longer than silent ones.
+    fn compute_retry_deadline(&self, now: Instant) -> Instant {
+        let duration = self.search.config().retry_duration;
+        let is_busy = self.search.is_overloaded(now);
+        self.released_at
+            + if is_busy {
+                BUSY_TIMEOUT.max(duration * 20)
+            } else {
+                duration
+            }
+    }
+
+    /// Returns why a recording cannot take `segment`, the best of the sequence at the cursor.
+    fn find_defect(&self, segment: &FetchedSegment) -> Option<MissingReason> {
+        if self.search.config().mode != FetchMode::Recording
+            || segment.is_sealed
+            || !segment.rivals.is_empty()
+        {
+            return None;
+        }
+        let (judge, last) = (self.window.get_judge(&self.search), segment.last_header());
+        let shows_more_parts = |next: &FetchedSegment| {
+            let header = next.first_header();
+            judge.has_valid_prefix(next)
+                && header.broadcast == last.broadcast
+                && header.previous != Some(last.link())
+        };
+        let is_unreachable = self
+            .window
+            .get_successors(&self.search)
+            .iter()
+            .any(shows_more_parts)
+            || judge.find_voucher(segment.id.sequence) > segment.voucher_serial
+            || self.search.may_be_partitioned();
+        Some(if is_unreachable {
+            MissingReason::Unreachable
+        } else {
+            MissingReason::Partial
+        })
+    }
+
+    fn explain_gap(&self) -> MissingRange {
+        let (evidence, remaining) = (self.collect_evidence(), self.window.get_remaining());
+        let next_sequence = evidence
+            .next
+            .map_or(u64::MAX, |next| next.position.sequence);
+        let end_sequence = next_sequence.min(self.search.find_first_unanswered());
+        evidence.explain_range(*remaining.start(), (end_sequence - 1).min(*remaining.end()))
+    }
+
+    fn collect_evidence(&self) -> Evidence<'_> {
+        self.window
+            .collect_evidence(&self.search, self.started_at.unix_ms / 1000)
+    }
+
+    fn is_decided(&self, now: Instant) -> bool {
+        let is_search_over = if self.is_cursor_playable() && !self.may_have_remote_branch() {
+            self.has_current_records(now)
+        } else {
+            self.search.is_wide()
+                && self.search.is_settled()
+                && !self.needs_new_search(now)
+                && !self.is_awaiting_publisher(now)
+        };
+        (is_search_over || self.is_rival_wait_over)
+            && self
+                .window
+                .list_awaited(&self.search, !self.is_rival_wait_over)
+                .is_empty()
+    }
+
+    /// Malicious relays may answer first, with a thief's segment and no revocation or proof.
+    fn has_current_records(&self, now: Instant) -> bool {
+        let search = &self.search;
+        let is_late = now >= search.start().0 + SEARCH_DELAY;
+        let has_quorum = || search.count_synchronized() >= SAVED_DOMAIN_COUNT;
+        self.window.has_previous()
+            || search.is_settled()
+            || match search.config().mode {
+                FetchMode::Playback => is_late || has_quorum(),
+                _ => has_quorum() && (is_late || !search.is_awaiting_bootstrap()),
+            }
+    }
+
+    /// After [`RIVAL_TIMEOUT`], drops the relays that delay a sequence which already has a segment,
+    /// so that they cannot delay the next one too. Each request gets half of the usual time.
+    fn enforce_rival_timeout(&mut self, now: Instant, outbox: &mut Outbox) {
+        if now < self.waiting_since + RIVAL_TIMEOUT
+            || self.downloads.is_saturated(now)
+            || self.is_finished()
+            || self.is_retrying
+            || self.is_awaiting_publisher(now)
+        {
+            return;
+        }
+        let (cursor, expired_at) = (self.window.cursor(), now - RESPONSE_TIMEOUT / 2);
+        self.is_rival_wait_over = !self.window.get_branches(cursor).is_empty();
+        if self.is_rival_wait_over {
+            self.search.fail_unanswered(outbox, expired_at);
+        }
+        let mut awaited = self
+            .window
+            .list_awaited(&self.search, !self.is_rival_wait_over);
+        awaited.retain(|id| !self.window.get_branches(id.sequence).is_empty());
+        for index in self.downloads.list_owing(&awaited, expired_at) {
+            let may_have_only_copy = self.search.holders()[index]
+                .get_claims(cursor)
+                .next()
+                .is_some();
+            if self.is_rival_wait_over || !may_have_only_copy {
+                self.search.fail_holder(outbox, index);
+            }
+        }
+    }
+
+    /// Returns whether the client itself was not reading, in which case no relay is blamed.
+    fn excuse_own_delay(&mut self, now: Instant, due_at: Instant) -> bool {
+        let is_late = now >= due_at + SEARCH_DELAY;
+        if is_late {
+            let delay = now - due_at;
+            (self.waiting_since, self.released_at) = (now, self.released_at + delay);
+            self.downloads.restart_timers(now);
+        }
+        is_late
+    }
+
+    fn is_cursor_playable(&self) -> bool {
+        self.window
+            .has_playable_branch(&self.search, self.window.cursor())
+    }
+
+    fn is_playable_pending(&self, sequence: u64, predicate: impl Fn(SegmentId) -> bool) -> bool {
+        let judge = self.window.get_judge(&self.search);
+        let mut pending = self.window.list_pending(&self.search, sequence).into_iter();
+        pending.any(|id| id.is_complete && judge.is_valid(id) && predicate(id))
+    }
+
+    /// Returns whether substitutes may hold a branch that the homes lack. A channel keeps only one
+    /// proof, so the proof does not show which sequences or keys forked.
+    fn may_have_remote_branch(&self) -> bool {
+        match self.search.config().mode {
+            FetchMode::Playback => false,
+            FetchMode::Recording => self.control().proof().is_some(),
+            FetchMode::Evidence => true,
+        }
+    }
+
+    /// Returns whether to ask beyond the homes: the next segment is neither here nor arriving, and
+    /// the homes have had their time or two of them have answered without it.
+    fn needs_wide_search(&self, now: Instant) -> bool {
+        let (cursor, (started_at, first_sequence)) = (self.window.cursor(), self.search.start());
+        let is_arriving = |id| self.downloads.is_arriving(now, id);
+        self.may_have_remote_branch()
+            || !self.is_cursor_playable()
+                && !self.is_playable_pending(cursor, is_arriving)
+                && (now < self.upload_deadline
+                    || self.search.is_settled()
+                    || now >= started_at.max(self.waiting_since) + SEARCH_DELAY
+                    || first_sequence == cursor && self.search.count_settled_homes() >= 2)
+    }
+
+    /// Returns whether a segment that the window lacks may yet be stored, or a holder may return. A
+    /// download does not end the polling, since the first relay to list a segment may send it slowly.
+    fn needs_polling(&self, now: Instant) -> bool {
+        let mut sequences = self
+            .window
+            .get_remaining()
+            .take(self.search.config().window_segments.max(1));
+        self.is_retrying && now < self.compute_retry_deadline(now) + POLL_INTERVAL
+            || self.search.is_wide()
+                && (now < self.upload_deadline || self.is_awaiting_publisher(now))
+                && sequences.any(|sequence| !self.window.has_sealed_branch(&self.search, sequence))
+    }
+
+    /// Returns whether the segment at the cursor may be absent only because it is not yet stored, or
+    /// because its homes have just started.
+    fn is_awaiting_publisher(&self, now: Instant) -> bool {
+        let cursor = self.window.cursor();
+        let age_seconds = (self.started_at.unix_ms / 1000).checked_sub(cursor);
+        let is_catching_up = || {
+            self.search.config().mode != FetchMode::Playback
+                && self.search.has_unsynchronized_home()
+        };
+        let is_too_early = || {
+            now < self.started_at.instant + Duration::from_secs(LIVE_SEQUENCE_COUNT)
+                && self.window.needs_successor(&self.search)
+                && (age_seconds.is_some_and(|age| age <= LIVE_SEQUENCE_COUNT) || is_catching_up())
+        };
+        !self.is_finished()
+            && !self.window.has_sealed_branch(&self.search, cursor)
+            && (now < self.upload_deadline || is_too_early())
+            && !self.is_outside_broadcast()
+    }
+
+    /// Returns whether the answers predate the cursor's last move, and lack a playable segment that
+    /// may since have been stored or vouched for.
+    fn needs_new_search(&self, now: Instant) -> bool {
+        let (cursor, (started_at, first_sequence)) = (self.window.cursor(), self.search.start());
+        first_sequence != cursor
+            && !self.is_cursor_playable()
+            // A long run of revoked segments must not cost a search each.
+            && (!self.window.has_sealed_branch(&self.search, cursor) || now >= started_at + SEARCH_DELAY)
+            && self.search.is_settled()
+            && !self.is_outside_broadcast()
+            && self.window.list_awaited(&self.search, true).is_empty()
+    }
+
+    fn is_outside_broadcast(&self) -> bool {
+        let cursor = self.window.cursor();
+        self.window.get_branches(cursor).is_empty()
+            && self.collect_evidence().is_outside_broadcast(cursor)
+    }
+}

@@ -1,0 +1,369 @@
+//! One relay that a fetch asks, and the segments that it claims to hold.
+
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use gust_log::{Advertisement, ChannelId, MAX_SEQUENCE, RelayId};
+use gust_wire::{
+    ArchiveMessage, ConnectionId, Contact, Instant, Listing, MAX_LISTING_LENGTH,
+    MAX_LISTING_POINTERS, Message, Outbox, RelayQuery, SEARCH_STEP_DURATION, SegmentId,
+    SessionMessage,
+};
+
+/// A relay that owes an answer and sends nothing for this long has failed.
+pub const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Sequences in one request for a listing. Their statements fit in the answer.
+const PAGE_LENGTH: u64 = MAX_LISTING_LENGTH as u64 / 4;
+/// Claims of one relay for one sequence that count. An honest relay stores at most 12 per key.
+const MAX_CLAIMS_PER_SEQUENCE: usize = 48;
+
+#[derive(Debug)]
+pub struct Holder {
+    pub(super) contact: Contact,
+    pub(super) connection: Option<ConnectionId>,
+    /// The connection to the relay that forwards requests, if this one may not be dialled.
+    pub(super) proxy: Option<ConnectionId>,
+    /// The relay's roster entry, once its `Welcome` has verified.
+    pub(super) relay: Option<Advertisement>,
+    pub(super) origin: Origin,
+    pub(super) state: HolderState,
+    pub(super) is_awaiting_relays: bool,
+    /// The pending query only repeats an earlier one, so the search does not wait for it.
+    pub(super) is_polled: bool,
+    /// Repeated queries since the search last started.
+    pub(super) poll_count: u32,
+    /// A connection has closed since the relay last supplied a segment.
+    pub(super) has_reconnected: bool,
+    /// When a listing or the storage order was last requested.
+    pub(super) queried_at: Instant,
+    /// When the relay last sent a part, behind which a listing may be queued.
+    pub(super) progressed_at: Instant,
+    /// When the relay last said that it is busy, and the delay that it asked for.
+    pub(super) busy: Option<(Instant, Duration)>,
+    /// Its latest listing without the segments and statements, while it is usable.
+    pub(super) listing: Option<Listing>,
+    /// What the relay has done since it was last dialled anew, even if it then failed.
+    has_connected: bool,
+    has_listed: bool,
+    connected_at: Instant,
+    round_trip: Duration,
+    /// Counts the closed connections, each of which voids the pending requests.
+    epoch: u32,
+    /// Sorted.
+    claims: VecDeque<SegmentId>,
+    /// The lowest needed sequence that no listing has covered.
+    first_unlisted_sequence: u64,
+}
+
+/// How the fetch learned of a relay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Origin {
+    Bootstrap,
+    StorageOrder,
+    Pointer,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum HolderState {
+    AwaitingListing {
+        first_sequence: u64,
+        last_sequence: u64,
+    },
+    Listed,
+    /// It timed out or disconnected. The next search tries it again.
+    Failed,
+    /// It sent something invalid, and is not asked again.
+    Banned,
+}
+
+impl Holder {
+    /// Returns the relay's roster entry, once it has verified.
+    pub fn relay(&self) -> Option<&Advertisement> {
+        self.relay.as_ref()
+    }
+
+    /// Returns the shortest time in which the relay sent a listing, capped so that delaying its
+    /// listings gains it little time for its downloads.
+    pub fn round_trip(&self) -> Duration {
+        self.round_trip
+    }
+
+    /// Returns a number that changes whenever the relay's pending requests become void.
+    pub fn epoch(&self) -> u32 {
+        self.epoch
+    }
+
+    /// Returns when the relay last said that it is busy.
+    pub fn busy_at(&self) -> Option<Instant> {
+        self.busy.map(|(instant, _)| instant)
+    }
+
+    pub fn is_usable(&self) -> bool {
+        !matches!(self.state, HolderState::Failed | HolderState::Banned)
+    }
+
+    pub fn is_banned(&self) -> bool {
+        self.state == HolderState::Banned
+    }
+
+    pub fn can_supply(&self, id: SegmentId) -> bool {
+        self.is_usable() && self.get_claims(id.sequence).any(|claim| claim == id)
+    }
+
+    /// Returns the claims for `sequence`. They remain after a failure.
+    pub fn get_claims(&self, sequence: u64) -> impl Iterator<Item = SegmentId> {
+        self.get_claims_from(sequence)
+            .take_while(move |id| id.sequence == sequence)
+            .take(MAX_CLAIMS_PER_SEQUENCE)
+    }
+
+    pub(super) fn new(contact: Contact, origin: Origin) -> Self {
+        Self {
+            contact,
+            connection: None,
+            proxy: None,
+            relay: None,
+            origin,
+            state: HolderState::Failed,
+            is_awaiting_relays: false,
+            is_polled: false,
+            poll_count: 0,
+            has_reconnected: false,
+            queried_at: Instant::default(),
+            progressed_at: Instant::default(),
+            busy: None,
+            listing: None,
+            has_connected: false,
+            has_listed: false,
+            connected_at: Instant::default(),
+            round_trip: RESPONSE_TIMEOUT / 10,
+            epoch: 0,
+            claims: VecDeque::new(),
+            first_unlisted_sequence: 0,
+        }
+    }
+
+    /// Sends `message`, dialling if necessary.
+    pub(super) fn send_message(&mut self, outbox: &mut Outbox, message: impl Into<Message>) {
+        if let Some((proxy, relay)) = self.proxy.zip(self.contact.id) {
+            // Control records come from the proxy itself.
+            if let Message::Archive(message) = message.into()
+                && let Ok(message) = message.try_into().map(Box::new)
+            {
+                outbox.send_control(proxy, ArchiveMessage::Proxied { relay, message });
+            }
+            return;
+        }
+        let connection = *self
+            .connection
+            .get_or_insert_with(|| outbox.connect(self.contact.clone()));
+        outbox.send_control(connection, message);
+    }
+
+    pub(super) fn request_order(
+        &mut self,
+        now: Instant,
+        outbox: &mut Outbox,
+        channel: ChannelId,
+        count: usize,
+    ) {
+        if !std::mem::replace(&mut self.is_awaiting_relays, true) {
+            let (query, count) = (
+                RelayQuery::StorageOrder { channel, offset: 0 },
+                count as u16,
+            );
+            self.send_message(outbox, SessionMessage::GetRelays { query, count });
+            self.queried_at = now;
+        }
+    }
+
+    /// Requests the first page of `sequences`.
+    pub(super) fn request_listing(
+        &mut self,
+        now: Instant,
+        outbox: &mut Outbox,
+        channel: ChannelId,
+        sequences: &RangeInclusive<u64>,
+    ) {
+        if !self.is_usable() {
+            self.claims.clear();
+            (self.has_listed, self.has_connected) = (false, false);
+            self.relay.take_if(|_| self.proxy.is_none());
+        }
+        let first_sequence = *sequences.start();
+        let last_sequence = first_sequence
+            .saturating_add(PAGE_LENGTH - 1)
+            .min(*sequences.end());
+        self.send_message(
+            outbox,
+            ArchiveMessage::List {
+                channel,
+                first_sequence,
+                last_sequence,
+            },
+        );
+        self.state = HolderState::AwaitingListing {
+            first_sequence,
+            last_sequence,
+        };
+        self.first_unlisted_sequence = self.first_unlisted_sequence.max(first_sequence);
+        (self.queried_at, self.is_polled) = (now, false);
+    }
+
+    /// Discards the claims below `remaining`, and requests its next page once half a page is left.
+    pub(super) fn continue_listing(
+        &mut self,
+        now: Instant,
+        outbox: &mut Outbox,
+        channel: ChannelId,
+        remaining: &RangeInclusive<u64>,
+    ) {
+        self.claims
+            .drain(..self.find_claim_index(*remaining.start()));
+        self.first_unlisted_sequence = self.first_unlisted_sequence.max(*remaining.start());
+        let unlisted = self.first_unlisted_sequence..=*remaining.end();
+        if self.state == HolderState::Listed
+            && !unlisted.is_empty()
+            && self.find_claim_index(*unlisted.start()) < PAGE_LENGTH as usize / 2
+        {
+            self.request_listing(now, outbox, channel, &unlisted);
+        }
+    }
+
+    /// Makes the search wait until the relay has listed the remaining range again.
+    pub(super) fn invalidate_listing(&mut self) {
+        (self.first_unlisted_sequence, self.is_polled) = (0, false);
+    }
+
+    pub(super) fn handle_connected(&mut self, now: Instant, peer: Option<RelayId>) {
+        self.contact.id = peer.or(self.contact.id);
+        (self.connected_at, self.has_connected) = (now, true);
+    }
+
+    /// Takes the claims of `listing`, and returns whether it was requested.
+    pub(super) fn handle_listing(&mut self, now: Instant, mut listing: Listing) -> bool {
+        let HolderState::AwaitingListing {
+            first_sequence,
+            last_sequence,
+        } = self.state
+        else {
+            return false;
+        };
+        let mut page = std::mem::take(&mut listing.segments);
+        page.truncate(MAX_LISTING_LENGTH);
+        page.retain(|id| id.sequence >= first_sequence);
+        page.sort_unstable();
+        page.dedup();
+        let last_claimed = page.last().map(|id| id.sequence);
+        let has_statements = listing.statements.drain(..).any(|statement| {
+            (first_sequence..=last_sequence).contains(statement.sequences().end())
+        });
+        // A short page is final, or a malicious relay could prolong the search for ever.
+        let last_listed = if listing.is_truncated && page.len() >= MAX_LISTING_LENGTH / 2 {
+            last_claimed.map_or(last_sequence, |sequence| sequence.min(last_sequence))
+        } else if last_sequence - first_sequence == PAGE_LENGTH - 1 && !has_statements {
+            let next_claimed = last_claimed.filter(|&sequence| sequence > last_sequence);
+            next_claimed.map_or(MAX_SEQUENCE, |sequence| MAX_SEQUENCE.min(sequence - 1))
+        } else {
+            last_sequence
+        };
+        if (first_sequence..=last_listed).contains(&self.first_unlisted_sequence) {
+            self.first_unlisted_sequence = last_listed + 1;
+        }
+        page.into_iter().for_each(|id| self.insert_claim(id));
+        (self.state, self.has_listed) = (HolderState::Listed, true);
+        self.round_trip = self
+            .round_trip
+            .min(now - self.queried_at.max(self.connected_at));
+        listing.pointers.truncate(MAX_LISTING_POINTERS);
+        self.listing = Some(listing);
+        true
+    }
+
+    /// An honest relay's overlapping pages add up to under half of the limit.
+    pub(super) fn insert_claim(&mut self, id: SegmentId) {
+        if let Err(index) = self.claims.binary_search(&id) {
+            self.claims.insert(index, id);
+            self.claims.truncate(4 * MAX_LISTING_LENGTH);
+        }
+    }
+
+    pub(super) fn remove_claim(&mut self, id: SegmentId) {
+        self.claims.retain(|&claim| claim != id);
+    }
+
+    /// Relays close idle connections, so the claims stay valid and the next request dials again.
+    pub(super) fn handle_closed(&mut self, outbox: &mut Outbox) {
+        if self.listing.is_none() || self.has_reconnected {
+            return self.disconnect(outbox, HolderState::Failed);
+        }
+        self.has_reconnected = true;
+        self.close_connection(outbox, HolderState::Listed);
+    }
+
+    /// Returns when the relay fails, if it owes the search an answer.
+    pub(super) fn compute_deadline(&self) -> Option<Instant> {
+        self.is_searching()
+            .then(|| self.progressed_at.max(self.queried_at) + RESPONSE_TIMEOUT)
+    }
+
+    pub(super) fn is_synchronized(&self) -> bool {
+        self.listing
+            .as_ref()
+            .is_some_and(|listing| listing.is_synchronized)
+    }
+
+    /// Returns whether the relay has failed, or has not introduced itself in the usual time. A busy
+    /// one is not silent: asking more relays would add to the load.
+    pub(super) fn is_silent(&self, now: Instant) -> bool {
+        let is_late = self.relay.is_none() && now - self.queried_at >= SEARCH_STEP_DURATION;
+        self.proxy.is_none() && self.busy.is_none() && (is_late || !self.is_usable())
+    }
+
+    /// Returns whether the relay may be beyond a partition. One that completed a handshake and then
+    /// failed is reachable, and proves no more than if it had listed nothing.
+    pub(super) fn is_unreachable(&self) -> bool {
+        let is_excused = self.has_connected && !(self.is_polled && self.is_searching());
+        !self.has_listed && !is_excused && !self.is_banned()
+    }
+
+    pub(super) fn is_searching(&self) -> bool {
+        self.is_awaiting_relays || matches!(self.state, HolderState::AwaitingListing { .. })
+    }
+
+    /// Returns the lowest sequence for which the search awaits the relay's answer.
+    pub(super) fn find_first_unanswered(&self) -> Option<u64> {
+        (self.is_searching() && !self.is_polled).then(|| self.first_unlisted_sequence())
+    }
+
+    /// Until the relay has named the storage order, further relays may have to list everything.
+    pub(super) fn first_unlisted_sequence(&self) -> u64 {
+        self.first_unlisted_sequence * u64::from(!self.is_awaiting_relays)
+    }
+
+    pub(super) fn get_claims_from(&self, sequence: u64) -> impl Iterator<Item = SegmentId> {
+        self.claims
+            .range(self.find_claim_index(sequence)..)
+            .copied()
+    }
+
+    /// Closes the connection, and discards the relay's answers and pending requests.
+    pub(super) fn disconnect(&mut self, outbox: &mut Outbox, state: HolderState) {
+        self.close_connection(outbox, state);
+        self.listing = None;
+    }
+
+    fn close_connection(&mut self, outbox: &mut Outbox, state: HolderState) {
+        if let Some(connection) = self.connection.take() {
+            outbox.close(connection);
+        }
+        (self.state, self.is_awaiting_relays) = (state, false);
+        self.epoch = self.epoch.wrapping_add(1);
+    }
+
+    fn find_claim_index(&self, sequence: u64) -> usize {
+        self.claims
+            .partition_point(|claim| claim.sequence < sequence)
+    }
+}

@@ -1,0 +1,719 @@
+//! Finds who holds what: bootstrap relays, then the homes, then further ranks and pointers. It owns
+//! a fetch's connections, and the signed records that arrive on them.
+
+mod holder;
+mod proxy;
+
+use std::collections::VecDeque;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use gust_log::{
+    Advertisement, ChannelControl, ControlRecord, HOME_COUNT, Rejection, RelayId,
+    SAVED_DOMAIN_COUNT, StatementSet, count_domains,
+};
+use gust_wire::{
+    ArchiveMessage, CloseReason, ConnectionId, Contact, ControlMessage, Input, Instant,
+    LISTING_WATCH_DURATION, MAX_RELAYS_PER_MESSAGE, MIN_SEARCH_WIDTH, Message, Outbox, RetryBudget,
+    SegmentId, SessionMessage, StorageOrder, compute_search_width,
+};
+
+pub use self::holder::{Holder, RESPONSE_TIMEOUT};
+use self::holder::{HolderState, Origin};
+use self::proxy::ProxyConnections;
+use super::types::{FetchConfig, FetchMode};
+
+/// Ranks that a wide search asks. They include an old home unless the roster has grown tenfold.
+const WIDE_SEARCH_DEPTH: usize = 20;
+/// The first interval between repeated queries of one relay.
+pub const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(Debug)]
+pub struct Search {
+    config: FetchConfig,
+    /// The sequences that are still needed.
+    sequences: RangeInclusive<u64>,
+    holders: Vec<Holder>,
+    order: StorageOrder,
+    control: ChannelControl,
+    statements: StatementSet,
+    /// When the search last started, and the first sequence that it then needed.
+    start: (Instant, u64),
+    is_wide: bool,
+    /// Bootstrap relays asked at once. It grows while most relays are silent.
+    width: usize,
+    unused_bootstrap: Vec<Contact>,
+    proxy_connections: ProxyConnections,
+    /// The first needed sequence when a pinned fetch last lost its relay.
+    proxy_loss_sequence: Option<u64>,
+    redials: RetryBudget,
+    rng: fastrand::Rng,
+    rejections: VecDeque<(Option<RelayId>, Rejection)>,
+    has_changed: bool,
+}
+
+impl Search {
+    pub fn new(now: Instant, mut config: FetchConfig, seed: u64) -> Self {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let bootstrap = std::mem::take(&mut config.bootstrap);
+        let mut unused_bootstrap =
+            config
+                .known_peers
+                .order_contacts(&bootstrap, config.transport, &mut rng);
+        unused_bootstrap.reverse();
+        Self {
+            sequences: config.sequences.clone(),
+            holders: Vec::new(),
+            order: StorageOrder::new(config.channel, config.authorities.clone()),
+            control: ChannelControl::new(config.channel).with_network(config.network_id),
+            statements: StatementSet::default(),
+            start: (now, *config.sequences.start()),
+            is_wide: false,
+            width: MIN_SEARCH_WIDTH,
+            unused_bootstrap,
+            proxy_connections: ProxyConnections::default(),
+            proxy_loss_sequence: None,
+            redials: RetryBudget::new(HOME_COUNT as u64, 2 * MAX_RELAYS_PER_MESSAGE as u64),
+            rng,
+            rejections: VecDeque::new(),
+            has_changed: false,
+            config,
+        }
+    }
+
+    pub fn config(&self) -> &FetchConfig {
+        &self.config
+    }
+
+    /// Returns the relays that were asked. Their indices never change.
+    pub fn holders(&self) -> &[Holder] {
+        &self.holders
+    }
+
+    pub fn control(&self) -> &ChannelControl {
+        &self.control
+    }
+
+    pub fn statements(&self) -> &StatementSet {
+        &self.statements
+    }
+
+    /// Returns when the search last started, and the first sequence that it then needed.
+    pub fn start(&self) -> (Instant, u64) {
+        self.start
+    }
+
+    pub fn is_wide(&self) -> bool {
+        self.is_wide
+    }
+
+    /// Includes the ranks beyond the homes, and pointers.
+    pub fn widen(&mut self) {
+        self.is_wide = true;
+    }
+
+    /// Returns whether claims, holders or records have changed since the previous call.
+    pub fn take_change(&mut self) -> bool {
+        std::mem::take(&mut self.has_changed)
+    }
+
+    pub fn has_changed(&self) -> bool {
+        self.has_changed
+    }
+
+    pub fn poll_rejection(&mut self) -> Option<(Option<RelayId>, Rejection)> {
+        self.rejections.pop_front()
+    }
+
+    /// Sets the sequences that are still needed.
+    pub fn set_sequences(&mut self, sequences: RangeInclusive<u64>) {
+        self.sequences = sequences;
+    }
+
+    /// Drops the statements about sequences that are no longer needed.
+    pub fn remove_passed_statements(&mut self) {
+        self.statements.remove_before(*self.sequences.start());
+    }
+
+    /// Contacts the relays that the search now includes, and continues their listings.
+    pub fn send_requests(&mut self, now: Instant, outbox: &mut Outbox) {
+        self.update_width(now, outbox);
+        let is_bootstrap =
+            |holder: &&Holder| holder.origin == Origin::Bootstrap && holder.is_usable();
+        while self.holders.iter().filter(is_bootstrap).count() < self.width
+            && let Some(contact) = self.unused_bootstrap.pop()
+        {
+            self.add_holder(now, outbox, Holder::new(contact, Origin::Bootstrap));
+        }
+        self.update_proxy_connections(outbox);
+        let depth = match self.is_wide {
+            true => WIDE_SEARCH_DEPTH.max(self.width),
+            false => HOME_COUNT,
+        };
+        let is_asked = |relay: &&Advertisement| {
+            self.find_holder(relay)
+                .is_some_and(|holder| holder.origin != Origin::Pointer)
+        };
+        let unasked = self
+            .order
+            .iter()
+            .take(depth)
+            .filter(|relay| !is_asked(relay));
+        let mut relays: Vec<_> = unasked
+            .map(|relay| (relay.clone(), Origin::StorageOrder))
+            .collect();
+        relays.extend(
+            self.take_pointers()
+                .into_iter()
+                .map(|relay| (relay, Origin::Pointer)),
+        );
+        for (relay, origin) in relays {
+            if !self.config.is_pinned {
+                if let Some(contact) = Contact::from_advertisement(&relay, self.config.transport) {
+                    self.add_holder(now, outbox, Holder::new(contact, origin));
+                }
+            } else if let Some(proxy) = self.find_proxy() {
+                let mut holder = Holder::new(Contact::from_relay(&relay), origin);
+                (holder.proxy, holder.relay) = (Some(proxy), Some(relay));
+                self.add_holder(now, outbox, holder);
+            }
+        }
+        for holder in &mut self.holders {
+            holder.continue_listing(now, outbox, self.config.channel, &self.sequences);
+        }
+    }
+
+    /// Asks every relay again, the failed ones included, because listings age and relays return.
+    pub fn restart(&mut self, now: Instant, outbox: &mut Outbox) {
+        self.start = (now, *self.sequences.start());
+        for index in 0..self.holders.len() {
+            let state = self.holders[index].state;
+            match state {
+                HolderState::AwaitingListing { .. } => self.holders[index].invalidate_listing(),
+                HolderState::Listed => self.query_holder(now, outbox, index),
+                HolderState::Failed if self.try_redial(now, index) => {
+                    self.query_holder(now, outbox, index)
+                }
+                HolderState::Failed | HolderState::Banned => {}
+            }
+        }
+    }
+
+    /// Repeats listings at growing intervals, and redials failed relays within the retry budget. A
+    /// relay announces what it stores in between. The search does not wait for these answers.
+    pub fn poll_holders(&mut self, now: Instant, outbox: &mut Outbox) {
+        self.start.1 = *self.sequences.start();
+        // All listings together then take one request in each interval.
+        let max_interval =
+            (POLL_INTERVAL * self.holders.len() as u32).min(LISTING_WATCH_DURATION / 2);
+        let first_index = self.rng.usize(..self.holders.len().max(1));
+        for index in (first_index..self.holders.len()).chain(0..first_index) {
+            let holder = &mut self.holders[index];
+            let interval = POLL_INTERVAL.saturating_mul(2_u32.saturating_pow(holder.poll_count));
+            let (state, age) = (holder.state, now - holder.queried_at);
+            if state == HolderState::Listed && age >= interval.min(max_interval) {
+                holder.poll_count += 1;
+                holder.request_listing(now, outbox, self.config.channel, &self.sequences);
+            } else if state == HolderState::Failed
+                && age >= POLL_INTERVAL.mul_f64(1.5 + 2.0 * self.rng.f64())
+                && self.try_redial(now, index)
+            {
+                self.query_holder(now, outbox, index);
+            } else {
+                continue;
+            }
+            self.holders[index].is_polled = true;
+        }
+    }
+
+    /// Stops waiting for the relays that have yet to answer.
+    pub fn settle(&mut self) {
+        self.start.1 = *self.sequences.start();
+        for holder in &mut self.holders {
+            holder.is_polled = true;
+        }
+    }
+
+    /// Asks `contact` like a bootstrap relay, unless the search already includes it.
+    pub fn add_bootstrap(&mut self, now: Instant, outbox: &mut Outbox, contact: Contact) {
+        if !self.config.is_pinned && self.holders.len() < MAX_RELAYS_PER_MESSAGE {
+            self.add_holder(now, outbox, Holder::new(contact, Origin::Bootstrap));
+        }
+    }
+
+    /// Closes every connection.
+    pub fn close(&mut self, outbox: &mut Outbox) {
+        self.proxy_connections.set_primary(outbox, None, 0);
+        self.fail_holders(outbox, |_| true);
+    }
+
+    pub fn send_message(&mut self, outbox: &mut Outbox, index: usize, message: ArchiveMessage) {
+        self.holders[index].send_message(outbox, message);
+    }
+
+    /// Verifies and applies `record`. A new conflict proof is reported to the connected relays.
+    pub fn add_record(
+        &mut self,
+        outbox: &mut Outbox,
+        record: ControlRecord,
+    ) -> Result<(), Rejection> {
+        if self.control.apply_record(&record)? && matches!(record, ControlRecord::Conflict(_)) {
+            for connection in self.holders.iter().filter_map(|holder| holder.connection) {
+                outbox.send_control(connection, ControlMessage::Records(vec![record.clone()]));
+            }
+        }
+        Ok(())
+    }
+
+    /// Records that a relay sent a requested part, which `completes_segment` or not.
+    pub fn record_part(&mut self, now: Instant, index: usize, completes_segment: bool) {
+        self.holders[index].progressed_at = now;
+        self.holders[index].has_reconnected &= !completes_segment;
+    }
+
+    pub fn remove_claim(&mut self, index: usize, id: SegmentId) {
+        self.holders[index].remove_claim(id);
+        self.has_changed = true;
+    }
+
+    /// Drops a relay until the next search.
+    pub fn fail_holder(&mut self, outbox: &mut Outbox, index: usize) {
+        if self.holders[index].is_usable() {
+            self.holders[index].disconnect(outbox, HolderState::Failed);
+            self.has_changed = true;
+        }
+    }
+
+    /// Drops a relay that sent something invalid, for the whole fetch.
+    pub fn ban_holder(&mut self, outbox: &mut Outbox, index: usize, rejection: Rejection) {
+        self.rejections
+            .push_back((self.holders[index].contact.id, rejection));
+        self.holders[index].disconnect(outbox, HolderState::Banned);
+        self.has_changed = true;
+    }
+
+    /// Drops the relays that have owed the search an answer since `instant`.
+    pub fn fail_unanswered(&mut self, outbox: &mut Outbox, instant: Instant) {
+        self.fail_holders(outbox, |holder| {
+            holder.find_first_unanswered().is_some() && holder.queried_at <= instant
+        });
+    }
+
+    /// Processes input on a connection that the search opened. Returns a message for another stage,
+    /// with the index of its holder.
+    pub fn handle_input(
+        &mut self,
+        now: Instant,
+        outbox: &mut Outbox,
+        input: Input,
+    ) -> Option<(usize, ArchiveMessage)> {
+        if let Input::Closed { connection, .. } = input
+            && self.proxy_connections.remove_connection(connection)
+        {
+            for index in 0..self.holders.len() {
+                if self.holders[index].proxy == Some(connection) && self.holders[index].is_usable()
+                {
+                    self.fail_holder(outbox, index);
+                    self.query_holder(now, outbox, index);
+                }
+            }
+            return None;
+        }
+        let (index, input) = self.route_input(input)?;
+        let mut result = Ok(None);
+        match input {
+            Input::Message { message, .. } => result = self.handle_message(now, index, message),
+            Input::Connected { peer, .. } => self.holders[index].handle_connected(now, peer),
+            Input::Closed {
+                reason: CloseReason::InvalidFrame(rejection),
+                ..
+            } => result = Err(rejection),
+            Input::Closed {
+                reason: CloseReason::Busy { retry_after },
+                ..
+            } => {
+                self.holders[index].busy = Some((now, retry_after.min(RESPONSE_TIMEOUT)));
+                self.fail_holder(outbox, index);
+            }
+            Input::Closed { .. } => self.handle_closed(now, outbox, index),
+            Input::Accepted { .. } | Input::Overflowed { .. } => {}
+        }
+        let result = result.inspect_err(|&rejection| self.ban_holder(outbox, index, rejection));
+        Some((index, result.ok()??))
+    }
+
+    /// Drops the relays whose answer is overdue. A client that `is_late` itself blames none.
+    pub fn handle_timeout(&mut self, now: Instant, outbox: &mut Outbox, is_late: bool) {
+        if is_late {
+            self.holders
+                .iter_mut()
+                .for_each(|holder| holder.progressed_at = now);
+        }
+        self.fail_holders(outbox, |holder| {
+            holder
+                .compute_deadline()
+                .is_some_and(|deadline| now >= deadline)
+        });
+    }
+
+    pub fn is_searching(&self) -> bool {
+        self.holders.iter().any(Holder::is_searching)
+    }
+
+    /// Returns whether every contacted relay has failed, or has listed the first two needed sequences.
+    pub fn is_settled(&self) -> bool {
+        self.find_first_unanswered() > self.sequences.start().saturating_add(1)
+    }
+
+    /// Returns the lowest sequence for which an answer is awaited, or `u64::MAX`.
+    pub fn find_first_unanswered(&self) -> u64 {
+        let sequences = self
+            .holders
+            .iter()
+            .filter_map(Holder::find_first_unanswered);
+        sequences.min().unwrap_or(u64::MAX)
+    }
+
+    /// Returns the lowest sequence that a usable relay has yet to list, or `u64::MAX`.
+    pub fn find_first_unlisted(&self) -> u64 {
+        let usable = self.holders.iter().filter(|holder| holder.is_usable());
+        usable
+            .map(Holder::first_unlisted_sequence)
+            .min()
+            .unwrap_or(u64::MAX)
+    }
+
+    /// Returns the lowest claimed sequence from `sequence` on.
+    pub fn find_next_claimed(&self, sequence: u64) -> Option<u64> {
+        let usable = self.holders.iter().filter(|holder| holder.is_usable());
+        let claims = usable.filter_map(|holder| holder.get_claims_from(sequence).next());
+        claims.map(|id| id.sequence).min()
+    }
+
+    /// Returns what the relays claim as their highest sequence below their latest listing.
+    pub fn iter_previous_claimed(&self) -> impl Iterator<Item = u64> {
+        self.holders
+            .iter()
+            .filter_map(|holder| holder.listing.as_ref()?.previous_sequence)
+    }
+
+    pub fn is_awaiting_bootstrap(&self) -> bool {
+        let mut holders = self.holders.iter();
+        holders.any(|holder| holder.origin == Origin::Bootstrap && holder.is_searching())
+    }
+
+    /// Returns how many homes have answered or failed.
+    pub fn count_settled_homes(&self) -> usize {
+        self.iter_homes()
+            .flatten()
+            .filter(|home| !home.is_searching())
+            .count()
+    }
+
+    pub fn count_synchronized(&self) -> usize {
+        self.holders
+            .iter()
+            .filter(|holder| holder.is_synchronized())
+            .count()
+    }
+
+    /// Returns how many relays have said since `instant` that they are busy.
+    pub fn count_busy(&self, instant: Instant) -> usize {
+        self.holders
+            .iter()
+            .filter(|holder| holder.busy_at() >= Some(instant))
+            .count()
+    }
+
+    /// Returns whether most of the relays that hold segments have recently said that they are busy.
+    pub fn is_overloaded(&self, now: Instant) -> bool {
+        let instant = now - 2 * RESPONSE_TIMEOUT;
+        let is_available = |holder: &&Holder| {
+            holder.busy_at() < Some(instant) && holder.get_claims_from(0).next().is_some()
+        };
+        self.count_busy(instant) > self.holders.iter().filter(is_available).count()
+    }
+
+    /// Returns how many domains the first ranks span.
+    pub fn count_known_domains(&self) -> usize {
+        count_domains(self.order.iter().map(|relay| relay.domain()))
+    }
+
+    /// Returns whether enough homes answered that one of them must hold any saved segment.
+    pub fn has_home_quorum(&self) -> bool {
+        let answered_count = self
+            .iter_homes()
+            .flatten()
+            .filter(|home| home.is_synchronized())
+            .count();
+        answered_count > 0 && self.iter_homes().count() - answered_count < SAVED_DOMAIN_COUNT
+    }
+
+    /// Returns whether a home has answered while it was catching up after a start.
+    pub fn has_unsynchronized_home(&self) -> bool {
+        self.iter_homes()
+            .flatten()
+            .any(|home| home.listing.is_some() && !home.is_synchronized())
+    }
+
+    /// Returns whether the unreachable relays among the first ranks could together have saved a segment.
+    pub fn may_be_partitioned(&self) -> bool {
+        let ranked = self.order.iter().take(WIDE_SEARCH_DEPTH);
+        let unreachable =
+            ranked.filter(|relay| self.find_holder(relay).is_none_or(Holder::is_unreachable));
+        self.order.is_empty()
+            || count_domains(unreachable.map(|relay| relay.domain())) >= SAVED_DOMAIN_COUNT
+    }
+
+    /// Returns the median of the relays' retention boundaries, which a minority cannot move.
+    pub fn estimate_retained_from(&self) -> u64 {
+        let listings = self.holders.iter().flat_map(|holder| &holder.listing);
+        let mut sequences: Vec<_> = listings
+            .map(|listing| listing.retained_from_sequence)
+            .collect();
+        sequences.sort_unstable();
+        sequences
+            .get(sequences.len().saturating_sub(1) / 2)
+            .copied()
+            .unwrap_or(0)
+    }
+
+    fn iter_homes(&self) -> impl Iterator<Item = Option<&Holder>> {
+        self.order
+            .iter()
+            .take(HOME_COUNT)
+            .map(|relay| self.find_holder(relay))
+    }
+
+    /// Prefers a usable holder, since a bootstrap entry may name the relay by a dead address.
+    fn find_holder(&self, relay: &Advertisement) -> Option<&Holder> {
+        let id = Some(relay.id());
+        let mut holders = self.holders.iter().filter(|holder| holder.contact.id == id);
+        let has_roster_address = |holder: &&Holder| {
+            holder.contact.address == relay.address
+                || relay.browser_url.as_ref() == Some(&holder.contact.address)
+        };
+        holders
+            .clone()
+            .find(|holder| holder.is_usable())
+            .or_else(|| holders.find(has_roster_address))
+    }
+
+    fn handle_message(
+        &mut self,
+        now: Instant,
+        index: usize,
+        message: Message,
+    ) -> Result<Option<ArchiveMessage>, Rejection> {
+        let (holder, channel) = (&mut self.holders[index], self.config.channel);
+        match message {
+            Message::Session(SessionMessage::Welcome(welcome)) => {
+                welcome.verify(&self.config.authorities, holder.contact.id)?;
+                holder.relay = Some(welcome.advertisement);
+            }
+            Message::Session(SessionMessage::Relays { relays, .. })
+                if holder.is_awaiting_relays =>
+            {
+                holder.is_awaiting_relays = false;
+                self.order.add_relays(relays)?;
+            }
+            Message::Control(ControlMessage::Channel { records, .. }) => {
+                for record in records.iter().filter(|record| record.channel().is_some()) {
+                    self.control.apply_record(record)?;
+                }
+            }
+            Message::Archive(_) if holder.relay.is_none() => return Ok(None),
+            Message::Archive(ArchiveMessage::Listing(listing)) => {
+                let statements = listing.statements.clone();
+                let is_requested = holder.handle_listing(now, *listing);
+                for statement in statements.iter().filter(|_| is_requested) {
+                    statement
+                        .delegation()
+                        .check_network(self.config.network_id)?;
+                    self.statements.insert(channel, statement)?;
+                }
+            }
+            Message::Archive(ArchiveMessage::Stored { id, .. }) => {
+                holder.insert_claim(id);
+                // Only a listing carries a seal.
+                holder.poll_count *= u32::from(id.is_complete);
+            }
+            Message::Archive(ArchiveMessage::Busy) => {
+                holder.busy = Some((now, Duration::ZERO));
+                return Ok(None);
+            }
+            Message::Archive(message) => return Ok(Some(message)),
+            _ => return Ok(None),
+        }
+        self.has_changed = true;
+        Ok(None)
+    }
+
+    fn handle_closed(&mut self, now: Instant, outbox: &mut Outbox, index: usize) {
+        self.has_changed = true;
+        let holder = &mut self.holders[index];
+        let Some(proxy) = holder.connection.filter(|_| self.config.is_pinned) else {
+            return holder.handle_closed(outbox);
+        };
+        let (has_answered, sequence) = (holder.listing.is_some(), *self.sequences.start());
+        self.fail_holders(outbox, |holder| {
+            holder.connection == Some(proxy) || holder.proxy.is_some()
+        });
+        if has_answered
+            && !self.sequences.is_empty()
+            && self.proxy_loss_sequence.replace(sequence) != Some(sequence)
+        {
+            self.restart(now, outbox);
+        }
+    }
+
+    /// Returns the index of the holder that `input` concerns, and unwraps what a proxy forwarded.
+    fn route_input(&self, input: Input) -> Option<(usize, Input)> {
+        let (connection, mut holders) = (input.connection(), self.holders.iter());
+        let (relay, input) = match input {
+            Input::Message {
+                message: Message::Archive(ArchiveMessage::Proxied { relay, message }),
+                ..
+            } => {
+                let message = Message::Archive((*message).into());
+                (
+                    relay,
+                    Input::Message {
+                        connection,
+                        message,
+                    },
+                )
+            }
+            Input::Message {
+                message: Message::Archive(ArchiveMessage::ProxyFailed { relay }),
+                ..
+            } => {
+                let reason = CloseReason::Disconnected;
+                (relay, Input::Closed { connection, reason })
+            }
+            input => {
+                return Some((
+                    holders.position(|holder| holder.connection == Some(connection))?,
+                    input,
+                ));
+            }
+        };
+        let index = holders.position(|holder| {
+            holder.proxy == Some(connection)
+                && holder.contact.id == Some(relay)
+                && holder.is_usable()
+        })?;
+        Some((index, input))
+    }
+
+    fn fail_holders(&mut self, outbox: &mut Outbox, predicate: impl Fn(&Holder) -> bool) {
+        for index in 0..self.holders.len() {
+            if predicate(&self.holders[index]) {
+                self.fail_holder(outbox, index);
+            }
+        }
+    }
+
+    fn try_redial(&mut self, now: Instant, index: usize) -> bool {
+        self.holders[index]
+            .busy
+            .is_none_or(|(refused_at, delay)| now >= refused_at + delay)
+            && self.redials.try_acquire(now)
+    }
+
+    fn update_width(&mut self, now: Instant, outbox: &mut Outbox) {
+        // Refused connections settle a search before any time has passed.
+        let width = match self.is_wide && self.is_settled() {
+            true => MAX_RELAYS_PER_MESSAGE,
+            false => compute_search_width(now - self.start.0),
+        };
+        let silent = self.holders.iter().filter(|holder| holder.is_silent(now));
+        if width <= self.width || silent.count() * 2 <= self.holders.len() {
+            return;
+        }
+        self.width = width;
+        for holder in &mut self.holders {
+            if holder.origin == Origin::Bootstrap && holder.is_usable() && holder.relay.is_some() {
+                holder.request_order(now, outbox, self.config.channel, MAX_RELAYS_PER_MESSAGE);
+            }
+        }
+    }
+
+    /// Follows a change of a pinned fetch's connection to its relay, and fails the holders behind the old one.
+    fn update_proxy_connections(&mut self, outbox: &mut Outbox) {
+        if !self.config.is_pinned || !self.config.allows_proxy {
+            return;
+        }
+        let direct = self
+            .holders
+            .iter()
+            .find_map(|holder| Some((holder.connection?, &holder.contact)));
+        let is_playback = self.config.mode == FetchMode::Playback;
+        let connection_count = if is_playback { HOME_COUNT } else { 1 };
+        if self
+            .proxy_connections
+            .set_primary(outbox, direct, connection_count)
+        {
+            self.fail_holders(outbox, |holder| holder.proxy.is_some());
+        }
+    }
+
+    /// Returns the connection through which a pinned fetch reaches what its relay does not hold.
+    fn find_proxy(&self) -> Option<ConnectionId> {
+        let connection = self.holders.iter().find_map(|holder| holder.connection);
+        connection.filter(|_| self.is_wide && self.config.allows_proxy)
+    }
+
+    /// Pointers are followed one hop, which bounds the dials that a malicious relay can cause.
+    fn take_pointers(&mut self) -> Vec<Advertisement> {
+        let holders = self.holders.iter_mut();
+        holders
+            .filter(|holder| self.is_wide && holder.origin != Origin::Pointer)
+            .flat_map(|holder| &mut holder.listing)
+            .flat_map(|listing| listing.pointers.drain(..))
+            .filter(|relay| relay.verify(&self.config.authorities).is_ok())
+            .collect()
+    }
+
+    fn add_holder(&mut self, now: Instant, outbox: &mut Outbox, holder: Holder) {
+        let is_same = |known: &&mut Holder| {
+            known.contact.address == holder.contact.address
+                && known
+                    .contact
+                    .id
+                    .is_none_or(|id| Some(id) == holder.contact.id)
+        };
+        match self.holders.iter_mut().find(is_same) {
+            Some(known) if known.origin == Origin::Pointer => known.origin = holder.origin,
+            Some(_) => {}
+            None => {
+                self.holders.push(holder);
+                self.query_holder(now, outbox, self.holders.len() - 1);
+            }
+        }
+    }
+
+    fn query_holder(&mut self, now: Instant, outbox: &mut Outbox, index: usize) {
+        self.update_proxy_connections(outbox);
+        let (channel, proxy) = (self.config.channel, self.find_proxy());
+        let holder = &mut self.holders[index];
+        if holder.proxy.is_some() {
+            let Some(proxy) = proxy else { return };
+            // Its pending answers would not follow it to another connection.
+            if !holder.is_usable() {
+                holder.proxy = self
+                    .proxy_connections
+                    .choose_connection(index)
+                    .or(Some(proxy));
+            }
+        }
+        holder.poll_count = 0;
+        holder.invalidate_listing();
+        holder.send_message(outbox, ControlMessage::GetChannel(channel));
+        // A holder outside the known order suggests that the bootstrap relays concealed entries.
+        if holder.origin != Origin::StorageOrder && holder.proxy.is_none() {
+            holder.request_order(now, outbox, channel, WIDE_SEARCH_DEPTH.max(self.width));
+        }
+        holder.request_listing(now, outbox, channel, &self.sequences);
+    }
+}
