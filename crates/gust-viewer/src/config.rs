@@ -39,10 +39,13 @@ pub struct ViewerConfig {
 /// has fallen behind skips ahead.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Playback {
-    /// A file or a pipe. Every part that a relay or the archive still holds is released, however
+    /// A recording. Every part that a relay or the archive still holds is released, however
     /// late. Lag is judged at release.
     #[default]
     Lossless,
+    /// A pipe to a player. It is like `Lossless` while the reader is slow, but skips to the live edge
+    /// when delivery is too far behind.
+    Streamed,
     /// A player that displays each part at real speed, from its release or from the end of the
     /// preceding part. The viewer models that buffer, and skips ahead when it is too far behind.
     Paced,
@@ -61,6 +64,13 @@ pub enum StartAt {
     Sequence(u64),
     /// Like `Sequence`, this long before the channel's head.
     Behind(Duration),
+}
+
+impl Playback {
+    /// Returns whether lag is judged at a player's display, and not at release.
+    pub(crate) fn is_player(self) -> bool {
+        matches!(self, Self::Paced | Self::Reported)
+    }
 }
 
 impl ViewerConfig {

@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use gust_log::{
-    ChannelId, ConflictProof, ControlRecord, Position, Rejection, RelayId, VerifiedHeader,
-    VerifiedPart,
+    ChannelId, ChannelProfile, ConflictProof, ControlRecord, Position, Rejection, RelayId,
+    VerifiedHeader, VerifiedPart,
 };
 
 /// An output of [`crate::Viewer::poll_event`].
@@ -22,6 +22,8 @@ pub enum ViewerEvent {
     /// The reason why no live video plays is known, or has changed. It holds until the next one, or
     /// until the state is `Live` or `Rewind`.
     Stall(StallReason),
+    /// The streamer's own name or title for the channel changed.
+    Profile(ChannelProfile),
     /// A message was rejected.
     Rejected {
         /// The sender, if it has identified itself.

@@ -29,7 +29,7 @@ pub use introduction::{
     KnownPeers, LOOKUP_LENGTH, Lookup, MAX_CONTACT_COUNT, MAX_SEED_LIST_LENGTH, Seed, SeedError,
     format_seed_list, parse_seed_list,
 };
-pub use link::{LinkError, MAX_SEED_COUNT, ShareLink};
+pub use link::{LinkError, MAX_SEED_COUNT, PlayerAddress, ShareLink};
 pub use message::*;
 pub use network::{Admission, Contact, ContactError, NETWORK_FILE_VERSION, Network, Transport};
 pub use node::{CloseReason, Command, ConnectionId, Input, Node, Outbox, Priority};

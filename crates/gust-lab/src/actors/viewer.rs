@@ -257,7 +257,10 @@ impl ViewingClient {
                     }
                     continue;
                 }
-                ViewerEvent::Rejected { .. } | ViewerEvent::Warning(_) | ViewerEvent::Stall(_) => {
+                ViewerEvent::Rejected { .. }
+                | ViewerEvent::Warning(_)
+                | ViewerEvent::Stall(_)
+                | ViewerEvent::Profile(_) => {
                     continue;
                 }
             };

@@ -5,8 +5,9 @@
 
 use std::time::Duration;
 
-use gust_wire::{Backoff, Instant, LiveMessage};
+use gust_wire::{Backoff, ConnectionId, Instant, LiveMessage, Now};
 
+use super::delivery::Delivery;
 use super::link::{REPLY_TIMEOUT, SILENCE_TIMEOUT};
 use super::pool::Pool;
 use super::timeline::Timeline;
@@ -22,6 +23,8 @@ pub(super) struct Challenger {
     proven_at: Instant,
     backoff: Backoff,
     next_repeat_at: Option<Instant>,
+    /// The links that have been challenged for the proof, the least recently first.
+    challenged: Vec<ConnectionId>,
 }
 
 impl Challenger {
@@ -30,6 +33,7 @@ impl Challenger {
             proven_at: now,
             backoff: Backoff::new(SILENCE_TIMEOUT * 2, REPLY_TIMEOUT),
             next_repeat_at: None,
+            challenged: Vec::new(),
         }
     }
 
@@ -38,14 +42,17 @@ impl Challenger {
         now - self.proven_at >= PROOF_TIMEOUT
     }
 
-    /// Sends the challenges that are due for the broadcast of `edge`.
+    /// Sends the challenges that are due for the broadcast at the live edge.
     pub fn send_challenges(
         &mut self,
-        now: Instant,
-        edge: Option<&Slot>,
+        now: Now,
         timeline: &Timeline,
+        delivery: &Delivery,
         pool: &mut Pool,
     ) {
+        let edge = timeline.find_edge(now.instant);
+        let edge = edge.filter(|edge| !edge.header.flags.is_end && !timeline.is_far_behind(now));
+        let now = now.instant;
         let clock = &timeline.clock;
         let is_tight = edge.is_none_or(|edge| has_tight_proof(edge, timeline));
         if is_tight {
@@ -55,28 +62,37 @@ impl Challenger {
             edge.filter(|edge| !is_tight || clock.needs_proof(now, edge.header.broadcast))
         else {
             *self = Self::new(now);
-            return pool
-                .links
-                .iter_mut()
-                .for_each(|link| link.feed.challenged_at = None);
+            return;
         };
-        let announcers =
-            pool.filter_links(|link| link.feed.is_announcing(now) && link.is_responsive(now));
+        self.challenged
+            .retain(|&connection| pool.find_index(connection).is_some());
+        let announcers = pool.links.iter().filter(|link| {
+            link.is_responsive(now)
+                && delivery
+                    .find_peer(link)
+                    .is_some_and(|peer| peer.is_announcing(now))
+        });
         let mut announcers: Vec<_> = announcers
-            .map(|(index, link)| (link.feed.challenged_at, !link.is_source(), index))
+            .map(|link| {
+                let turn = self
+                    .challenged
+                    .iter()
+                    .position(|&other| other == link.connection);
+                (turn, !link.is_source(), link.connection)
+            })
             .collect();
         announcers.sort_unstable();
-        for (challenged_at, _, index) in announcers {
-            let is_first = challenged_at.is_none() && !is_tight;
+        for (turn, _, connection) in announcers {
+            let is_first = turn.is_none() && !is_tight;
             if !is_first && (Some(now) < self.next_repeat_at || !pool.try_retry(now)) {
                 break;
             }
             self.next_repeat_at = Some(now + SILENCE_TIMEOUT + self.draw_delay(is_first, pool));
-            let link = &mut pool.links[index];
-            link.feed.challenged_at = Some(now);
+            self.challenged.retain(|&other| other != connection);
+            self.challenged.push(connection);
             let (channel, nonce) = (edge.header.channel, clock.create_nonce(now));
             pool.outbox
-                .send_control(link.connection, LiveMessage::Challenge { channel, nonce });
+                .send_control(connection, LiveMessage::Challenge { channel, nonce });
         }
     }
 

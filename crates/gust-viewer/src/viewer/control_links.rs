@@ -82,11 +82,11 @@ impl ControlLinks {
     pub fn handle_closed(&mut self, link: &Link, target: usize) {
         self.discovery
             .take_if(|(asked, _)| *asked == link.connection);
-        if link.is_connected && std::mem::take(&mut self.discovery_doublings) > 0 {
+        if link.is_connected() && std::mem::take(&mut self.discovery_doublings) > 0 {
             self.next_discovery_at = Instant::default();
         }
         if link.has_served
-            && link.feed.delivered_at.is_some()
+            && link.has_delivered
             && !link.is_bootstrap
             && let Some(relay) = &link.advertisement
         {
@@ -181,10 +181,11 @@ impl Pool {
         }
         // While no relay answers, one dial at a time tests whether the network is back.
         let has_untried = self.control_links.bootstrap_dial_count < self.config.bootstrap.len();
+        let is_resuming = self.is_resuming(now.instant);
         let is_usable = |link: &Link| {
-            link.is_control()
-                && !link.is_replaceable(now.instant)
-                && !(is_starved && link.is_unresponsive(now.instant))
+            let is_lost =
+                link.is_replaceable(now.instant) || is_starved && link.is_unresponsive(now.instant);
+            link.is_control() && (!is_lost || is_resuming && link.is_connected())
         };
         while (has_untried || !self.is_isolated(now.instant))
             && self.count_links(is_usable) < self.control_link_target()
@@ -204,7 +205,7 @@ impl Pool {
 
     fn ping_idle_links(&mut self, now: Instant, ping_interval: Duration) {
         for index in 0..self.links.len() {
-            if now - self.links[index].active_at >= ping_interval {
+            if now - self.links[index].active_at() >= ping_interval {
                 self.ping_link(now, index);
             }
         }
@@ -213,10 +214,10 @@ impl Pool {
     /// Pings the link at `index`, unless it already owes a reply.
     pub fn ping_link(&mut self, now: Instant, index: usize) {
         let link = &self.links[index];
-        if link.asked_at.is_none() {
+        if link.is_idle() {
             self.outbox
                 .send_control(link.connection, SessionMessage::Ping);
-            self.expect_reply(now, index);
+            self.links[index].record_request(now);
         }
     }
 
@@ -282,7 +283,7 @@ impl Pool {
     /// Dials an independently chosen relay, and returns whether one was available.
     fn add_control_link(&mut self, now: Now) -> bool {
         let has_untried = self.control_links.bootstrap_dial_count < self.config.bootstrap.len();
-        if has_untried && self.dial_bootstrap(now.instant) {
+        if (has_untried || self.is_resuming(now.instant)) && self.dial_bootstrap(now.instant) {
             return true;
         }
         while let Some(relay) = self.control_links.discovered.pop() {
@@ -445,7 +446,7 @@ impl Pool {
     /// enough others.
     pub fn drop_surplus_control_link(&mut self, now: Instant) {
         let is_working =
-            |link: &Link| link.is_control() && link.feed.has_answered && link.asked_at.is_none();
+            |link: &Link| link.is_control() && link.subscription.has_answered() && link.is_idle();
         let target = self.control_link_target();
         if self.count_links(is_working) <= target {
             return;

@@ -27,8 +27,9 @@ pub(super) struct Diagnosis {
     newest_at: Instant,
     /// Headers that have risen above `newest`. Relays' stored heads account for the first few.
     rise_count: u8,
-    /// When a part, and a header with a payload, last arrived.
-    part_at: Option<Instant>,
+    /// When a part last arrived, with its sequence.
+    last_part: Option<(Instant, u64)>,
+    /// When a header with a payload last arrived.
     media_at: Option<Instant>,
     /// When a relay last declined for lack of capacity.
     busy_at: Option<Instant>,
@@ -67,8 +68,8 @@ impl Diagnosis {
         }
     }
 
-    pub fn record_part(&mut self, now: Instant) {
-        self.part_at = Some(now);
+    pub fn record_part(&mut self, now: Instant, sequence: u64) {
+        self.last_part = Some((now, sequence));
     }
 
     pub fn record_busy_relay(&mut self, now: Instant) {
@@ -126,7 +127,7 @@ impl Diagnosis {
         let is_carried = pool
             .links
             .iter()
-            .any(|link| link.is_media() && link.feed.is_carrier && link.is_responsive(now.instant));
+            .any(|link| link.is_carrying() && link.is_responsive(now.instant));
         self.carried_since = is_carried.then(|| self.carried_since.unwrap_or(now.instant));
         let reason = self.find_reason(now, evidence, events.is_paused);
         let previous = std::mem::replace(&mut self.reason, reason);
@@ -154,12 +155,13 @@ impl Diagnosis {
             pool,
             ..
         } = *evidence;
-        let is_flowing = self.newest.as_ref().is_some_and(|newest| {
-            !newest.flags.is_end
-                && now.instant - self.newest_at < OFFLINE_TIMEOUT
-                && (timeline.is_fresh(now, newest)
-                    || usize::from(self.rise_count) > MAX_REPORT_COUNT)
-        });
+        let is_flowing = self.is_receiving_backlog(now.instant)
+            || self.newest.as_ref().is_some_and(|newest| {
+                !newest.flags.is_end
+                    && now.instant - self.newest_at < OFFLINE_TIMEOUT
+                    && (timeline.is_fresh(now, newest)
+                        || usize::from(self.rise_count) > MAX_REPORT_COUNT)
+            });
         Some(match state {
             ViewerState::Live | ViewerState::Rewind => return None,
             _ if control.floor() == u64::MAX => StallReason::Retired,
@@ -187,22 +189,34 @@ impl Diagnosis {
         })
     }
 
+    /// Returns whether parts arrive that are seconds older than the newest header.
+    fn is_receiving_backlog(&self, now: Instant) -> bool {
+        (self.last_part.zip(self.newest.as_ref())).is_some_and(|((part_at, sequence), newest)| {
+            now - part_at < OFFLINE_TIMEOUT
+                && sequence + OFFLINE_TIMEOUT.as_secs() <= newest.position.sequence
+        })
+    }
+
     /// Explains a stall during which new headers arrive.
     fn explain_flowing_channel(&self, now: Now, evidence: &Evidence) -> StallReason {
         let Evidence {
             timeline, is_query, ..
         } = *evidence;
-        let is_receiving =
-            (self.part_at).is_some_and(|part_at| now.instant - part_at < REPLY_TIMEOUT);
-        if !self.has_recent_media(now.instant, OFFLINE_TIMEOUT) {
+        let last_part = self
+            .last_part
+            .filter(|(part_at, _)| now.instant - *part_at < REPLY_TIMEOUT);
+        let is_awaiting = timeline.find_awaited(now).is_some();
+        if self.is_receiving_backlog(now.instant) {
+            StallReason::SlowConnection
+        } else if !self.has_recent_media(now.instant, OFFLINE_TIMEOUT) {
             StallReason::EncoderStopped
         } else if is_query {
             StallReason::Delayed
         } else if timeline.is_awaiting_old_keyframe(now) {
             StallReason::AwaitingKeyframe
-        } else if timeline.find_awaited(now).is_none() {
+        } else if !is_awaiting {
             StallReason::Delayed
-        } else if is_receiving {
+        } else if last_part.is_some() {
             StallReason::SlowConnection
         } else {
             StallReason::RelaysBusy
@@ -218,8 +232,9 @@ impl Diagnosis {
             pool,
             ..
         } = *evidence;
-        let count_refusals = |reason| pool.count_links(|link| link.feed.refusal == Some(reason));
-        let carrier_count = pool.count_links(|link| link.is_media() && link.feed.is_carrier);
+        let count_refusals =
+            |reason| pool.count_links(|link| link.subscription.refusal() == Some(reason));
+        let carrier_count = pool.count_links(|link| link.is_carrying());
         let is_confirmed = has_records
             && count_refusals(ReferralReason::Full) <= carrier_count
             && self

@@ -115,7 +115,7 @@ impl Display {
     pub fn get_capture_time_ms(&self, now: Instant) -> Option<i64> {
         let released_ms = self.released_ms?;
         let displayed_ms = match self.playback {
-            Playback::Lossless => released_ms,
+            Playback::Lossless | Playback::Streamed => released_ms,
             Playback::Paced => {
                 let due_ms = to_millis(now) - self.delay_ms;
                 let step = self.long_steps.iter().find(|step| step.contains(&due_ms));

@@ -61,6 +61,15 @@ impl EventQueue {
         })
     }
 
+    pub fn count_unread_bytes(&self) -> usize {
+        let events = self.events.iter();
+        let lengths = events.map(|(_, event)| match event {
+            ViewerEvent::Play(play) => play.part.payload.len(),
+            _ => 0,
+        });
+        lengths.sum()
+    }
+
     /// Returns whether an unread gap precedes the oldest unread part.
     pub fn has_gap_before_play(&self) -> bool {
         let mut events = self.events.iter().map(|(_, event)| event);

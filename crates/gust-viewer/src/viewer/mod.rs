@@ -1,35 +1,33 @@
 //! The viewer state machine.
 //!
 //! [`Viewer`] owns what outlives a channel switch: the [`pool`] of connections and the revocation
-//! state. A [`session`] owns the rest. It verifies messages in [`receive`], orders parts in the
-//! [`timeline`], picks relays in [`search`] and [`supply`], and judges liveness in [`state`].
+//! state. A [`session`] owns the rest. It verifies messages, orders parts in the [`timeline`], finds
+//! relays in [`search`], assigns parts to them in [`delivery`], and judges its state in [`liveness`].
 
 mod arrivals;
 mod backfill;
-mod chain_ends;
 mod challenge;
 mod clock;
 mod control_links;
+mod delivery;
 mod diagnosis;
 mod display;
-mod downlink;
 mod events;
 mod handover;
 mod header_history;
+mod health;
 mod introduction;
 mod link;
+mod liveness;
 mod pace;
 mod pool;
-mod pushed;
 mod raid;
-mod receive;
 mod records;
-mod repair;
+mod replay;
 mod search;
 mod session;
-mod state;
 mod status;
-mod supply;
+mod subscription;
 mod timeline;
 mod timer_lag;
 mod window;
@@ -37,7 +35,7 @@ mod witness;
 
 use std::collections::BTreeMap;
 
-use gust_log::{ChannelControl, ChannelId, ControlRecord, Hash, Rejection};
+use gust_log::{ChannelControl, ChannelId, ChannelProfile, ControlRecord, Hash, Rejection};
 use gust_wire::{
     CloseReason, Command, Contact, Input, Instant, LiveMessage, Message, Node, Now, SessionMessage,
 };
@@ -45,8 +43,7 @@ use gust_wire::{
 use self::clock::PublisherClock;
 use self::events::EventQueue;
 use self::pool::{Pool, REDIAL_DELAY, REJECTION_BACKOFF};
-use self::raid::Raid;
-use self::session::{Session, Urgency};
+use self::session::{Context, Session};
 pub use self::status::{ChannelState, ChannelStatus, StatusQuery};
 use self::timeline::Timeline;
 use crate::{AvailableRange, StallReason, StartAt, ViewerConfig, ViewerEvent, ViewerState};
@@ -82,12 +79,17 @@ impl Viewer {
 
     /// Starts a session, ending the current one. Connections and revocation state are kept.
     pub fn watch(&mut self, now: Now, channel: ChannelId, start: StartAt) {
+        self.start_session(now, channel, start, false);
+    }
+
+    fn start_session(&mut self, now: Now, channel: ChannelId, start: StartAt, is_query: bool) {
         let raid = (self.session.as_ref())
-            .and_then(|session| session.raid.as_ref())
-            .filter(|raid| raid.target() == channel);
-        let is_raid = raid.is_some();
-        let has_records = raid.is_some_and(|raid| raid.has_records(now.instant, &self.pool));
-        let previous_source = self.pool.find_source();
+            .and_then(|session| {
+                session
+                    .raids()
+                    .find_preparation(now.instant, channel, &self.pool)
+            })
+            .map(|has_records| (self.pool.find_source(), has_records));
         self.end_session();
         let control = self.controls.remove(&channel);
         let control = control.map_or_else(|| ChannelControl::new(channel), |control| *control);
@@ -100,11 +102,10 @@ impl Viewer {
             self.events.push_record(record);
         }
         self.pool.begin_session();
-        let session = Session::new(now, control, timeline, start, &mut self.pool.rng);
-        let session = self.session.insert(session);
-        (session.has_records, session.may_play) = (has_records, has_records);
-        session.subscribe_open_links(now, &mut self.pool, previous_source.filter(|_| is_raid));
-        self.advance_session(now, Urgency::Maintain);
+        let (pool, events) = (&mut self.pool, &mut self.events);
+        let context = &mut Context { now, pool, events };
+        let session = Session::start(context, control, timeline, start, raid, is_query);
+        self.session.insert(session).advance(context);
     }
 
     /// Verifies and keeps a record that an earlier run saved. Call it before watching its channel.
@@ -125,17 +126,14 @@ impl Viewer {
 
     /// Reports the capture time of the frame on display, for [`crate::Playback::Reported`].
     pub fn handle_displayed(&mut self, now: Now, capture_time_ms: u64) {
-        if let Some(session) = &mut self.session {
-            session.timeline.display.handle_report(capture_time_ms);
-        }
-        self.advance_session(now, Urgency::Release);
+        self.update_session(now, |session, _| session.handle_displayed(capture_time_ms));
     }
 
     /// Stops or resumes the release of parts. Control records keep arriving, and memory is bounded.
     /// While paused, [`Viewer::poll_event`] holds back `Play`, `Gap` and `State(Ended)`.
     pub fn set_paused(&mut self, now: Now, is_paused: bool) {
         if std::mem::replace(&mut self.events.is_paused, is_paused) != is_paused {
-            self.advance_session(now, Urgency::Release);
+            self.update_session(now, |_, _| {});
         }
     }
 
@@ -158,17 +156,24 @@ impl Viewer {
     pub fn state(&self) -> ViewerState {
         self.session
             .as_ref()
-            .map_or(ViewerState::Starting, |session| session.state)
+            .map_or(ViewerState::Starting, |session| session.liveness().state())
+    }
+
+    /// Returns the streamer's own name and title for the channel.
+    pub fn profile(&self) -> ChannelProfile {
+        (self.session.as_ref()).map_or_else(ChannelProfile::default, |session| {
+            session.control().profile()
+        })
     }
 
     /// Returns why no live video plays, once that is known.
     pub fn stall_reason(&self) -> Option<StallReason> {
-        self.session.as_ref()?.diagnosis.reason()
+        self.session.as_ref()?.diagnosis().reason()
     }
 
     /// Returns the sequences that a rewind can play, once a relay has shown a header.
     pub fn available_range(&self) -> Option<AvailableRange> {
-        self.session.as_ref()?.diagnosis.get_available_range()
+        self.session.as_ref()?.diagnosis().get_available_range()
     }
 
     /// Returns whether some relay has neither answered nor refused a dial. It may only be overloaded.
@@ -177,175 +182,148 @@ impl Viewer {
         links.any(|link| link.is_replaceable(now.instant))
     }
 
+    /// Returns the bytes a second that the current source delivered while it had a queue.
+    pub fn delivery_rate(&self) -> Option<u64> {
+        let source = self.session.as_ref()?.delivery().scheduler().source()?;
+        source.estimate().delivery_rate()
+    }
+
     /// Returns the age of the media on display.
     pub fn lag_ms(&self, now: Now) -> Option<u64> {
-        let lag_ms = self
-            .session
-            .as_ref()?
-            .get_display_lag_ms(now, &self.events)?;
+        let session = self.session.as_ref()?;
+        let lag_ms =
+            session
+                .liveness()
+                .get_display_lag_ms(now, session.timeline(), &self.events)?;
         Some(lag_ms.max(0) as u64)
     }
 
     fn end_session(&mut self) {
-        let Some(mut session) = self.session.take() else {
+        let Some(session) = self.session.take() else {
             return;
         };
         let channel = session.channel();
-        session.stop_backfill(&mut self.pool);
-        self.finish_raid(session.raid.take());
+        for record in session
+            .finish(&mut self.pool)
+            .flat_map(|control| control.to_records())
+        {
+            self.restore_record(&record)
+                .expect("the session has verified its records");
+        }
         self.pool.control_links.end_session();
         for link in &mut self.pool.links {
-            link.has_switched = true;
-            if std::mem::take(&mut link.feed).mode.is_some() {
+            if link.end_session() {
                 self.pool
                     .outbox
                     .send_control(link.connection, LiveMessage::Unsubscribe(channel));
             }
         }
-        if !session.control.to_records().is_empty() {
-            self.controls.insert(channel, Box::new(session.control));
-        }
         self.events.remove_media();
     }
 
-    fn finish_raid(&mut self, raid: Option<Box<Raid>>) {
-        for record in raid.map_or_else(Vec::new, |raid| raid.finish(&mut self.pool).to_records()) {
-            self.restore_record(&record)
-                .expect("the raid has verified its records");
-        }
-    }
-
-    fn advance_session(&mut self, now: Now, urgency: Urgency) {
-        if let Some(session) = &mut self.session {
-            session.advance(now, urgency, &mut self.pool, &mut self.events);
-            let raid = session.superseded_raid.take();
-            self.finish_raid(raid);
-        }
-    }
-
-    fn handle_link_input(
-        &mut self,
-        now: Now,
-        index: usize,
-        input: Input,
-    ) -> Result<Urgency, Rejection> {
-        let Self {
+    /// Applies `update` to the session, and then advances it.
+    fn update_session(&mut self, now: Now, update: impl FnOnce(&mut Session, &mut Context)) {
+        if let Self {
             pool,
             events,
             session: Some(session),
             ..
         } = self
-        else {
-            return Ok(Urgency::Release);
-        };
-        match input {
-            Input::Connected { peer, .. } => {
-                pool.handle_connected(now.instant, index, peer);
-                session.subscribe_new_link(now, pool, index);
-            }
-            Input::Message { message, .. } => {
-                return handle_message(now, index, message, session, pool, events);
-            }
-            Input::Closed {
-                reason: CloseReason::InvalidFrame(rejection),
-                ..
-            } => return Err(rejection),
-            Input::Closed {
-                reason: CloseReason::Busy { retry_after },
-                ..
-            } => {
-                session.diagnosis.record_busy_relay(now.instant);
-                let backoff = pool.draw_retry_delay(retry_after);
-                pool.close_link(now.instant, index, backoff);
-            }
-            Input::Closed { .. } => pool.close_link(now.instant, index, REDIAL_DELAY),
-            Input::Accepted { .. } | Input::Overflowed { .. } => {}
+        {
+            let context = &mut Context { now, pool, events };
+            session.observe_time(now);
+            update(session, context);
+            session.advance(context);
         }
-        Ok(Urgency::Maintain)
     }
 }
 
+/// Handles the input of the link at `index`. After an error that link is still open.
+fn handle_link_input(
+    session: &mut Session,
+    context: &mut Context,
+    index: usize,
+    input: Input,
+) -> Result<(), Rejection> {
+    let (now, pool) = (context.now.instant, &mut *context.pool);
+    match input {
+        Input::Connected { peer, .. } => {
+            pool.handle_connected(now, index, peer);
+            session.subscribe_new_link(context, index);
+        }
+        Input::Message { message, .. } => return handle_message(session, context, index, message),
+        Input::Closed {
+            reason: CloseReason::InvalidFrame(rejection),
+            ..
+        } => return Err(rejection),
+        Input::Closed {
+            reason: CloseReason::Busy { retry_after },
+            ..
+        } => {
+            session.handle_busy_relay(now);
+            let backoff = pool.draw_retry_delay(retry_after);
+            pool.close_link(now, index, backoff);
+        }
+        Input::Closed { .. } => pool.close_link(now, index, REDIAL_DELAY),
+        Input::Accepted { .. } | Input::Overflowed { .. } => {}
+    }
+    session.request_maintenance();
+    Ok(())
+}
+
 fn handle_message(
-    now: Now,
+    session: &mut Session,
+    context: &mut Context,
     index: usize,
     message: Message,
-    session: &mut Session,
-    pool: &mut Pool,
-    events: &mut EventQueue,
-) -> Result<Urgency, Rejection> {
-    if matches!(message, Message::Unknown) {
-        return Ok(Urgency::Release);
-    }
+) -> Result<(), Rejection> {
+    let (now, pool) = (context.now, &mut *context.pool);
     let link = &mut pool.links[index];
-    // A relay sends witnesses unasked, so they do not show that requests reach it.
-    let is_activity = !matches!(message, Message::Live(LiveMessage::Witness(_)));
-    if is_activity {
-        link.active_at = now.instant;
-    }
-    if let Message::Session(SessionMessage::Welcome(welcome)) = message {
-        link.record_clock(now.instant, welcome.unix_ms);
-        pool.handle_welcome(now.instant, index, welcome)?;
-        return Ok(Urgency::Release);
-    }
-    if link.advertisement.is_none() {
-        return Err(Rejection::Malformed("the first message is not Welcome"));
-    }
-    link.asked_at.take_if(|_| is_activity);
-    if let Some(raid) = &mut session.raid {
-        raid.observe_message(link.connection, &message)?;
+    match message {
+        Message::Unknown => return Ok(()),
+        Message::Session(SessionMessage::Welcome(welcome)) => {
+            link.record_clock(now.instant, welcome.unix_ms);
+            return pool.handle_welcome(now.instant, index, welcome);
+        }
+        _ if link.advertisement.is_none() => {
+            return Err(Rejection::Malformed("the first message is not Welcome"));
+        }
+        // A relay sends witnesses unasked, so they do not show that requests reach it.
+        Message::Live(LiveMessage::Witness(_)) => {}
+        _ => link.record_reply(now.instant),
     }
     match message {
-        Message::Live(message) => {
-            return session.handle_live_message(now, index, message, pool, events);
-        }
-        Message::Control(message) => {
-            session.handle_control_message(now, index, message, pool, events)?
-        }
         Message::Session(SessionMessage::Relays { query, relays, .. }) => {
-            pool.handle_relays(now, index, query, relays)?;
+            pool.handle_relays(now, index, query, relays)?
         }
         Message::Session(SessionMessage::Draining) if !pool.config.is_pinned => {
-            pool.close_link(now.instant, index, REJECTION_BACKOFF);
+            pool.close_link(now.instant, index, REJECTION_BACKOFF)
         }
-        _ => return Ok(Urgency::Release),
+        message => return session.handle_message(context, index, message),
     }
-    Ok(Urgency::Maintain)
+    session.request_maintenance();
+    Ok(())
 }
 
 impl Node for Viewer {
     fn handle_input(&mut self, now: Now, input: Input) {
-        let Some(session) = &mut self.session else {
-            return;
-        };
-        if session.timeline.clock.observe_time(now) {
-            session.wake_at = now.instant;
-        }
-        let Some(index) = self.pool.find_index(input.connection()) else {
-            session.handle_backfill_input(now, input, &mut self.pool, &mut self.events);
-            return self.advance_session(now, Urgency::Release);
-        };
-        let urgency = self
-            .handle_link_input(now, index, input)
-            .unwrap_or_else(|rejection| {
-                self.events
-                    .push_rejection(self.pool.links[index].relay(), rejection);
-                if !rejection.is_misbehaviour() {
-                    return Urgency::Release;
+        self.update_session(now, |session, context| {
+            let Some(index) = context.pool.find_index(input.connection()) else {
+                return session.handle_fetch_input(context, input);
+            };
+            if let Err(rejection) = handle_link_input(session, context, index, input) {
+                context
+                    .events
+                    .push_rejection(context.pool.links[index].relay(), rejection);
+                if rejection.is_misbehaviour() {
+                    session.ban_link(context, index);
                 }
-                if let Some(session) = &mut self.session {
-                    session
-                        .search
-                        .referrals
-                        .remove_referrer(self.pool.links[index].connection);
-                }
-                self.pool.ban_link(now.instant, index);
-                Urgency::Maintain
-            });
-        self.advance_session(now, urgency);
+            }
+        });
     }
 
     fn handle_timeout(&mut self, now: Now) {
-        self.advance_session(now, Urgency::Release);
+        self.update_session(now, |_, _| {});
     }
 
     fn poll_timeout(&self) -> Option<Instant> {

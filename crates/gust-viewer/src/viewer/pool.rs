@@ -3,9 +3,7 @@
 use std::time::Duration;
 
 use gust_log::{Advertisement, Rejection, RelayId};
-use gust_wire::{
-    ConnectionId, Contact, Instant, LocalHealth, Message, Now, Outbox, RetryBudget, Welcome,
-};
+use gust_wire::{ConnectionId, Contact, Instant, LocalHealth, Now, Outbox, RetryBudget, Welcome};
 
 use super::control_links::ControlLinks;
 use super::link::{AddressKey, Link, REPLY_TIMEOUT};
@@ -119,18 +117,6 @@ impl Pool {
         self.links.len() >= self.control_link_target() + MAX_EXTRA_LINK_COUNT
     }
 
-    pub fn send_to_all(&mut self, message: impl Into<Message>) {
-        let message = message.into();
-        for link in self.links.iter().filter(|link| link.is_connected) {
-            self.outbox.send_control(link.connection, message.clone());
-        }
-    }
-
-    /// Records a request on the link at `index`, which any message answers.
-    pub fn expect_reply(&mut self, now: Instant, index: usize) {
-        self.links[index].asked_at.get_or_insert(now);
-    }
-
     /// Restores the budget for a join that the application asked for.
     pub fn begin_session(&mut self) {
         self.budget = RetryBudget::new(RETRY_RATE, RETRY_BURST);
@@ -139,6 +125,16 @@ impl Pool {
     /// Charges one retry if the budget allows it, and returns whether it did.
     pub fn try_retry(&mut self, now: Instant) -> bool {
         self.budget.try_acquire(now)
+    }
+
+    /// Returns the links and the retry budget, for a caller that needs both.
+    pub fn split_budget(&mut self) -> (&[Link], &mut RetryBudget) {
+        (&self.links, &mut self.budget)
+    }
+
+    /// Returns until when a timeout says nothing about a relay, because the viewer itself was late.
+    pub fn late_until(&self) -> Instant {
+        self.local_health.late_until()
     }
 
     /// Returns whether a retry would leave the reserve untouched.
@@ -162,10 +158,17 @@ impl Pool {
         !self.links.iter().any(|link| link.is_responsive(now))
     }
 
-    /// Returns when a lasting outage of every relay ended, if that was recently. It is `now` during one.
+    /// Returns when a lasting outage of every relay ended, if that was recently, or the latest time in one.
     pub fn get_resumption_time(&self, now: Instant) -> Option<Instant> {
         (now - self.resumed_at < REPLY_TIMEOUT && self.resumed_at > Instant::default())
             .then_some(self.resumed_at)
+    }
+
+    /// Returns whether every relay is silent, or was a moment ago. The others may be about to answer.
+    pub fn is_resuming(&self, now: Instant) -> bool {
+        self.get_resumption_time(now)
+            .is_some_and(|resumed_at| now - resumed_at < REPLY_TIMEOUT / 4)
+            || self.is_isolated(now)
     }
 
     /// Closes the links that are silent while others reply. During an outage of every relay, or of the
@@ -183,17 +186,17 @@ impl Pool {
         let timeout =
             (REPLY_TIMEOUT * (1 + u32::from(is_excused))).max(self.handshake_duration * 2);
         let is_overdue = |link: &Link| {
-            link.asked_at
-                .is_some_and(|asked_at| now - asked_at >= timeout)
-                && (!link.is_connected
+            link.is_silent_for(now, timeout)
+                && (!link.is_connected()
                     || !is_isolated && now - self.resumed_at >= REPLY_TIMEOUT / 2)
         };
         // A second dial is redundant once the connection that it was to overtake has answered.
         let is_redundant = |link: &Link| {
             self.links.iter().any(|other| {
                 other.address == link.address
-                    && other.asked_at.is_none()
-                    && (!other.is_source(), other.dialled_at) < (!link.is_source(), link.dialled_at)
+                    && other.is_idle()
+                    && (!other.is_source(), other.dialled_at())
+                        < (!link.is_source(), link.dialled_at())
             })
         };
         let overdue: Vec<_> = self
@@ -206,7 +209,7 @@ impl Pool {
     }
 
     pub fn handle_connected(&mut self, now: Instant, index: usize, peer: Option<RelayId>) {
-        self.handshake_duration = (now - self.links[index].dialled_at).min(REPLY_TIMEOUT);
+        self.handshake_duration = (now - self.links[index].dialled_at()).min(REPLY_TIMEOUT);
         self.links[index].handle_connected(now, peer);
         self.request_introduction(index);
     }
@@ -246,7 +249,7 @@ impl Pool {
         let address = AddressKey::new(&contact.address);
         let is_blocking = |link: &Link| {
             link.address == address
-                && !(link.is_replaceable(now) && (link.is_connected || self.is_isolated(now)))
+                && !(link.is_replaceable(now) && (link.is_connected() || self.is_resuming(now)))
         };
         !self.links.iter().any(is_blocking)
             && self.budget.has_capacity(now, 1)
@@ -295,7 +298,7 @@ impl Pool {
 
     /// Closes the link to a relay that misbehaved. A viewer's last relay is only backed off.
     pub fn ban_link(&mut self, now: Instant, index: usize) {
-        let has_alternative = self.count_links(|link| link.is_connected) > 1;
+        let has_alternative = self.count_links(|link| link.is_connected()) > 1;
         let duration = if has_alternative {
             BAN_DURATION
         } else {

@@ -13,7 +13,8 @@ use gust_wire::{
 use super::events::EventQueue;
 use super::link::Link;
 use super::pool::Pool;
-use super::session::{Session, compute_records_timeout};
+use super::records::compute_records_timeout;
+use super::timeline::Timeline;
 use crate::ViewerEvent;
 
 /// A raid notice further than this many sequences from the head is a replay.
@@ -22,9 +23,17 @@ const MAX_RAID_DISTANCE: u64 = 10;
 /// target, and the spread keeps its viewers from requesting their backlogs at once.
 const PREPARATION_MS: Range<u64> = 1000..2000;
 
+/// The raid that a session prepares.
+#[derive(Debug, Default)]
+pub(super) struct Raids {
+    current: Option<Box<Raid>>,
+    /// The records of targets that a later notice replaced.
+    superseded: Vec<ChannelControl>,
+}
+
 /// A verified notice, and what the control links have said about its target.
 #[derive(Debug)]
-pub(super) struct Raid {
+struct Raid {
     notice: Delegated<RaidNotice>,
     control: ChannelControl,
     received_at: Instant,
@@ -47,7 +56,7 @@ impl Raid {
         for link in pool
             .links
             .iter_mut()
-            .filter(|link| link.is_control() && link.is_connected)
+            .filter(|link| link.is_control() && link.is_connected())
         {
             link.has_switched = true;
             pool.outbox
@@ -63,16 +72,12 @@ impl Raid {
         }
     }
 
-    pub fn target(&self) -> ChannelId {
+    fn target(&self) -> ChannelId {
         self.notice.target
     }
 
-    pub fn report_at(&self) -> Option<Instant> {
-        self.report_at
-    }
-
     /// Takes what `message` says about the target.
-    pub fn observe_message(
+    fn observe_message(
         &mut self,
         connection: ConnectionId,
         message: &Message,
@@ -99,7 +104,7 @@ impl Raid {
 
     /// Returns whether most control links have sent the target's records, and the others have had
     /// the time that a join gives them.
-    pub fn has_records(&self, now: Instant, pool: &Pool) -> bool {
+    fn has_records(&self, now: Instant, pool: &Pool) -> bool {
         let has_answered = |link: &Link| self.subscriptions.contains(&(link.connection, true));
         let is_overdue = |link: &Link| {
             self.subscriptions.contains(&(link.connection, false))
@@ -112,7 +117,7 @@ impl Raid {
     }
 
     /// Ends the subscriptions, and returns the records that they brought.
-    pub fn finish(self, pool: &mut Pool) -> ChannelControl {
+    fn finish(self, pool: &mut Pool) -> ChannelControl {
         for &(connection, _) in &self.subscriptions {
             if pool.find_index(connection).is_some() {
                 pool.outbox
@@ -123,53 +128,93 @@ impl Raid {
     }
 }
 
-impl Session {
-    pub fn handle_raid(
+impl Raids {
+    pub fn report_at(&self) -> Option<Instant> {
+        self.current.as_ref()?.report_at
+    }
+
+    /// Returns whether the records of `target` have arrived, if a raid to it is prepared.
+    pub fn find_preparation(&self, now: Instant, target: ChannelId, pool: &Pool) -> Option<bool> {
+        let raid = self
+            .current
+            .as_ref()
+            .filter(|raid| raid.target() == target)?;
+        Some(raid.has_records(now, pool))
+    }
+
+    /// Takes what `message` says about the target.
+    pub fn observe_message(
+        &mut self,
+        connection: ConnectionId,
+        message: &Message,
+    ) -> Result<(), Rejection> {
+        (self.current.as_mut()).map_or(Ok(()), |raid| raid.observe_message(connection, message))
+    }
+
+    /// Ends the subscriptions, and returns the records of every target.
+    pub fn finish(mut self, pool: &mut Pool) -> Vec<ChannelControl> {
+        self.superseded
+            .extend(self.current.map(|raid| raid.finish(pool)));
+        self.superseded
+    }
+
+    pub fn handle_notice(
         &mut self,
         now: Now,
         notice: Delegated<RaidNotice>,
+        timeline: &Timeline,
+        control: &ChannelControl,
         pool: &mut Pool,
     ) -> Result<(), Rejection> {
-        let is_superseded = self.raid.as_ref().is_some_and(|raid| {
+        let is_superseded = self.current.as_ref().is_some_and(|raid| {
             raid.target() == notice.target || raid.notice.sequence >= notice.sequence
         });
-        if is_superseded || notice.target == self.channel() {
+        if is_superseded || notice.target == control.channel() {
             return Ok(());
         }
         notice.delegation.check_network(pool.config.network_id)?;
-        notice.verify(self.channel())?;
-        if self.control.is_revoked(notice.serial()) {
+        notice.verify(control.channel())?;
+        if control.is_revoked(notice.serial()) {
             return Err(Rejection::Revoked);
         }
-        let is_current = self.timeline.window.head().is_some_and(|head| {
-            self.timeline.is_fresh(now, &head.header)
+        let is_current = timeline.window.head().is_some_and(|head| {
+            timeline.is_fresh(now, &head.header)
                 && head.position.sequence.abs_diff(notice.sequence) <= MAX_RAID_DISTANCE
         });
         if !is_current {
             return Err(Rejection::Replayed);
         }
-        if !self.timeline.is_rewinding() {
+        if !timeline.is_rewinding() {
             let raid = Box::new(Raid::start(now.instant, notice, pool));
-            self.superseded_raid = self.raid.replace(raid);
+            let records = self.current.replace(raid).map(|raid| raid.finish(pool));
+            self.superseded
+                .extend(records.filter(|records| !records.to_records().is_empty()));
         }
         Ok(())
     }
 
-    /// Tells the application of a prepared raid. An application may stop at `Ended`, so the end
-    /// of the broadcast cuts the preparation short.
-    pub fn report_raid(&mut self, now: Instant, events: &mut EventQueue) {
-        let Some(raid) = &mut self.raid else {
+    /// Tells the application of a prepared raid. An application may stop at `Ended`, so the end of the
+    /// broadcast cuts the preparation short.
+    pub fn report_raid(
+        &mut self,
+        now: Instant,
+        timeline: &Timeline,
+        control: &ChannelControl,
+        events: &mut EventQueue,
+    ) {
+        let Some(raid) = &mut self.current else {
             return;
         };
-        let is_ending = self
-            .timeline
+        let is_ending = timeline
             .window
             .head()
             .is_some_and(|head| head.header.flags.is_end);
-        let is_due = |report_at: &mut Instant| self.has_records && (now >= *report_at || is_ending);
-        if raid.report_at.take_if(is_due).is_some()
-            && !self.control.is_compromised()
-            && !self.control.is_revoked(raid.notice.serial())
+        if raid
+            .report_at
+            .take_if(|report_at| now >= *report_at || is_ending)
+            .is_some()
+            && !control.is_compromised()
+            && !control.is_revoked(raid.notice.serial())
         {
             events.push(ViewerEvent::Raid {
                 target: raid.target(),

@@ -1,84 +1,193 @@
-//! Passes a channel's floor and proof on to the relays that lack them. The viewer may be the only
-//! honest node on their side of a partition that has them.
+//! Holds play back until the control links have sent the channel's records, and passes those on to the
+//! relays that lack them. The viewer may be the only honest node on their side of a partition.
 
 use std::time::Duration;
 
 use gust_log::{ChannelControl, ConflictProof, ControlRecord};
-use gust_wire::{ControlMessage, Instant};
+use gust_wire::{ConnectionId, ControlMessage, Instant, ReferralReason};
 
+use super::link::Link;
 use super::pool::Pool;
-use super::session::Session;
+use super::timeline::Timeline;
 
-/// A relay that holds a record sends it within this time of the subscription, or of another relay.
-const RECORD_TIMEOUT: Duration = Duration::from_secs(2);
-/// Longest wait for the last control link. It covers a lost packet on a long path, and leaves time
-/// to become `Live` within 5 s.
+/// Longest wait for the control links' records before the first part plays: without it, the nearest
+/// relay could play a revoked key before a more distant one reports the revocation.
+const RECORDS_TIMEOUT: Duration = Duration::from_millis(1500);
+/// The same once most control links have answered.
+const MAJORITY_RECORDS_TIMEOUT: Duration = Duration::from_millis(900);
+/// The same for the last control link, unless the identity key proves the broadcast. It covers a lost
+/// packet on a long path, and leaves time to become `Live` within 5 s.
 const SLOW_LINK_TIMEOUT: Duration = Duration::from_millis(2500);
 
-/// Which of the session's current records a relay has sent or been sent.
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct SharedRecords {
-    has_floor: bool,
-    has_proof: bool,
+#[derive(Debug, Default)]
+pub(super) struct RecordExchange {
+    /// The control links have sent the channel's records, or have had time to.
+    has_records: bool,
+    /// No slower control link is awaited either.
+    may_play: bool,
+    /// When the floor or the proof last improved.
+    applied_at: Instant,
+    /// The links that have sent or been sent the current floor (`false`) or proof (`true`).
+    holders: Vec<(ConnectionId, bool)>,
 }
 
-impl SharedRecords {
-    /// Records that the relay has `record`, unless `control` holds a higher version.
-    pub fn insert_record(&mut self, record: &ControlRecord, control: &ChannelControl) {
+impl RecordExchange {
+    /// Creates the exchange of a session. A raid `has_records` from the start.
+    pub fn new(has_records: bool) -> Self {
+        Self {
+            has_records,
+            may_play: has_records,
+            ..Self::default()
+        }
+    }
+
+    pub fn has_records(&self) -> bool {
+        self.has_records
+    }
+
+    /// Returns whether parts may play. A publisher with the identity key ends its broadcast at a
+    /// revocation, so that key's freshness proof ends the wait for a slow link.
+    pub fn check_play_allowed(&mut self, now: Instant, pool: &Pool, timeline: &Timeline) -> bool {
+        if self.may_play {
+            return true;
+        }
+        self.has_records = self.has_records || have_records_arrived(now, pool, timeline);
+        let answered = pool.filter_links(|link| link.subscription.has_answered());
+        let requested_at = answered
+            .map(|(_, link)| link.subscription.first_requested_at())
+            .min();
+        let is_proven = (timeline.find_edge(now))
+            .is_some_and(|edge| timeline.clock.has_identity_proof(edge.header.broadcast));
+        let is_awaited = |link: &Link| {
+            link.is_control()
+                && !link.subscription.has_answered()
+                && !link.is_silent_for(now, SLOW_LINK_TIMEOUT)
+                && (link.is_connected() || !link.has_switched)
+        };
+        self.may_play = self.has_records
+            && (is_proven
+                || now >= requested_at.unwrap_or(timeline.started_at()) + SLOW_LINK_TIMEOUT
+                || !pool.links.iter().any(is_awaited));
+        self.may_play
+    }
+
+    /// Records that `record` has replaced the version that the relays had.
+    pub fn record_update(&mut self, now: Instant, record: &ControlRecord) {
+        self.holders.retain(|&(_, kind)| kind != is_proof(record));
+        self.applied_at = now;
+    }
+
+    /// Records that the relay on `connection` sent `record`, unless `control` holds a higher version.
+    pub fn record_holder(
+        &mut self,
+        connection: ConnectionId,
+        record: &ControlRecord,
+        control: &ChannelControl,
+    ) {
         let version = match record {
             ControlRecord::Conflict(_) => control.proof().map(ConflictProof::lower_serial),
             _ => Some(control.floor()),
         };
-        *self.get_flag(record) |= Some(record.version()) >= version;
-    }
-
-    /// Records that `record` has replaced the version that the relay had.
-    pub fn remove_superseded(&mut self, record: &ControlRecord) {
-        *self.get_flag(record) = false;
-    }
-
-    fn get_flag(&mut self, record: &ControlRecord) -> &mut bool {
-        match record {
-            ControlRecord::Conflict(_) => &mut self.has_proof,
-            _ => &mut self.has_floor,
+        if Some(record.version()) >= version {
+            self.insert_holder(connection, record);
         }
     }
-}
 
-impl Session {
-    /// Delays the first part while a control link that has not answered may be the only one to know
-    /// of a revocation. A publisher with the identity key ends its broadcast
-    /// at a revocation, so that key's freshness proof ends the wait.
-    pub fn await_slow_links(&mut self, now: Instant, pool: &Pool) {
-        let answered = pool.filter_links(|link| link.feed.has_answered);
-        let requested_at = answered.map(|(_, link)| link.feed.first_request_at).min();
-        let deadline = requested_at.unwrap_or(self.timeline.started_at()) + SLOW_LINK_TIMEOUT;
-        let edge = self.timeline.find_edge(now);
-        let clock = &self.timeline.clock;
-        let is_proven = edge.is_some_and(|edge| clock.has_identity_proof(edge.header.broadcast));
-        self.may_play = self.has_records;
-        if is_proven || now >= deadline {
-            return;
-        }
-        self.may_play &= !pool.links.iter().any(|link| {
-            link.is_control()
-                && !link.feed.has_answered
-                && (link.is_connected || !link.has_switched)
+    /// Sends the records of `control` to the relays that lack them, and should have had them by now.
+    pub fn send_overdue_records(
+        &mut self,
+        now: Instant,
+        control: &ChannelControl,
+        pool: &mut Pool,
+    ) {
+        let applied_at = self.applied_at;
+        self.send_records(control, pool, |link| {
+            now - link.subscription.first_requested_at().max(applied_at) >= RECORDS_TIMEOUT
         });
     }
 
-    pub fn send_missing_records(&self, now: Instant, pool: &mut Pool) {
-        for record in self.control.to_records() {
-            for link in &mut pool.links {
-                let feed = &mut link.feed;
-                if feed.mode.is_some()
-                    && now - feed.first_request_at.max(self.record_applied_at) >= RECORD_TIMEOUT
-                    && !std::mem::replace(feed.shared_records.get_flag(&record), true)
-                {
-                    let message = ControlMessage::Records(vec![record.clone()]);
-                    pool.outbox.send_control(link.connection, message);
+    /// Sends the records of `control` to the relays that lack them and match `predicate`.
+    pub fn send_records(
+        &mut self,
+        control: &ChannelControl,
+        pool: &mut Pool,
+        predicate: impl Fn(&Link) -> bool,
+    ) {
+        self.holders
+            .retain(|&(connection, _)| pool.find_index(connection).is_some());
+        for record in control.to_records() {
+            for link in pool
+                .links
+                .iter()
+                .filter(|link| link.is_connected() && predicate(link))
+            {
+                if self.insert_holder(link.connection, &record) {
+                    pool.outbox.send_control(
+                        link.connection,
+                        ControlMessage::Records(vec![record.clone()]),
+                    );
                 }
             }
         }
     }
+
+    fn insert_holder(&mut self, connection: ConnectionId, record: &ControlRecord) -> bool {
+        let holder = (connection, is_proof(record));
+        let is_new = !self.holders.contains(&holder);
+        self.holders.extend(is_new.then_some(holder));
+        is_new
+    }
+}
+
+fn is_proof(record: &ControlRecord) -> bool {
+    matches!(record, ControlRecord::Conflict(_))
+}
+
+fn have_records_arrived(now: Instant, pool: &Pool, timeline: &Timeline) -> bool {
+    // Relays that cannot catch up still serve their archive, and the fetch brings their records.
+    let is_unsynchronized =
+        |link: &Link| link.subscription.refusal() == Some(ReferralReason::Unsynchronized);
+    if timeline.is_rewinding()
+        && now - timeline.started_at() >= RECORDS_TIMEOUT * 2
+        && pool.links.iter().any(is_unsynchronized)
+        && pool
+            .links
+            .iter()
+            .all(|link| !link.subscription.has_answered())
+    {
+        return true;
+    }
+    let answer_count =
+        pool.count_links(|link| link.is_control() && link.subscription.has_answered());
+    let has_majority = answer_count * 2 > pool.control_link_target();
+    let timeout = if has_majority {
+        MAJORITY_RECORDS_TIMEOUT
+    } else {
+        RECORDS_TIMEOUT
+    };
+    let is_awaited = |link: &Link| {
+        let due_at = if link.is_connected() {
+            link.subscription.first_requested_at() + compute_records_timeout(link)
+        } else if link.has_switched {
+            now
+        } else {
+            link.dialled_at() + timeout
+        };
+        link.is_control() && !link.subscription.has_answered() && (!has_majority || now < due_at)
+    };
+    let is_complete =
+        !pool.links.iter().any(is_awaited) && (has_majority || !pool.is_discovering());
+    // The timeout runs from the first answered request, since the network may have been down.
+    // No referral for this channel chose a link of the previous session, so its answer counts too.
+    let answered =
+        pool.filter_links(|link| !link.is_referred() && link.subscription.has_answered());
+    let requested_at = answered
+        .map(|(_, link)| link.subscription.first_requested_at())
+        .min();
+    requested_at.is_some_and(|requested_at| is_complete || now - requested_at >= timeout)
+}
+
+/// Returns how long a connected control link has to answer a subscription with its records.
+pub(super) fn compute_records_timeout(link: &Link) -> Duration {
+    link.round_trip() * 2 + Duration::from_millis(100)
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gust_log::{ChannelId, ConflictProof, Position, VerifiedHeader};
+use gust_log::{ChannelId, ChannelProfile, ConflictProof, Position, VerifiedHeader};
 use gust_wire::{Command, Input, Instant, Node, Now};
 
 use super::Viewer;
@@ -32,6 +32,8 @@ pub struct ChannelStatus {
     pub available_range: Option<AvailableRange>,
     /// The newest header of an unrevoked key that a relay announced.
     pub head: Option<VerifiedHeader>,
+    /// The streamer's own name and title for the channel.
+    pub profile: ChannelProfile,
     /// The revocation floor, or 0 if there is none.
     pub revocation_floor: u64,
     /// The channel's conflict proof, even if a revocation has cleared it.
@@ -64,10 +66,7 @@ impl StatusQuery {
     /// Starts the query. `seed` must be secret and random.
     pub fn new(now: Now, config: ViewerConfig, channel: ChannelId, seed: [u8; 32]) -> Self {
         let mut viewer = Viewer::new(config, seed);
-        viewer.watch(now, channel, StartAt::Live);
-        if let Some(session) = &mut viewer.session {
-            session.is_query = true;
-        }
+        viewer.start_session(now, channel, StartAt::Live, true);
         Self {
             viewer,
             result: None,
@@ -93,7 +92,7 @@ impl StatusQuery {
 
     fn compute_status(&self, now: Now) -> Option<Result<ChannelStatus, ViewerWarning>> {
         let session = self.viewer.session.as_ref()?;
-        let (timeline, diagnosis) = (&session.timeline, &session.diagnosis);
+        let (timeline, diagnosis) = (session.timeline(), session.diagnosis());
         let is_overdue = now.instant - timeline.started_at() >= ANSWER_TIMEOUT;
         let is_live = timeline.window.iter_from(Position::default()).any(|slot| {
             let bound_ms = timeline
@@ -107,12 +106,12 @@ impl StatusQuery {
             .newest_header()
             .is_some_and(|head| !head.flags.is_end);
         let (state, reason) = match diagnosis.reason() {
-            _ if !session.has_records && !is_overdue => return None,
-            reason if session.control.is_compromised() => (ChannelState::Compromised, reason),
-            _ if session.has_records && is_live => (ChannelState::Live, None),
+            _ if !session.has_records() && !is_overdue => return None,
+            reason if session.control().is_compromised() => (ChannelState::Compromised, reason),
+            _ if session.has_records() && is_live => (ChannelState::Live, None),
             None | Some(StallReason::RelaysBusy) if !is_overdue => return None,
             Some(StallReason::RelaysBusy)
-                if session.has_records || diagnosis.has_busy_relay(now.instant) =>
+                if session.has_records() || diagnosis.has_busy_relay(now.instant) =>
             {
                 return Some(Err(ViewerWarning::Busy));
             }
@@ -124,8 +123,9 @@ impl StatusQuery {
             reason,
             available_range: diagnosis.get_available_range(),
             head: diagnosis.newest_header().cloned(),
-            revocation_floor: session.control.floor(),
-            proof: session.control.proof().cloned(),
+            profile: session.control().profile(),
+            revocation_floor: session.control().floor(),
+            proof: session.control().proof().cloned(),
         }))
     }
 }

@@ -30,12 +30,12 @@ pub(super) struct Slot {
     pub header: VerifiedHeader,
     /// When any relay first sent this header.
     pub seen_at: Instant,
-    pub delivery: Option<Delivery>,
+    pub delivery: Option<HeldPart>,
 }
 
 /// A part and the relay that sent it.
 #[derive(Debug)]
-pub(super) struct Delivery {
+pub(super) struct HeldPart {
     pub part: VerifiedPart,
     pub relay: Advertisement,
     pub received_at: Instant,
@@ -87,7 +87,7 @@ impl Window {
 
     /// Attaches a part to its stored header, and returns whether that had none. A full window accepts
     /// only the part that `is_next`.
-    pub fn insert_part(&mut self, delivery: Delivery, is_next: bool) -> bool {
+    pub fn insert_part(&mut self, delivery: HeldPart, is_next: bool) -> bool {
         let is_full = self.part_count >= MAX_PART_COUNT || self.held_bytes >= MAX_HELD_BYTES;
         let index = self.find_index(delivery.part.header.position);
         if let Some(slot) = self.slots.get_mut(index)
@@ -104,7 +104,7 @@ impl Window {
     }
 
     /// Removes the part at `position`, keeping its header.
-    pub fn take_part(&mut self, position: Position) -> Option<Delivery> {
+    pub fn take_part(&mut self, position: Position) -> Option<HeldPart> {
         let index = self.find_index(position);
         let slot = self.slots.get_mut(index)?;
         let delivery = slot.delivery.take_if(|_| slot.position == position)?;

@@ -92,3 +92,49 @@ fn backlog_is_listed_each_second_of_a_long_outage() {
         );
     }
 }
+
+/// Returns a viewer whose relays lack seconds 25 to 44 when their feeds resume at 45 s.
+fn start_with_unreachable_backlog(playback: Playback) -> Harness {
+    let mut harness = Harness::new(5, |config| config.playback = playback);
+    let parts = harness.relays[0].parts.clone();
+    harness.set_parts(&[&parts[..125], &parts[225..]].concat());
+    for relay in &mut harness.relays {
+        relay.archive = Some([&parts[..125], &parts[225..]].concat());
+    }
+    harness.watch_for(45_200 - JOIN_MS);
+    harness
+}
+
+#[test]
+fn pipe_skips_to_the_edge_without_asking_the_archive() {
+    let mut harness = start_with_unreachable_backlog(Playback::Streamed);
+    harness.run_for(300);
+    assert_eq!(harness.viewer.state(), ViewerState::Live);
+    assert_eq!(harness.list_gaps().len(), 1);
+    assert!(
+        !harness
+            .sent
+            .iter()
+            .any(|(_, message)| matches!(message, Message::Archive(_)))
+    );
+}
+
+#[test]
+fn recording_gives_up_an_unreachable_backlog_after_ten_seconds() {
+    let mut harness = start_with_unreachable_backlog(Playback::Lossless);
+    harness.run_for(9000);
+    assert_eq!(harness.list_gaps(), []);
+    harness.run_for(2000);
+    assert_eq!(harness.viewer.state(), ViewerState::Live);
+}
+
+#[test]
+fn slow_reader_of_a_pipe_loses_nothing() {
+    let mut harness = Harness::start_live(|config| config.playback = Playback::Streamed);
+    harness.viewer.set_paused(harness.now(), true);
+    harness.run_for(20_000);
+    harness.viewer.set_paused(harness.now(), false);
+    harness.run_for(1000);
+    assert_eq!(harness.list_gaps(), []);
+    assert_eq!(harness.viewer.state(), ViewerState::Live);
+}

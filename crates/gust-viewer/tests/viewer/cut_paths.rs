@@ -66,8 +66,11 @@ fn unreachable_relays_do_not_add_parallel_probes() {
     }
     harness.run_for(3000);
     assert_uninterrupted(&harness);
-    let mut asked = list_recipients(&harness, |message| {
-        matches!(message, Message::Live(LiveMessage::GetParts { .. }))
+    let mut asked = list_recipients(&harness, |message| match message {
+        Message::Live(LiveMessage::Subscribe(subscription)) => {
+            subscription.mode == SubscriptionMode::Push
+        }
+        message => matches!(message, Message::Live(LiveMessage::GetParts { .. })),
     });
     asked.retain(|&index| index >= 2);
     asked.dedup();
@@ -94,7 +97,8 @@ fn replaced_source_that_has_paused_is_not_disconnected() {
         harness.relays[index].filter = filter;
         harness.run_for(900);
     }
-    assert_eq!(harness.list_subscribed(SubscriptionMode::Push), [1]);
+    assert!(harness.list_subscribed(SubscriptionMode::Push).contains(&1));
+    assert!(harness.find_connection(0).is_some());
     assert_eq!(harness.dialled.len(), 2);
 }
 

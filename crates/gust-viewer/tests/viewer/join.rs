@@ -6,6 +6,7 @@ use gust_viewer::{Playback, ViewerState};
 use crate::delivery::delay_parts;
 use crate::harness::{BASE, Harness};
 use crate::relay::PART_MS;
+use crate::starvation::announce_and_delay;
 
 fn create_harness(part_ms: u64, keyframe_interval_ms: u64, playback: Playback) -> Harness {
     let mut harness = Harness::new(5, |config| config.playback = playback);
@@ -83,6 +84,16 @@ fn part_that_arrives_late_is_an_entry_point_once_no_newer_one_has() {
     let mut harness = create_byte_stream_harness();
     for relay in &mut harness.relays {
         relay.filter = delay_parts(|_| Some(1500));
+    }
+    harness.watch_for(2500);
+    assert_eq!(harness.viewer.state(), ViewerState::Live);
+}
+
+#[test]
+fn part_far_behind_the_newest_header_is_no_entry_point_at_first() {
+    let mut harness = create_byte_stream_harness();
+    for relay in &mut harness.relays {
+        relay.filter = announce_and_delay(1500);
     }
     harness.watch_for(1900);
     assert_eq!(harness.viewer.state(), ViewerState::Starting);

@@ -2,7 +2,7 @@
 
 use gust_log::{LogWriter, PartDraft, PartFlags, Position};
 use gust_viewer::{Playback, ViewerEvent, ViewerState};
-use gust_wire::{LiveMessage, Message, SubscriptionMode};
+use gust_wire::{LiveMessage, Message, Start, Subscription, SubscriptionMode};
 
 use crate::delivery::delay_parts;
 use crate::harness::{BASE, Harness, create_key};
@@ -12,11 +12,16 @@ fn start_player() -> Harness {
     Harness::start_live(|config| config.playback = Playback::Paced)
 }
 
-/// Returns the relay and the first position of each request for parts.
+/// Returns the relay and the first position of each request for parts, alone or as a push.
 fn list_requests(harness: &Harness) -> Vec<(usize, Position)> {
     let sent = harness.sent.iter();
     sent.filter_map(|(index, message)| match message {
         Message::Live(LiveMessage::GetParts { first, .. }) => Some((*index, *first)),
+        Message::Live(LiveMessage::Subscribe(Subscription {
+            mode: SubscriptionMode::Push,
+            start: Start::Position(first),
+            ..
+        })) => Some((*index, *first)),
         _ => None,
     })
     .collect()
@@ -57,7 +62,7 @@ fn relay_whose_probe_arrives_after_a_skip_is_kept_and_asked_first() {
 }
 
 #[test]
-fn skip_probes_every_relay_that_has_not_failed() {
+fn skip_reaches_the_only_relay_that_delivers_in_few_rounds() {
     let mut harness = start_player();
     let parts = harness.relays[0].parts.clone();
     harness.set_parts(&[&parts[..120], &parts[150..]].concat());
@@ -70,12 +75,9 @@ fn skip_probes_every_relay_that_has_not_failed() {
     for relay in &mut harness.relays {
         relay.feed_delay_ms = 0;
     }
-    harness.run_for(250);
-    let requests = list_requests(&harness);
-    assert!(
-        requests.iter().any(|request| request.0 != requests[0].0),
-        "{requests:?}"
-    );
+    harness.relays[4].filter = None;
+    harness.run_for(1000);
+    assert_eq!(harness.viewer.state(), ViewerState::Live);
 }
 
 #[test]
@@ -236,7 +238,7 @@ fn player_that_resumed_just_in_time_keeps_its_buffer_as_its_proof_ages() {
     }
 }
 
-fn announce_and_delay(delay_ms: u64) -> Option<Filter> {
+pub fn announce_and_delay(delay_ms: u64) -> Option<Filter> {
     Some(Box::new(move |message| match &message {
         Message::Live(LiveMessage::Part(part)) => vec![
             (0, LiveMessage::Header(part.header.clone()).into()),
@@ -269,34 +271,5 @@ fn probe_that_arrives_seconds_late_does_not_earn_the_push() {
     assert_eq!(index, 1);
     deliver_part(&mut harness, 1, probed);
     harness.run_for(400);
-    assert_eq!(harness.list_subscribed(SubscriptionMode::Push), [0]);
-}
-
-#[test]
-fn later_part_does_not_replace_a_source_that_is_sending_the_backlog() {
-    let mut harness = Harness::new(2, |config| config.playback = Playback::Paced);
-    harness.relays[1].latency_ms = 350;
-    harness.watch_for(5000);
-    let played = harness.list_plays().last().unwrap().1.part.header.position;
-    let positions = harness.relays[0]
-        .parts
-        .iter()
-        .map(|part| part.header.position);
-    let missing: Vec<_> = positions.filter(|&position| position > played).collect();
-    harness.relays[0].filter = announce_and_delay(60_000);
-    harness.relays[1].filter = delay_parts(|_| None);
-    harness.relays[1].feed_delay_ms = 9000;
-    // The source fails twice. The standby is then probed with the next three parts.
-    harness.run_for(1500);
-    deliver_part(&mut harness, 0, missing[0]);
-    harness.run_for(1000);
-    harness.relays[1].feed_delay_ms = 0;
-    harness.run_for(600);
-    assert!(list_requests(&harness).contains(&(1, missing[1])));
-
-    harness.relays[1].latency_ms = harness.relays[0].latency_ms;
-    deliver_part(&mut harness, 0, missing[1]);
-    deliver_part(&mut harness, 1, missing[3]);
-    harness.run_for(100);
     assert_eq!(harness.list_subscribed(SubscriptionMode::Push), [0]);
 }

@@ -6,6 +6,8 @@
 
 mod estimate;
 mod peer;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
@@ -26,6 +28,8 @@ const SLACK: Duration = Duration::from_millis(100);
 const MIN_RATE_PERCENT: u32 = 120;
 /// Round trips from a request until a new connection has reached several times the stream's rate.
 const SLOW_START_ROUND_TRIP_COUNT: u32 = 6;
+/// This many parts in a row above that rate are no coincidence.
+const FULL_LINK_PART_COUNT: u8 = 3;
 /// The most time that fast or competing parts earn for a pause.
 const MAX_CREDIT: Duration = Duration::from_millis(300);
 /// A peer keeps a request for parts that it lacks for a little longer. It may then be asked again.
@@ -106,11 +110,12 @@ pub struct Scheduler {
     received_at: Instant,
     /// When a part last arrived so soon after another that the link may be full.
     saturated_at: Instant,
-    /// When a duplicate that was asked for last arrived.
-    duplicated_at: Instant,
+    /// How many parts in a row have, as of then.
+    prompt_count: u8,
     /// Until when duplicates are expected, because they were in flight at a cancellation.
     draining_until: Instant,
     trial_count: u8,
+    /// When a push last started or won.
     pushed_at: Instant,
 }
 
@@ -118,6 +123,7 @@ pub struct Scheduler {
 struct Assignment {
     connection: ConnectionId,
     kind: Kind,
+    start: Position,
     /// The positions that the peer has yet to send.
     first: Position,
     last: Position,
@@ -294,13 +300,11 @@ impl Scheduler {
                 if is_restart { now } else { paced_at.min(now) },
                 now + MAX_CREDIT,
             );
-            if now - std::mem::replace(&mut self.received_at, now)
-                <= get_transfer_limit(arrival.duration)
-            {
-                self.saturated_at = now;
-            }
-            if !arrival.is_new {
-                self.duplicated_at = now;
+            let previous_at = std::mem::replace(&mut self.received_at, now);
+            if now - previous_at <= get_transfer_limit(arrival.duration) {
+                let is_run = std::mem::replace(&mut self.saturated_at, now) == previous_at;
+                self.prompt_count =
+                    (self.prompt_count * u8::from(is_run) + 1).min(FULL_LINK_PART_COUNT);
             }
         }
         let Some(index) = index else {
@@ -325,9 +329,16 @@ impl Scheduler {
             });
         }
         assignment.kind = Kind::Push;
-        let is_reliable = self
+        if self
             .source()
-            .is_some_and(|source| source.miss_count() < MAX_MISS_COUNT);
+            .is_some_and(|source| source.connection() != connection)
+        {
+            self.pushed_at = now;
+        }
+        let is_link_full =
+            self.prompt_count == FULL_LINK_PART_COUNT && now - self.saturated_at < REQUEST_LIFETIME;
+        let is_reliable =
+            is_link_full || self.source().is_some_and(|source| source.miss_count() == 0);
         // The earlier parts of a replaced source that is sending are probably in flight.
         for other in &mut self.assignments {
             if (is_reliable || other.asked_at > asked_at)
@@ -427,11 +438,12 @@ impl Scheduler {
         let deadline = progressed_at.map_or(deadline, |time| {
             deadline.max(self.paced_at.min(time + MAX_CREDIT) + pause)
         });
-        // Other parts may be filling the link. If duplicates do, a hedge would only add more.
-        let limit = deadline.max(self.duplicated_at + REQUEST_LIFETIME / 2) + MAX_CREDIT;
-        match self.saturated_at >= started_at {
-            true => (self.saturated_at + pause).clamp(deadline, limit),
-            false => deadline,
+        // Other parts may be filling the link. If they clearly do, a hedge would only add more.
+        let saturated_until = self.saturated_at + pause;
+        match self.prompt_count {
+            _ if self.saturated_at < started_at => deadline,
+            FULL_LINK_PART_COUNT => deadline.max(saturated_until),
+            _ => saturated_until.clamp(deadline, deadline + MAX_CREDIT),
         }
     }
 
@@ -566,7 +578,14 @@ impl Scheduler {
             let peers = (self.peers.iter()).filter(|peer| {
                 peer.has_announced(first) && is_idle(peer.connection()) && !is_asked(peer)
             });
-            let Some(peer) = peers.min_by_key(|peer| peer.estimate_cost(now, want.length)) else {
+            // A push forwards a part whenever it can, so its peer is the last to ask for a skipped one.
+            let has_skipped = |peer: &Peer| {
+                (self.iter_pushes())
+                    .any(|push| push.connection == peer.connection() && push.start <= first)
+            };
+            let Some(peer) =
+                peers.min_by_key(|peer| (has_skipped(peer), peer.estimate_cost(now, want.length)))
+            else {
                 continue;
             };
             let (connection, is_delivering) = (peer.connection(), peer.is_delivering(now));
@@ -654,6 +673,7 @@ impl Assignment {
         Self {
             connection,
             kind,
+            start: first,
             first,
             last,
             asked_at: now,

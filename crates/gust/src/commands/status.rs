@@ -37,20 +37,28 @@ pub async fn run_status(args: StatusArgs) -> anyhow::Result<()> {
         .map(|proof| proof.first.position.sequence);
     if args.json {
         let report = json!({
-            "channel": link.channel,
-            "state": status.state.as_str(),
-            "reason": status.reason.map(StallReason::as_str),
-            "first_sequence": first_sequence,
-            "head_sequence": head_sequence,
-            "key_serial": status.head.as_ref().map(|head| head.serial()),
-            "revocation_floor": status.revocation_floor,
-            "conflict_sequence": conflict_sequence,
-        });
+                   "channel": link.channel,
+                   "state": status.state.as_str(),
+                   "reason": status.reason.map(StallReason::as_str),
+                   "name": status.profile.name(),
+        "title": status.profile.title(),
+                   "first_sequence": first_sequence,
+                   "head_sequence": head_sequence,
+                   "key_serial": status.head.as_ref().map(|head| head.serial()),
+                   "revocation_floor": status.revocation_floor,
+                   "conflict_sequence": conflict_sequence,
+               });
         println!("{report}");
     } else {
         println!("state: {}", status.state.as_str());
         if let Some(reason) = status.reason {
             println!("reason: {reason}");
+        }
+        for (name, text) in [
+            ("name", status.profile.name()),
+            ("title", status.profile.title()),
+        ] {
+            text.inspect(|text| println!("{name}: {text}"));
         }
         let floor = Some(status.revocation_floor).filter(|&floor| floor > 0);
         let fields = [

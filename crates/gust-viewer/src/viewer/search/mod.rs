@@ -4,16 +4,18 @@
 //! deliver, and do not lag the others. A stall affects many viewers at once, so the search is paced
 //! by replies. It asks nothing of a relay that owes one, and stands still while no relay answers.
 
+mod links;
 mod referrals;
-mod round;
 
 use std::ops::Range;
 use std::time::Duration;
 
-use gust_wire::{Backoff, Instant};
+use gust_log::{Advertisement, RelayId};
+use gust_wire::{Backoff, ConnectionId, Instant};
 
+pub(super) use self::links::Links;
 use self::referrals::Referrals;
-pub(super) use self::round::Round;
+use super::health::Health;
 use super::link::{Link, REPLY_TIMEOUT, SILENCE_TIMEOUT};
 
 /// One source and one standby.
@@ -29,19 +31,10 @@ const MAX_IDLE_DURATION: Duration = Duration::from_secs(30);
 /// Time for the relays to restore a feed, before the viewer asks others to fetch the channel.
 const RESTORE_TIMEOUT_MS: Range<u64> = 1500..3000;
 
-/// How well the media links follow the live edge.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Health {
-    Healthy,
-    /// Headers arrive steadily but late. One more relay is tried at a time.
-    Degraded,
-    /// A part, a header or a proof is overdue. A join starts so.
-    Starved,
-}
-
 #[derive(Debug)]
 pub(super) struct Search {
-    pub referrals: Referrals,
+    referrals: Referrals,
+    regroup: Option<Regroup>,
     /// The first and the latest time at which the current or last search was starved.
     starved_period: Option<Range<Instant>>,
     restore_timeout: Duration,
@@ -51,10 +44,31 @@ pub(super) struct Search {
     next_degraded_at: Instant,
 }
 
+/// A relay's advice to move elsewhere, which it repeats if it still applies.
+#[derive(Debug)]
+struct Regroup {
+    adviser: ConnectionId,
+    /// Any relay will do if there are none.
+    relays: Vec<RelayId>,
+    ends_at: Instant,
+    has_started_trial: bool,
+}
+
+impl Regroup {
+    fn is_recommended(&self, link: &Link) -> bool {
+        link.connection != self.adviser
+            && (self.relays.is_empty()
+                || link
+                    .relay()
+                    .is_some_and(|relay| self.relays.contains(&relay)))
+    }
+}
+
 impl Search {
     pub fn new(rng: &mut fastrand::Rng) -> Self {
         Self {
             referrals: Referrals::default(),
+            regroup: None,
             starved_period: None,
             restore_timeout: Duration::from_millis(rng.u64(RESTORE_TIMEOUT_MS)),
             next_step_at: Instant::default(),
@@ -63,136 +77,215 @@ impl Search {
         }
     }
 
+    pub fn insert_referral(&mut self, referrer: &Link, relays: Vec<Advertisement>) {
+        self.referrals.insert_relays(referrer, relays);
+    }
+
+    /// Forgets the relays that a malicious `referrer` named or led to.
+    pub fn remove_referrer(&mut self, referrer: ConnectionId) {
+        self.referrals.remove_referrer(referrer);
+    }
+
+    pub fn is_regrouping(&self) -> bool {
+        self.regroup.is_some()
+    }
+
+    /// Follows the advice of the link at `index` to move to one of `relays`.
+    pub fn begin_regroup(&mut self, index: usize, relays: &[Advertisement], links: &mut Links) {
+        // A viewer that is catching up needs its link for that.
+        if self.is_regrouping() || links.timeline.has_backlog(links.now) {
+            return;
+        }
+        let origin = links.pool.links[index].origin;
+        let regroup = self.regroup.insert(Regroup {
+            adviser: links.pool.links[index].connection,
+            relays: relays.iter().map(|relay| relay.id()).collect(),
+            ends_at: links.now.instant + REPLY_TIMEOUT,
+            has_started_trial: false,
+        });
+        let is_recommended = |link: &Link| regroup.is_recommended(link);
+        let _ = links.count_links(|link| link.is_standby() && is_recommended(link)) > 0
+            || !relays.is_empty() && links.insist_on_control_link(is_recommended)
+            || links.ask_control_link(is_recommended)
+            || links.may_dial()
+                && (relays.iter())
+                    .any(|relay| links.pool.dial_relay(links.now, relay, Some(origin)));
+    }
+
+    /// Gives a recommended standby its trial, if the source has advised to move.
+    fn continue_regroup(&mut self, links: &mut Links) {
+        let now = links.now.instant;
+        self.regroup.take_if(|regroup| now >= regroup.ends_at);
+        let scheduler = links.delivery.scheduler();
+        if let Some(regroup) = &mut self.regroup
+            && !regroup.has_started_trial
+            && scheduler.is_settled()
+            && scheduler
+                .source()
+                .is_some_and(|source| source.connection() == regroup.adviser)
+            && let Some(link) = links.pool.links.iter().find(|link| {
+                regroup.is_recommended(link)
+                    && link.is_idle()
+                    && links.is_peer(link, |peer| {
+                        peer.is_announcing(now) && peer.miss_count() == 0
+                    })
+            })
+        {
+            regroup.has_started_trial = true;
+            links
+                .delivery
+                .start_trial(links.now, links.pool, link.connection, links.timeline);
+        }
+    }
+
     /// Adds or drops media links as `health` requires.
-    pub fn maintain_links(&mut self, health: Health, mut round: Round) {
-        let now = round.now.instant;
-        round.close_refused_links();
+    pub fn maintain_links(&mut self, health: Health, links: &mut Links) {
+        let now = links.now.instant;
+        self.continue_regroup(links);
         // A relay that delivers one part and then fails must not restart the search.
         self.starved_period
             .take_if(|period| now - period.end > SILENCE_TIMEOUT * 2);
         if health == Health::Starved {
-            return self.widen_search(&mut round);
+            return self.widen_search(links);
         }
         let is_degraded = health == Health::Degraded;
+        let adviser = self.regroup.as_ref().map(|regroup| regroup.adviser);
+        let is_leaving = |link: &Link| link.is_standby() && Some(link.connection) == adviser;
         // The relay that revealed a backlog may be the only one that holds it.
-        if !round.timeline.has_backlog(round.now) {
-            round.drop_surplus_links(MEDIA_LINK_TARGET + usize::from(is_degraded));
+        if !links.timeline.has_backlog(links.now) {
+            links.drop_surplus_links(MEDIA_LINK_TARGET + usize::from(is_degraded), is_leaving);
+            links.pool.drop_surplus_control_link(now);
         }
         if is_degraded && now >= self.next_degraded_at {
             if now - self.next_degraded_at >= MAX_IDLE_DURATION {
                 self.degraded_backoff.reset();
             }
-            self.next_degraded_at = now + self.degraded_backoff.draw_delay(&mut round.pool.rng);
-            let _ = self.add_carrier(&mut round, usize::MAX) || round.ask_control_link(|_| true);
+            self.next_degraded_at = now + self.degraded_backoff.draw_delay(&mut links.pool.rng);
+            let _ = self.add_carrier(links, usize::MAX) || links.ask_control_link(|_| true);
         }
-        let usable_count = round.count_links(|link| link.is_media() && !round.is_poor(link));
+        let usable_count =
+            links.count_links(|link| link.is_media() && !links.is_poor(link) && !is_leaving(link));
         if usable_count < MEDIA_LINK_TARGET
-            && round.count_links(Link::is_media) <= MEDIA_LINK_TARGET + 1
-            && self.begin_slow_step(&mut round)
+            && links.count_links(Link::is_media) <= MEDIA_LINK_TARGET + 1
+            && self.begin_slow_step(links)
         {
-            let _ = self.add_carrier(&mut round, usize::MAX)
-                || round.ask_control_link(|link| !link.feed.is_carrier);
+            let _ = self.add_carrier(links, usize::MAX)
+                || links.ask_control_link(|link| !link.subscription.is_carrier());
         }
     }
 
-    fn widen_search(&mut self, round: &mut Round) {
-        let now = round.now.instant;
+    fn widen_search(&mut self, links: &mut Links) {
+        let now = links.now.instant;
         let period = self.starved_period.get_or_insert(now..now);
         period.end = now;
         // A relay that has just become reachable may be the viewer's only honest one.
-        if now - period.start >= URGENT_DURATION && round.has_new_known_relay() {
+        if now - period.start >= URGENT_DURATION && links.has_new_known_relay() {
             period.start = now - SILENCE_TIMEOUT;
         }
-        round.ping_silent_links();
-        if let Some(resumed_at) = round.pool.get_resumption_time(now) {
+        links.ping_silent_links();
+        if let Some(resumed_at) = links.pool.get_resumption_time(now) {
             period.start = period
                 .start
-                .max(resumed_at + round.get_resumption_delay(self.restore_timeout));
+                .max(resumed_at + links.get_resumption_delay(self.restore_timeout));
         }
         if now < period.start {
             return;
         }
         let elapsed = now - period.start;
         if elapsed >= URGENT_DURATION {
-            if self.begin_slow_step(round) && !self.cover_origin(round) {
-                if round.count_links(Link::is_media) >= STARVED_LINK_COUNT.end {
-                    round.evict_link((elapsed / 2).min(MAX_IDLE_DURATION));
+            if self.begin_slow_step(links) && !self.cover_origin(links) {
+                if links.count_links(Link::is_media) >= STARVED_LINK_COUNT.end {
+                    links.evict_link((elapsed / 2).min(MAX_IDLE_DURATION));
                 }
-                if round.count_links(Link::is_media) < STARVED_LINK_COUNT.end {
-                    self.add_link(round, elapsed);
+                if links.count_links(Link::is_media) < STARVED_LINK_COUNT.end {
+                    self.add_link(links, elapsed);
                 }
             }
             return;
         }
-        let is_cut_off = round.is_cut_off();
-        let overdue = elapsed.saturating_sub(round.get_grace_period());
-        while (is_cut_off || overdue >= SILENCE_TIMEOUT) && self.cover_origin(round) {}
+        let is_cut_off = links.is_cut_off();
+        // A supplier may be within its time, and a join begins with a handshake and a referral.
+        let is_expected = links.has_supplier() || links.timeline.last_header().is_none();
+        let overdue = elapsed.saturating_sub(SILENCE_TIMEOUT * 2 * u32::from(is_expected));
+        while (is_cut_off || overdue >= SILENCE_TIMEOUT) && self.cover_origin(links) {}
         let step_count = overdue.div_duration_f32(SILENCE_TIMEOUT) as usize;
         let target = (STARVED_LINK_COUNT.start + step_count).min(STARVED_LINK_COUNT.end);
-        for _ in round.count_links(|link| round.is_viable(link))..target {
-            if round.pool.is_full() {
-                round.evict_link(SILENCE_TIMEOUT);
+        for _ in links.count_links(|link| links.is_viable(link))..target {
+            if links.pool.is_full() {
+                links.evict_link(SILENCE_TIMEOUT);
             }
-            self.add_link(round, overdue);
+            self.add_link(links, overdue);
         }
     }
 
-    fn begin_slow_step(&mut self, round: &mut Round) -> bool {
-        let is_due = round.now.instant >= self.next_step_at;
+    fn begin_slow_step(&mut self, links: &mut Links) -> bool {
+        let is_due = links.now.instant >= self.next_step_at;
         if is_due {
-            self.next_step_at = round.now.instant + SLOW_STEP_WINDOW.mul_f64(round.pool.rng.f64());
+            self.next_step_at = links.now.instant + SLOW_STEP_WINDOW.mul_f64(links.pool.rng.f64());
         }
         is_due
     }
 
     /// Takes the next step for one control link that has led to no viable link: asks it, dials a
     /// relay that it named, or insists. Any one honest control link therefore suffices.
-    fn cover_origin(&mut self, round: &mut Round) -> bool {
-        let mut origins: Vec<_> = (round.pool.links.iter())
-            .filter(|link| link.is_control() && round.is_idle(link))
+    fn cover_origin(&mut self, links: &mut Links) -> bool {
+        let mut origins: Vec<_> = (links.pool.links.iter())
+            .filter(|link| link.is_control() && link.is_idle() && !link.is_media())
             .filter(|link| {
-                round.count_links(|other| other.origin == link.origin && round.is_viable(other))
+                links.count_links(|other| other.origin == link.origin && links.is_viable(other))
                     == 0
+                    || self.referrals.has_unreachable(link.origin, links)
             })
-            .map(|link| (link.feed.requested_at, link.origin))
+            .map(|link| {
+                (
+                    link.subscription.requested_at(),
+                    link.origin,
+                    link.subscription.refusal().is_some(),
+                )
+            })
             .collect();
         origins.sort_unstable();
-        origins.into_iter().any(|(_, origin)| {
+        origins.into_iter().any(|(_, origin, has_refused)| {
             let is_origin = |link: &Link| link.origin == origin;
-            if !round.has_refused_lately(origin) {
-                return round.ask_control_link(is_origin);
+            if !has_refused {
+                return links.ask_control_link(is_origin);
             }
-            !self.referrals.has_failed(origin, round)
-                && self.referrals.dial_relay(round, |group| group == origin)
-                || self.referrals.has_failed(origin, round) && round.insist(is_origin)
+            let has_failed = |referrals: &Referrals, links: &Links| {
+                referrals.has_failed(origin, links) || referrals.has_unreachable(origin, links)
+            };
+            !has_failed(&self.referrals, links)
+                && self.referrals.dial_relay(links, |group| group == origin)
+                || has_failed(&self.referrals, links) && links.insist_on_control_link(is_origin)
         })
     }
 
     /// Adds one media link, in the way that costs the network least.
-    fn add_link(&mut self, round: &mut Round, overdue: Duration) {
+    fn add_link(&mut self, links: &mut Links, overdue: Duration) {
         // At first one referrer supplies at most two links, so that the others can answer.
         let origin_limit = MEDIA_LINK_TARGET + overdue.div_duration_f32(SILENCE_TIMEOUT) as usize;
         let is_last_resort = overdue >= self.restore_timeout
-            && round.count_links(|link| {
-                link.is_control() && link.feed.is_insisting && round.is_viable(link)
+            && links.count_links(|link| {
+                link.is_control() && link.subscription.is_insisting() && links.is_viable(link)
             }) == 0;
-        let has_no_link = round.count_links(Link::is_media) == 0;
-        let now = round.now.instant;
-        let _ = self.add_carrier(round, origin_limit)
-            || (is_last_resort || has_no_link) && round.insist(|link| link.feed.refusal.is_some())
-            || !round.has_supplier()
-                && round.ask_control_link(|link| {
-                    link.feed.refusal.is_none() || now - link.feed.requested_at >= REPLY_TIMEOUT
+        let has_no_link = links.count_links(Link::is_media) == 0;
+        let now = links.now.instant;
+        let _ = self.add_carrier(links, origin_limit)
+            || (is_last_resort || has_no_link)
+                && links.insist_on_control_link(|link| link.subscription.refusal().is_some())
+            || !links.has_supplier()
+                && links.ask_control_link(|link| {
+                    link.subscription.refusal().is_none()
+                        || now - link.subscription.requested_at() >= REPLY_TIMEOUT
                 });
     }
 
     /// Asks or dials one relay that should carry the channel, and returns whether there was one.
-    fn add_carrier(&mut self, round: &mut Round, origin_limit: usize) -> bool {
-        round.ask_control_link(|link| link.feed.is_carrier && link.feed.failure_count == 0)
+    fn add_carrier(&mut self, links: &mut Links, origin_limit: usize) -> bool {
+        links.ask_control_link(|link| link.subscription.is_carrier())
             || [1, origin_limit].into_iter().any(|limit| {
-                let media = round.pool.links.iter().filter(|link| link.is_media());
+                let media = links.pool.links.iter().filter(|link| link.is_media());
                 let origins: Vec<_> = media.map(|link| link.origin).collect();
-                self.referrals.dial_relay(round, |origin| {
+                self.referrals.dial_relay(links, |origin| {
                     origins.iter().filter(|&&other| other == origin).count() < limit
                 })
             })

@@ -4,10 +4,10 @@
 //! to each other, an honest bootstrap relay keeps its share.
 
 use gust_log::Advertisement;
-use gust_wire::ConnectionId;
+use gust_wire::{ConnectionId, Contact};
 
-use super::Round;
-use crate::viewer::link::Link;
+use super::Links;
+use crate::viewer::link::{AddressKey, Link, SILENCE_TIMEOUT};
 
 const MAX_GROUP_SIZE: usize = 5;
 /// Beyond this, the group that would be dialled last makes room.
@@ -73,10 +73,24 @@ impl Referrals {
             .retain(|group| group.origin != referrer && group.referrer != referrer);
     }
 
+    /// Returns whether `origin` named a relay that the viewer cannot reach. Its other relays may then be
+    /// the colluders of an eclipse.
+    pub fn has_unreachable(&self, origin: ConnectionId, links: &Links) -> bool {
+        let groups = self.groups.iter().filter(|group| group.referrer == origin);
+        let mut silent = (links.pool.links.iter()).filter(|link| {
+            link.is_silent_for(links.now.instant, link.round_trip() + SILENCE_TIMEOUT * 2)
+        });
+        silent.any(|link| {
+            (groups.clone().flat_map(|group| &group.relays))
+                .filter_map(|relay| Contact::from_advertisement(relay, links.pool.config.transport))
+                .any(|contact| AddressKey::new(&contact.address) == link.address)
+        })
+    }
+
     /// Returns whether the referral of `origin`, which has no viable link, has been tried in vain.
-    pub fn has_failed(&self, origin: ConnectionId, round: &Round) -> bool {
+    pub fn has_failed(&self, origin: ConnectionId, links: &Links) -> bool {
         let is_viable = |relay: &Advertisement| {
-            round.count_links(|link| link.relay() == Some(relay.id()) && round.is_viable(link)) > 0
+            links.count_links(|link| link.relay() == Some(relay.id()) && links.is_viable(link)) > 0
         };
         let group = self.groups.iter().find(|group| group.referrer == origin);
         group.is_none_or(|group| {
@@ -88,10 +102,10 @@ impl Referrals {
     /// whether there was one.
     pub fn dial_relay(
         &mut self,
-        round: &mut Round,
+        links: &mut Links,
         is_eligible: impl Fn(ConnectionId) -> bool,
     ) -> bool {
-        while round.may_dial() {
+        while links.may_dial() {
             let groups = self.groups.iter_mut();
             let groups = groups.filter(|group| group.has_next() && is_eligible(group.origin));
             let Some(group) = groups.min_by_key(|group| group.turn) else {
@@ -99,7 +113,7 @@ impl Referrals {
             };
             let relay = &group.relays[group.next_index];
             group.next_index += 1;
-            if round.pool.dial_relay(round.now, relay, Some(group.origin)) {
+            if links.pool.dial_relay(links.now, relay, Some(group.origin)) {
                 self.turn = self.turn.max(group.turn);
                 group.turn += group.stride;
                 group.has_dialled = true;

@@ -24,7 +24,7 @@ impl Timeline {
     /// Picks the first entry point whose part has arrived. A broadcast's start is awaited.
     pub(super) fn choose_entry(&mut self, now: Now) -> Option<Position> {
         let (entry, slot) = self.iter_entries(now).next()?;
-        if entry == get_broadcast_start(&slot.header) && self.playback == Playback::Lossless {
+        if entry == get_broadcast_start(&slot.header) && !self.playback.is_player() {
             self.next = Some(entry);
             return self.next;
         }
@@ -56,15 +56,6 @@ impl Timeline {
     pub fn is_after_newest_keyframe(&self, now: Now, position: Position) -> bool {
         let edge = self.iter_eligible(now).last();
         edge.is_some_and(|edge| get_keyframe(&edge.header) <= position)
-    }
-
-    /// Returns whether any part from the entry point on has arrived.
-    pub(super) fn holds_entry_parts(&self, now: Now) -> bool {
-        self.find_entry_target(now).is_some_and(|entry| {
-            self.window
-                .iter_from(entry)
-                .any(|slot| slot.delivery.is_some())
-        })
     }
 
     fn find_held_entry(&self, now: Now) -> Option<Position> {
@@ -118,7 +109,7 @@ impl Timeline {
         let sequence_count = header.position.sequence - start.sequence;
         let waited_seconds = (now.instant - self.started_at).as_secs();
         let was_waiting = match self.playback {
-            Playback::Lossless => sequence_count <= waited_seconds + 1,
+            Playback::Lossless | Playback::Streamed => sequence_count <= waited_seconds + 1,
             Playback::Paced | Playback::Reported => sequence_count <= waited_seconds.min(1),
         };
         if was_waiting && self.uncovered <= Some(start) {

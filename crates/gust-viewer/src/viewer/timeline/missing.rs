@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use gust_log::Position;
+use gust_wire::schedule::Want;
 use gust_wire::{Instant, Now};
 
 use super::{Slot, Timeline, get_broadcast_start, get_keyframe};
@@ -13,40 +14,16 @@ use crate::{Gap, GapReason};
 const MAX_SPLIT_SEQUENCES: u64 = 5;
 /// A missing part this far behind the edge is more than a transfer in progress.
 const MIN_BACKLOG: Duration = Duration::from_millis(1200);
-/// Parts assumed in a segment whose end is unknown.
-const TYPICAL_PART_COUNT: u32 = 5;
-
-/// One part whose header is known, or the parts of one segment between known headers.
-#[derive(Debug)]
-pub(in crate::viewer) struct Missing {
-    pub positions: RangeInclusive<Position>,
-    /// The end of the missing range that this one continues, if no held part is between them.
-    pub preceding: Option<Position>,
-    /// When a header first showed that these parts exist.
-    pub seen_at: Instant,
-    /// The length of the part, or of the next known one.
-    pub part_length: u32,
-    /// Play has not begun, and this is the newest entry point. An earlier one would do as well.
-    pub is_entry: bool,
-}
-
-impl Missing {
-    pub fn estimate_part_count(&self) -> u32 {
-        let (first, last) = (self.positions.start(), self.positions.end());
-        let part_count = u32::from(last.part.saturating_sub(first.part)) + 1;
-        part_count.min(TYPICAL_PART_COUNT)
-    }
-}
 
 impl Timeline {
     /// Returns what is missing between the next position, or the entry point, and the live edge.
-    pub fn list_missing(&self, now: Now) -> Vec<Missing> {
-        let mut ranges: Vec<Missing> = Vec::new();
+    pub fn list_wants(&self, now: Now) -> Vec<Want> {
+        let mut ranges: Vec<Want> = Vec::new();
         let first = self.next.or_else(|| self.find_entry_target(now));
         let Some((mut expected, edge)) = first.zip(self.find_edge(now.instant)) else {
             return ranges;
         };
-        let mut preceding = None;
+        let mut is_adjacent = false;
         let slots = self.window.iter_from(expected);
         for slot in slots.take_while(|slot| slot.position <= edge.position) {
             let own = slot
@@ -54,15 +31,15 @@ impl Timeline {
                 .is_none()
                 .then_some(slot.position..=slot.position);
             for positions in split_hole(expected, slot).chain(own) {
-                ranges.push(Missing {
-                    preceding: preceding.replace(*positions.end()),
+                ranges.push(Want {
                     positions,
-                    seen_at: self.get_announcement_time(now.instant, slot.position),
-                    part_length: slot.header.length,
-                    is_entry: self.next.is_none() && ranges.is_empty(),
+                    announced_at: self.get_announcement_time(now.instant, slot.position),
+                    length: slot.header.length,
+                    duration: self.pace.get_media_duration(slot.header.length),
+                    is_adjacent: std::mem::replace(&mut is_adjacent, true),
                 });
             }
-            preceding = preceding.filter(|_| slot.delivery.is_none());
+            is_adjacent &= slot.delivery.is_none();
             expected = slot.header.next_position();
         }
         // In a join each new keyframe moves the entry point, which must not restart the timeout.
@@ -70,14 +47,13 @@ impl Timeline {
             && let Some(first) = ranges.first_mut()
         {
             let announced = self.iter_eligible(now).map(|slot| slot.seen_at);
-            first.seen_at = announced.fold(first.seen_at, Instant::min);
+            first.announced_at = announced.fold(first.announced_at, Instant::min);
         }
         ranges
     }
 
-    /// Returns whether play has begun and awaits a part that is known to exist.
-    pub fn is_interrupted(&self, now: Now) -> bool {
-        self.last.is_some() && !self.is_rewinding && self.find_awaited(now).is_some()
+    pub fn holds_next_part(&self) -> bool {
+        self.get_first_missing() > self.next
     }
 
     /// Returns whether live play awaits a part and is well behind the edge.
@@ -110,19 +86,12 @@ impl Timeline {
             .fold(now, |earliest, slot| earliest.min(slot.seen_at))
     }
 
-    /// Returns where a relay that has announced `head` should start pushing, or `None` for its newest
-    /// keyframe.
-    pub fn choose_push_start(&self, now: Now, head: Position) -> Option<Position> {
+    /// Returns where a relay should start pushing, or `None` for its newest keyframe.
+    pub fn find_push_start(&self, now: Now) -> Option<Position> {
         let edge = self.find_edge(now.instant);
-        if !self.is_lossless() && edge.is_none_or(|edge| self.is_late(now, &edge.header)) {
-            return None;
-        }
-        let frontier = self.get_frontier(now.instant);
-        let head = self.window.get_slot(head).filter(|slot| {
-            (frontier.is_some() || self.holds_entry_parts(now) && self.is_after_entry(now, head))
-                && edge.is_some_and(|edge| slot.position <= edge.position)
-        });
-        frontier.max(head.map(|slot| slot.header.next_position()))
+        let is_current =
+            self.is_lossless() || edge.is_some_and(|edge| !self.is_late(now, &edge.header));
+        self.get_frontier(now.instant).filter(|_| is_current)
     }
 
     /// Returns the earliest announcement that shows that a part which is needed next exists.

@@ -10,22 +10,27 @@ use gust_log::{
 };
 use gust_wire::{Instant, Now};
 
-pub(super) use self::missing::Missing;
 use super::clock::PublisherClock;
 use super::display::{Display, is_placeholder};
 use super::events::EventQueue;
 use super::pace::Pace;
-use super::state::{MAX_LIVE_LAG_MS, RESUME_LIVE_LAG_MS};
-use super::window::{Slot, Window};
+use super::window::{HeldPart, Slot, Window};
 use crate::{Gap, GapReason, Play, Playback, StartAt, ViewerEvent};
 
+/// `Live` ends at this proven lag. The rest of the promised 5 s covers a late timer.
+pub(super) const MAX_LIVE_LAG_MS: i64 = 4800;
+/// `Live` begins only below this lag, so that the state does not alternate with every part.
+pub(super) const RESUME_LIVE_LAG_MS: i64 = 4650;
+/// Unread parts at which their release stops, and held parts at which the download then stops.
+pub(super) const MAX_UNREAD_BYTES: usize = 4 << 20;
 /// Estimated ages at which a header counts as the live edge. The negative end allows for a slow
 /// wall clock before the first proof.
 const FRESH_AGE_MS: std::ops::RangeInclusive<i64> = -5000..=4000;
 /// A player this far behind skips to the live edge before it stops being live.
 const SKIP_AGE_MS: i64 = 4400;
-/// A player that holds a later keyframe waits this long for the parts before it.
-const HOLE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Time for failover to supply a missing part. A player that holds a later keyframe then skips there, a
+/// recording asks the archive, and a broken backlink that has not become a proof becomes a gap.
+pub(super) const HOLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The same once it is this far behind, since `SKIP_AGE_MS` would soon cost it all that it holds.
 const URGENT_HOLE_TIMEOUT: Duration = Duration::from_millis(300);
 const URGENT_AGE_MS: i64 = 4200;
@@ -39,8 +44,9 @@ const REWIND_BUFFER_MS: i64 = 2000;
 /// A broadcast without an end marker is over once it has been silent this long. Until then a
 /// later broadcast is ignored, so that a thief cannot pull viewers off a running one.
 const BROADCAST_TIMEOUT: Duration = Duration::from_millis(1500);
-/// Time allowed for a broken backlink to become a conflict proof.
-const BROKEN_LINK_TIMEOUT: Duration = Duration::from_secs(2);
+/// Relays keep at least 10 s in memory. Beyond this many sequences, only the archive is asked.
+const MEMORY_SEQUENCES: u64 = 6;
+
 /// The playback position, and the data that decides how it advances.
 #[derive(Debug)]
 pub(super) struct Timeline {
@@ -49,15 +55,21 @@ pub(super) struct Timeline {
     pub display: Box<Display>,
     pub pace: Pace,
     /// How much earlier than usual `Live` ends, because the viewer's timers have run late.
-    pub margin_ms: u16,
+    margin_ms: u16,
     /// The session's state is `Live`.
-    pub is_live: bool,
+    is_live: bool,
     playback: Playback,
     started_at: Instant,
     /// When a part was last released, or late ones were skipped.
     advanced_at: Instant,
-    /// When a part with media was last released, or the release was last paused.
-    pub media_released_at: Instant,
+    /// When a part, and one with media, was last released, and when the release was last paused.
+    released_at: Instant,
+    media_released_at: Instant,
+    paused_at: Option<Instant>,
+    /// The reader has been too slow for the download, and has not caught up since.
+    is_reader_behind: bool,
+    /// A revoked key was playing or offered, and no other key has been live since.
+    has_revoked_key: bool,
     /// The position to release next, or `None` while seeking an entry point at the live edge.
     next: Option<Position>,
     /// The lowest position that no play or gap covers, once the session has a first position.
@@ -86,7 +98,11 @@ impl Timeline {
             playback,
             started_at: now.instant,
             advanced_at: now.instant,
+            released_at: now.instant,
             media_released_at: now.instant,
+            paused_at: None,
+            is_reader_behind: false,
+            has_revoked_key: false,
             next: first,
             uncovered: first,
             gap_reason: GapReason::Unavailable,
@@ -100,9 +116,8 @@ impl Timeline {
         }
     }
 
-    /// Releases every part of the window that is due, and returns whether there was one.
-    pub fn release_parts(&mut self, now: Now, events: &mut EventQueue) -> bool {
-        let mut has_released = false;
+    /// Releases every part of the window that is due.
+    pub fn release_parts(&mut self, now: Now, events: &mut EventQueue) {
         while let Some(position) = self.choose_position(now)
             && let Some(slot) = self.window.get_slot(position)
             && !self.is_link_broken(&slot.header)
@@ -110,9 +125,66 @@ impl Timeline {
             && let Some(delivery) = self.window.take_part(position)
         {
             self.release_part(now, delivery.part, delivery.relay.id(), None, events);
-            has_released = true;
         }
-        has_released
+    }
+
+    /// Holds `held` unless its position has passed or is held, and returns whether it was needed.
+    pub fn insert_part(&mut self, now: Now, held: HeldPart) -> bool {
+        let (position, missing) = (Some(held.part.header.position), self.get_first_missing());
+        position >= missing
+            && self.window.insert_part(held, position == missing)
+            // Before the first position is chosen, any old part would fit.
+            && (missing.is_some() || position.is_some_and(|position| self.is_after_entry(now, position)))
+    }
+
+    /// Records that the application cannot take parts now.
+    pub fn record_pause(&mut self, now: Instant) {
+        self.paused_at = Some(now);
+        self.is_reader_behind |= self.is_full(now);
+    }
+
+    pub fn is_paused(&self, now: Instant) -> bool {
+        self.paused_at == Some(now)
+    }
+
+    /// Returns whether the download must wait for the application.
+    pub fn is_full(&self, now: Instant) -> bool {
+        self.is_paused(now) && self.window.held_bytes() >= MAX_UNREAD_BYTES
+    }
+
+    /// Returns when a part was last released, or the release was last paused.
+    pub fn released_at(&self) -> Instant {
+        self.released_at.max(self.paused_at.unwrap_or_default())
+    }
+
+    /// Returns the same for parts with media.
+    pub fn media_released_at(&self) -> Instant {
+        self.media_released_at
+            .max(self.paused_at.unwrap_or_default())
+    }
+
+    /// Sets how much earlier than usual `Live` ends.
+    pub fn set_live_margin(&mut self, margin: Duration) {
+        self.margin_ms = margin.as_millis() as u16;
+    }
+
+    /// Records whether the session is `Live`, which ends a rewind unless it `is_fetching`.
+    pub fn set_live(&mut self, is_live: bool, is_fetching: bool) {
+        self.is_live = is_live;
+        if is_live {
+            self.is_rewinding &= is_fetching;
+            self.is_reader_behind &= is_fetching || self.window.has_parts();
+            self.has_revoked_key &= self.last.is_none();
+        }
+    }
+
+    pub fn record_revoked_key(&mut self) {
+        self.has_revoked_key = true;
+    }
+
+    /// Returns whether only a revoked key has been played or offered since the last revocation.
+    pub fn is_stopped_by_revocation(&self) -> bool {
+        self.has_revoked_key && self.last.is_none()
     }
 
     /// Releases `part`, which is unrevoked or vouched for, and not before the next position.
@@ -156,7 +228,7 @@ impl Timeline {
             };
             events.push(ViewerEvent::Gap(gap));
         }
-        self.advanced_at = now.instant;
+        (self.advanced_at, self.released_at) = (now.instant, now.instant);
         if !is_placeholder(&header) {
             self.media_released_at = now.instant;
         }
@@ -219,13 +291,13 @@ impl Timeline {
     }
 
     /// Returns whether a player has given up late parts, and awaits the keyframe after them.
-    pub fn is_skipping(&self) -> bool {
+    fn is_skipping(&self) -> bool {
         self.gap_reason == GapReason::Late
     }
 
-    /// Returns whether `position` lies in a gap that the next released part will declare.
-    pub fn is_skipped(&self, position: Position) -> bool {
-        (self.uncovered..self.next).contains(&Some(position))
+    /// Returns where play continues after the late parts that have been given up.
+    pub fn find_skip_position(&self) -> Option<Position> {
+        self.next.filter(|_| self.is_skipping())
     }
 
     /// Returns the position to release, after giving up on the expected one if that is due.
@@ -235,7 +307,7 @@ impl Timeline {
         };
         let following = self.window.iter_from(next).next()?;
         if following.position == next && self.is_link_broken(&following.header) {
-            if now.instant - following.seen_at >= BROKEN_LINK_TIMEOUT {
+            if now.instant - following.seen_at >= HOLE_TIMEOUT {
                 self.skip_to(following.header.next_position(), GapReason::BrokenLink);
             }
         } else if let Some(start) = self.find_next_broadcast(now.instant, next, following) {
@@ -283,6 +355,43 @@ impl Timeline {
         self.find_running_head(now).or(self.window.head())
     }
 
+    /// Returns whether `position` is not in a later broadcast than the one that counts as live.
+    pub fn is_up_to_edge(&self, now: Instant, position: Position) -> bool {
+        self.find_edge(now)
+            .is_some_and(|edge| position <= edge.position)
+    }
+
+    /// Returns the sequence of the live edge. A rewind must not stop at a stale head, which one relay
+    /// can choose, so it then goes by the wall clock.
+    pub fn get_edge_sequence(&self, now: Now) -> u64 {
+        let edge = self.find_edge(now.instant);
+        let edge = edge.filter(|edge| !self.is_rewinding || self.is_fresh(now, &edge.header));
+        edge.map_or(self.clock.get_unix_ms(now.instant) / 1000, |edge| {
+            edge.position.sequence
+        })
+    }
+
+    /// Returns whether the next missing part is too old for a source to supply.
+    pub fn is_far_behind(&self, now: Now) -> bool {
+        self.get_first_missing()
+            .map_or(self.is_rewinding, |missing| {
+                self.is_lossless()
+                    && (self.is_rewinding || !self.has_reached_end())
+                    && missing.sequence + MEMORY_SEQUENCES < self.get_edge_sequence(now)
+                    && !self.is_after_newest_keyframe(now, missing)
+            })
+    }
+
+    /// Returns when a later broadcast than the playing one first showed at the live edge.
+    pub fn find_replacement_time(&self, now: Instant) -> Option<Instant> {
+        let last = self.last.as_ref().filter(|_| !self.is_rewinding)?;
+        let broadcast = self.find_edge(now)?.header.broadcast;
+        let slots = self.window.iter_from(last.position);
+        let later =
+            slots.filter(|slot| broadcast != last.broadcast && slot.header.broadcast == broadcast);
+        later.map(|slot| slot.seen_at).min()
+    }
+
     /// Returns the first held keyframe if a player has waited too long for the parts up to `following`.
     /// The hole is then probably upstream of every relay.
     fn find_held_keyframe(&self, now: Now, following: &Slot) -> Option<Position> {
@@ -314,6 +423,7 @@ impl Timeline {
     fn find_skip_target(&self, now: Now, next: Position) -> Option<Position> {
         let last = self.last.as_ref()?;
         let is_late = match self.window.get_slot(next) {
+            Some(slot) if slot.delivery.is_some() && !self.playback.is_player() => return None,
             Some(slot) => self.is_late(now, &slot.header),
             // After a skip, `last` no longer dates the part.
             None if self.gap_reason == GapReason::Late => {
@@ -344,8 +454,8 @@ impl Timeline {
         self.clock.estimate_age_ms(now, header) > SKIP_AGE_MS
     }
 
-    /// Drops everything that keys below `floor` signed. Returns whether one of them was playing.
-    pub fn remove_revoked(&mut self, now: Instant, floor: u64, events: &mut EventQueue) -> bool {
+    /// Drops everything that keys below `floor` signed.
+    pub fn remove_revoked(&mut self, now: Instant, floor: u64, events: &mut EventQueue) {
         self.window
             .retain_slots(|slot| slot.header.serial() >= floor);
         self.clock.remove_revoked(floor);
@@ -362,7 +472,7 @@ impl Timeline {
             self.next = None;
             self.gap_reason = GapReason::Revoked;
         }
-        was_playing
+        self.has_revoked_key |= was_playing;
     }
 
     pub fn flush_display(&mut self, events: &mut EventQueue) {
@@ -444,7 +554,17 @@ impl Timeline {
 
     /// Returns whether late parts are fetched from the archive instead of skipped.
     pub fn is_lossless(&self) -> bool {
-        self.playback == Playback::Lossless || self.is_rewinding
+        let is_streamed_whole = || {
+            self.is_reader_behind
+                || self.last.is_none()
+                || self
+                    .window
+                    .head()
+                    .is_some_and(|head| head.header.flags.is_end)
+        };
+        self.is_rewinding
+            || self.playback == Playback::Lossless
+            || self.playback == Playback::Streamed && is_streamed_whole()
     }
 
     /// Returns whether an end marker was released and no later header is known.

@@ -11,7 +11,7 @@ use anyhow::Context;
 use clap::Args;
 use gust_log::MAX_SEQUENCE;
 use gust_net::client::Watcher;
-use gust_viewer::{StartAt, ViewerEvent, ViewerState};
+use gust_viewer::{Playback, StartAt, ViewerEvent, ViewerState};
 
 use self::hls::HlsOutput;
 use self::output::{Output, WriteOutcome};
@@ -34,6 +34,10 @@ pub struct WatchArgs {
     /// Start at a saved SEQUENCE, or a duration before the head such as -10m, then catch up
     #[arg(long, value_name = "SEQUENCE|-DURATION", allow_hyphen_values = true, value_parser = parse_start)]
     from: Option<StartAt>,
+    /// After an outage, fetch what was missed instead of skipping to the live edge [default: only if the
+    /// output is a regular file]
+    #[arg(long)]
+    lossless: bool,
     /// Stay on this channel when its streamer raids another
     #[arg(long)]
     ignore_raids: bool,
@@ -42,7 +46,7 @@ pub struct WatchArgs {
     hls: Option<String>,
     /// Serve the browser player, which verifies by itself [default: a free loopback port]
     #[arg(long, value_name = "ADDRESS", num_args = 0..=1, default_missing_value = EPHEMERAL_ADDRESS)]
-    #[arg(conflicts_with_all = ["output", "events", "from", "ignore_raids", "hls"])]
+    #[arg(conflicts_with_all = ["output", "events", "from", "lossless", "ignore_raids", "hls"])]
     web: Option<String>,
 }
 
@@ -50,7 +54,7 @@ pub async fn run_watch(args: WatchArgs) -> anyhow::Result<()> {
     if let Some(address) = &args.web {
         return serve_player(address, &args.viewer).await;
     }
-    let (link, config) = args.viewer.resolve_config().await?;
+    let (link, mut config) = args.viewer.resolve_config().await?;
     let mut shutdown = ShutdownSignal::new()?;
     let mut reporter = Reporter::new(args.events.as_deref())?;
     let mut output = match (&args.output, &args.hls) {
@@ -61,6 +65,9 @@ pub async fn run_watch(args: WatchArgs) -> anyhow::Result<()> {
         Some(address) => Some(HlsOutput::start(address).await?),
         None => None,
     };
+    if !args.lossless && !output.is_regular_file() {
+        config.playback = Playback::Streamed;
+    }
     let mut watcher = Watcher::new(config)?;
     if let Some(cache) = open_peer_cache(&link.network) {
         watcher.set_peer_cache(cache);

@@ -1,5 +1,6 @@
 //! Writes payloads on a blocking thread, so that a stalled reader never stalls the connections.
 
+use std::fs::File;
 use std::io::{self, IsTerminal};
 use std::os::fd::AsFd;
 use std::path::Path;
@@ -18,6 +19,7 @@ const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct Output {
     /// `None` discards the payload, unless `write` has the writer.
     writer: Option<OutputWriter>,
+    is_regular_file: bool,
     has_gap: bool,
     write: Option<JoinHandle<io::Result<OutputWriter>>>,
 }
@@ -30,7 +32,7 @@ pub enum WriteOutcome {
 
 impl Output {
     pub fn open(path: Option<&Path>) -> anyhow::Result<Self> {
-        let file = match path {
+        let file: Option<File> = match path {
             Some(path) if path != Path::new("-") => Some(
                 crate::output_file::create_output_file(path)
                     .with_context(|| format!("cannot create the output file {}", path.display()))?,
@@ -45,9 +47,15 @@ impl Output {
             _ => Some(io::stdout().as_fd().try_clone_to_owned()?.into()),
         };
         Ok(Self {
+            is_regular_file: (file.as_ref().map(File::metadata).transpose()?)
+                .is_some_and(|metadata| metadata.is_file()),
             writer: file.map(OutputWriter::new),
             ..Self::default()
         })
+    }
+
+    pub fn is_regular_file(&self) -> bool {
+        self.is_regular_file
     }
 
     pub fn is_writing(&self) -> bool {

@@ -44,6 +44,10 @@ impl Reporter {
                 self.events
                     .write_event("state", json!({"state": state.as_str()}))
             }
+            ViewerEvent::Profile(profile) => {
+                let fields = json!({"name": profile.name(), "title": profile.title()});
+                self.events.write_event("profile", fields)
+            }
             ViewerEvent::Stall(reason) => {
                 self.log_message(&reason.to_string());
                 self.status_line.set_message(reason.to_string());

@@ -1,0 +1,285 @@
+//! Connects the [`Scheduler`] to the viewer's links: tells it what is announced, missing and
+//! delivered, and sends its subscriptions, requests and cancellations.
+
+use std::time::Duration;
+
+use gust_log::{ChannelId, PartHeader, Position};
+use gust_wire::schedule::{Action, Arrival, Demand, Peer, Scheduler, Want};
+use gust_wire::{
+    ConnectionId, Instant, LiveMessage, Now, PartRange, Start, Subscription, SubscriptionMode,
+    Transport,
+};
+
+use super::link::Link;
+use super::pool::Pool;
+use super::replay::ReplayFilter;
+use super::timeline::Timeline;
+
+/// A relay that the source recommended wins its trial even if it is this much later.
+const MAX_REGROUP_LOSS: Duration = Duration::from_millis(250);
+
+#[derive(Debug)]
+pub(super) struct Delivery {
+    channel: ChannelId,
+    scheduler: Scheduler,
+}
+
+impl Delivery {
+    pub fn new(channel: ChannelId) -> Self {
+        Self {
+            channel,
+            scheduler: Scheduler::default(),
+        }
+    }
+
+    pub fn scheduler(&self) -> &Scheduler {
+        &self.scheduler
+    }
+
+    /// Returns what is known of `link`, if it has been asked for media.
+    pub fn find_peer(&self, link: &Link) -> Option<&Peer> {
+        self.scheduler.find_peer(link.connection)
+    }
+
+    /// Changes the subscription of the link at `index`. A push competes with any other.
+    pub fn subscribe_link(
+        &mut self,
+        now: Now,
+        pool: &mut Pool,
+        index: usize,
+        mode: SubscriptionMode,
+        is_insisting: bool,
+        timeline: &Timeline,
+    ) {
+        let link = &pool.links[index];
+        let connection = link.connection;
+        self.scheduler
+            .add_peer(now.instant, connection, link.estimate());
+        if mode == SubscriptionMode::Push {
+            self.scheduler
+                .start_push(now.instant, connection, timeline.find_push_start(now));
+        } else {
+            self.send_subscription(now.instant, pool, index, mode, None, is_insisting);
+        }
+        self.send_actions(now.instant, pool, is_insisting);
+        self.remove_lost_peers(pool);
+    }
+
+    /// Moves the push to the relay on `connection` if it delivers about as early as the source.
+    pub fn start_trial(
+        &mut self,
+        now: Now,
+        pool: &mut Pool,
+        connection: ConnectionId,
+        timeline: &Timeline,
+    ) {
+        let start = find_edge_position(now, timeline);
+        self.scheduler
+            .start_trial(now.instant, connection, start, MAX_REGROUP_LOSS);
+        self.send_actions(now.instant, pool, false);
+    }
+
+    /// Records a `Subscribed` from `link`, which `has_head` if it holds payloads.
+    pub fn record_acceptance(
+        &mut self,
+        now: Instant,
+        link: &mut Link,
+        mode: SubscriptionMode,
+        has_head: bool,
+    ) {
+        let round_trip = now - link.subscription.requested_at();
+        let is_sample = link.subscription.record_acceptance(mode);
+        if let Some(peer) = self.scheduler.find_peer_mut(link.connection) {
+            peer.record_acceptance(has_head);
+            if is_sample {
+                link.record_round_trip(round_trip);
+                peer.record_round_trip(round_trip);
+            }
+        }
+    }
+
+    /// Records a header from `link` that is in the window.
+    pub fn record_header(
+        &mut self,
+        now: Instant,
+        link: &Link,
+        position: Position,
+        timeline: &Timeline,
+    ) {
+        if let Some(peer) = self.scheduler.find_peer_mut(link.connection)
+            && timeline.is_up_to_edge(now, position)
+        {
+            peer.record_header(now, position, timeline.get_announcement_time(now, position));
+        }
+    }
+
+    /// Records the part of `header` from the link at `index`. It `is_new` unless it was held or passed.
+    pub fn record_part(
+        &mut self,
+        now: Instant,
+        pool: &mut Pool,
+        index: usize,
+        header: &PartHeader,
+        is_new: bool,
+        timeline: &Timeline,
+    ) {
+        if !timeline.is_up_to_edge(now, header.position) {
+            return;
+        }
+        let arrival = Arrival {
+            position: header.position,
+            next_position: header.next_position(),
+            announced_at: timeline.get_announcement_time(now, header.position),
+            length: header.length,
+            duration: timeline.pace.get_media_duration(header.length),
+            is_new,
+        };
+        self.scheduler
+            .record_part(now, pool.links[index].connection, &arrival);
+        self.send_actions(now, pool, false);
+    }
+
+    /// Counts a replayed part against `link`.
+    pub fn record_replay(&mut self, now: Instant, link: &Link) {
+        if let Some(peer) = self.scheduler.find_peer_mut(link.connection) {
+            peer.record_miss(now);
+        }
+    }
+
+    /// Forgets the positions that a revoked key signed.
+    pub fn remove_revoked(&mut self, pool: &mut Pool, timeline: &Timeline) {
+        let head = timeline.window.head().map(|head| head.position);
+        self.scheduler.reset_positions(head.unwrap_or_default());
+        for link in &mut pool.links {
+            link.replays = ReplayFilter::default();
+        }
+    }
+
+    /// Assigns `wants` and keeps a source, and returns the next deadline. The archive supplies the parts
+    /// before `saved_until`.
+    pub fn assign_parts(
+        &mut self,
+        now: Now,
+        wants: &[Want],
+        saved_until: Option<Position>,
+        pool: &mut Pool,
+        timeline: &Timeline,
+    ) -> Option<Instant> {
+        self.remove_lost_peers(pool);
+        if let Some(position) = timeline.find_skip_position().max(saved_until) {
+            self.scheduler.cancel_before(now.instant, position);
+        }
+        let demand = Demand {
+            wants,
+            frontier: timeline.find_push_start(now).max(saved_until),
+            edge: find_edge_position(now, timeline),
+            excused_until: pool.late_until(),
+        };
+        let (links, budget) = pool.split_budget();
+        let is_idle = |connection| {
+            (links.iter())
+                .any(|link| link.connection == connection && link.is_idle() && link.is_carrying())
+        };
+        let deadline = self
+            .scheduler
+            .assign_parts(now.instant, &demand, is_idle, budget);
+        self.send_actions(now.instant, pool, false);
+        deadline
+    }
+
+    /// Asks every relay for headers only.
+    pub fn stop_parts(&mut self, now: Instant, pool: &mut Pool) {
+        self.remove_lost_peers(pool);
+        self.scheduler.cancel_all(now);
+        self.send_actions(now, pool, false);
+    }
+
+    /// Forgets the relays whose link has closed or no longer delivers media.
+    pub fn remove_lost_peers(&mut self, pool: &Pool) {
+        self.scheduler.retain_peers(|connection| {
+            pool.find_index(connection)
+                .is_some_and(|index| pool.links[index].is_media())
+        });
+    }
+
+    fn send_actions(&mut self, now: Instant, pool: &mut Pool, is_insisting: bool) {
+        let channel = self.channel;
+        while let Some((connection, action)) = self.scheduler.poll_action() {
+            let Some(index) = pool.find_index(connection) else {
+                continue;
+            };
+            match action {
+                Action::Push(start) => {
+                    pool.links[index].replays = ReplayFilter::default();
+                    self.send_subscription(
+                        now,
+                        pool,
+                        index,
+                        SubscriptionMode::Push,
+                        start,
+                        is_insisting,
+                    );
+                }
+                Action::StopPush => {
+                    self.send_subscription(now, pool, index, SubscriptionMode::Headers, None, false)
+                }
+                Action::Request(positions) => {
+                    let (first, last) = positions.into_inner();
+                    pool.outbox.send_control(
+                        connection,
+                        LiveMessage::GetParts {
+                            channel,
+                            first,
+                            last,
+                        },
+                    );
+                }
+                Action::Cancel(positions) => {
+                    let (first, last) = positions.into_inner();
+                    pool.outbox.send_control(
+                        connection,
+                        LiveMessage::Cancel(PartRange {
+                            channel,
+                            first,
+                            last,
+                        }),
+                    );
+                }
+            }
+        }
+    }
+
+    fn send_subscription(
+        &self,
+        now: Instant,
+        pool: &mut Pool,
+        index: usize,
+        mode: SubscriptionMode,
+        start: Option<Position>,
+        is_insisting: bool,
+    ) {
+        let link = &mut pool.links[index];
+        // A carrier keeps its subscription through a change of mode.
+        let is_insisting =
+            is_insisting || link.is_carrying() || link.is_referred() || pool.config.is_pinned;
+        let subscription = Subscription {
+            channel: self.channel,
+            mode,
+            start: start.map_or(Start::Keyframe, Start::Position),
+            is_insisting,
+            is_browser: pool.config.transport == Transport::WebSocket,
+        };
+        link.subscription.record_request(now, mode, is_insisting);
+        link.record_request(now);
+        pool.outbox
+            .send_control(link.connection, LiveMessage::Subscribe(subscription));
+    }
+}
+
+/// Returns the position after the live edge, once play has begun.
+fn find_edge_position(now: Now, timeline: &Timeline) -> Option<Position> {
+    let edge = timeline
+        .next_position()
+        .and(timeline.find_edge(now.instant))?;
+    Some(edge.header.next_position())
+}

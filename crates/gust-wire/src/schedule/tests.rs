@@ -1,0 +1,141 @@
+use super::*;
+
+const SOURCE: ConnectionId = ConnectionId(0);
+const STANDBY: ConnectionId = ConnectionId(2);
+const PART_DURATION: Duration = Duration::from_millis(200);
+
+/// A receiver of one segment whose parts are all announced at once.
+struct Receiver {
+    scheduler: Scheduler,
+    budget: RetryBudget,
+    now: Instant,
+    announced_at: Instant,
+    missing: Vec<u16>,
+}
+
+fn get_position(part: u16) -> Position {
+    Position::new(1, part)
+}
+
+impl Receiver {
+    /// Creates a receiver whose source has delivered part 0, and whose standby announces `part_count` more.
+    fn new(part_count: u16) -> Self {
+        let now = Instant::from_micros(100_000_000);
+        let mut receiver = Self {
+            scheduler: Scheduler::default(),
+            budget: RetryBudget::new(1, 10),
+            now,
+            announced_at: now,
+            missing: vec![0],
+        };
+        for connection in [SOURCE, STANDBY] {
+            let estimate = PeerEstimate::new(Duration::from_millis(20));
+            receiver.scheduler.add_peer(now, connection, estimate);
+        }
+        receiver
+            .scheduler
+            .start_push(now, SOURCE, Some(get_position(0)));
+        receiver.receive_part(SOURCE, 0);
+        receiver.run_for(1000);
+        (receiver.missing, receiver.announced_at) = ((1..=part_count).collect(), receiver.now);
+        let standby = receiver.scheduler.find_peer_mut(STANDBY).unwrap();
+        standby.record_acceptance(true);
+        standby.record_header(receiver.now, get_position(part_count), receiver.now);
+        receiver
+    }
+
+    fn receive_part(&mut self, connection: ConnectionId, part: u16) {
+        let arrival = Arrival {
+            position: get_position(part),
+            next_position: get_position(part + 1),
+            announced_at: self.announced_at,
+            length: 10_000,
+            duration: PART_DURATION,
+            is_new: self.missing.contains(&part),
+        };
+        self.missing.retain(|&missing| missing != part);
+        self.scheduler.record_part(self.now, connection, &arrival);
+    }
+
+    /// Returns the actions of the next `duration_ms`.
+    fn run_for(&mut self, duration_ms: u64) -> Vec<(ConnectionId, Action)> {
+        let wants: Vec<_> = (self.missing.iter())
+            .map(|&part| Want {
+                positions: get_position(part)..=get_position(part),
+                announced_at: self.announced_at,
+                length: 10_000,
+                duration: PART_DURATION,
+                is_adjacent: true,
+            })
+            .collect();
+        let demand = Demand {
+            wants: &wants,
+            frontier: self.missing.first().copied().map(get_position),
+            edge: self.missing.last().map(|part| get_position(part + 1)),
+            excused_until: Instant::default(),
+        };
+        for _ in 0..duration_ms / 10 {
+            self.now += Duration::from_millis(10);
+            self.scheduler
+                .assign_parts(self.now, &demand, |_| true, &mut self.budget);
+        }
+        std::iter::from_fn(|| self.scheduler.poll_action()).collect()
+    }
+}
+
+fn list_stop_actions(connection: ConnectionId, part: u16) -> [(ConnectionId, Action); 2] {
+    [
+        Action::StopPush,
+        Action::Cancel(get_position(part)..=LAST_POSITION),
+    ]
+    .map(|action| (connection, action))
+}
+
+#[test]
+fn overdue_push_is_hedged_and_the_loser_is_cancelled() {
+    for (winner, loser) in [(SOURCE, STANDBY), (STANDBY, SOURCE)] {
+        let mut receiver = Receiver::new(1);
+        assert_eq!(receiver.run_for(100), []);
+        assert_eq!(
+            receiver.run_for(100),
+            [(STANDBY, Action::Push(Some(get_position(1))))]
+        );
+        receiver.receive_part(winner, 1);
+        assert_eq!(receiver.run_for(10), list_stop_actions(loser, 1));
+        assert_eq!(receiver.scheduler.source().unwrap().connection(), winner);
+    }
+}
+
+#[test]
+fn backlog_is_hedged_only_if_it_arrives_below_the_minimum_rate() {
+    for (interval_ms, is_hedged) in [(130, false), (200, true)] {
+        let mut receiver = Receiver::new(30);
+        let mut actions = Vec::new();
+        for part in 1..20 {
+            receiver.receive_part(SOURCE, part);
+            actions.extend(receiver.run_for(interval_ms));
+        }
+        assert_eq!(!actions.is_empty(), is_hedged, "{actions:?}");
+    }
+}
+
+#[test]
+fn later_part_does_not_cancel_the_backlog_that_the_source_is_sending() {
+    let mut receiver = Receiver::new(10);
+    let start = Some(get_position(9));
+    receiver
+        .scheduler
+        .start_trial(receiver.now, STANDBY, start, Duration::ZERO);
+    receiver.receive_part(SOURCE, 1);
+    receiver.run_for(100);
+    receiver.receive_part(STANDBY, 9);
+    assert_eq!(receiver.run_for(100), list_stop_actions(SOURCE, 9));
+}
+
+#[test]
+fn empty_budget_allows_no_hedge() {
+    let mut receiver = Receiver::new(1);
+    while receiver.budget.try_acquire(receiver.now) {}
+    assert_eq!(receiver.run_for(900), []);
+    assert_eq!(receiver.run_for(200).len(), 1);
+}
