@@ -11,6 +11,8 @@ use gust_wire::{Instant, LocalHealth, RetryBudget, TokenBucket};
 const MAX_OPERATION_RATE: u64 = 2000;
 /// Operations a second that a class always gets, so that none starves.
 const MIN_OPERATION_RATE: u64 = 50;
+/// What an operation of a download brings in, on average.
+const DOWNLOAD_BYTES_PER_OPERATION: u64 = 25_000;
 /// A class's rate falls from the maximum to the minimum over this many points of CPU load.
 const RAMP_PERCENT: u64 = 30;
 /// Retries a second for each carried channel: a fifth of the messages of one healthy upstream.
@@ -67,6 +69,8 @@ pub struct Budgets {
     /// Indexed by [`WorkClass`]. Each holds one second of its current rate.
     buckets: [TokenBucket; WorkClass::ALL.len()],
     cpu_percent: u8,
+    /// The operations a second for which the downlink has room.
+    download_rate: u64,
 }
 
 impl Default for Budgets {
@@ -78,6 +82,7 @@ impl Default for Budgets {
             buckets: WorkClass::ALL
                 .map(|_| TokenBucket::new(MAX_OPERATION_RATE, MAX_OPERATION_RATE)),
             cpu_percent: 0,
+            download_rate: u64::MAX,
         }
     }
 }
@@ -94,6 +99,11 @@ impl Budgets {
     /// Records the share of the CPU that the relay's established connections use.
     pub fn record_cpu_load(&mut self, percent: u8) {
         self.cpu_percent = percent;
+    }
+
+    /// Records the bytes a second that live delivery leaves of the downlink, which has no priorities.
+    pub fn set_spare_downlink(&mut self, bytes_per_second: u64) {
+        self.download_rate = bytes_per_second / DOWNLOAD_BYTES_PER_OPERATION;
     }
 
     /// Scales the retry budget to the number of carried channels.
@@ -128,6 +138,16 @@ impl Budgets {
         self.retries.available_at() + RETRY_BURST / 2 <= now && self.try_retry(now)
     }
 
+    /// Returns whether so much has failed lately that no retry is left.
+    pub fn is_retry_exhausted(&self, now: Instant) -> bool {
+        self.retries.available_at() > now
+    }
+
+    /// Returns the retry budget itself, for a scheduler.
+    pub fn retries_mut(&mut self) -> &mut RetryBudget {
+        &mut self.retries
+    }
+
     /// Returns the number of retries charged since the start.
     pub fn retry_count(&self) -> u64 {
         self.retries.retry_count()
@@ -138,7 +158,11 @@ impl Budgets {
     /// An operation is about 50 µs: a signature check, a message sent, or 50 KB hashed or copied.
     /// A count above one second of the class's rate is charged as that second.
     pub fn try_acquire(&mut self, now: Instant, class: WorkClass, operation_count: u64) -> bool {
-        let rate = self.compute_rate(now, class);
+        let limit = match class {
+            WorkClass::Backlog | WorkClass::Repair => (self.download_rate / 2).max(1),
+            _ => u64::MAX,
+        };
+        let rate = self.compute_rate(now, class).min(limit);
         let bucket = &mut self.buckets[class as usize];
         bucket.set_rate(rate);
         bucket.try_acquire(now, operation_count.min(rate))

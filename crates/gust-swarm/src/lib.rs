@@ -8,6 +8,7 @@ pub mod control;
 
 mod budget;
 mod dial_budget;
+mod links;
 mod live;
 mod recent_set;
 mod relay;

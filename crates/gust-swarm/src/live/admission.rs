@@ -1,356 +1,240 @@
-//! Decides which subscriptions a relay serves, and where it refers the others.
+//! Decides which subscriptions and channels a relay takes.
 
-use gust_log::HOME_COUNT;
-use gust_wire::{LiveMessage, ReferralReason, Start, Subscription, SubscriptionMode};
+use gust_log::{HOME_COUNT, RenditionSet};
+use gust_wire::{ReferralReason, Subscription, SubscriptionMode};
 
-use super::channel::Channel;
-use super::feed::Feed;
-use super::load::get_rate;
-use super::placement::get_tier_ranks;
-use super::subscribers::{Group, Peer, Role, Subscriber};
+use super::feed::{Feed, Rates};
+use super::load::NEW_VIEWER_PERCENT;
+use super::placement::{compute_swarm_width, convert_audience};
+use super::scope::Scope;
+use super::subscribers::{Group, Peer};
 use crate::WorkClass;
-use crate::relay::Context;
 
-/// Random relays to which each viewer subscribes. They make a relay's subscribers a sample of the
-/// audience.
-const SUBSCRIPTIONS_PER_VIEWER: usize = 5;
-/// Viewers that the homes serve alone.
-const HOME_AUDIENCE: usize = 150;
-/// Viewers for each further relay that carries a channel. Relay-to-relay traffic is about its inverse.
-const VIEWERS_PER_CARRIER: usize = 100;
 /// Fewest viewers that are worth a stream to a relay outside the swarm.
 pub(super) const MIN_CARRIER_VIEWER_COUNT: usize = 6;
-/// Share of the capacity up to which new viewers are admitted.
-pub(super) const NEW_VIEWER_PERCENT: u64 = 97;
-/// The least such share for a viewer that asks five relays at once, and loses little by a referral.
+/// The least load up to which a viewer that asks five relays at once, and loses little by a
+/// referral, is admitted. It is also the limit for every new viewer once the peers are full too.
 const UNREFERRED_VIEWER_PERCENT: u64 = 90;
-/// The same for a viewer that has no source: a standby, or one that insists after a referral.
+/// The load up to which a viewer that has no source is admitted: a standby, or one that insists.
 const FAILOVER_PERCENT: u64 = 99;
-/// The same for a channel's first viewer, while the relay's peers are full too.
-const LONE_VIEWER_PERCENT: u64 = 85;
-/// The same while the relay's repair budget is spent. Below it, faulty upstreams are the likelier
-/// cause than congestion, and the viewer may know no other honest relay.
-const IDLE_PERCENT: u64 = 30;
 /// The same for relays, each of which stands for many viewers. Their parts go first at a peak.
 const RELAY_PERCENT: u64 = 103;
+/// The same for a higher rendition, which leaves room for others to join at the lowest.
+pub(super) const UPGRADE_PERCENT: u64 = 75;
 /// Share of the capacity that one channel's children beyond tier 1 would take if all asked for
-/// parts. Half as many are pushed to.
+/// parts. Half as many are pushed to. A home, whose queue delays the whole audience, gives a quarter.
 const CHILD_PERCENT: u64 = 50;
-/// The same on a home, whose queue delays the whole audience.
-const HOME_CHILD_PERCENT: u64 = 12;
 /// Children that even the smallest relay admits, if it has the capacity.
 const MIN_CHILD_LIMIT: usize = 10;
 /// Share of its capacity that a home gives to the viewers of one channel. In a surge it is a third of
 /// that, which keeps room for the new tier 1 and for the earlier viewers' failovers.
-const HOME_VIEWER_PERCENT: u64 = 40;
-
+pub(super) const HOME_VIEWER_PERCENT: u64 = 40;
 /// What a new feed costs before its viewers can be regrouped: a few seconds of headers and parts.
 const FEED_OPERATION_COUNT: u64 = 100;
 
-/// Returns how many ranks should carry a channel of which one relay sees `viewer_count` viewers.
-/// The first of them is no evidence: without it the relay would not consider the channel.
-pub(super) fn compute_swarm_width(viewer_count: usize, relay_count: usize) -> usize {
-    let audience = viewer_count.saturating_sub(1) * relay_count / SUBSCRIPTIONS_PER_VIEWER;
-    convert_audience(audience).min(relay_count.max(HOME_COUNT))
+pub(super) fn get_rates(feed: Option<&Feed>) -> &Rates {
+    static ASSUMED: Rates = Rates::ASSUMED;
+    feed.map_or(&ASSUMED, Feed::rates)
 }
 
-/// Converts a number of viewers to the ranks that should serve them.
-fn convert_audience(audience: usize) -> usize {
-    HOME_COUNT
-        + audience
-            .saturating_sub(HOME_AUDIENCE)
-            .div_ceil(VIEWERS_PER_CARRIER)
+/// Checks a subscription that asks for more than `previous_mode`.
+pub(super) fn check_subscription(
+    scope: &mut Scope,
+    feed: Option<&Feed>,
+    peer: Peer,
+    subscription: Subscription,
+    previous_mode: SubscriptionMode,
+) -> Result<(), ReferralReason> {
+    let Subscription {
+        mode, is_insisting, ..
+    } = subscription;
+    if scope.context.is_draining {
+        return Err(ReferralReason::Full);
+    }
+    scope.rank_relays(HOME_COUNT);
+    if peer.relay.is_some() && !is_insisting && mode == SubscriptionMode::Headers {
+        return Ok(());
+    }
+    let is_new_viewer = peer.relay.is_none() && previous_mode == SubscriptionMode::Control;
+    let is_established = !scope.subscribers.has_shrunk()
+        && scope.subscribers.group_size(Group::PushViewers) >= MIN_CARRIER_VIEWER_COUNT;
+    if is_new_viewer && !is_insisting && !is_established && !is_in_swarm(scope, feed) {
+        return Err(ReferralReason::NotCarried);
+    }
+    let rate = get_rate(scope, feed, peer);
+    let has_capacity = match peer.relay {
+        // Saving depends on the links between homes.
+        Some(relay) if scope.is_home(relay) => true,
+        Some(relay) => {
+            scope.load.has_lasting_room(rate, RELAY_PERCENT)
+                && (scope.is_within(relay, scope.tier_shape().get_ranks(1).end)
+                    || has_room_for_child(scope, rate, mode, previous_mode))
+        }
+        // Each viewer of an announced raid frees as much as it takes.
+        None if is_insisting && feed.is_some_and(Feed::is_expecting_viewers) => {
+            scope.load.has_room(rate, RELAY_PERCENT)
+        }
+        None if is_new_viewer => has_room_for_viewer(scope, feed, peer, is_insisting),
+        None => has_room_for_failover(scope, feed, peer),
+    };
+    let is_admitted = has_capacity && try_start_feed(scope, feed, true);
+    is_admitted.then_some(()).ok_or(ReferralReason::Full)
 }
 
-impl Channel {
-    pub fn handle_subscribe(
-        &mut self,
-        context: &mut Context,
-        peer: Peer,
-        subscription: Subscription,
-    ) {
-        let (now, channel, mode) = (context.now.instant, self.id, subscription.mode);
-        let role = match peer.relay {
-            None => Role::Viewer,
-            Some(_) if subscription.is_insisting => Role::Child,
-            Some(_) => Role::Passive,
-        };
-        let previous = self.subscribers.get(peer.connection);
-        let is_sampled = previous.map_or(
-            role == Role::Viewer && !subscription.is_insisting,
-            |previous| previous.is_sampled,
-        );
-        let subscriber = Subscriber {
-            start: match subscription.start {
-                Start::Position(position) => position,
-                Start::Keyframe => Default::default(),
-            },
-            role,
-            mode,
-            is_sampled,
-            is_browser: subscription.is_browser,
-        };
-        if previous.is_none() {
-            context.send_channel_records(peer.connection, channel);
-            self.subscribers.insert(
-                now,
-                peer.connection,
-                Subscriber {
-                    mode: SubscriptionMode::Control,
-                    ..subscriber
-                },
-            );
-        }
-        let previous_mode = previous.map_or(SubscriptionMode::Control, |previous| previous.mode);
-        if mode > previous_mode
-            && let Err(reason) = self.check_admission(context, peer, subscription, previous_mode)
-        {
-            return self.refer_subscriber(context, peer, reason, subscription.is_browser);
-        }
-        self.subscribers.insert(now, peer.connection, subscriber);
-        let is_root = |feed: &Feed| feed.has_publisher() || self.placement.is_home();
-        let feed = self
-            .feed
-            .as_deref()
-            .filter(|feed| role != Role::Passive || is_root(feed));
-        let fetching = feed.filter(|feed| feed.fetching_since.is_some());
-        let head = fetching
-            .and_then(|feed| feed.window.latest())
-            .map(|latest| latest.to_signed());
-        // A relay would take the head of an offline channel for an offer of its parts.
-        let head = head.or_else(|| {
-            context
-                .get_stored_head(channel)
-                .filter(|_| role == Role::Viewer)
-        });
-        let offered = feed.and_then(|feed| feed.offered_head());
-        let offered = offered.filter(|offered| {
-            subscriber.receives_media()
-                && head
-                    .as_ref()
-                    .is_none_or(|head| head.position < offered.position)
-        });
-        context.outbox.send_control(
-            peer.connection,
-            LiveMessage::Subscribed {
-                channel,
-                mode,
-                head,
-                oldest_sequence: None,
-            },
-        );
-        if let Some(offered) = offered {
-            context
-                .outbox
-                .send_control(peer.connection, LiveMessage::Header(offered.to_signed()));
-        }
-        if mode == SubscriptionMode::Control || role == Role::Passive && self.feed.is_none() {
-            return;
-        }
-        let is_joining = role == Role::Viewer
-            && self.feed.is_none()
-            && (previous.is_none() && !subscription.is_insisting);
-        let mut carrier = self.start_carrying(context);
-        // A relay that joins the swarm by its own estimate is about to become a source.
-        if is_joining {
-            carrier.fetch_payloads(None);
-        }
-        if carrier.feed.upstreams.is_empty() {
-            carrier.attach_upstreams();
-        }
-        if mode == SubscriptionMode::Push {
-            carrier.send_backlog(peer, subscription.start);
-        }
+/// Returns whether the relay carries the channel or may start to, for a publisher unless
+/// `is_for_subscriber`. Stalled viewers and publishers ask every relay that they know. If each
+/// started a feed, an outage would end with every relay carrying every channel.
+pub(super) fn try_start_feed(
+    scope: &mut Scope,
+    feed: Option<&Feed>,
+    is_for_subscriber: bool,
+) -> bool {
+    if feed.is_some_and(|feed| feed.is_attached() || feed.iter_publishers().next().is_some()) {
+        return true;
     }
+    scope.rank_relays(HOME_COUNT);
+    if scope.placement.is_home() {
+        // Once other homes have admitted a channel, its saves need this one.
+        return scope
+            .load
+            .has_room_for_channel(true, scope.subscribers.len() > 1);
+    }
+    scope.load.has_room_for_channel(false, is_for_subscriber)
+        && scope
+            .context
+            .budgets
+            .try_acquire(scope.now, WorkClass::Join, FEED_OPERATION_COUNT)
+}
 
-    fn check_admission(
-        &mut self,
-        context: &mut Context,
-        peer: Peer,
-        subscription: Subscription,
-        previous_mode: SubscriptionMode,
-    ) -> Result<(), ReferralReason> {
-        if context.is_draining {
-            return Err(ReferralReason::Full);
-        }
-        if peer.relay.is_some()
-            && !subscription.is_insisting
-            && subscription.mode == SubscriptionMode::Headers
-        {
-            return Ok(());
-        }
-        let is_new_viewer = peer.relay.is_none() && previous_mode == SubscriptionMode::Control;
-        let is_established = !self.subscribers.has_shrunk()
-            && self.subscribers.group_size(Group::PushViewers) >= MIN_CARRIER_VIEWER_COUNT;
-        if is_new_viewer
-            && !subscription.is_insisting
-            && !is_established
-            && !self.is_in_swarm(context)
-        {
-            return Err(ReferralReason::NotCarried);
-        }
-        self.placement.update(&context.control, self.id, HOME_COUNT);
-        let roster = context.control.records().roster();
-        let rate = get_rate(self.feed.as_deref());
-        let is_expected = self
-            .feed
-            .as_ref()
-            .is_some_and(|feed| feed.expected_viewers.is_some());
-        let has_capacity = match peer.relay {
-            // Saving depends on the links between homes.
-            Some(relay) if self.placement.is_within(roster, relay, HOME_COUNT) => true,
-            Some(relay) => {
-                context.load.has_lasting_room(rate, RELAY_PERCENT)
-                    && (self
-                        .placement
-                        .is_within(roster, relay, get_tier_ranks(1).end)
-                        || self.has_room_for_child(context, subscription.mode, previous_mode))
-            }
-            // Each viewer of an announced raid frees as much as it takes.
-            None if subscription.is_insisting && is_expected => {
-                context.load.has_room(rate, RELAY_PERCENT)
-            }
-            None if is_new_viewer => {
-                self.has_room_for_viewer(context, peer, subscription.is_insisting)
-            }
-            None => self.has_room_for_failover(context, peer),
-        };
-        let is_admitted = has_capacity && self.try_start_feed(context, true);
-        is_admitted.then_some(()).ok_or(ReferralReason::Full)
+/// A viewer's own five relays are its last resort, so they make room for it while the backlogs of a
+/// mass failover fill the others. So does a relay that has admitted its first request.
+pub(super) fn has_room_for_failover(scope: &Scope, feed: Option<&Feed>, peer: Peer) -> bool {
+    let rate = get_rate(scope, feed, peer);
+    let is_known =
+        feed.is_some_and(|feed| feed.is_requester(peer.connection)) || is_sampled(scope, peer);
+    if is_demand_excessive(scope) {
+        scope
+            .load
+            .has_room(rate, UNREFERRED_VIEWER_PERCENT.midpoint(NEW_VIEWER_PERCENT))
+    } else if is_known && !scope.subscribers.is_surging() {
+        scope.load.has_lasting_room(rate, FAILOVER_PERCENT)
+    } else {
+        scope.load.has_room(rate, FAILOVER_PERCENT)
     }
+}
 
-    /// Stalled viewers and publishers ask every relay that they know. If each started a feed, an
-    /// outage would end with every relay carrying every channel.
-    pub fn try_start_feed(&mut self, context: &mut Context, is_for_subscriber: bool) -> bool {
-        if self
-            .feed
-            .as_deref()
-            .is_some_and(|feed| feed.is_attached() || !feed.publishers.is_empty())
-        {
-            return true;
-        }
-        self.placement.update(&context.control, self.id, HOME_COUNT);
-        let now = context.now.instant;
-        context.load.has_room_for_channel(
-            self.placement.is_home(),
-            self.placement.is_home() && self.subscribers.len() > 1
-                || is_for_subscriber && !self.placement.is_home(),
-        ) && (self.placement.is_home()
-            || context
-                .budgets
-                .try_acquire(now, WorkClass::Join, FEED_OPERATION_COUNT))
+/// Checks that a pushed viewer may change to `renditions`. The error is the highest quality that fits.
+pub(super) fn check_selection(
+    scope: &Scope,
+    feed: Option<&Feed>,
+    peer: Peer,
+    renditions: RenditionSet,
+) -> Result<(), usize> {
+    let (rates, old_rate) = (get_rates(feed), get_rate(scope, feed, peer));
+    let fits =
+        |rate: u64| rate <= old_rate || scope.load.has_room(rate - old_rate, UPGRADE_PERCENT);
+    let is_pushed = scope
+        .subscribers
+        .get(peer.connection)
+        .is_some_and(|subscriber| subscriber.mode == SubscriptionMode::Push);
+    if peer.relay.is_some() || !is_pushed || fits(rates.get_rate(renditions)) {
+        return Ok(());
     }
+    Err(rates.find_fitting_index(fits))
+}
 
-    fn has_room_for_viewer(&self, context: &Context, peer: Peer, is_insisting: bool) -> bool {
-        let (now, load) = (context.now.instant, &context.load);
-        let rate = get_rate(self.feed.as_deref());
-        let home_percent = if self.subscribers.is_surging() {
-            HOME_VIEWER_PERCENT / 3
-        } else {
-            HOME_VIEWER_PERCENT
-        };
-        let is_reserved = self.placement.is_home()
-            && context.control.records().roster().len() >= get_tier_ranks(1).end
-            && rate * self.subscribers.group_size(Group::PushViewers) as u64
-                >= load.get_capacity_share(home_percent);
-        // A viewer for which the channel must first be fetched costs the network two streams.
-        let is_lone = self
-            .feed
-            .as_ref()
-            .is_none_or(|feed| feed.fetching_since.is_none());
-        let is_congested = context.repair_budget.is_spent(now)
-            && !load.has_lasting_room(rate, IDLE_PERCENT)
-            || context.peer_loads.is_network_overloaded(now)
-                && !load.has_room(rate, LONE_VIEWER_PERCENT);
-        if is_reserved || is_lone && is_congested {
-            return false;
-        }
-        if is_insisting && self.is_sampled(peer) {
-            return self.has_room_for_failover(context, peer);
-        }
-        let percent = if is_insisting || self.placement.is_home() {
-            NEW_VIEWER_PERCENT
-        } else {
-            UNREFERRED_VIEWER_PERCENT.max(context.peer_loads.get_shed_percent())
-        };
-        // On a small relay a few percent are less than one stream.
-        load.has_room(rate + load.get_reserve() / 3, percent)
+/// Returns whether the audience calls for this relay to carry the channel.
+pub(super) fn is_in_swarm(scope: &mut Scope, feed: Option<&Feed>) -> bool {
+    if feed.is_some_and(|feed| feed.has_publisher() || feed.is_expecting_viewers()) {
+        return true;
     }
+    let width = estimate_width(scope);
+    scope.rank_relays(width);
+    let width = width
+        * scope
+            .placement
+            .compute_reach(scope.own_advertisement(), width);
+    scope.rank_relays(width);
+    scope.placement.own_rank() < width
+}
 
-    /// A viewer's own five relays are its last resort, so they make room for it while the backlogs
-    /// of a mass failover fill the others. So does a relay that has admitted its first request.
-    pub fn has_room_for_failover(&self, context: &Context, peer: Peer) -> bool {
-        let rate = get_rate(self.feed.as_deref());
-        let is_admitted = self
-            .feed
-            .as_ref()
-            .is_some_and(|feed| feed.requesters.contains_key(&peer.connection));
-        if (is_admitted || self.is_sampled(peer))
-            && !context
-                .peer_loads
-                .is_network_overloaded(context.now.instant)
-        {
-            context.load.has_lasting_room(rate, FAILOVER_PERCENT)
-        } else {
-            context.load.has_room(rate, FAILOVER_PERCENT)
-        }
-    }
+/// Returns how many ranks should carry the channel.
+pub(super) fn estimate_width(scope: &mut Scope) -> usize {
+    let width = compute_swarm_width(
+        scope.subscribers.project_viewer_count(scope.now),
+        scope.roster().len(),
+    );
+    // In a large network, a home's own viewers say more than its sample.
+    let viewer_count = scope.subscribers.group_size(Group::PushViewers);
+    width.max(convert_audience(
+        viewer_count * HOME_COUNT * usize::from(scope.placement.is_home()),
+    ))
+}
 
-    fn is_sampled(&self, peer: Peer) -> bool {
-        self.subscribers
-            .get(peer.connection)
-            .is_some_and(|subscriber| subscriber.is_sampled)
+/// Returns the bytes a second by which a home's viewers of the channel exceed `percent` of its
+/// capacity. In a network without a full tier 1 there is no such limit.
+pub(super) fn compute_home_surplus(scope: &Scope, feed: Option<&Feed>, percent: u64) -> u64 {
+    if !scope.placement.is_home() || scope.roster().len() < scope.tier_shape().get_ranks(1).end {
+        return 0;
     }
+    let rates = get_rates(feed);
+    let rate = scope
+        .subscribers
+        .sum_rates(Group::PushViewers, |renditions| rates.get_rate(renditions));
+    rate.saturating_sub(scope.load.get_capacity_share(percent))
+}
 
-    /// Bounds the fan-out, whatever the children estimate the audience to be.
-    fn has_room_for_child(
-        &self,
-        context: &Context,
-        mode: SubscriptionMode,
-        previous_mode: SubscriptionMode,
-    ) -> bool {
-        let fits_within = |count: usize, percent| {
-            count < MIN_CHILD_LIMIT
-                || get_rate(self.feed.as_deref()) * (count as u64)
-                    < context.load.get_capacity_share(percent)
-        };
-        let push_count = self.subscribers.group_size(Group::PushRelays);
-        let count = push_count + self.subscribers.group_size(Group::StandbyRelays);
-        let percent = if self.placement.is_home() {
-            HOME_CHILD_PERCENT
-        } else {
-            CHILD_PERCENT
-        };
-        (previous_mode > SubscriptionMode::Control || fits_within(count, percent))
-            && (mode < SubscriptionMode::Push || fits_within(push_count, CHILD_PERCENT / 2))
+fn has_room_for_viewer(scope: &Scope, feed: Option<&Feed>, peer: Peer, is_insisting: bool) -> bool {
+    let home_percent = HOME_VIEWER_PERCENT / if scope.subscribers.is_surging() { 3 } else { 1 };
+    if compute_home_surplus(scope, feed, home_percent) > 0 {
+        return false;
     }
+    let percent = if is_demand_excessive(scope) {
+        UNREFERRED_VIEWER_PERCENT
+    } else if is_insisting && is_sampled(scope, peer) {
+        return has_room_for_failover(scope, feed, peer);
+    } else if is_insisting || scope.placement.is_home() {
+        NEW_VIEWER_PERCENT
+    } else {
+        UNREFERRED_VIEWER_PERCENT.max(scope.peer_loads.get_shed_percent())
+    };
+    // On a small relay a few percent are less than one stream.
+    scope.load.has_room(
+        get_rate(scope, feed, peer) + scope.load.get_reserve() / 3,
+        percent,
+    )
+}
 
-    /// Returns whether the audience calls for this relay to carry the channel.
-    pub fn is_in_swarm(&mut self, context: &Context) -> bool {
-        let feed = self.feed.as_deref();
-        if feed.is_some_and(|feed| feed.has_publisher() || feed.expected_viewers.is_some()) {
-            return true;
-        }
-        let width = self.estimate_width(context);
-        self.placement.update(&context.control, self.id, width);
-        let width = width
-            * self
-                .placement
-                .compute_reach(context.control.advertisement(), width);
-        self.placement.update(&context.control, self.id, width);
-        self.placement.own_rank() < width
-    }
+/// Bounds the fan-out, whatever the children estimate the audience to be.
+fn has_room_for_child(
+    scope: &Scope,
+    rate: u64,
+    mode: SubscriptionMode,
+    previous_mode: SubscriptionMode,
+) -> bool {
+    let fits_within = |count: usize, percent| {
+        count < MIN_CHILD_LIMIT || rate * (count as u64) < scope.load.get_capacity_share(percent)
+    };
+    let push_count = scope.subscribers.group_size(Group::PushRelays);
+    let count = push_count + scope.subscribers.group_size(Group::StandbyRelays);
+    let percent = CHILD_PERCENT / if scope.placement.is_home() { 4 } else { 1 };
+    (previous_mode > SubscriptionMode::Control || fits_within(count, percent))
+        && (mode < SubscriptionMode::Push || fits_within(push_count, CHILD_PERCENT / 2))
+}
 
-    /// Returns how many ranks should carry the channel.
-    pub fn estimate_width(&mut self, context: &Context) -> usize {
-        let width = compute_swarm_width(
-            self.subscribers.project_viewer_count(context.now.instant),
-            context.control.records().roster().len(),
-        );
-        // In a large network, a home's own viewers say more than its sample.
-        let viewer_count = self.subscribers.group_size(Group::PushViewers);
-        width.max(convert_audience(
-            viewer_count * HOME_COUNT * usize::from(self.placement.is_home()),
-        ))
-    }
+/// Returns whether viewers will stay waiting, and so take any room that a queue makes others give up.
+fn is_demand_excessive(scope: &Scope) -> bool {
+    scope.peer_loads.is_network_overloaded(scope.now)
+        || scope.peer_loads.is_network_full() && scope.subscribers.is_surging()
+}
+
+fn get_rate(scope: &Scope, feed: Option<&Feed>, peer: Peer) -> u64 {
+    get_rates(feed).get_rate(scope.subscribers.get_selection(peer.connection))
+}
+
+fn is_sampled(scope: &Scope, peer: Peer) -> bool {
+    scope
+        .subscribers
+        .get(peer.connection)
+        .is_some_and(|subscriber| subscriber.is_sampled)
 }

@@ -1,125 +1,360 @@
-//! What a relay holds for each channel that a peer has named.
+//! Answers the requests for one channel, and starts and drops its feed.
 
-use gust_log::ChannelId;
-use gust_wire::{IngestMessage, Instant, Priority, ReferralReason};
+use gust_log::{ControlRecord, Position, RenditionSet};
+use gust_wire::{
+    ConnectionId, ControlMessage, IngestMessage, LiveMessage, Priority, ReferralReason, Start,
+    Subscription, SubscriptionMode,
+};
 
-use super::feed::{Carrier, Feed};
-use super::load::Usage;
-use super::placement::Placement;
-use super::referral::get_retry_after_ms;
-use super::subscribers::{Role, Subscribers};
-use crate::ChannelStats;
-use crate::relay::Context;
+use super::admission::{check_selection, check_subscription, get_rates, has_room_for_failover};
+use super::balance::Balancer;
+use super::feed::Feed;
+use super::load::{HEADER_BYTES_PER_SECOND, Usage};
+use super::referral::{complete_referral, get_retry_after_ms};
+use super::scope::Scope;
+use super::subscribers::{Group, Peer, Role, Subscriber, Subscribers};
 
 /// Most channels have only subscribers to control records, and no feed.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(super) struct Channel {
-    pub id: ChannelId,
-    pub subscribers: Subscribers,
-    pub placement: Placement,
-    pub feed: Option<Box<Feed>>,
-    /// Deadline of this channel's current entry in the timer heap.
-    pub timer_at: Option<Instant>,
+    feed: Option<Box<Feed>>,
+    balancer: Balancer,
 }
 
 impl Channel {
-    pub fn new(id: ChannelId) -> Self {
-        Self {
-            id,
-            subscribers: Subscribers::default(),
-            placement: Placement::default(),
-            feed: None,
-            timer_at: None,
+    pub fn feed(&self) -> Option<&Feed> {
+        self.feed.as_deref()
+    }
+
+    pub fn feed_mut(&mut self) -> Option<&mut Feed> {
+        self.feed.as_deref_mut()
+    }
+
+    /// Returns the feed, and creates it if there is none.
+    pub fn start_feed(&mut self, scope: &Scope) -> &mut Feed {
+        self.feed.get_or_insert_with(|| {
+            let floor = scope.context.control.records().floor(scope.channel);
+            Box::new(Feed::new(scope.now, scope.channel, floor))
+        })
+    }
+
+    pub fn measure_usage(&self, subscribers: &Subscribers) -> Usage {
+        let rates = get_rates(self.feed());
+        let sum_rates =
+            |group| subscribers.sum_rates(group, |renditions| rates.get_rate(renditions));
+        let [viewer_count, child_count] =
+            [Group::PushViewers, Group::PushRelays].map(|group| subscribers.group_size(group));
+        let standby_count = subscribers.group_size(Group::StandbyViewers)
+            + subscribers.group_size(Group::StandbyRelays);
+        let media_rate = sum_rates(Group::PushViewers) + sum_rates(Group::PushRelays);
+        Usage {
+            deviation_bytes_per_second: rates.compute_deviation(media_rate),
+            bytes_per_second: media_rate
+                + HEADER_BYTES_PER_SECOND * (viewer_count + child_count + standby_count) as u64,
+            viewer_count,
+            child_count,
+            ..self.feed().map(Feed::measure_usage).unwrap_or_default()
         }
     }
 
-    pub fn is_unused(&self) -> bool {
-        self.feed.is_none() && self.subscribers.is_empty()
+    pub fn handle_timeout(&mut self, scope: &mut Scope) {
+        self.feed.take_if(|feed| !feed.handle_timeout(scope));
+        if let Some(feed) = &self.feed {
+            self.balancer.regroup_viewers(scope, feed);
+        }
     }
 
-    pub fn measure_usage(&self) -> Usage {
-        Usage::measure(&self.subscribers, self.feed.as_deref())
+    /// See [`Balancer::shed_viewers`].
+    pub fn shed_viewers(&mut self, scope: &mut Scope, excess: u64, limit: u64) -> u64 {
+        self.feed.as_ref().map_or(0, |feed| {
+            self.balancer.shed_viewers(scope, feed, excess, limit)
+        })
     }
 
-    pub fn handle_timeout(&mut self, context: &mut Context) {
-        if self
-            .get_carrier(context)
-            .is_some_and(|mut carrier| !carrier.handle_timeout())
+    /// See [`Balancer::lower_quality`].
+    pub fn lower_quality(
+        &mut self,
+        scope: &mut Scope,
+        renditions: RenditionSet,
+        excess: u64,
+    ) -> u64 {
+        self.feed.as_ref().map_or(0, |feed| {
+            self.balancer.lower_quality(scope, feed, renditions, excess)
+        })
+    }
+
+    pub fn handle_subscribe(&mut self, scope: &mut Scope, peer: Peer, subscription: Subscription) {
+        let Subscription {
+            mode,
+            is_insisting,
+            is_browser,
+            ..
+        } = subscription;
+        let (now, connection) = (scope.now, peer.connection);
+        let role = match peer.relay {
+            None => Role::Viewer,
+            Some(_) if is_insisting => Role::Child,
+            Some(_) => Role::Passive,
+        };
+        let previous = scope.subscribers.get(connection);
+        let is_random_arrival = previous.is_none() && role == Role::Viewer && !is_insisting;
+        let subscriber = Subscriber {
+            role,
+            mode,
+            is_sampled: previous.map_or(is_random_arrival, |previous| previous.is_sampled),
+            is_browser,
+            start: match subscription.start {
+                Start::Position(position) => position,
+                Start::Keyframe => Position::default(),
+            },
+            renditions: scope.subscribers.get_selection(connection),
+        };
+        if previous.is_none() {
+            scope
+                .context
+                .send_channel_records(connection, scope.channel);
+            scope.subscribers.insert(
+                now,
+                connection,
+                Subscriber {
+                    mode: SubscriptionMode::Control,
+                    ..subscriber
+                },
+            );
+        }
+        let previous_mode = previous.map_or(SubscriptionMode::Control, |previous| previous.mode);
+        if mode > previous_mode
+            && let Err(reason) =
+                check_subscription(scope, self.feed(), peer, subscription, previous_mode)
         {
-            self.feed = None;
+            return self.refer_subscriber(
+                scope,
+                connection,
+                role == Role::Viewer,
+                is_browser,
+                reason,
+            );
         }
-        self.regroup_viewers(context);
+        scope.subscribers.insert(now, connection, subscriber);
+        self.send_acceptance(scope, connection, subscriber);
+        if mode == SubscriptionMode::Control || role == Role::Passive && self.feed.is_none() {
+            return;
+        }
+        // A relay that joins the swarm by its own estimate is about to become a source.
+        let is_joining = is_random_arrival && self.feed.is_none();
+        let feed = self.start_feed(scope);
+        feed.update_renditions(scope);
+        if mode == SubscriptionMode::Push {
+            feed.start_push(scope, peer, subscription.start);
+        } else if is_joining {
+            feed.fetch_payloads(scope, None);
+        }
+        if feed.upstream_count() == 0 {
+            feed.attach_upstreams(scope);
+        }
+    }
+
+    pub fn handle_selection(&mut self, scope: &mut Scope, peer: Peer, renditions: RenditionSet) {
+        if let Err(index) = check_selection(scope, self.feed(), peer, renditions) {
+            return send_rendition_limit(scope, peer.connection, index);
+        }
+        scope
+            .subscribers
+            .set_selection(scope.now, peer.connection, renditions);
+        if let Some(feed) = self.feed_mut() {
+            feed.update_renditions(scope);
+        }
+    }
+
+    /// A full relay refers a viewer that it does not push to. Otherwise the viewers of one congested
+    /// relay would congest their standbys, and the viewers of those the next.
+    pub fn handle_get_parts(
+        &mut self,
+        scope: &mut Scope,
+        peer: Peer,
+        first: Position,
+        last: Position,
+    ) {
+        match scope.subscribers.get(peer.connection) {
+            Some(subscriber)
+                if subscriber.role == Role::Viewer
+                    && subscriber.mode != SubscriptionMode::Push
+                    && !has_room_for_failover(scope, self.feed(), peer) =>
+            {
+                self.refer_subscriber(
+                    scope,
+                    peer.connection,
+                    true,
+                    subscriber.is_browser,
+                    ReferralReason::Full,
+                );
+            }
+            _ => self
+                .start_feed(scope)
+                .serve_request(scope, peer, first..=last),
+        }
+    }
+
+    pub fn handle_publish(&mut self, scope: &mut Scope, connection: ConnectionId) {
+        scope
+            .context
+            .send_channel_records(connection, scope.channel);
+        if let Some(evicted) = self.start_feed(scope).add_publisher(scope, connection) {
+            refuse_publisher(scope, evicted, ReferralReason::Full);
+        }
+    }
+
+    /// Passes a record of this channel to its publishers and subscribers.
+    pub fn handle_record(&mut self, scope: &mut Scope, record: &ControlRecord) {
+        let publishers = self.feed().into_iter().flat_map(Feed::iter_publishers);
+        let connections = publishers
+            .chain(scope.subscribers.iter().map(|(connection, _)| connection))
+            .collect();
+        scope.context.outbox.broadcast(
+            connections,
+            ControlMessage::Records(vec![record.clone()]),
+            Priority::Control,
+        );
+        if let Some(feed) = self.feed_mut() {
+            feed.update_floor(scope);
+        }
+    }
+
+    /// Sends a referral, and leaves the subscription in `Control` mode.
+    pub fn refer_subscriber(
+        &mut self,
+        scope: &mut Scope,
+        connection: ConnectionId,
+        is_viewer: bool,
+        is_browser: bool,
+        reason: ReferralReason,
+    ) {
+        let (channel, renditions) = (scope.channel, scope.subscribers.get_selection(connection));
+        let subscriber = Subscriber {
+            role: if is_viewer {
+                Role::Viewer
+            } else {
+                Role::Passive
+            },
+            mode: SubscriptionMode::Control,
+            is_sampled: scope
+                .subscribers
+                .get(connection)
+                .is_some_and(|subscriber| subscriber.is_sampled),
+            is_browser,
+            start: Position::default(),
+            renditions,
+        };
+        scope.subscribers.insert(scope.now, connection, subscriber);
+        let is_full = reason == ReferralReason::Full;
+        scope.context.stats.referrals_total += u64::from(reason == ReferralReason::NotCarried);
+        scope.context.stats.refusals_total += u64::from(is_full);
+        let (feed, mut relays, mut retry_after_ms) =
+            (self.feed.as_deref(), Vec::new(), get_retry_after_ms(reason));
+        if is_viewer && scope.context.control.is_admitted(channel) {
+            if is_full {
+                relays = self.balancer.choose_alternatives(scope, feed);
+            }
+            if is_full
+                && scope.peer_loads.is_network_busy()
+                && let Some(index) = get_rates(feed).find_lower_index(renditions)
+            {
+                send_rendition_limit(scope, connection, index);
+                retry_after_ms = 0;
+            }
+            relays = complete_referral(scope, feed, reason, is_browser, relays);
+        }
+        scope.send_control(
+            connection,
+            LiveMessage::Referral {
+                channel,
+                reason,
+                relays,
+                retry_after_ms,
+            },
+        );
     }
 
     /// Refuses every publisher and subscriber, and stops carrying the channel.
-    pub fn drop_feed(&mut self, context: &mut Context, reason: ReferralReason) {
-        let publishers = self.feed.iter().flat_map(|feed| &feed.publishers);
-        let refusal = IngestMessage::Refused {
-            channel: self.id,
-            reason,
-            retry_after_ms: get_retry_after_ms(reason),
-        };
-        context.outbox.broadcast(
-            publishers.map(|publisher| publisher.connection).collect(),
-            refusal,
-            Priority::Control,
-        );
-        for (connection, subscriber) in Vec::from_iter(self.subscribers.iter()) {
+    pub fn drop_feed(&mut self, scope: &mut Scope, reason: ReferralReason) {
+        for (connection, subscriber) in Vec::from_iter(scope.subscribers.iter()) {
             if subscriber.receives_media() || reason == ReferralReason::NotAdmitted {
-                self.refer_connection(
-                    context,
+                self.refer_subscriber(
+                    scope,
                     connection,
                     subscriber.role == Role::Viewer,
-                    reason,
                     subscriber.is_browser,
+                    reason,
                 );
             }
         }
-        self.start_carrying(context).detach_upstreams();
-        self.feed = None;
-    }
-
-    /// Returns the carrier, if the channel has a feed.
-    pub fn get_carrier<'a>(&'a mut self, context: &'a mut Context) -> Option<Carrier<'a>> {
-        self.feed.is_some().then(|| self.start_carrying(context))
-    }
-
-    /// Returns the carrier, and creates the feed if there is none.
-    pub fn start_carrying<'a>(&'a mut self, context: &'a mut Context) -> Carrier<'a> {
-        let (channel, now) = (self.id, context.now.instant);
-        let feed = self.feed.get_or_insert_with(|| {
-            Box::new(Feed::new(
-                now,
-                channel,
-                context.control.records().floor(channel),
-            ))
-        });
-        Carrier {
-            channel,
-            now,
-            feed,
-            subscribers: &mut self.subscribers,
-            placement: &mut self.placement,
-            context,
+        if let Some(mut feed) = self.feed.take() {
+            feed.iter_publishers()
+                .for_each(|connection| refuse_publisher(scope, connection, reason));
+            feed.leave_swarm(scope);
         }
     }
 
-    pub fn to_stats(&self) -> Option<ChannelStats> {
-        let feed = self.feed.as_deref().filter(|feed| feed.is_attached())?;
-        let Usage {
-            viewer_count,
-            child_count,
-            ..
-        } = self.measure_usage();
-        Some(ChannelStats {
-            channel: self.id,
-            tier: feed.search.tier,
-            has_publisher: feed.has_publisher(),
-            head: feed.head_position(),
-            bytes_per_second: feed.bytes_per_second.unwrap_or(0),
-            viewer_count,
-            child_count,
-            upstream_count: feed.upstreams.len(),
-        })
+    fn send_acceptance(&self, scope: &mut Scope, connection: ConnectionId, subscriber: Subscriber) {
+        let (channel, mode) = (scope.channel, subscriber.mode);
+        let feed = self
+            .feed()
+            .filter(|feed| subscriber.role != Role::Passive || feed.is_root(scope));
+        let latest = feed
+            .filter(|feed| feed.is_fetching())
+            .and_then(Feed::latest);
+        // A relay would take the head of an offline channel for an offer of its parts.
+        let head = latest.map(|latest| latest.to_signed()).or_else(|| {
+            scope
+                .context
+                .get_stored_head(channel)
+                .filter(|_| subscriber.role == Role::Viewer)
+        });
+        let offered = feed.and_then(Feed::get_offered_head).filter(|offered| {
+            subscriber.receives_media()
+                && head
+                    .as_ref()
+                    .is_none_or(|head| head.position < offered.position)
+        });
+        let oldest_sequence = self.feed().and_then(Feed::get_oldest_stored_sequence);
+        scope.send_control(
+            connection,
+            LiveMessage::Subscribed {
+                channel,
+                mode,
+                head,
+                oldest_sequence,
+            },
+        );
+        if let Some(offered) = offered {
+            scope.send_control(connection, LiveMessage::Header(offered.to_signed()));
+        }
     }
+}
+
+pub(super) fn refuse_publisher(
+    scope: &mut Scope,
+    connection: ConnectionId,
+    reason: ReferralReason,
+) {
+    let (channel, retry_after_ms) = (scope.channel, get_retry_after_ms(reason));
+    scope.send_control(
+        connection,
+        IngestMessage::Refused {
+            channel,
+            reason,
+            retry_after_ms,
+        },
+    );
+}
+
+fn send_rendition_limit(scope: &mut Scope, connection: ConnectionId, index: usize) {
+    let (channel, first_index) = (scope.channel, index as u8);
+    scope.send_control(
+        connection,
+        LiveMessage::LimitRenditions {
+            channel,
+            first_index,
+        },
+    );
 }

@@ -15,7 +15,7 @@ const SMOOTHING_MS: u64 = 600;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Debug, Default)]
-pub(crate) struct CpuLoad {
+pub(super) struct CpuLoad {
     utilization_percent: u8,
     /// The work behind that utilization, in thousandths of a viewer.
     mean_work: u64,
@@ -37,17 +37,17 @@ impl CpuLoad {
 
     /// Scales the utilization, which lags behind a rush of viewers, to the current `work`.
     /// The result stops at 100, so child relays, which take load away, are still admitted.
-    pub(super) fn forecast_percent(&self, work: usize) -> u64 {
+    pub fn forecast_percent(&self, work: usize) -> u64 {
         self.scale_percent(compute_work(work).min(MAX_GROWTH_FACTOR * self.mean_work))
             .min(100)
     }
 
     /// The same without limits. An idle relay's fixed work stands in for a measurement.
-    pub(super) fn extrapolate_percent(&self, work: usize) -> u64 {
+    pub fn extrapolate_percent(&self, work: usize) -> u64 {
         self.scale_percent(compute_work(work))
     }
 
-    pub(super) fn is_saturated(&self) -> bool {
+    pub fn is_saturated(&self) -> bool {
         u64::from(self.utilization_percent) >= FULL_UTILIZATION_PERCENT.midpoint(100)
     }
 

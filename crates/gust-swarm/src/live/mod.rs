@@ -1,139 +1,183 @@
-//! Live delivery: subscriptions, the tiers of each channel's swarm and ingest.
+//! Live delivery: routes each message to its channel. `docs/swarm.md` describes the design.
+//!
+//! Each module uses only those before it: `load`, `placement` and `subscribers`; `scope`; `feed`;
+//! `admission`, `referral` and `balance`; `channel`; `table`; `shedding`.
 
 mod admission;
-mod backlog;
 mod balance;
 mod channel;
-mod congestion;
 mod cpu_load;
 mod deferred;
-mod delivery;
-mod dispatch;
 mod feed;
-mod freshness;
-mod health;
-mod ingest;
-mod links;
 mod load;
 mod peer_loads;
 mod placement;
-mod raid;
 mod referral;
-mod repair;
-mod source;
+mod scope;
+mod shedding;
 mod subscribers;
-mod topology;
-mod upstream;
-mod window;
+mod table;
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 use std::time::Duration;
 
-use gust_log::{ChannelId, ControlRecord, SignedHeader};
-use gust_wire::{ConnectionId, ControlMessage, Instant, LiveMessage, Priority, ReferralReason};
+use gust_log::{
+    ChannelId, ControlRecord, Delegated, RaidNotice, Rejection, RelayId, RenditionSet, SignedHeader,
+};
+use gust_wire::{
+    ConnectionId, IngestMessage, Instant, LiveMessage, Message, Priority, ReferralReason,
+};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use crate::ChannelStats;
+use crate::links::LinkFailure;
 use crate::relay::Context;
-use channel::Channel;
-pub(crate) use congestion::RepairBudget;
-use deferred::Deferred;
-use feed::{Carrier, Feed};
-pub(crate) use links::{LinkFailure, Links};
-pub(crate) use load::Load;
-pub(crate) use peer_loads::PeerLoads;
+use crate::{ChannelStats, RelayStats};
+use admission::try_start_feed;
+use channel::refuse_publisher;
+use deferred::{Deferred, DeferredMessage};
+use load::Load;
+use referral::get_retry_after_ms;
+use shedding::Shedder;
+use subscribers::Group;
 pub(crate) use subscribers::Peer;
+use table::ChannelTable;
 
-/// A feed is never dropped for lack of capacity once it is this old.
-const PROBATION_DURATION: Duration = Duration::from_secs(20);
-/// An overload must last this long before feeds are dropped, and again before more are.
-const OVERLOAD_DURATION: Duration = Duration::from_millis(750);
-/// Timers of one channel run at most this often.
-const TIMER_GRANULARITY: Duration = Duration::from_millis(1);
+/// Channels on one client connection: a wall of players, or a raid in progress.
+const MAX_CLIENT_CHANNEL_COUNT: usize = 16;
+/// Channels on one relay link. In a small network two relays share every channel.
+const MAX_RELAY_CHANNEL_COUNT: usize = 4096;
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(crate) struct Live {
-    channels: FxHashMap<ChannelId, Channel>,
+    table: ChannelTable,
     /// The channels that each accepted connection subscribes or publishes to.
     memberships: FxHashMap<ConnectionId, SmallVec<[ChannelId; 1]>>,
-    /// An entry is stale unless it equals its channel's `timer_at`.
-    timers: BinaryHeap<Reverse<(Instant, ChannelId)>>,
     deferred: Deferred,
-    shedding: balance::Shedding,
-    /// When the load last fitted the capacity, or channels were last shed.
-    fitted_at: Instant,
+    shedder: Shedder,
 }
 
 impl Live {
+    pub fn new(bandwidth_mbit: u32, cache_bytes: u64) -> Self {
+        Self {
+            table: ChannelTable::new(Load::new(bandwidth_mbit, cache_bytes)),
+            memberships: FxHashMap::default(),
+            deferred: Deferred::default(),
+            shedder: Shedder::default(),
+        }
+    }
+
+    pub fn set_limits(&mut self, bandwidth_mbit: u32, cache_bytes: u64) {
+        self.table.load.set_limits(bandwidth_mbit, cache_bytes);
+    }
+
     /// Returns whether `connection` subscribes or publishes to any channel.
     pub fn is_in_use(&self, connection: ConnectionId) -> bool {
         self.memberships.contains_key(&connection)
     }
 
     /// Returns whether any peer still sends or receives payloads here.
-    pub fn has_media_peers(&self, context: &Context) -> bool {
-        context.load.total.viewer_count + context.load.total.child_count > 0
-            || self.channels.values().any(|channel| {
-                channel
-                    .feed
-                    .as_ref()
-                    .is_some_and(|feed| feed.has_publisher())
-            })
+    pub fn has_media_peers(&self) -> bool {
+        let total = self.table.load.total();
+        total.viewer_count + total.child_count > 0
+            || self
+                .table
+                .iter_carried()
+                .any(|(.., feed)| feed.has_publisher())
+    }
+
+    /// Returns `stats` with the gauges of live delivery.
+    pub fn add_gauges(&self, stats: RelayStats) -> RelayStats {
+        let total = self.table.load.total();
+        RelayStats {
+            channel_count: total.feed_count,
+            viewer_count: total.viewer_count,
+            child_count: total.child_count,
+            cache_bytes: total.cache_bytes,
+            committed_bytes_per_second: total.bytes_per_second,
+            ..stats
+        }
     }
 
     pub fn channel_stats(&self) -> Vec<ChannelStats> {
-        let mut stats: Vec<_> = self
-            .channels
-            .values()
-            .filter_map(Channel::to_stats)
-            .collect();
+        let attached = self
+            .table
+            .iter_carried()
+            .filter(|(.., feed)| feed.is_attached());
+        let stats = attached.map(|(channel, entry, feed)| ChannelStats {
+            channel,
+            tier: feed.tier(),
+            has_publisher: feed.has_publisher(),
+            head: feed.head().map(|head| head.position),
+            bytes_per_second: feed
+                .head()
+                .map_or(0, |_| feed.rates().get_rate(RenditionSet::ALL)),
+            viewer_count: entry.usage.viewer_count,
+            child_count: entry.usage.child_count,
+            upstream_count: feed.upstream_count(),
+        });
+        let mut stats: Vec<_> = stats.collect();
         stats.sort_unstable_by_key(|stats| stats.channel);
         stats
     }
 
-    pub fn poll_timeout(&self) -> Option<Instant> {
-        self.timers.peek().map(|&Reverse((deadline, _))| deadline)
+    pub fn record_cpu_load(&mut self, now: Instant, percent: u8) {
+        self.table.load.record_cpu_load(now, percent);
     }
 
-    /// Runs the timers of the channels that are due.
+    /// Counts egress that is not media, which an overload multiplies.
+    pub fn record_overhead(&mut self, byte_count: usize) {
+        self.table.load.record_burst(byte_count as u64);
+    }
+
+    pub fn record_peer_load(&mut self, now: Instant, relay: RelayId, percent: u8) {
+        self.table.peer_loads.record_report(now, relay, percent);
+    }
+
+    /// Returns this relay's load if a report is due.
+    pub fn poll_load_report(&mut self, now: Instant) -> Option<u8> {
+        self.table.peer_loads.poll_report(now, &self.table.load)
+    }
+
+    /// Returns the report that a newly connected relay has missed.
+    pub fn get_load_report(&self) -> Option<u8> {
+        self.table.peer_loads.get_own_report()
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        self.table.get_first_timer().map(|(deadline, _)| deadline)
+    }
+
     pub fn handle_timeout(&mut self, context: &mut Context) {
-        while let Some(&Reverse((deadline, id))) = self.timers.peek()
-            && deadline <= context.now.instant
-        {
-            self.timers.pop();
-            self.update_channel(context, id, |channel, context| {
-                if channel
-                    .timer_at
-                    .take_if(|timer_at| *timer_at == deadline)
-                    .is_some()
-                {
-                    channel.handle_timeout(context);
-                }
-            });
-        }
+        self.table.handle_timeout(context);
     }
 
     /// Runs the periodic work that belongs to no channel.
     pub fn handle_tick(&mut self, context: &mut Context, interval: Duration) {
-        context.load.decay_backlog(interval);
+        let (now, load) = (context.now.instant, &mut self.table.load);
+        load.decay_bursts(interval);
         context
             .budgets
-            .set_channel_count(context.load.total.feed_count);
-        for connection in
-            context
-                .links
-                .check_liveness(context.now.instant, &context.budgets, &mut context.outbox)
+            .set_spare_downlink(load.compute_spare_downlink());
+        context.budgets.set_channel_count(load.total().feed_count);
+        context
+            .archive
+            .grant_reader_allowance(load.compute_reader_allowance(interval));
+        for connection in context
+            .links
+            .check_liveness(now, &context.budgets, &mut context.outbox)
         {
             self.close_link(context, connection, LinkFailure::Unreachable);
         }
-        context
-            .archive
-            .grant_reader_allowance(context.load.compute_reader_allowance(interval));
-        self.shed_load(context);
-        self.shed_channels(context);
-        self.expire_deferred(context);
+        self.shedder.shed_load(context, &mut self.table);
+        for entry in self.deferred.extract_expired(now) {
+            self.refuse_message(
+                context,
+                entry.peer,
+                entry.channel,
+                &entry.message,
+                ReferralReason::Unsynchronized,
+            );
+        }
     }
 
     pub fn handle_connected(&mut self, context: &mut Context, connection: ConnectionId) {
@@ -142,9 +186,8 @@ impl Live {
                 .links
                 .handle_connected(context.now.instant, &mut context.outbox, connection)
         {
-            self.update_carrier(context, id, |carrier| {
-                carrier.subscribe_upstream(connection)
-            });
+            self.table
+                .update_feed(context, id, |feed, scope| feed.subscribe_upstreams(scope));
         }
     }
 
@@ -161,8 +204,8 @@ impl Live {
             connection,
             failure,
         ) {
-            self.update_carrier(context, id, |carrier| {
-                carrier.handle_upstream_lost(connection)
+            self.table.update_feed(context, id, |feed, scope| {
+                feed.replace_upstream(scope, connection)
             });
         }
     }
@@ -171,29 +214,21 @@ impl Live {
     pub fn remove_connection(&mut self, context: &mut Context, connection: ConnectionId) {
         self.deferred.remove_connection(connection);
         for id in self.memberships.remove(&connection).unwrap_or_default() {
-            self.update_channel(context, id, |channel, context| {
-                channel.subscribers.remove(connection);
-                if let Some(mut carrier) = channel.get_carrier(context) {
-                    carrier.remove_publisher(connection);
+            self.table.update_channel(context, id, |channel, scope| {
+                scope.subscribers.remove(connection);
+                if let Some(feed) = channel.feed_mut() {
+                    feed.remove_publisher(connection);
                 }
             });
         }
     }
 
     /// Announces each head again, since the dropped message may have been a broadcast's last.
-    pub fn handle_overflow(&mut self, context: &mut Context, connection: ConnectionId) {
-        let channels = self
-            .memberships
-            .get(&connection)
-            .into_iter()
-            .flatten()
-            .filter_map(|id| self.channels.get(id));
-        for channel in channels {
-            if channel
-                .subscribers
-                .get(connection)
-                .is_some_and(|subscriber| subscriber.receives_media())
-                && let Some(latest) = channel.feed.as_ref().and_then(|feed| feed.window.latest())
+    pub fn handle_overflow(&self, context: &mut Context, connection: ConnectionId) {
+        let ids = self.memberships.get(&connection).into_iter().flatten();
+        for entry in ids.filter_map(|&id| self.table.get(id)) {
+            if entry.subscribers.receives_media(connection)
+                && let Some(latest) = entry.channel.feed().and_then(|feed| feed.latest())
             {
                 context
                     .outbox
@@ -204,147 +239,296 @@ impl Live {
 
     /// Shows `header` to the publishers of its channel that cannot have signed it.
     pub fn notify_publishers(&self, context: &mut Context, header: SignedHeader) {
-        let publishers = self
-            .get_feed(header.channel)
-            .into_iter()
-            .flat_map(|feed| &feed.publishers);
-        let connections = publishers
-            .filter(|publisher| !publisher.may_have_signed(&header))
-            .map(|publisher| publisher.connection)
-            .collect();
-        context
-            .outbox
-            .broadcast(connections, LiveMessage::Witness(header), Priority::Control);
+        if let Some(feed) = self.table.get_feed(header.channel) {
+            let connections = feed.iter_unaware_publishers(&header).collect();
+            context
+                .outbox
+                .broadcast(connections, LiveMessage::Witness(header), Priority::Control);
+        }
     }
 
     /// Applies a record that improved the record set.
     pub fn handle_record(&mut self, context: &mut Context, record: &ControlRecord) {
-        match record {
-            ControlRecord::Denial(denial)
-                if denial.subject == context.control.advertisement().id().into() =>
-            {
-                self.drop_uncarriable(context)
-            }
-            _ => self.apply_record(context, record.key().subject.into(), record),
-        }
-    }
-
-    /// Ends delivery of each channel that the network or the operator no longer admits.
-    pub fn drop_uncarriable(&mut self, context: &mut Context) {
-        let ids = self.channels.keys().copied();
-        for id in ids
-            .filter(|&id| !context.is_carriable(id))
-            .collect::<Vec<_>>()
+        let subject = record.key().subject;
+        if matches!(record, ControlRecord::Denial(_))
+            && subject == context.control.advertisement().id().into()
         {
-            self.update_channel(context, id, |channel, context| {
-                channel.drop_feed(context, ReferralReason::NotAdmitted)
-            });
+            return self.drop_uncarriable(context);
+        }
+        if self.table.get(subject.into()).is_some() {
+            self.table
+                .update_channel(context, subject.into(), |channel, scope| {
+                    if record.channel().is_some()
+                        || matches!(record, ControlRecord::ChannelAttribute(_))
+                    {
+                        channel.handle_record(scope, record);
+                    } else if !scope.context.control.is_admitted(scope.channel) {
+                        channel.drop_feed(scope, ReferralReason::NotAdmitted);
+                    }
+                });
         }
     }
 
-    fn apply_record(&mut self, context: &mut Context, id: ChannelId, record: &ControlRecord) {
-        if !self.channels.contains_key(&id) {
-            return;
-        }
-        self.update_channel(context, id, |channel, context| {
-            let subscribers: Vec<_> = channel
-                .subscribers
-                .iter()
-                .map(|(connection, _)| connection)
-                .collect();
-            let publishers = channel
-                .feed
-                .iter()
-                .flat_map(|feed| &feed.publishers)
-                .map(|publisher| publisher.connection);
-            if record.channel().is_some() {
-                let message = ControlMessage::Records(vec![record.clone()]);
-                context.outbox.broadcast(
-                    publishers.chain(subscribers).collect(),
-                    message,
-                    Priority::Control,
-                );
-                if let Some(mut carrier) = channel.get_carrier(context) {
-                    carrier.update_floor();
-                }
-            } else if !context.control.is_admitted(id) {
-                channel.drop_feed(context, ReferralReason::NotAdmitted);
+    /// Drops every channel that the network or the operator no longer admits.
+    pub fn drop_uncarriable(&mut self, context: &mut Context) {
+        for id in self.table.list_ids() {
+            if !context.is_carriable(id) {
+                self.table.update_channel(context, id, |channel, scope| {
+                    channel.drop_feed(scope, ReferralReason::NotAdmitted)
+                });
             }
-        });
-    }
-
-    /// Admission works from estimates. When they were too low, the newest feeds without viewers go.
-    fn shed_channels(&mut self, context: &mut Context) {
-        let (now, excess_count) = (context.now.instant, context.load.count_excess_feeds());
-        if excess_count > 0 && now - self.fitted_at < OVERLOAD_DURATION {
-            return;
-        }
-        self.fitted_at = now;
-        if excess_count == 0 {
-            return;
-        }
-        let unwatched = self.channels.values().filter(|channel| {
-            channel
-                .subscribers
-                .group_size(subscribers::Group::PushViewers)
-                == 0
-        });
-        let mut newest: Vec<_> = unwatched
-            .filter_map(|channel| {
-                let feed = channel
-                    .feed
-                    .as_ref()
-                    .filter(|feed| !feed.publishers.is_empty() || channel.placement.is_home())?;
-                Some((now - feed.created_at, channel.id))
-                    .filter(|&(age, _)| age < PROBATION_DURATION)
-            })
-            .collect();
-        newest.sort_unstable();
-        for (_, id) in newest.into_iter().take(excess_count) {
-            self.update_channel(context, id, |channel, context| {
-                channel.drop_feed(context, ReferralReason::Full)
-            });
         }
     }
 
-    fn get_feed(&self, id: ChannelId) -> Option<&Feed> {
-        self.channels.get(&id)?.feed.as_deref()
-    }
-
-    /// Runs `update` on a channel, then brings the load, the timer heap and the table up to date.
-    fn update_channel<T>(
-        &mut self,
-        context: &mut Context,
-        id: ChannelId,
-        update: impl FnOnce(&mut Channel, &mut Context) -> T,
-    ) -> T {
-        let channel = self.channels.entry(id).or_insert_with(|| Channel::new(id));
-        let old_usage = channel.measure_usage();
-        let result = update(channel, context);
+    /// Handles a [`Message::Live`] or a [`Message::Ingest`].
+    pub fn handle_message(&mut self, context: &mut Context, peer: Peer, message: Message) {
+        let id = match &message {
+            Message::Live(message) => message.channel(),
+            Message::Ingest(IngestMessage::Publish(channel)) => *channel,
+            _ => return,
+        };
+        if is_ready_for(context, id, &message) {
+            return self.process_message(context, peer, id, message);
+        }
         context
-            .load
-            .replace_usage(old_usage, channel.measure_usage());
-        if let Some(feed) = &channel.feed {
-            let deadline = feed.wake_at.max(context.now.instant + TIMER_GRANULARITY);
-            if channel.timer_at.is_none_or(|timer_at| deadline < timer_at) {
-                channel.timer_at = Some(deadline);
-                self.timers.push(Reverse((deadline, id)));
-            }
-        } else if channel.is_unused() {
-            self.channels.remove(&id);
+            .control
+            .request_channel(context.now, &mut context.outbox, id);
+        if let Some(message) = self.deferred.push(context.now.instant, peer, id, message) {
+            self.refuse_message(context, peer, id, &message, ReferralReason::Unsynchronized);
         }
-        result
     }
 
-    /// Runs `update` on a channel if it has a feed.
-    fn update_carrier<T>(
+    /// Handles the deferred messages of every channel that has caught up.
+    pub fn resume_deferred(&mut self, context: &mut Context) {
+        for id in self.deferred.list_channels() {
+            self.resume_channel(context, id);
+        }
+    }
+
+    /// Handles the deferred messages of channel `id`, if it has caught up.
+    pub fn resume_channel(&mut self, context: &mut Context, id: ChannelId) {
+        let is_ready = |entry: &DeferredMessage| is_ready_for(context, id, &entry.message);
+        for entry in self.deferred.extract_messages(id, is_ready) {
+            self.process_message(context, entry.peer, id, entry.message);
+        }
+    }
+
+    fn process_message(
         &mut self,
         context: &mut Context,
+        peer: Peer,
         id: ChannelId,
-        update: impl FnOnce(&mut Carrier) -> T,
-    ) -> Option<T> {
-        self.update_channel(context, id, |channel, context| {
-            channel.get_carrier(context).as_mut().map(update)
-        })
+        message: Message,
+    ) {
+        // A denial removes the feed, so the data path needs no look-up in the record set.
+        let has_feed = self.table.get_feed(id).is_some();
+        if !has_feed && !context.is_carriable(id) {
+            return self.refuse_message(context, peer, id, &message, ReferralReason::NotAdmitted);
+        }
+        let connection = peer.connection;
+        match message {
+            Message::Live(LiveMessage::Subscribe(subscription))
+                if self.add_membership(peer, id) =>
+            {
+                self.table.update_channel(context, id, |channel, scope| {
+                    channel.handle_subscribe(scope, peer, subscription)
+                });
+            }
+            Message::Live(LiveMessage::SelectRenditions { renditions, .. })
+                if self.add_membership(peer, id) =>
+            {
+                self.table.update_channel(context, id, |channel, scope| {
+                    channel.handle_selection(scope, peer, renditions)
+                });
+            }
+            Message::Ingest(_)
+                if self.admit_publisher(context, id) && self.add_membership(peer, id) =>
+            {
+                self.table.update_channel(context, id, |channel, scope| {
+                    channel.handle_publish(scope, connection)
+                });
+            }
+            Message::Live(LiveMessage::GetParts { first, last, .. }) if has_feed => {
+                self.table.update_channel(context, id, |channel, scope| {
+                    channel.handle_get_parts(scope, peer, first, last)
+                });
+            }
+            Message::Live(LiveMessage::Raid(notice)) => {
+                let result = self.handle_raid(context, notice);
+                context.record_result(connection, result);
+            }
+            Message::Live(
+                LiveMessage::Subscribe(_)
+                | LiveMessage::Unsubscribe(_)
+                | LiveMessage::GetParts { .. },
+            )
+            | Message::Ingest(_) => {
+                self.refuse_message(context, peer, id, &message, ReferralReason::Full);
+            }
+            Message::Live(message) if has_feed => {
+                let result = self.table.update_feed(context, id, |feed, scope| {
+                    feed.handle_message(scope, connection, message)
+                });
+                context.record_result(connection, result.unwrap_or(Ok(())));
+            }
+            _ => {}
+        }
     }
+
+    /// Answers a request that the relay cannot serve, and applies what only removes state.
+    fn refuse_message(
+        &mut self,
+        context: &mut Context,
+        peer: Peer,
+        id: ChannelId,
+        message: &Message,
+        reason: ReferralReason,
+    ) {
+        let connection = peer.connection;
+        match *message {
+            Message::Live(LiveMessage::Subscribe(subscription))
+                if self.add_membership(peer, id) =>
+            {
+                context.send_channel_records(connection, id);
+                self.table.update_channel(context, id, |channel, scope| {
+                    channel.refer_subscriber(
+                        scope,
+                        connection,
+                        peer.relay.is_none(),
+                        subscription.is_browser,
+                        reason,
+                    )
+                });
+            }
+            Message::Live(LiveMessage::Subscribe(_)) => {
+                let (relays, retry_after_ms) = (Vec::new(), get_retry_after_ms(reason));
+                context.outbox.send_control(
+                    connection,
+                    LiveMessage::Referral {
+                        channel: id,
+                        reason,
+                        relays,
+                        retry_after_ms,
+                    },
+                );
+            }
+            Message::Live(LiveMessage::SelectRenditions { renditions, .. })
+                if self.add_membership(peer, id) =>
+            {
+                self.table.update_channel(context, id, |channel, scope| {
+                    channel.handle_selection(scope, peer, renditions)
+                });
+            }
+            Message::Live(LiveMessage::GetParts { first, .. })
+                if reason != ReferralReason::Unsynchronized =>
+            {
+                context.outbox.send_control(
+                    connection,
+                    LiveMessage::Unavailable {
+                        channel: id,
+                        position: first,
+                        oldest: None,
+                    },
+                );
+            }
+            Message::Live(LiveMessage::Unsubscribe(_)) => {
+                self.handle_unsubscribe(context, connection, id)
+            }
+            Message::Live(LiveMessage::Referral { .. }) => {
+                self.table.update_feed(context, id, |feed, scope| {
+                    feed.replace_upstream(scope, connection)
+                });
+            }
+            Message::Ingest(_) => self.table.update_channel(context, id, |_, scope| {
+                refuse_publisher(scope, connection, reason)
+            }),
+            _ => {}
+        }
+    }
+
+    fn handle_unsubscribe(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        id: ChannelId,
+    ) {
+        let is_publishing = self.table.update_channel(context, id, |channel, scope| {
+            scope.subscribers.remove(connection);
+            channel.feed().is_some_and(|feed| {
+                feed.iter_publishers()
+                    .any(|publisher| publisher == connection)
+            })
+        });
+        if !is_publishing && let Some(channels) = self.memberships.get_mut(&connection) {
+            channels.retain(|channel| *channel != id);
+            if channels.is_empty() {
+                self.memberships.remove(&connection);
+            }
+        }
+    }
+
+    /// Forwards a new notice, and starts fetching its target if this relay pushes to any viewer.
+    fn handle_raid(
+        &mut self,
+        context: &mut Context,
+        notice: Delegated<RaidNotice>,
+    ) -> Result<(), Rejection> {
+        let target = notice.target;
+        let viewer_count = self
+            .table
+            .update_feed(context, notice.channel, |feed, scope| {
+                let is_moving = feed.forward_raid(scope, notice)?
+                    && scope.subscribers.group_size(Group::PushViewers) > 0;
+                Ok::<_, Rejection>(
+                    is_moving.then(|| scope.subscribers.project_viewer_count(scope.now)),
+                )
+            });
+        if let Some(viewer_count) = viewer_count.unwrap_or(Ok(None))?
+            && context.is_carriable(target)
+            && self.table.has_room_for(target)
+        {
+            self.table
+                .update_channel(context, target, |channel, scope| {
+                    channel
+                        .start_feed(scope)
+                        .expect_viewers(scope, viewer_count)
+                });
+        }
+        Ok(())
+    }
+
+    fn admit_publisher(&mut self, context: &mut Context, id: ChannelId) -> bool {
+        !context.is_draining
+            && self.table.update_channel(context, id, |channel, scope| {
+                try_start_feed(scope, channel.feed(), false)
+            })
+    }
+
+    /// Records that `peer` uses channel `id`, unless that exceeds a limit.
+    fn add_membership(&mut self, peer: Peer, id: ChannelId) -> bool {
+        if !self.table.has_room_for(id) {
+            return false;
+        }
+        let limit = if peer.relay.is_some() {
+            MAX_RELAY_CHANNEL_COUNT
+        } else {
+            MAX_CLIENT_CHANNEL_COUNT
+        };
+        let channels = self.memberships.entry(peer.connection).or_default();
+        if !channels.contains(&id) {
+            if channels.len() >= limit {
+                return false;
+            }
+            channels.push(id);
+        }
+        true
+    }
+}
+
+/// A publisher starts above the head that it is told, so the stored head must be known first.
+fn is_ready_for(context: &Context, channel: ChannelId, message: &Message) -> bool {
+    context
+        .control
+        .is_channel_synchronized(context.now, channel)
+        && (!matches!(message, Message::Ingest(_)) || context.archive.is_ready())
 }

@@ -7,8 +7,7 @@ use gust_log::{Advertisement, MAX_RANK_WEIGHT_MBIT, RelayId};
 use gust_wire::Instant;
 use rustc_hash::FxHashMap;
 
-use super::admission::NEW_VIEWER_PERCENT;
-use super::load::{Load, compute_reserve, convert_mbit};
+use super::load::{Load, NEW_VIEWER_PERCENT, compute_reserve, convert_mbit};
 use super::placement::MAX_WEIGHT_FACTOR;
 
 /// Loads below this are not reported.
@@ -22,6 +21,8 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(5);
 const SIGNIFICANT_PERCENT: u8 = 3;
 /// A peer counts as delivering for this long after its last prompt announcement.
 const SERVICE_LIFETIME: Duration = Duration::from_millis(1200);
+/// Above this mean load the peers count as full.
+const FULL_PERCENT: u64 = 90;
 const OVERLOAD_DURATION: Duration = Duration::from_secs(3);
 /// A relay sheds viewers once it has used its peers' mean headroom divided by this.
 const SHED_MARGIN_DIVISOR: u64 = 4;
@@ -33,7 +34,7 @@ const MAX_SHED_PERCENT: u64 = NEW_VIEWER_PERCENT - 3;
 /// A relay speaks only for itself. A false report can send viewers away from it, or attract a
 /// bounded share for as long as it delivers.
 #[derive(Debug, Default)]
-pub(crate) struct PeerLoads {
+pub(super) struct PeerLoads {
     peers: FxHashMap<RelayId, PeerLoad>,
     /// The mean load of the peers that deliver, weighted by capacity.
     level_percent: u64,
@@ -77,12 +78,7 @@ impl PeerLoads {
     }
 
     /// Records that `relay` is a prompt upstream of some channel.
-    pub(super) fn record_service(
-        &mut self,
-        now: Instant,
-        relay: &Advertisement,
-        proximity_factor: u64,
-    ) {
+    pub fn record_service(&mut self, now: Instant, relay: &Advertisement, proximity_factor: u64) {
         let peer = self.peers.entry(relay.id()).or_default();
         if peer.served_at.replace(now).is_none() {
             peer.domain = relay.domain().clone();
@@ -93,7 +89,7 @@ impl PeerLoads {
     }
 
     /// Recomputes the peers' mean load, and removes the peers of which nothing is known any more.
-    pub(super) fn update_level(&mut self, now: Instant) {
+    pub fn update_level(&mut self, now: Instant) {
         self.peers.retain(|_, peer| {
             peer.is_serving(now) || peer.get_percent(now) > MIN_REPORTED_PERCENT.into()
         });
@@ -108,25 +104,35 @@ impl PeerLoads {
         self.level_percent = weighted_sum
             .checked_div(capacity)
             .unwrap_or(MAX_SHED_PERCENT);
-        self.full_since =
-            (self.level_percent >= NEW_VIEWER_PERCENT).then(|| self.full_since.unwrap_or(now));
+        self.full_since = (capacity > 0 && self.level_percent > FULL_PERCENT)
+            .then(|| self.full_since.unwrap_or(now));
     }
 
     /// Returns whether the peers have been full for longer than the backlogs of a failure last.
-    pub(super) fn is_network_overloaded(&self, now: Instant) -> bool {
+    pub fn is_network_overloaded(&self, now: Instant) -> bool {
         self.full_since
             .is_some_and(|since| now - since >= OVERLOAD_DURATION)
     }
 
+    /// Returns whether the peers have no room for new viewers.
+    pub fn is_network_full(&self) -> bool {
+        self.full_since.is_some()
+    }
+
+    /// Returns whether the peers have too little room to take this relay's viewers.
+    pub fn is_network_busy(&self) -> bool {
+        self.level_percent > MIN_DRAWN_PERCENT
+    }
+
     /// Returns the load above which this relay sheds viewers.
-    pub(super) fn get_shed_percent(&self) -> u64 {
+    pub fn get_shed_percent(&self) -> u64 {
         (self.level_percent + (100 - self.level_percent).div_ceil(SHED_MARGIN_DIVISOR))
             .clamp(MIN_SHED_PERCENT, MAX_SHED_PERCENT)
     }
 
     /// Returns the share of its capacity that `relay` can still give to new viewers. An unknown relay
     /// is judged by the peers in its failure domain, which alone cannot exclude it.
-    pub(super) fn estimate_spare_percent(&self, now: Instant, relay: &Advertisement) -> u64 {
+    pub fn estimate_spare_percent(&self, now: Instant, relay: &Advertisement) -> u64 {
         let percent = match self.peers.get(&relay.id()) {
             Some(peer) if peer.is_serving(now) => peer.get_percent(now),
             peer => {
@@ -140,13 +146,13 @@ impl PeerLoads {
     }
 
     /// Returns the bytes a second that bring `relay` to a load of `percent`, if it delivers.
-    pub(super) fn estimate_spare(&self, now: Instant, relay: RelayId, percent: u64) -> Option<u64> {
+    pub fn estimate_spare(&self, now: Instant, relay: RelayId, percent: u64) -> Option<u64> {
         self.peers.get(&relay)?.estimate_spare(now, percent)
     }
 
     /// Returns the peers that deliver and have `min_spare` bytes a second below a load of
     /// `percent`, each with a weight for a random choice.
-    pub(super) fn weigh_peers(
+    pub fn weigh_peers(
         &self,
         now: Instant,
         percent: u64,

@@ -1,4 +1,4 @@
-//! A channel's rank order, cached to the depth in use, and its division into tiers.
+//! A channel's rank order, cached to the depth in use, and the ranks that should carry it.
 
 use std::ops::Range;
 
@@ -6,11 +6,12 @@ use gust_log::{Advertisement, ChannelId, HOME_COUNT, RelayId};
 
 use crate::control::{ControlPlane, Roster};
 
-/// Tier 1 has four relays for each home. More would overload small homes.
-const FIRST_TIER_SIZE: usize = 4 * HOME_COUNT;
-/// Each later tier is this many times the preceding one, among which a child can avoid small parents.
-const TIER_FACTOR: usize = 16;
-
+/// Random relays to which each viewer subscribes. They make a relay's subscribers a sample of the
+/// audience.
+const SUBSCRIPTIONS_PER_VIEWER: usize = 5;
+/// Viewers for each relay beyond the homes that carries a channel. Relay-to-relay traffic is about
+/// its inverse. The homes alone serve one and a half times as many.
+const VIEWERS_PER_CARRIER: usize = 100;
 /// Limits the viewers that an inflated weight attracts.
 pub(super) const MAX_REACH: usize = 8;
 /// Limits a weight to this multiple of the typical one, for the same reason.
@@ -32,7 +33,7 @@ impl Placement {
     pub fn update(&mut self, control: &ControlPlane, channel: ChannelId, depth: usize) {
         let roster = control.records().roster();
         // Rounding up makes a growing swarm rank the roster only a few times.
-        let min_depth = get_tier_ranks(1).end;
+        let min_depth = roster.tier_shape().get_ranks(1).end;
         let depth = (min_depth * depth.div_ceil(min_depth).next_power_of_two()).min(roster.len());
         if self.roster_generation == roster.generation() && self.order.len() >= depth {
             return;
@@ -46,7 +47,7 @@ impl Placement {
         self.order = order.into_iter().map(|index| index as u32).collect();
         self.roster_generation = roster.generation();
         let mut weights: Vec<_> = self
-            .get_relays(roster, 0..get_tier_ranks(1).end)
+            .get_relays(roster, 0..roster.tier_shape().get_ranks(1).end)
             .map(|relay| relay.certificate.weight_mbit)
             .collect();
         weights.sort_unstable();
@@ -103,28 +104,17 @@ impl Placement {
     }
 }
 
-/// Returns the tier of `rank`. Tier 0 holds the homes.
-pub(super) fn get_tier(rank: usize) -> usize {
-    rank.checked_sub(HOME_COUNT).map_or(0, |offset| {
-        (offset / FIRST_TIER_SIZE * (TIER_FACTOR - 1) + 1).ilog(TIER_FACTOR) as usize + 1
-    })
+/// Returns how many ranks should carry a channel of which one relay sees `viewer_count` viewers.
+/// The first of them is no evidence: without it the relay would not consider the channel.
+pub(super) fn compute_swarm_width(viewer_count: usize, relay_count: usize) -> usize {
+    let audience = viewer_count.saturating_sub(1) * relay_count / SUBSCRIPTIONS_PER_VIEWER;
+    convert_audience(audience).min(relay_count.max(HOME_COUNT))
 }
 
-pub(super) fn get_tier_ranks(tier: usize) -> Range<usize> {
-    tier.checked_sub(1).map_or(0..HOME_COUNT, |exponent| {
-        let size = FIRST_TIER_SIZE * TIER_FACTOR.pow(exponent as u32);
-        let start = HOME_COUNT + (size - FIRST_TIER_SIZE) / (TIER_FACTOR - 1);
-        start..start + size
-    })
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn tiers_partition_the_ranks() {
-        assert_eq!([0, 1, 2].map(get_tier_ranks), [0..5, 5..25, 25..345]);
-        assert!((0..10_000).all(|rank| get_tier_ranks(get_tier(rank)).contains(&rank)));
-    }
+/// Converts a number of viewers to the ranks that should serve them.
+pub(super) fn convert_audience(audience: usize) -> usize {
+    HOME_COUNT
+        + audience
+            .saturating_sub(VIEWERS_PER_CARRIER * 3 / 2)
+            .div_ceil(VIEWERS_PER_CARRIER)
 }

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use gust_log::{Position, RelayId};
+use gust_log::{Position, RelayId, RenditionSet};
 use gust_wire::{ConnectionId, Instant, Priority, SubscriptionMode};
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 /// Arrivals are counted over this period.
 const SURGE_PERIOD: Duration = Duration::from_secs(2);
@@ -45,9 +46,10 @@ pub(super) struct Subscriber {
     pub is_browser: bool,
     /// The lowest position that the subscription covers, or the default.
     pub start: Position,
+    pub renditions: RenditionSet,
 }
 
-/// The recipients of one broadcast.
+/// Subscribers that are sent the same kind of message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Group {
     PushRelays,
@@ -58,12 +60,22 @@ pub(super) enum Group {
     PushViewers,
 }
 
+/// The recipients of one broadcast. It is never empty.
+#[derive(Debug)]
+struct Audience {
+    group: Group,
+    renditions: RenditionSet,
+    size: u32,
+    /// Rebuilt on first use after a change, so that a burst of joins costs one scan per part.
+    connections: Option<Recipients>,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Subscribers {
     entries: FxHashMap<ConnectionId, Subscriber>,
-    /// Rebuilt on first use after a change, so that a burst of joins costs one scan per part.
-    cached_groups: Option<Box<[Option<Recipients>; 5]>>,
-    group_sizes: [u32; 5],
+    /// The selections that have preceded their subscription.
+    early_selections: FxHashMap<ConnectionId, RenditionSet>,
+    audiences: Vec<Audience>,
     viewer_count: u32,
     peak_viewer_count: u32,
     demand_count: u32,
@@ -94,9 +106,8 @@ impl Subscriber {
         }
     }
 
-    /// Returns whether a part at `position` that arrives out of order is sent without a request.
-    pub fn is_pushed(self, position: Position) -> bool {
-        self.mode == SubscriptionMode::Push && (self.role != Role::Viewer || position >= self.start)
+    fn is_member(self, group: Group, renditions: RenditionSet) -> bool {
+        self.group() == Some(group) && self.renditions == renditions
     }
 
     pub fn receives_media(self) -> bool {
@@ -110,7 +121,7 @@ impl Subscribers {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.entries.is_empty()
+        self.entries.is_empty() && self.early_selections.is_empty()
     }
 
     pub fn get(&self, connection: ConnectionId) -> Option<Subscriber> {
@@ -123,13 +134,73 @@ impl Subscribers {
             .map(|(&connection, &subscriber)| (connection, subscriber))
     }
 
+    pub fn receives_media(&self, connection: ConnectionId) -> bool {
+        self.get(connection).is_some_and(Subscriber::receives_media)
+    }
+
     /// Returns whether any subscriber needs this relay to fetch the channel.
     pub fn has_demand(&self) -> bool {
         self.demand_count > 0
     }
 
+    /// Returns whether a viewer does.
+    pub fn has_viewer_demand(&self) -> bool {
+        self.group_size(Group::PushViewers) + self.group_size(Group::StandbyViewers) > 0
+    }
+
     pub fn group_size(&self, group: Group) -> usize {
-        self.group_sizes[group as usize] as usize
+        self.sum_rates(group, |_| 1) as usize
+    }
+
+    /// Returns the sum of `get_rate` over the selections of the members of `group`.
+    pub fn sum_rates(&self, group: Group, get_rate: impl Fn(RenditionSet) -> u64) -> u64 {
+        self.iter_audiences(group)
+            .map(|audience| u64::from(audience.size) * get_rate(audience.renditions))
+            .sum()
+    }
+
+    /// Returns the distinct selections in `group`.
+    pub fn list_selections(&self, group: Group) -> SmallVec<[RenditionSet; 8]> {
+        self.iter_audiences(group)
+            .map(|audience| audience.renditions)
+            .collect()
+    }
+
+    /// Returns the renditions that any subscriber of parts or headers has selected.
+    pub fn unite_selections(&self) -> Option<RenditionSet> {
+        let audiences = self
+            .audiences
+            .iter()
+            .filter(|audience| audience.group != Group::PassiveRelays);
+        audiences
+            .map(|audience| audience.renditions)
+            .reduce(RenditionSet::union)
+    }
+
+    pub fn get_selection(&self, connection: ConnectionId) -> RenditionSet {
+        let selection = self.get(connection).map(|subscriber| subscriber.renditions);
+        selection
+            .or_else(|| self.early_selections.get(&connection).copied())
+            .unwrap_or_default()
+    }
+
+    pub fn set_selection(
+        &mut self,
+        now: Instant,
+        connection: ConnectionId,
+        renditions: RenditionSet,
+    ) {
+        match self.get(connection) {
+            Some(subscriber) => self.insert(
+                now,
+                connection,
+                Subscriber {
+                    renditions,
+                    ..subscriber
+                },
+            ),
+            None => drop(self.early_selections.insert(connection, renditions)),
+        }
     }
 
     /// Returns the sampled viewers in any mode, plus those that a surge will add.
@@ -150,6 +221,7 @@ impl Subscribers {
 
     /// Creates or replaces a subscription.
     pub fn insert(&mut self, now: Instant, connection: ConnectionId, subscriber: Subscriber) {
+        self.early_selections.remove(&connection);
         match self.entries.insert(connection, subscriber) {
             Some(previous) if previous == subscriber => return,
             Some(previous) => self.update_counts(previous, -1),
@@ -164,6 +236,7 @@ impl Subscribers {
     }
 
     pub fn remove(&mut self, connection: ConnectionId) {
+        self.early_selections.remove(&connection);
         if let Some(previous) = self.entries.remove(&connection) {
             self.update_counts(previous, -1);
             // Otherwise one client could fake a surge by subscribing repeatedly.
@@ -176,30 +249,39 @@ impl Subscribers {
         }
     }
 
-    /// Returns the connections of `group`, unless it is empty.
-    pub fn get_group(&mut self, group: Group) -> Option<Recipients> {
-        if self.group_size(group) == 0 {
-            return None;
-        }
-        let cached = &mut self.cached_groups.get_or_insert_default()[group as usize];
+    /// Returns the members of `group` that have selected `renditions`.
+    pub fn get_connections(&mut self, group: Group, renditions: RenditionSet) -> Recipients {
+        let Some(index) = self.find_audience(group, renditions) else {
+            return Recipients::default();
+        };
         let members = self
             .entries
             .iter()
-            .filter(|(_, subscriber)| subscriber.group() == Some(group));
-        Some(
-            cached
-                .get_or_insert_with(|| members.map(|(&connection, _)| connection).collect())
-                .clone(),
-        )
+            .filter(|(_, subscriber)| subscriber.is_member(group, renditions));
+        let cached = &mut self.audiences[index].connections;
+        cached
+            .get_or_insert_with(|| members.map(|(&connection, _)| connection).collect())
+            .clone()
     }
 
-    /// Returns the viewers whose push covers `position`, unless there is none.
-    pub fn find_viewers_of(&self, position: Position) -> Option<Recipients> {
+    /// Returns the viewers of `renditions` whose push covers `position`.
+    pub fn find_viewers_of(&self, position: Position, renditions: RenditionSet) -> Recipients {
         let members = self.iter().filter(|(_, subscriber)| {
-            subscriber.group() == Some(Group::PushViewers) && subscriber.is_pushed(position)
+            subscriber.is_member(Group::PushViewers, renditions) && position >= subscriber.start
         });
-        let connections: Recipients = members.map(|(connection, _)| connection).collect();
-        (!connections.is_empty()).then_some(connections)
+        members.map(|(connection, _)| connection).collect()
+    }
+
+    fn iter_audiences(&self, group: Group) -> impl Iterator<Item = &Audience> {
+        self.audiences
+            .iter()
+            .filter(move |audience| audience.group == group)
+    }
+
+    fn find_audience(&self, group: Group, renditions: RenditionSet) -> Option<usize> {
+        self.audiences
+            .iter()
+            .position(|audience| audience.group == group && audience.renditions == renditions)
     }
 
     fn count_surge_arrivals(&self) -> usize {
@@ -212,16 +294,24 @@ impl Subscribers {
         if subscriber.is_sampled {
             apply(&mut self.viewer_count);
         }
-        let Some(group) = subscriber.group() else {
+        let (Some(group), renditions) = (subscriber.group(), subscriber.renditions) else {
             return;
         };
-        apply(&mut self.group_sizes[group as usize]);
         if subscriber.role != Role::Passive {
             apply(&mut self.demand_count);
         }
-        if let Some(cached_groups) = &mut self.cached_groups {
-            cached_groups[group as usize] = None;
-        }
+        let index = self.find_audience(group, renditions).unwrap_or_else(|| {
+            self.audiences.push(Audience {
+                group,
+                renditions,
+                size: 0,
+                connections: None,
+            });
+            self.audiences.len() - 1
+        });
+        apply(&mut self.audiences[index].size);
+        self.audiences[index].connections = None;
+        self.audiences.retain(|audience| audience.size > 0);
     }
 
     fn advance_period(&mut self, now: Instant) {

@@ -1,14 +1,13 @@
 //! The state that every part of a relay shares.
 
 use gust_log::{Advertisement, ChannelId, ConflictProof, ControlRecord, Rejection, SignedHeader};
-use gust_wire::{ConnectionId, ControlMessage, Input, Instant, Now, Outbox};
-use rustc_hash::FxHashMap;
+use gust_wire::{ConnectionId, ControlMessage, Input, Now, Outbox};
 
 use super::{ChannelPolicy, RelaySettings, RelayStats};
 use crate::Budgets;
 use crate::archive::{Archive, ArchiveContext, ArchiveSettings, Recovered};
 use crate::control::{ControlConfig, ControlPlane, RecordSet};
-use crate::live::{Links, Load, PeerLoads, RepairBudget};
+use crate::links::Links;
 use crate::witness::Environment;
 
 #[derive(Debug)]
@@ -20,11 +19,6 @@ pub(crate) struct Context {
     pub archive: Archive,
     pub links: Links,
     pub budgets: Budgets,
-    pub repair_budget: RepairBudget,
-    pub load: Load,
-    /// When the unanswered `Ping` behind the backlog on each relay's connection was queued.
-    pub queue_probes: FxHashMap<ConnectionId, Instant>,
-    pub peer_loads: PeerLoads,
     pub stats: RelayStats,
     pub rng: fastrand::Rng,
     pub is_draining: bool,
@@ -45,10 +39,9 @@ impl Context {
             advertisement,
             network,
             seed,
-            bandwidth_mbit,
-            cache_bytes,
             retention,
             channel_policy,
+            ..
         } = settings;
         let mut rng = fastrand::Rng::with_seed(seed);
         let mut archive = Archive::new(
@@ -76,10 +69,6 @@ impl Context {
             archive,
             links: Links::default(),
             budgets: Budgets::default(),
-            repair_budget: RepairBudget::default(),
-            load: Load::new(bandwidth_mbit, cache_bytes),
-            queue_probes: FxHashMap::default(),
-            peer_loads: PeerLoads::default(),
             stats: RelayStats::default(),
             rng,
             is_draining: false,
@@ -97,7 +86,7 @@ impl Context {
             seed: settings.seed,
         };
         (self.control).apply_config(self.now, &mut self.outbox, config);
-        (self.load).set_limits(settings.bandwidth_mbit, settings.cache_bytes);
+
         (self.archive).set_channel_policy(settings.channel_policy.clone());
         self.channel_policy = settings.channel_policy;
     }

@@ -11,12 +11,13 @@ use std::time::Duration;
 use gust_log::{Advertisement, ControlRecord, Rejection, RelayId};
 use gust_wire::{
     CheckpointMessage, CloseReason, Command, ConnectionId, Input, Instant, LiveMessage, Message,
-    Node, Now, Priority, SessionMessage, Welcome,
+    Node, Now, Priority, SessionMessage, Welcome, measure_frame,
 };
 
 use crate::archive::{ArchiveEvent, ArchiveStats, DiskRequest, DiskResponse, Recovered};
 use crate::control::{ControlEvent, RecordSet};
-use crate::live::{LinkFailure, Live, Peer};
+use crate::links::LinkFailure;
+use crate::live::{Live, Peer};
 use crate::witness::{Witness, WitnessEvent};
 pub(crate) use context::Context;
 use sessions::Sessions;
@@ -25,6 +26,8 @@ pub use stats::{ChannelStats, RelayStats};
 
 /// Period of link probes, idle checks and retries.
 const TICK_INTERVAL: Duration = Duration::from_millis(250);
+/// The server's side of a TCP and TLS handshake.
+const HANDSHAKE_BYTES: usize = 1000;
 /// Longest drain. Peers that have not moved by then fail over as after a crash.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -62,12 +65,13 @@ impl Relay {
         recovered: Recovered,
         now: Now,
     ) -> Self {
+        let live = Live::new(settings.bandwidth_mbit, settings.cache_bytes);
         let mut context = Context::new(settings, records, recovered, now);
         let mut relay = Self {
             witness: Witness::new(context.rng.u64(..)),
             context,
             sessions: Sessions::default(),
-            live: Live::default(),
+            live,
             events: VecDeque::new(),
             next_tick_at: now.instant,
             drain_deadline: None,
@@ -80,6 +84,8 @@ impl Relay {
     /// settings must be unchanged or are ignored.
     pub fn apply_settings(&mut self, now: Now, settings: RelaySettings) {
         self.advance_time(now);
+        self.live
+            .set_limits(settings.bandwidth_mbit, settings.cache_bytes);
         self.context.apply_settings(settings);
         self.live.drop_uncarriable(&mut self.context);
         self.process_events();
@@ -157,18 +163,14 @@ impl Relay {
     pub fn is_drained(&self) -> bool {
         self.drain_deadline.is_some_and(|deadline| {
             self.context.now.instant >= deadline
-                || !self.live.has_media_peers(&self.context) && self.context.archive.is_flushed()
+                || !self.live.has_media_peers() && self.context.archive.is_flushed()
         })
     }
 
     /// Records the share of the CPU that established connections use, which limits admission.
     pub fn handle_cpu_load(&mut self, percent: u8) {
-        let Context {
-            now, load, budgets, ..
-        } = &mut self.context;
-        budgets.record_cpu_load(percent);
-        load.cpu
-            .record_utilization(now.instant, percent, load.total.count_active_work());
+        self.context.budgets.record_cpu_load(percent);
+        self.live.record_cpu_load(self.context.now.instant, percent);
     }
 
     /// Records that the oldest unhandled input has waited for `delay`.
@@ -180,20 +182,14 @@ impl Relay {
 
     /// Returns the counters and gauges.
     pub fn stats(&self) -> RelayStats {
-        let usage = self.context.load.total;
-        RelayStats {
+        self.live.add_gauges(RelayStats {
             roster_size: self.records().roster().len(),
             neighbour_count: self.context.control.neighbour_count(),
             record_count: self.records().record_count(),
             connection_count: self.sessions.len(),
-            channel_count: usage.feed_count,
-            viewer_count: usage.viewer_count,
-            child_count: usage.child_count,
-            cache_bytes: usage.cache_bytes,
-            committed_bytes_per_second: usage.bytes_per_second,
             retries_total: self.context.budgets.retry_count(),
             ..self.context.stats.clone()
-        }
+        })
     }
 
     /// Returns the carried channels, sorted by ID.
@@ -292,13 +288,11 @@ impl Relay {
             ),
             SessionMessage::Pong { .. } => {
                 context.links.handle_pong(context.now.instant, connection);
-                context.queue_probes.remove(&connection);
             }
             SessionMessage::Load { percent } => {
                 if let Some(relay) = relay.or_else(|| context.links.get_relay(connection)) {
-                    context
-                        .peer_loads
-                        .record_report(context.now.instant, relay, percent);
+                    self.live
+                        .record_peer_load(context.now.instant, relay, percent);
                 }
             }
             SessionMessage::Draining => {
@@ -326,7 +320,7 @@ impl Relay {
             .get(id)
             .ok_or(Rejection::NotAdmitted)?;
         self.sessions.promote_to_relay(connection);
-        if let Some(percent) = self.context.peer_loads.get_own_report() {
+        if let Some(percent) = self.live.get_load_report() {
             self.context
                 .outbox
                 .send_control(connection, SessionMessage::Load { percent });
@@ -339,6 +333,7 @@ impl Relay {
         match context.offer_input(input) {
             Some(Input::Accepted { connection, peer }) => {
                 self.sessions.insert(context.now.instant, connection, peer);
+                self.live.record_overhead(HANDSHAKE_BYTES);
                 let welcome = Welcome {
                     advertisement: context.control.advertisement().clone(),
                     unix_ms: context.now.unix_ms,
@@ -377,7 +372,7 @@ impl Relay {
         self.live.handle_tick(&mut self.context, TICK_INTERVAL);
         self.witness
             .handle_tick(&mut self.context.borrow_for_witness());
-        if let Some(percent) = self.context.peer_loads.poll_report(now, &self.context.load) {
+        if let Some(percent) = self.live.poll_load_report(now) {
             self.context.outbox.broadcast(
                 self.sessions.relay_connections().collect(),
                 SessionMessage::Load { percent },
@@ -385,8 +380,6 @@ impl Relay {
             );
         }
         while let Some(connection) = self.sessions.pop_overflowed(now) {
-            // The probe may be among the dropped messages.
-            self.context.queue_probes.remove(&connection);
             self.live.handle_overflow(&mut self.context, connection);
         }
         while let Some(connection) = self.sessions.pop_idle(now, |connection| {
@@ -419,7 +412,7 @@ impl Relay {
     fn remove_connection(&mut self, connection: ConnectionId, failure: LinkFailure) {
         self.sessions.remove(connection);
         self.witness.remove_connection(connection);
-        self.context.queue_probes.remove(&connection);
+
         self.context.archive.remove_connection(connection);
         self.live.close_link(&mut self.context, connection, failure);
         self.live.remove_connection(&mut self.context, connection);
@@ -531,6 +524,15 @@ impl Node for Relay {
     }
 
     fn poll_command(&mut self) -> Option<Command> {
-        self.context.outbox.poll_command()
+        let command = self.context.outbox.poll_command()?;
+        if let Command::Send {
+            message,
+            priority: Priority::Control,
+            ..
+        } = &command
+        {
+            self.live.record_overhead(measure_frame(message));
+        }
+        Some(command)
     }
 }

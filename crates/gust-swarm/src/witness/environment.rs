@@ -5,7 +5,7 @@ use gust_wire::{ConnectionId, Now, Outbox};
 
 use crate::archive::Archive;
 use crate::control::ControlPlane;
-use crate::live::Links;
+use crate::links::Links;
 use crate::{Budgets, WorkClass};
 
 pub(crate) struct Environment<'a> {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use gust_log::{Advertisement, ChannelId, RelayId};
-use gust_wire::{ConnectionId, Contact, Instant, LiveMessage, Outbox, SessionMessage};
+use gust_wire::{ConnectionId, Contact, Instant, Outbox, SessionMessage};
 use rustc_hash::FxHashMap;
 
 use crate::Budgets;
@@ -88,27 +88,27 @@ impl Links {
         Some(self.links.get(&connection)?.relay)
     }
 
-    pub(super) fn is_dialling(&self, relay: RelayId) -> bool {
+    pub fn is_dialling(&self, relay: RelayId) -> bool {
         self.connections.contains_key(&relay) && self.round_trip_to(relay).is_none()
     }
 
     /// Returns the round-trip time of an established link.
-    pub(super) fn round_trip(&self, connection: ConnectionId) -> Option<Duration> {
+    pub fn round_trip(&self, connection: ConnectionId) -> Option<Duration> {
         self.links.get(&connection)?.round_trip
     }
 
-    pub(super) fn round_trip_to(&self, relay: RelayId) -> Option<Duration> {
+    pub fn round_trip_to(&self, relay: RelayId) -> Option<Duration> {
         self.round_trip(*self.connections.get(&relay)?)
     }
 
     /// Returns the round-trip time to `relay`, or else to other relays of its failure domain.
-    pub(super) fn estimate_round_trip(&self, relay: &Advertisement) -> Option<Duration> {
+    pub fn estimate_round_trip(&self, relay: &Advertisement) -> Option<Duration> {
         self.round_trip_to(relay.id())
             .or_else(|| self.domain_round_trips.get(relay.domain()).copied())
     }
 
     /// Returns the factor by which `relay` is preferred for this relay's viewers.
-    pub(super) fn weigh_proximity(&self, relay: &Advertisement) -> u64 {
+    pub fn weigh_proximity(&self, relay: &Advertisement) -> u64 {
         match self.estimate_round_trip(relay) {
             Some(round_trip) if round_trip < NEARBY_ROUND_TRIP => NEARBY_FACTOR,
             _ => 1,
@@ -123,12 +123,12 @@ impl Links {
             .is_some_and(|probed_at| now - probed_at >= UNRESPONSIVE_TIMEOUT)
     }
 
-    pub(super) fn is_suspected(&self, relay: RelayId) -> bool {
+    pub fn is_suspected(&self, relay: RelayId) -> bool {
         self.suspicions.contains_key(&relay)
     }
 
     /// Records that `relay` left a feed without the parts that other upstreams delivered.
-    pub(super) fn suspect_relay(&mut self, now: Instant, relay: RelayId) {
+    pub fn suspect_relay(&mut self, now: Instant, relay: RelayId) {
         self.suspicions.entry(relay).or_insert(Suspicion {
             redial_at: now,
             expires_at: now + SILENCE_MEMORY,
@@ -170,23 +170,16 @@ impl Links {
         })
     }
 
-    pub(super) fn add_channel(&mut self, connection: ConnectionId, channel: ChannelId) {
+    pub fn add_channel(&mut self, connection: ConnectionId, channel: ChannelId) {
         if let Some(link) = self.links.get_mut(&connection) {
             link.channels.insert(channel);
         }
     }
 
-    pub(super) fn remove_channel(
-        &mut self,
-        now: Instant,
-        outbox: &mut Outbox,
-        connection: ConnectionId,
-        channel: ChannelId,
-    ) {
+    pub fn remove_channel(&mut self, now: Instant, connection: ConnectionId, channel: ChannelId) {
         if let Some(link) = self.links.get_mut(&connection) {
             link.channels.remove(&channel);
             link.used_at = now;
-            outbox.send_control(connection, LiveMessage::Unsubscribe(channel));
         }
     }
 
@@ -215,7 +208,7 @@ impl Links {
     }
 
     /// Records the end of a handshake, and returns the channels that waited for it.
-    pub(super) fn handle_connected(
+    pub fn handle_connected(
         &mut self,
         now: Instant,
         outbox: &mut Outbox,
@@ -270,7 +263,7 @@ impl Links {
     }
 
     /// Closes a link, and returns the channels that used it.
-    pub(super) fn close_link(
+    pub fn close_link(
         &mut self,
         now: Instant,
         outbox: &mut Outbox,
@@ -298,7 +291,7 @@ impl Links {
     }
 
     /// Probes silent links and closes unused ones. Returns those that have timed out.
-    pub(super) fn check_liveness(
+    pub fn check_liveness(
         &mut self,
         now: Instant,
         budgets: &Budgets,

@@ -1,0 +1,285 @@
+//! Sends a feed's parts and headers to its subscribers: pushed, as a backlog, or on request.
+
+use std::ops::RangeInclusive;
+
+use gust_log::{Position, RenditionSet, SignedHeader};
+use gust_wire::{ConnectionId, Instant, LiveMessage, PartRange, Priority, Start, SubscriptionMode};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::window::{REQUEST_LIFETIME, Window};
+use crate::WorkClass;
+use crate::live::scope::Scope;
+use crate::live::subscribers::{Group, Peer};
+
+/// Waiting requests of one channel. Beyond it a requester asks again.
+const MAX_WAITING_COUNT: usize = 8192;
+/// The load, bursts included, up to which parts before the newest keyframe are sent.
+const MAX_BURST_PERCENT: u64 = 125;
+/// Above this CPU load, standby viewers get one header a segment. A header costs nearly as much
+/// CPU as a small part. See `journal/cpu-overload.md`.
+const MAX_ANNOUNCING_CPU_PERCENT: u64 = 50;
+
+#[derive(Debug, Default)]
+pub(super) struct Fanout {
+    /// The highest position announced to the subscribers of headers.
+    announced: Option<Position>,
+    waiting_requests: Vec<WaitingRequest>,
+    /// The subscribers whose requests have lately been admitted, and when first.
+    requesters: FxHashMap<ConnectionId, Instant>,
+}
+
+/// A request for parts that the relay did not hold yet.
+#[derive(Debug)]
+struct WaitingRequest {
+    peer: Peer,
+    positions: RangeInclusive<Position>,
+    expires_at: Instant,
+}
+
+impl Fanout {
+    pub fn announced(&self) -> Option<Position> {
+        self.announced
+    }
+
+    pub fn reset_announced(&mut self, position: Option<Position>) {
+        self.announced = position;
+    }
+
+    pub fn has_waiting_requests(&self) -> bool {
+        !self.waiting_requests.is_empty()
+    }
+
+    pub fn is_requester(&self, connection: ConnectionId) -> bool {
+        self.requesters.contains_key(&connection)
+    }
+
+    /// Pushes the part at `position`, which replaces one with the `previous` renditions if that is
+    /// given. Child relays come first, since each stands for many viewers.
+    pub fn push_part(
+        &mut self,
+        scope: &mut Scope,
+        window: &mut Window,
+        position: Position,
+        previous: Option<RenditionSet>,
+    ) {
+        for (group, priority) in [
+            (Group::PushRelays, Priority::Relay),
+            (Group::PushViewers, Priority::Viewer),
+        ] {
+            for renditions in scope.subscribers.list_selections(group) {
+                let part = match (group, previous) {
+                    // A child takes what there is, and requests the rest.
+                    (Group::PushRelays, None) => window
+                        .select_part(position, renditions)
+                        .or_else(|| Some(window.get(position)?.part()?.to_part())),
+                    (Group::PushRelays, Some(_)) => None,
+                    (_, Some(previous)) if previous.is_superset(renditions) => None,
+                    _ => window.select_part(position, renditions),
+                };
+                let Some(part) = part else {
+                    continue;
+                };
+                // A backlog that is fetched for one viewer would fill the slow links of the others.
+                let connections =
+                    if group == Group::PushViewers && window.is_behind_latest(position) {
+                        scope.subscribers.find_viewers_of(position, renditions)
+                    } else {
+                        scope.subscribers.get_connections(group, renditions)
+                    };
+                scope
+                    .context
+                    .outbox
+                    .broadcast(connections, LiveMessage::Part(part), priority);
+            }
+        }
+    }
+
+    pub fn announce_header(&mut self, scope: &mut Scope, header: &SignedHeader, is_root: bool) {
+        if self.announced >= Some(header.position) {
+            return;
+        }
+        self.announced = Some(header.position);
+        let is_thinned = header.position.part > 0
+            && !header.flags.is_end
+            && scope.load.forecast_cpu_percent() > MAX_ANNOUNCING_CPU_PERCENT;
+        let groups = [
+            (Group::StandbyRelays, true),
+            (Group::PassiveRelays, is_root),
+            (Group::StandbyViewers, !is_thinned),
+        ];
+        for (group, _) in groups.into_iter().filter(|&(_, is_announced)| is_announced) {
+            for renditions in scope.subscribers.list_selections(group) {
+                let connections = scope.subscribers.get_connections(group, renditions);
+                scope.context.outbox.broadcast(
+                    connections,
+                    LiveMessage::Header(header.clone()),
+                    Priority::Relay,
+                );
+            }
+        }
+    }
+
+    /// Sends the parts with which a push subscription starts, and returns the first position.
+    pub fn send_backlog(
+        &mut self,
+        scope: &mut Scope,
+        window: &mut Window,
+        peer: Peer,
+        start: Start,
+    ) -> Option<Position> {
+        let first = match start {
+            Start::Position(position) => skip_unaffordable(scope, window, peer, position),
+            Start::Keyframe => window.keyframe()?,
+        };
+        if window.is_evicted(first) {
+            send_unavailable(scope, peer, first, window.oldest_position());
+        }
+        send_parts(scope, window, peer, first..=Position::new(u64::MAX, 0));
+        Some(first)
+    }
+
+    /// Sends the held parts of `positions`, and keeps the request for the others. Returns the first
+    /// position that is served.
+    pub fn serve_request(
+        &mut self,
+        scope: &mut Scope,
+        window: &mut Window,
+        peer: Peer,
+        positions: RangeInclusive<Position>,
+    ) -> Position {
+        let first = skip_unaffordable(scope, window, peer, *positions.start());
+        let (positions, renditions) = (
+            first..=*positions.end(),
+            scope.subscribers.get_selection(peer.connection),
+        );
+        if positions.is_empty() {
+            return first;
+        }
+        // A relay takes `Unavailable` as final, so it is not told of a part that may still come.
+        if window.get(first).is_none_or(|slot| slot.part().is_none())
+            && (peer.relay.is_none() || window.is_evicted(first))
+        {
+            send_unavailable(scope, peer, first, window.oldest_position());
+        }
+        if !window.has_parts(&positions, renditions)
+            && self.waiting_requests.len() < MAX_WAITING_COUNT
+        {
+            let (positions, expires_at) = (positions.clone(), scope.now + REQUEST_LIFETIME);
+            self.waiting_requests.push(WaitingRequest {
+                peer,
+                positions,
+                expires_at,
+            });
+        }
+        send_parts(scope, window, peer, positions);
+        if scope.subscribers.receives_media(peer.connection) {
+            self.requesters.entry(peer.connection).or_insert(scope.now);
+        }
+        first
+    }
+
+    /// Sends the part at `position` to those that asked for it too early. `previous` is as in
+    /// [`Self::push_part`], and `was_pushed` says whether that was called.
+    pub fn serve_waiting_requests(
+        &mut self,
+        scope: &mut Scope,
+        window: &mut Window,
+        position: Position,
+        previous: Option<RenditionSet>,
+        was_pushed: bool,
+    ) {
+        let mut served = FxHashSet::default();
+        let requests = self
+            .waiting_requests
+            .iter()
+            .filter(|request| request.positions.contains(&position));
+        for &WaitingRequest { peer, .. } in requests {
+            let Some(subscriber) = scope.subscribers.get(peer.connection) else {
+                continue;
+            };
+            let has_copy = previous
+                .is_some_and(|previous| previous.is_superset(subscriber.renditions))
+                || was_pushed
+                    && subscriber.mode == SubscriptionMode::Push
+                    && match peer.relay {
+                        Some(_) => previous.is_none(),
+                        None => position >= subscriber.start || !window.is_behind_latest(position),
+                    };
+            if subscriber.receives_media() && !has_copy && served.insert(peer.connection) {
+                send_parts(scope, window, peer, position..=position);
+            }
+        }
+    }
+
+    /// Removes the requests of `sender` within `range`, and has its queued parts removed.
+    pub fn cancel_requests(&mut self, scope: &mut Scope, sender: ConnectionId, range: PartRange) {
+        self.waiting_requests.retain(|request| {
+            request.peer.connection != sender
+                || *request.positions.start() < range.first
+                || *request.positions.end() > range.last
+        });
+        scope.send_control(sender, LiveMessage::Cancelled(range));
+    }
+
+    /// Removes the requests that have expired or been served.
+    pub fn remove_finished_requests(&mut self, scope: &Scope, window: &Window) {
+        self.requesters
+            .retain(|_, admitted_at| scope.now - *admitted_at < REQUEST_LIFETIME);
+        self.waiting_requests.retain(|request| {
+            scope.now < request.expires_at
+                && !window.has_parts(
+                    &request.positions,
+                    scope.subscribers.get_selection(request.peer.connection),
+                )
+        });
+    }
+}
+
+/// Returns `first`, or the newest keyframe if the relay has no spare capacity for what precedes it.
+fn skip_unaffordable(scope: &mut Scope, window: &Window, peer: Peer, first: Position) -> Position {
+    let Some(keyframe) = window.keyframe().filter(|&keyframe| first < keyframe) else {
+        return first;
+    };
+    let part_count = window.find_indices(&(first..=keyframe)).len() as u64;
+    if scope.load.has_room(0, MAX_BURST_PERCENT)
+        && scope
+            .context
+            .budgets
+            .try_acquire(scope.now, WorkClass::Join, part_count)
+    {
+        return first;
+    }
+    send_unavailable(scope, peer, first, Some(keyframe));
+    keyframe
+}
+
+fn send_parts(
+    scope: &mut Scope,
+    window: &mut Window,
+    peer: Peer,
+    positions: RangeInclusive<Position>,
+) {
+    let renditions = scope.subscribers.get_selection(peer.connection);
+    for index in window.find_indices(&positions) {
+        if let Some(part) = window.select_part(window.slot(index).header().position, renditions) {
+            scope.load.record_burst(part.payload.len() as u64);
+            scope.context.outbox.send(
+                peer.connection,
+                LiveMessage::Part(part),
+                peer.media_priority(),
+            );
+        }
+    }
+}
+
+fn send_unavailable(scope: &mut Scope, peer: Peer, position: Position, oldest: Option<Position>) {
+    let channel = scope.channel;
+    scope.send_control(
+        peer.connection,
+        LiveMessage::Unavailable {
+            channel,
+            position,
+            oldest,
+        },
+    );
+}

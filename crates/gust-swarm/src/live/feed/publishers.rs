@@ -1,0 +1,178 @@
+//! The links on which publishers deliver one channel to this relay.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use gust_log::{Position, SignedHeader, VerifiedHeader};
+use gust_wire::{ConnectionId, IngestMessage, Instant, LiveMessage};
+
+use crate::live::scope::Scope;
+
+/// An encoder, its restarts and its rivals.
+const MAX_PUBLISHER_COUNT: usize = 8;
+/// Requests this close together are consecutive.
+const REQUEST_INTERVAL: Duration = Duration::from_millis(600);
+
+#[derive(Debug)]
+struct Publisher {
+    connection: ConnectionId,
+    /// Whether its last unrequested message was a part rather than a header.
+    is_pushing: bool,
+    /// The highest header that it has delivered. Anyone can send `Publish`, so a link has
+    /// **standing** only once it has delivered one.
+    head: Option<VerifiedHeader>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Publishers {
+    entries: Vec<Publisher>,
+    /// Consecutive requests, and when the last was sent.
+    request_count: u8,
+    requested_at: Instant,
+}
+
+impl Publishers {
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    pub fn contains(&self, connection: ConnectionId) -> bool {
+        self.iter_connections().any(|other| other == connection)
+    }
+
+    pub fn iter_connections(&self) -> impl Iterator<Item = ConnectionId> {
+        self.entries.iter().map(|publisher| publisher.connection)
+    }
+
+    /// Returns the links that have standing.
+    pub fn iter_standing(&self) -> impl Iterator<Item = ConnectionId> {
+        self.entries
+            .iter()
+            .filter(|publisher| publisher.head.is_some())
+            .map(|publisher| publisher.connection)
+    }
+
+    /// Returns the publishers that cannot have signed `header`. A rival within a publisher's own
+    /// broadcast reaches it as a proof instead.
+    pub fn iter_unaware(&self, header: &SignedHeader) -> impl Iterator<Item = ConnectionId> {
+        let is_aware = |head: &VerifiedHeader| {
+            header.position <= head.position && head.broadcast == header.broadcast
+        };
+        self.entries
+            .iter()
+            .filter(move |publisher| !publisher.head.as_ref().is_some_and(is_aware))
+            .map(|publisher| publisher.connection)
+    }
+
+    /// Returns a publisher that has announced `position`, and whether it pushes to this relay.
+    pub fn find_supplier(&self, position: Position) -> Option<(ConnectionId, bool)> {
+        let mut suppliers = self.entries.iter().filter(|publisher| {
+            publisher
+                .head
+                .as_ref()
+                .is_some_and(|head| position <= head.position)
+        });
+        suppliers
+            .next_back()
+            .map(|publisher| (publisher.connection, publisher.is_pushing))
+    }
+
+    /// Returns the number of consecutive parts that have just had to be requested.
+    pub fn count_recent_requests(&self, now: Instant) -> u8 {
+        self.request_count * u8::from(now - self.requested_at < REQUEST_INTERVAL)
+    }
+
+    /// Adds a link. If that exceeds the limit, removes and returns the one with the lowest head, so
+    /// that idle links cannot lock the encoder out.
+    pub fn insert(&mut self, connection: ConnectionId) -> Option<ConnectionId> {
+        if self.contains(connection) {
+            return None;
+        }
+        let stalest = self
+            .entries
+            .iter()
+            .min_by_key(|publisher| publisher.head.as_ref().map(|head| head.position));
+        let evicted = stalest
+            .filter(|_| self.entries.len() >= MAX_PUBLISHER_COUNT)
+            .map(|publisher| publisher.connection);
+        self.entries
+            .retain(|publisher| Some(publisher.connection) != evicted);
+        self.entries.push(Publisher {
+            connection,
+            is_pushing: false,
+            head: None,
+        });
+        evicted
+    }
+
+    pub fn remove(&mut self, connection: ConnectionId) {
+        self.entries
+            .retain(|publisher| publisher.connection != connection);
+    }
+
+    pub fn remove_revoked(&mut self, floor: u64) {
+        for publisher in &mut self.entries {
+            publisher.head.take_if(|head| head.serial() < floor);
+        }
+    }
+
+    /// Records an accepted `header`, and returns whether it gave `sender` standing, which it does
+    /// only if `can_gain_standing`. `is_pushing` is `None` for a requested part.
+    pub fn record_header(
+        &mut self,
+        sender: ConnectionId,
+        header: &VerifiedHeader,
+        is_pushing: Option<bool>,
+        can_gain_standing: bool,
+    ) -> bool {
+        let publisher = self
+            .entries
+            .iter_mut()
+            .find(|publisher| publisher.connection == sender);
+        let Some(publisher) =
+            publisher.filter(|publisher| can_gain_standing || publisher.head.is_some())
+        else {
+            return false;
+        };
+        let previous = publisher.head.as_ref().map(|head| head.position);
+        if previous < Some(header.position) {
+            publisher.head = Some(header.clone());
+        }
+        publisher.is_pushing = is_pushing.unwrap_or(publisher.is_pushing);
+        previous.is_none()
+    }
+
+    pub fn request_parts(
+        &mut self,
+        scope: &mut Scope,
+        connection: ConnectionId,
+        positions: RangeInclusive<Position>,
+    ) {
+        self.request_count = self.count_recent_requests(scope.now).saturating_add(1);
+        self.requested_at = scope.now;
+        let (channel, (first, last)) = (scope.channel, positions.into_inner());
+        scope.send_control(
+            connection,
+            LiveMessage::GetParts {
+                channel,
+                first,
+                last,
+            },
+        );
+    }
+
+    /// Tells `recipient`, or else every publisher, that the part at `position` is held.
+    pub fn acknowledge_part(
+        &self,
+        scope: &mut Scope,
+        position: Position,
+        recipient: Option<ConnectionId>,
+    ) {
+        let channel = scope.channel;
+        for connection in self.iter_connections() {
+            if recipient.is_none_or(|recipient| recipient == connection) {
+                scope.send_control(connection, IngestMessage::Received { channel, position });
+            }
+        }
+    }
+}

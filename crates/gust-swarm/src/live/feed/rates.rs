@@ -1,0 +1,101 @@
+//! The measured media rate of a channel and of each of its renditions.
+
+use gust_log::{MAX_RENDITION_COUNT, RenditionSet};
+
+use super::window::Window;
+
+/// The rate that is assumed until a channel's own is measured: 2 Mbit/s.
+const DEFAULT_BYTES_PER_SECOND: u64 = 250_000;
+/// Limit on the headroom for peaks, and its value for a new feed. Queues absorb the rest.
+const MAX_DEVIATION_PERMILLE: u64 = 220;
+/// After this many samples the estimate falls by at most 1% a second.
+const SETTLING_SAMPLE_COUNT: u8 = 10;
+/// The recent rate covers the usual keyframe interval.
+const RECENT_SPAN_MS: u64 = 2000;
+
+#[derive(Debug)]
+pub(in crate::live) struct Rates {
+    total: u64,
+    /// A slowly falling maximum of the excess of the recent rate, in thousandths.
+    deviation_permille: u64,
+    sample_count: u8,
+    /// Empty for a stream with one rendition.
+    renditions: Vec<u64>,
+}
+
+impl Rates {
+    pub const ASSUMED: Self = Self {
+        total: DEFAULT_BYTES_PER_SECOND,
+        deviation_permille: MAX_DEVIATION_PERMILLE,
+        sample_count: 0,
+        renditions: Vec::new(),
+    };
+
+    /// Returns the bytes a second of `renditions`.
+    pub fn get_rate(&self, renditions: RenditionSet) -> u64 {
+        if self.renditions.is_empty() || renditions == RenditionSet::ALL {
+            return self.total;
+        }
+        let rates = self.renditions.iter().enumerate();
+        rates
+            .filter(|&(index, _)| renditions.contains(index))
+            .map(|(_, rate)| rate)
+            .sum()
+    }
+
+    /// Returns by how much subscribers that take `rate` together exceed it at a peak.
+    pub fn compute_deviation(&self, rate: u64) -> u64 {
+        rate * self.deviation_permille / 1000
+    }
+
+    /// Returns the index of the next lower quality than `renditions`. The last of three or more is
+    /// usually audio alone, and is never advised.
+    pub fn find_lower_index(&self, renditions: RenditionSet) -> Option<usize> {
+        let count = self.renditions.len() - usize::from(self.renditions.len() > 2);
+        let index = (0..count).find(|&index| renditions.contains(index))? + 1;
+        (index < count).then_some(index)
+    }
+
+    /// Returns the index of the highest quality whose rate satisfies `fits`, or else of the lowest.
+    pub fn find_fitting_index(&self, fits: impl Fn(u64) -> bool) -> usize {
+        let index = self.renditions.iter().position(|&rate| fits(rate));
+        index.unwrap_or(self.renditions.len().saturating_sub(1))
+    }
+
+    /// A channel counts with at least three quarters of its recent rate, so that a rise takes effect
+    /// at once and ordinary variation does not.
+    pub(super) fn measure_window(&mut self, window: &Window) {
+        let measure = |renditions| {
+            let recent_rate = window
+                .measure_rate(renditions, RECENT_SPAN_MS)
+                .map(|rate| rate * 3 / 4);
+            window.measure_rate(renditions, u64::MAX).max(recent_rate)
+        };
+        let Some((total, head)) = measure(RenditionSet::ALL).zip(window.head()) else {
+            return;
+        };
+        // Otherwise admission would fill the relay whenever the estimate dips.
+        let is_settled = self.sample_count >= SETTLING_SAMPLE_COUNT;
+        self.total = total.max(self.total * 199 / 200 * u64::from(is_settled));
+        self.sample_count = self.sample_count.saturating_add(1);
+        let recent_rate = window
+            .measure_rate(RenditionSet::ALL, RECENT_SPAN_MS)
+            .unwrap_or(total);
+        let deviation_permille = recent_rate.abs_diff(total) * 1000 / total.max(1);
+        self.deviation_permille =
+            deviation_permille.clamp(self.deviation_permille * 49 / 50, MAX_DEVIATION_PERMILLE);
+        self.renditions.clear();
+        if head.measure_payload(RenditionSet::EMPTY) < head.length {
+            let rates = (0..MAX_RENDITION_COUNT)
+                .filter_map(|index| measure(RenditionSet::from_index(index)));
+            self.renditions.extend(rates);
+            // An index beyond the stream's last selects only the payload's first byte.
+            let empty_rate = measure(RenditionSet::EMPTY);
+            while self
+                .renditions
+                .pop_if(|rate| Some(*rate) == empty_rate)
+                .is_some()
+            {}
+        }
+    }
+}
