@@ -24,7 +24,7 @@ pub struct Playback {
     pub live: IntervalSet,
     /// When the state first left `starting`.
     pub started_time: Option<Time>,
-    /// When skipped media would have been on display: before a gap, and after a flush.
+    /// When skipped media would have been on display: that of a gap, and that dropped by a flush.
     pub skipped: IntervalSet,
 }
 
@@ -360,9 +360,22 @@ impl<'a> Replay<'a> {
         let captured: IntervalSet = media
             .map(|sign| sign.capture_time..sign.capture_time + setup.offer_duration)
             .collect();
-        self.playback
-            .skipped
-            .insert(time - captured.sum_durations()..time);
+        // The loss falls where the media would have been on display, or else just before the gap.
+        match self
+            .playback
+            .displayed
+            .last()
+            .map(|part| part.display_time - part.capture_time)
+        {
+            Some(delay) => self
+                .playback
+                .skipped
+                .extend(captured.trim(delay, -delay).iter()),
+            None => self
+                .playback
+                .skipped
+                .insert(time - captured.sum_durations()..time),
+        }
     }
 
     fn handle_flush(&mut self, time: Time) {

@@ -293,3 +293,16 @@ fn honest_seed_is_an_honest_path_for_a_viewer_that_follows_a_link() {
     run.viewer_info.follows_link = true;
     run.assert_violates(Property::P5b, "despite an honest path");
 }
+
+#[test]
+fn gap_is_charged_where_its_media_would_have_been_displayed() {
+    let mut run = Run::new();
+    run.remove_plays(100..105);
+    let [first, last] = [100, 104].map(|index| build_sign(index).part.position);
+    run.add_viewer_record(get_offer_time(104), ViewerRecord::Gap { first, last });
+    let outage = &run.check_history().worst_outages[0];
+    assert_eq!(
+        (outage.start_s, outage.duration_s),
+        (to_seconds(get_play_time(100)), 1.0)
+    );
+}
