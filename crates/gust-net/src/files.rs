@@ -99,7 +99,7 @@ pub enum FileErrorKind {
     Oversized(u64),
     #[error("it is a {0} file")]
     WrongFormat(String),
-    #[error("its version is {found} and this program reads version {expected}")]
+    #[error("its version is {found} and this program reads `version = {expected}`")]
     UnsupportedVersion { found: String, expected: u32 },
     #[error("{0}")]
     Invalid(String),

@@ -118,6 +118,16 @@ fn read_machine_bytes() -> Option<u64> {
     Some(kibibytes << 10)
 }
 
+/// glibc reserves 64 MiB of address space for each thread's arena, which would use up a cap on it.
+pub(super) fn limit_arena_count() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    #[allow(unsafe_code, reason = "mallopt has no safe wrapper")]
+    if getrlimit(Resource::As).current.is_some() {
+        // SAFETY: it takes no pointer, and affects only arenas that do not exist yet.
+        unsafe { libc::mallopt(libc::M_ARENA_MAX, 1) };
+    }
+}
+
 /// glibc keeps freed pages that lie below a live allocation until it is asked to release them.
 pub(super) async fn release_freed_memory() {
     loop {

@@ -111,6 +111,7 @@ pub struct RelayEnvironment {
 impl RelayEnvironment {
     /// Opens the stores in the data directory of `config`.
     pub fn open(config: &RelayConfig) -> Result<Self, RelayError> {
+        limits::limit_arena_count();
         let directory = &config.data_directory;
         OsFileSystem
             .create_directory(directory, 0o777)

@@ -81,7 +81,7 @@ fn render_gauges(snapshot: &Snapshot, monitor: &Monitor) -> Markup {
         ("Connections", connection_count.to_string(), Some(connection_count as f64 / max_count as f64), format!("of {max_count}")),
         ("Viewers", stats.viewer_count.to_string(), None, format!("and {} streams to other relays", stats.child_count)),
         ("Live channels", live_count.to_string(), None, format!("{} with saved segments", archive.channel_count)),
-        ("Neighbours", stats.neighbour_count.to_string(), None, format!("in a network of {} relays", stats.roster_size)),
+        ("Control links", stats.neighbour_count.to_string(), None, format!("in a network of {} relays", stats.roster_size)),
         ("Certificate", lifetime.clone().unwrap_or("Expired".into()), None, lifetime.map_or("renew it", |_| "until it expires").into()),
     ];
     html! {

@@ -251,6 +251,7 @@ fn read_channel_list(path: &Path) -> anyhow::Result<Vec<ChannelId>> {
     );
     let lines = text.trim_start_matches('\u{feff}').lines().zip(1..);
     lines
+        .flat_map(|(line, number)| line.split('\r').zip(std::iter::repeat(number)))
         .map(|(line, number)| (line.split('#').next().unwrap_or_default().trim(), number))
         .filter(|(line, _)| !line.is_empty())
         .map(|(line, number)| {
