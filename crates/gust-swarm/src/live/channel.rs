@@ -316,7 +316,12 @@ impl Channel {
                     .as_ref()
                     .is_none_or(|head| head.position < offered.position)
         });
-        let oldest_sequence = self.feed().and_then(Feed::get_oldest_stored_sequence);
+        let stored = scope
+            .context
+            .archive
+            .get_oldest_sequence(channel)
+            .filter(|_| self.feed().is_none_or(|feed| feed.is_root(scope)));
+        let oldest_sequence = stored.or_else(|| self.feed()?.get_oldest_stored_sequence());
         scope.send_control(
             connection,
             LiveMessage::Subscribed {

@@ -29,7 +29,7 @@ const MIN_COUNT: usize = 16;
 const NEW_CHANNEL_PERCENT: u64 = 86;
 /// Share of each direction's bandwidth that channels may take. Their keyframes, their repair and
 /// the homes that a publisher pushes to are not spread evenly.
-const CHANNEL_BANDWIDTH_PERCENT: u64 = 70;
+const CHANNEL_BANDWIDTH_PERCENT: u64 = 60;
 
 /// What one channel takes of a relay's resources.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -59,6 +59,8 @@ pub(super) struct Load {
     squared_deviation_sum: u128,
     /// Bytes beyond the live rate that were sent in about the last second.
     burst_bytes: u64,
+    /// Bytes of headers and parts that were received in about the last second.
+    received_bytes: u64,
     cpu: CpuLoad,
 }
 
@@ -116,9 +118,19 @@ impl Load {
         self.burst_bytes += byte_count;
     }
 
-    pub fn decay_bursts(&mut self, elapsed: Duration) {
-        self.burst_bytes =
-            self.burst_bytes * 1000u64.saturating_sub(elapsed.as_millis() as u64) / 1000;
+    pub fn record_received(&mut self, byte_count: u64) {
+        self.received_bytes += byte_count;
+    }
+
+    pub fn decay_counters(&mut self, elapsed: Duration) {
+        for bytes in [&mut self.burst_bytes, &mut self.received_bytes] {
+            *bytes = *bytes * 1000u64.saturating_sub(elapsed.as_millis() as u64) / 1000;
+        }
+    }
+
+    /// Returns whether input probably waits for the downlink. Call it before [`Self::decay_counters`].
+    pub fn is_downlink_saturated(&self) -> bool {
+        self.received_bytes > self.get_capacity_share(100 - SLACK_PERCENT)
     }
 
     /// Returns whether another `rate` keeps the peaks within `percent` of the capacity.
@@ -159,6 +171,7 @@ impl Load {
             || self.cpu.extrapolate_percent(work) <= cpu_limit)
             && total.fetched_bytes_per_second + rate
                 <= self.get_capacity_share(CHANNEL_BANDWIDTH_PERCENT + extra_percent)
+            && !self.is_downlink_saturated()
             && (is_requested || egress <= self.get_capacity_share(egress_limit))
     }
 
@@ -173,10 +186,14 @@ impl Load {
             * u64::from(self.total.child_count > self.total.viewer_count);
         let excess = ingress.max(egress).saturating_sub(limit);
         let by_bandwidth = (feed_count as u64 * excess).div_ceil(ingress.max(1)) as usize;
-        // A saturated CPU does not show by how much it is exceeded.
+        // A saturated CPU or downlink does not show by how much it is exceeded.
         let by_cpu =
             feed_count.saturating_sub(MIN_COUNT).div_ceil(4) * usize::from(self.cpu.is_saturated());
-        by_bandwidth.max(by_cpu)
+        let is_downlink_scarce = self.is_downlink_saturated()
+            && ingress > self.get_capacity_share(CHANNEL_BANDWIDTH_PERCENT * 3 / 4);
+        by_bandwidth
+            .max(by_cpu)
+            .max(feed_count.div_ceil(8) * usize::from(is_downlink_scarce))
     }
 
     pub fn forecast_cpu_percent(&self) -> u64 {

@@ -129,6 +129,11 @@ impl Live {
         self.table.load.record_burst(byte_count as u64);
     }
 
+    /// Counts a received header or part, live or stored.
+    pub fn record_received(&mut self, byte_count: usize) {
+        self.table.load.record_received(byte_count as u64);
+    }
+
     pub fn record_peer_load(&mut self, now: Instant, relay: RelayId, percent: u8) {
         self.table.peer_loads.record_report(now, relay, percent);
     }
@@ -154,7 +159,10 @@ impl Live {
     /// Runs the periodic work that belongs to no channel.
     pub fn handle_tick(&mut self, context: &mut Context, interval: Duration) {
         let (now, load) = (context.now.instant, &mut self.table.load);
-        load.decay_bursts(interval);
+        if load.is_downlink_saturated() {
+            // The relay's own link delays its input, so no peer is to blame.
+            context.budgets.record_wakeup(now, now - interval * 2);
+        }
         context
             .budgets
             .set_spare_downlink(load.compute_spare_downlink());
@@ -169,6 +177,7 @@ impl Live {
             self.close_link(context, connection, LinkFailure::Unreachable);
         }
         self.shedder.shed_load(context, &mut self.table);
+        self.table.load.decay_counters(interval);
         for entry in self.deferred.extract_expired(now) {
             self.refuse_message(
                 context,

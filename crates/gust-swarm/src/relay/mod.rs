@@ -200,6 +200,9 @@ impl Relay {
     /// Passes every header to fork detection, since no other handler has to accept it.
     fn handle_message(&mut self, connection: ConnectionId, message: Message) {
         let header = message.header().cloned();
+        if header.is_some() {
+            self.live.record_received(measure_frame(&message));
+        }
         let network = self.context.control.network_id();
         if let Some(Err(reason)) = header
             .as_ref()
