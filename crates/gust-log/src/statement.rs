@@ -211,6 +211,11 @@ impl StatementSet {
         Ok(true)
     }
 
+    /// Adds the statements of `other`, a set of the same channel.
+    pub fn merge(&mut self, other: &Self) {
+        self.statements.extend(other.statements.clone());
+    }
+
     /// Returns whether the set holds the content of `statement`.
     pub fn contains(&self, statement: &Statement) -> bool {
         self.statements.contains_key(&statement.key())

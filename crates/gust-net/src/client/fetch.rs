@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 use std::io;
 
-use gust_log::{ChannelControl, ChannelVerifier};
-use gust_viewer::fetch::{FetchConfig, FetchItem, Fetcher};
+use gust_log::{ChannelControl, ChannelVerifier, Statement};
+use gust_viewer::fetch::{FetchConfig, FetchItem, Fetcher, StatementExchange};
 use gust_wire::{ArchiveMessage, Command, Input, Instant, Message, Node, Now};
 use tokio::task::JoinHandle;
 
@@ -46,6 +46,37 @@ struct DeferredInput {
     inputs: Vec<Input>,
 }
 
+/// Runs a [`StatementExchange`] until it finishes or `is_enough` holds. Fails if no relay answers.
+pub async fn exchange_statements(
+    config: FetchConfig,
+    outgoing: Vec<Statement>,
+    mut is_enough: impl FnMut(&StatementExchange) -> bool,
+) -> io::Result<Driver<StatementExchange>> {
+    let options = DriverOptions::default();
+    let exchange = StatementExchange::new(
+        options.clock.now(),
+        config,
+        outgoing,
+        generate_short_seed()?,
+    );
+    let mut driver = Driver::new(exchange, options);
+    while !driver.node().is_finished() {
+        if is_enough(driver.node()) {
+            return Ok(driver);
+        }
+        driver.step().await;
+    }
+    if !driver.node().has_answer() {
+        let failure = driver
+            .last_failure()
+            .map_or("a timeout".into(), ToString::to_string);
+        return Err(io::Error::other(format!(
+            "no relay of the network answered; the last failure was {failure}"
+        )));
+    }
+    Ok(driver)
+}
+
 impl Fetch {
     /// Starts a fetch. Fails only if the system's random source does.
     pub fn start(config: FetchConfig, options: DriverOptions) -> io::Result<Self> {
@@ -82,6 +113,14 @@ impl Fetch {
     /// Returns the revocation floor and conflict proof that the relays reported.
     pub fn control(&self) -> &ChannelControl {
         self.driver.node().fetcher.control()
+    }
+
+    /// Returns whether a relay has recently said that it is busy.
+    pub fn is_busy(&self) -> bool {
+        self.driver
+            .node()
+            .fetcher
+            .is_busy(self.driver.now().instant)
     }
 
     /// Returns the latest connection failure, which may explain an unreachable range.

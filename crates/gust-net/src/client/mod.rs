@@ -10,7 +10,7 @@ mod state_directory;
 mod submit;
 mod watch;
 
-pub use fetch::Fetch;
+pub use fetch::{Fetch, exchange_statements};
 pub use journal_files::read_journal;
 pub use peers::{PeerCache, discover_peers};
 pub use publish::Publication;

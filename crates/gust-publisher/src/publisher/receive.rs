@@ -147,6 +147,9 @@ impl Publisher {
                 self.spool
                     .handle_statement_stored(home, hash, domain_count, &mut self.output)
             }
+            Message::Archive(ArchiveMessage::PauseBacklog { delay_ms }) => home
+                .reputation
+                .pause_backlog(now.instant + std::time::Duration::from_millis(delay_ms.into())),
             Message::Archive(ArchiveMessage::StoreRefused { sequence, .. }) => {
                 self.spool.handle_refusal(now.instant, home, sequence)
             }

@@ -228,10 +228,11 @@ impl Catalog {
         let iter_variants = || self.iter_variants(channel, id.sequence);
         let has_capacity = iter_variants().any(|held| held == id)
             || has_variant_capacity(id, origin == Origin::Repair, iter_variants());
-        let is_recent = id.sequence + CURRENT_SEGMENT_SECONDS >= now.unix_ms / 1000;
         let (class, limit, accepted_at) = match origin {
             Origin::Live => (DiskClass::Current, MAX_QUEUED_BYTES, self.retry_at),
-            Origin::Upload(_) if is_recent => (DiskClass::Current, MAX_QUEUED_BYTES, self.retry_at),
+            Origin::Upload(_) if !is_backlog(now, id.sequence) => {
+                (DiskClass::Current, MAX_QUEUED_BYTES, self.retry_at)
+            }
             Origin::Upload(_) => (DiskClass::Background, MAX_QUEUED_BYTES / 2, self.retry_at),
             Origin::Repair => (DiskClass::Background, MAX_QUEUED_BYTES / 2, self.repair_at),
         };
@@ -564,4 +565,9 @@ impl Catalog {
         let age = Duration::from_secs((now.unix_ms / 1000).saturating_sub(sequence));
         now.instant + self.settings.retention.saturating_sub(age)
     }
+}
+
+/// Returns whether a segment with `sequence` is past the time in which it should have been saved.
+pub fn is_backlog(now: Now, sequence: u64) -> bool {
+    sequence + CURRENT_SEGMENT_SECONDS < now.unix_ms / 1000
 }

@@ -415,6 +415,7 @@ impl Protocols {
             ArchiveMessage::Receipt(_)
             | ArchiveMessage::StatementStored { .. }
             | ArchiveMessage::Stored { .. }
+            | ArchiveMessage::PauseBacklog { .. }
             | ArchiveMessage::ProxyFailed { .. }
             | ArchiveMessage::StoreRefused { .. } => {}
         }

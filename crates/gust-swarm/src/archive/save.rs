@@ -1,6 +1,7 @@
 //! The publisher's side of the archive: from live parts and uploads to receipts.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use gust_log::{
     CLOCK_TOLERANCE_SECONDS, ChannelId, ChannelVerifier, Part, Rejection, SecretKey, Signed,
@@ -9,12 +10,16 @@ use gust_log::{
 use gust_wire::{ArchiveMessage, ConnectionId, Instant, SegmentId};
 
 use super::assembly::{Assembler, DISCARD_TIMEOUT, is_linked};
-use super::catalog::Origin;
+use super::catalog::{Origin, is_backlog};
 use super::disk::measure_part;
 use super::environment::Environment;
+use crate::WorkClass;
 
 /// Bytes in unfinished `Store` uploads, over all connections.
 const MAX_UPLOAD_BYTES: u64 = 128 << 20;
+/// Beyond the budget, all backlogs together get one operation in this time: two typical segments a second.
+const PAUSE_PER_OPERATION: Duration = Duration::from_millis(50);
+const MAX_PAUSE: Duration = Duration::from_secs(30);
 
 #[derive(Debug)]
 pub(super) struct Saves {
@@ -25,6 +30,8 @@ pub(super) struct Saves {
     published_channels: BTreeMap<ConnectionId, Vec<ChannelId>>,
     uploads: BTreeMap<ConnectionId, Upload>,
     upload_bytes: u64,
+    /// When the publisher that was paused last may resume its backlog.
+    paused_until: Instant,
 }
 
 /// The segment that a connection is sending by `Store`.
@@ -45,6 +52,7 @@ impl Saves {
             published_channels: BTreeMap::new(),
             uploads: BTreeMap::new(),
             upload_bytes: 0,
+            paused_until: Instant::default(),
         }
     }
 
@@ -140,6 +148,9 @@ impl Saves {
             .push(upload.verifier.verify_part(part)?.to_part());
         upload.updated_at = now.instant;
         if is_final {
+            if is_backlog(now, position.sequence) {
+                self.charge_backlog(environment, connection, &upload);
+            }
             environment.catalog.write_segment(now, upload.parts, origin);
         } else {
             self.upload_bytes += upload.byte_count;
@@ -194,6 +205,31 @@ impl Saves {
                 connection,
                 ArchiveMessage::StoreRefused { channel, sequence },
             );
+        }
+    }
+
+    /// An upload that has arrived is always stored. Beyond the budget, its publisher gets a turn
+    /// behind the others that wait.
+    fn charge_backlog(
+        &mut self,
+        environment: &mut Environment,
+        connection: ConnectionId,
+        upload: &Upload,
+    ) {
+        let (now, operation_count) = (
+            environment.now.instant,
+            upload.parts.len() as u64 + upload.byte_count / 50_000,
+        );
+        if !environment
+            .budgets
+            .try_acquire(now, WorkClass::Backlog, operation_count)
+        {
+            let turn_at = self.paused_until.max(now) + PAUSE_PER_OPERATION * operation_count as u32;
+            self.paused_until = turn_at.min(now + MAX_PAUSE);
+            let delay_ms = (self.paused_until - now).as_millis() as u16;
+            environment
+                .outbox
+                .send_control(connection, ArchiveMessage::PauseBacklog { delay_ms });
         }
     }
 

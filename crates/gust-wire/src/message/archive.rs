@@ -79,6 +79,8 @@ define_messages! {
         Busy = 18,
         /// Adds a segment to the latest `Listing` on this connection.
         Stored { channel: ChannelId, id: SegmentId } = 19,
+        /// The relay is short of CPU or downlink. For `delay_ms`, upload only segments that are still current.
+        PauseBacklog { delay_ms: u16 } = 20,
     }
 }
 

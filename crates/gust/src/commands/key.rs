@@ -1,14 +1,14 @@
 //! `gust key`: creates, delegates and revokes a channel's keys.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::ensure;
 use clap::{Args, Subcommand};
 use gust_log::{
-    CLOCK_TOLERANCE_SECONDS, ChannelId, ControlRecord, Revocation, SecretKey, Signed, delegate_key,
-    restrict_key,
+    CLOCK_TOLERANCE_SECONDS, ChannelId, ControlRecord, Revocation, SecretKey, SessionKey, Signed,
+    delegate_key, restrict_key,
 };
 use gust_net::client::{get_channel_directory, query_status};
 use gust_net::files::{TomlFile, generate_secret_key};
@@ -16,6 +16,7 @@ use gust_viewer::{ChannelStatus, ViewerConfig};
 use gust_wire::Network;
 use serde::{Deserialize, Serialize};
 
+use super::vouch::{StateDirectoryOption, VouchArgs, restore_history, run_vouch};
 use crate::credentials::{
     IdentityOption, create_identity_file, read_session_key, write_session_key,
 };
@@ -33,6 +34,8 @@ pub enum KeyCommand {
     Delegate(DelegateArgs),
     /// Revoke session keys
     Revoke(RevokeArgs),
+    /// Countersign your own video, so that it stays valid although its key is revoked
+    Vouch(VouchArgs),
 }
 
 #[derive(Args)]
@@ -61,6 +64,8 @@ pub struct RevokeArgs {
     /// Revoke all past and future keys, because the identity key leaked. This ends the channel for good
     #[arg(long, conflicts_with = "session_key")]
     retire_channel: bool,
+    #[command(flatten)]
+    state_directory: StateDirectoryOption,
 }
 
 /// The highest serial or floor that this machine has signed for a channel. It keeps offline
@@ -86,6 +91,7 @@ pub async fn run_key_command(command: KeyCommand) -> anyhow::Result<()> {
         }
         KeyCommand::Delegate(args) => run_delegate(args),
         KeyCommand::Revoke(args) => run_revoke(args).await,
+        KeyCommand::Vouch(args) => run_vouch(args).await,
     }
 }
 
@@ -115,12 +121,26 @@ fn run_delegate(args: DelegateArgs) -> anyhow::Result<()> {
 
 async fn run_revoke(args: RevokeArgs) -> anyhow::Result<()> {
     let identity = args.identity.read_identity()?;
-    let channel = ChannelId::from(identity.public_key());
     let network = args.network.discover_network().await?;
     if args.retire_channel {
-        return submit_revocation(&identity, &network, u64::MAX).await;
+        submit_revocation(&identity, &network, u64::MAX).await?;
+        eprintln!("The channel is retired: none of its video plays or verifies any more");
+        return Ok(());
     }
-    if let Some(path) = &args.session_key {
+    let floor = revoke_keys(&identity, &network, args.session_key.as_deref()).await?;
+    let key = SessionKey::from_identity(&identity);
+    restore_history(&key, &network, &args.state_directory, floor).await;
+    Ok(())
+}
+
+/// Revokes the key in the file `session_key` and all older ones, or else every key. Returns the floor.
+async fn revoke_keys(
+    identity: &SecretKey,
+    network: &Network,
+    session_key: Option<&Path>,
+) -> anyhow::Result<u64> {
+    let channel = ChannelId::from(identity.public_key());
+    if let Some(path) = session_key {
         let delegation = read_session_key(path)?.delegation;
         ensure!(
             delegation.channel == channel,
@@ -128,10 +148,10 @@ async fn run_revoke(args: RevokeArgs) -> anyhow::Result<()> {
             path.display(),
             delegation.channel
         );
-        return submit_revocation(&identity, &network, delegation.serial + 1).await;
+        return submit_revocation(identity, network, delegation.serial + 1).await;
     }
     // A slow clock would miss keys, and a fast one would revoke keys that are not yet issued.
-    let unix_ms = gust_net::client::query_network_time(&network, channel)
+    let unix_ms = gust_net::client::query_network_time(network, channel)
         .await?
         .unwrap_or_else(|| {
             tracing::warn!("too few relays answered to check this machine's clock");
@@ -140,8 +160,8 @@ async fn run_revoke(args: RevokeArgs) -> anyhow::Result<()> {
     // The status shows afterwards whether the floor was high enough.
     let floor = compute_next_serial(channel, unix_ms);
     record_serial(channel, floor);
-    let mut submission = pin!(submit_revocation(&identity, &network, floor));
-    let mut query = pin!(query_status(ViewerConfig::new(&network), channel));
+    let mut submission = pin!(submit_revocation(identity, network, floor));
+    let mut query = pin!(query_status(ViewerConfig::new(network), channel));
     // A higher floor must not wait for the first submission, or depend on its success.
     let (result, status) = tokio::select! {
         result = &mut submission => (Some(result), query.await),
@@ -161,7 +181,7 @@ async fn run_revoke(args: RevokeArgs) -> anyhow::Result<()> {
     };
     eprintln!("The channel has a key that is newer than this machine's clock; revoking it too");
     record_serial(channel, floor);
-    submit_revocation(&identity, &network, floor).await
+    submit_revocation(identity, network, floor).await
 }
 
 /// Returns the floor that revokes the keys in `status` that `floor` missed. A key that carries
@@ -182,14 +202,15 @@ async fn submit_revocation(
     identity: &SecretKey,
     network: &Network,
     floor: u64,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<u64> {
     let revocation = Revocation {
         channel: identity.public_key().into(),
         floor,
     };
     let record = ControlRecord::Revocation(Signed::sign(revocation, identity));
     eprintln!("Revoking every key with a serial below {floor}");
-    crate::submit::submit_with_progress(network, record).await
+    crate::submit::submit_with_progress(network, record).await?;
+    Ok(floor)
 }
 
 fn get_serial_path(channel: ChannelId) -> anyhow::Result<PathBuf> {

@@ -12,4 +12,5 @@ pub mod raid;
 pub mod relay;
 pub mod status;
 pub mod verify;
+pub mod vouch;
 pub mod watch;

@@ -8,8 +8,10 @@ use anyhow::{Context, bail};
 use clap::Args;
 use gust_log::{ChannelId, ConflictProof, ControlRecord, PROOF_FILE_MAGIC};
 use gust_media::OutputWriter;
-use gust_net::client::query_status;
-use gust_viewer::fetch::{RecordingContents, RecordingError, RecordingReader};
+use gust_net::client::{exchange_statements, query_status};
+use gust_viewer::fetch::{
+    FetchConfig, RecordingContents, RecordingError, RecordingReader, StatementExchange,
+};
 use gust_viewer::{ChannelStatus, ViewerConfig};
 use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
 
@@ -27,12 +29,15 @@ pub struct VerifyArgs {
     /// Channel ID (did:key:...) or share link that the file must belong to
     #[arg(long)]
     channel: ChannelArgument,
-    /// Also apply this network's current revocations. Without it, no relay is contacted
+    /// Also apply this network's current revocations and vouches. Without it, no relay is contacted
     #[arg(long, value_name = "FILE")]
     network: Option<PathBuf>,
     /// Extract a recording's payload to this file, or - for standard output, if all of it verifies
     #[arg(long, value_name = "FILE")]
     output: Option<PathBuf>,
+    /// Write --output although a key is revoked or compromised, to check the video before `gust key vouch`. The exit code is still 3
+    #[arg(long, requires = "output")]
+    review: bool,
 }
 
 pub async fn run_verify(args: VerifyArgs) -> anyhow::Result<()> {
@@ -51,7 +56,7 @@ pub async fn run_verify(args: VerifyArgs) -> anyhow::Result<()> {
         (input, clip_note) = (Box::new(recording), Some(note));
     }
 
-    let mut status = None;
+    let (mut status, mut config) = (None, None);
     if args.network.is_some() {
         let network = NetworkOption {
             network: args.network,
@@ -59,6 +64,7 @@ pub async fn run_verify(args: VerifyArgs) -> anyhow::Result<()> {
         .discover_network()
         .await?;
         status = Some(query_status(ViewerConfig::new(&network), channel).await?);
+        config = Some(ViewerConfig::new(&network));
     }
     if magic == PROOF_FILE_MAGIC {
         if args.output.is_some() {
@@ -94,9 +100,17 @@ pub async fn run_verify(args: VerifyArgs) -> anyhow::Result<()> {
                 .apply_record(&ControlRecord::Conflict(proof))?;
         }
     }
-    contents
+    if let Some(config) = &config {
+        add_current_vouches(&mut contents, config).await?;
+    }
+    let trust = contents
         .check_trust()
-        .map_err(|error| VerificationError(error.to_string()))?;
+        .map_err(|error| VerificationError(error.to_string()));
+    if !args.review
+        && let Err(error) = trust
+    {
+        return Err(error.into());
+    }
     writer
         .map(OutputWriter::finish_output)
         .transpose()
@@ -105,6 +119,7 @@ pub async fn run_verify(args: VerifyArgs) -> anyhow::Result<()> {
         .map(StagedOutput::commit)
         .transpose()
         .context("cannot write the payload")?;
+    trust?;
     if let Some(sequences) = contents.sequences() {
         eprintln!(
             "valid recording of {channel}: {} segments ({}), sequences {} to {}",
@@ -132,6 +147,29 @@ pub async fn run_verify(args: VerifyArgs) -> anyhow::Result<()> {
             "note: revocations issued after the recording was made were not checked; pass --network FILE"
         );
     }
+    Ok(())
+}
+
+/// Adds the vouches that relays hold for the segments that are not trusted so far.
+async fn add_current_vouches(
+    contents: &mut RecordingContents,
+    config: &ViewerConfig,
+) -> anyhow::Result<()> {
+    let untrusted = || contents.iter_untrusted().map(|id| id.sequence);
+    let Some((first, last)) = untrusted().next().zip(untrusted().last()) else {
+        return Ok(());
+    };
+    let config = FetchConfig::new(config, contents.control.channel(), first..=last);
+    let mut known_count = 0;
+    let mut add_statements = |exchange: &StatementExchange| {
+        let statements = exchange.statements();
+        std::mem::replace(&mut known_count, statements.len()) < statements.len() && {
+            contents.statements.merge(statements);
+            contents.iter_untrusted().next().is_none()
+        }
+    };
+    let driver = exchange_statements(config, Vec::new(), &mut add_statements).await?;
+    add_statements(driver.node());
     Ok(())
 }
 
@@ -183,7 +221,7 @@ fn read_recording(
     Ok(reader.into_contents())
 }
 
-fn classify_error(error: RecordingError) -> anyhow::Error {
+pub fn classify_error(error: RecordingError) -> anyhow::Error {
     match error {
         RecordingError::Io(error) => anyhow::Error::new(error).context("cannot read the recording"),
         error => VerificationError(error.to_string()).into(),

@@ -41,15 +41,17 @@ impl Node for Uploader {
 }
 
 /// Stores `parts` on the first `relay_count` relays, sealed where they end.
-fn store_parts(cluster: &Cluster, relay_count: usize, parts: &[Part]) {
+pub fn store_parts(cluster: &Cluster, relay_count: usize, parts: &[Part]) {
     let last = &parts[parts.len() - 1].header;
     let seal = ArchiveMessage::Statement(Statement::sign_seal(&create_key(1, 0), last.link()));
     let uploads = parts.iter().map(|part| ArchiveMessage::Store {
         part: part.clone(),
         is_final: part.header == *last,
     });
-    let messages = [seal].into_iter().chain(uploads);
-    send_messages(cluster, relay_count, messages, 1 + parts.len().div_ceil(5));
+    let seal = (!last.flags.is_last).then_some(seal);
+    let reply_count = usize::from(seal.is_some()) + parts.len().div_ceil(5);
+    let messages = seal.into_iter().chain(uploads);
+    send_messages(cluster, relay_count, messages, reply_count);
 }
 
 /// Sends `messages` to the first `relay_count` relays, and awaits `reply_count` acknowledgements from each.

@@ -7,6 +7,7 @@ mod export;
 mod first_contact;
 mod forked_fetch;
 mod harness;
+mod history;
 mod input_age;
 mod key_files;
 mod network;

@@ -284,7 +284,7 @@ fn each_failed_fetch_names_its_cause_and_leaves_the_output_unchanged() {
     let (first, last) = (*sequences.start(), *sequences.end());
     fs::write(cluster.path("recording"), "earlier content").unwrap();
     let fetch_range = |sequences| run_fetch(&cluster, &cluster.channel, &sequences, &[]);
-    assert_failure(fetch_range(first - 9000..=last), 1, "expired");
+    assert_failure(fetch_range(first - 9000..=first - 8000), 1, "expired");
     assert_failure(fetch_range(first - 100..=first - 1), 1, "never published");
     assert_failure(fetch_range(last + 1..=last + 100), 1, "not found");
     assert_failure(fetch_range(last + 1..=first), 2, "greater than --to");
@@ -300,7 +300,26 @@ fn each_failed_fetch_names_its_cause_and_leaves_the_output_unchanged() {
 fn altered_and_revoked_recordings_yield_no_payload() {
     let cluster = Cluster::start(3, 3);
     let channel = &cluster.channel;
-    let sequences = publish_payload(&cluster, "publisher", &generate_bytes(1, 90_000));
+    assert_success(cluster.run(&[
+        "key",
+        "delegate",
+        "--identity",
+        "identity.key",
+        "--output",
+        "session.key",
+    ]));
+    let arguments = [
+        "publish",
+        "--session-key",
+        "session.key",
+        "--synthetic",
+        "--duration",
+        "3s",
+    ];
+    let mut publisher = cluster.spawn_client("publisher", &arguments);
+    assert_eq!(publisher.wait_for_exit(), Some(0));
+    let events = publisher.read_events("published");
+    let sequences = get_sequence(&events[0])..=get_sequence(events.last().unwrap());
     assert_success(run_fetch(&cluster, channel, &sequences, &[]));
     let recording = fs::read(cluster.path("recording")).unwrap();
     let other_channel = assert_success(cluster.run(&["key", "generate", "--output", "other.key"]));
@@ -316,7 +335,24 @@ fn altered_and_revoked_recordings_yield_no_payload() {
         3,
         "is revoked",
     );
-    assert_success(run_fetch(&cluster, channel, &sequences, &[]));
+    assert_failure(
+        run_fetch(&cluster, channel, &sequences, &[]),
+        3,
+        "revoked key",
+    );
+    fs::remove_file(cluster.path("recording")).unwrap();
+    assert_success(run_fetch(
+        &cluster,
+        channel,
+        &sequences,
+        &["--all-branches"],
+    ));
+    fs::rename(cluster.path("recording"), cluster.path("evidence")).unwrap();
+    let entry = fs::read_dir(cluster.path("evidence"))
+        .unwrap()
+        .next()
+        .unwrap();
+    fs::rename(entry.unwrap().path(), cluster.path("recording")).unwrap();
     assert_failure(run_verify(&cluster, channel, &[]), 3, "is revoked");
 
     let mut altered = recording.clone();

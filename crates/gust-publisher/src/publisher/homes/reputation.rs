@@ -26,6 +26,7 @@ pub(in crate::publisher) struct Reputation {
     receipt_at: Instant,
     offer_backoff: Backoff,
     next_offer_at: Instant,
+    next_backlog_at: Instant,
 }
 
 impl Default for Reputation {
@@ -38,6 +39,7 @@ impl Default for Reputation {
             receipt_at: Instant::default(),
             offer_backoff: Backoff::new(MIN_OFFER_PAUSE, 3 * STORAGE_PENALTY),
             next_offer_at: Instant::default(),
+            next_backlog_at: Instant::default(),
         }
     }
 }
@@ -56,6 +58,15 @@ impl Reputation {
     pub fn is_storing(&self, now: Instant) -> bool {
         self.storage_failed_at
             .is_none_or(|instant| self.receipt_at > instant && now - instant >= STORAGE_PENALTY)
+    }
+
+    pub fn accepts_backlog(&self, now: Instant) -> bool {
+        now >= self.next_backlog_at
+    }
+
+    /// Records that the relay asked for no old segment before `instant`.
+    pub fn pause_backlog(&mut self, instant: Instant) {
+        self.next_backlog_at = instant;
     }
 
     pub fn next_offer_at(&self) -> Instant {

@@ -201,6 +201,7 @@ impl Offers {
             match () {
                 () if segment.is_held_by(home) || is_fetching => None,
                 () if adds_domain && is_timely => Some(Need::TimelyDomain),
+                () if !home.reputation.accepts_backlog(now) => None,
                 () if copy_count == 0 => Some(Need::FirstCopy),
                 () if adds_domain => Some(Need::Domain),
                 () if needs_trusted && !home.reputation.is_suspected() => Some(Need::TrustedCopy),

@@ -2,7 +2,7 @@
 
 mod contents;
 
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind, Read, Seek, SeekFrom, Write};
 
 use gust_log::{
     ChannelId, ChannelVerifier, ControlRecord, Hash, Part, Position, Rejection, SignedHeader,
@@ -182,8 +182,9 @@ impl<R: Read> RecordingReader<R> {
             let offset = self.offset;
             let to_error = |reason| RecordingError::InvalidEntry { offset, reason };
             let entry = self.read_entry()?.map_err(to_error)?;
-            let expected_digest = self.digest;
-            self.digest = extend_digest(self.digest, &entry, &self.buffer);
+            if !matches!(entry, Entry::End { .. }) {
+                self.digest = extend_digest(self.digest, &entry, &self.buffer);
+            }
             match entry {
                 Entry::Part(part) => {
                     let part = self.verify_part(part).map_err(to_error)?;
@@ -216,7 +217,7 @@ impl<R: Read> RecordingReader<R> {
                         .and_then(|()| self.contents.control.apply_record(&record))
                         .map_err(to_error)?;
                 }
-                Entry::End { digest } if digest != expected_digest => {
+                Entry::End { digest } if digest != self.digest => {
                     return Err(to_error(Rejection::Malformed(
                         "the digest does not match the entries",
                     )));
@@ -268,6 +269,29 @@ impl<R: Read> RecordingReader<R> {
             });
         Ok(entry.ok_or(Rejection::Malformed("the entry does not decode")))
     }
+}
+
+/// Verifies the recording in `input`, and copies it to `output` with the statements that
+/// `sign_statements` returns for its contents.
+pub fn append_statements(
+    mut input: impl Read + Seek,
+    output: impl Write,
+    channel: ChannelId,
+    sign_statements: impl FnOnce(&RecordingContents) -> Vec<Statement>,
+) -> Result<(), RecordingError> {
+    let mut reader = RecordingReader::new(&mut input, channel)?;
+    let first_offset = reader.offset;
+    while reader.read_part()?.is_some() {}
+    let mut statements = sign_statements(&reader.contents);
+    statements.retain(|statement| !reader.contents.statements.contains(statement));
+    let mut writer = RecordingWriter::new(output)?;
+    writer.digest = reader.digest;
+    let length = reader.offset - first_offset - writer.encode_end().len() as u64;
+    input.seek(SeekFrom::Start(first_offset))?;
+    io::copy(&mut input.take(length), &mut writer.output)?;
+    writer.write_statements(&statements)?;
+    writer.finish(Vec::new())?;
+    Ok(())
 }
 
 /// Returns whether the backlink of `next` names a part that the recording omits.

@@ -81,7 +81,7 @@ fn move_recordings(source: &Path, destination: &Path) -> io::Result<()> {
 
 /// Stops early if the writer has failed.
 async fn download_branches(fetch: &mut Fetch, writer: mpsc::Sender<Batch>, summary: &mut Summary) {
-    while let Some(item) = fetch.next_item().await {
+    while let Some(item) = summary.await_item(fetch).await {
         match item {
             FetchItem::Segment(segment) => {
                 summary.add_sequence(&segment, segment.rivals.iter().chain([&segment]));

@@ -1,38 +1,46 @@
 //! `gust fetch`: saves a range of segments as a recording.
 
 mod all_branches;
+mod range;
 mod summary;
 
 use std::fs::File;
 use std::io;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, bail};
 use clap::Args;
-use gust_log::MAX_SEQUENCE;
 use gust_net::client::Fetch;
 use gust_viewer::fetch::{FetchConfig, FetchItem, FetchedSegment, RecordingWriter};
 use tokio::sync::mpsc;
 
+use self::range::{Bound, resolve_range};
 use self::summary::Summary;
-use crate::exit::UsageError;
 use crate::options::ViewerOptions;
 use crate::shutdown::ShutdownSignal;
 use crate::staged_output::StagedOutput;
 
 /// Segments that may wait for the disk before the fetch pauses.
 const WRITE_QUEUE_LENGTH: usize = 16;
+/// How long unreachable segments are retried. It outlasts the restart of a relay.
+const RETRY_DURATION: Duration = Duration::from_secs(15);
 
 #[derive(Args, Debug)]
 pub struct FetchArgs {
     #[command(flatten)]
     viewer: ViewerOptions,
-    /// First sequence. A sequence is the Unix time of a segment, in seconds
-    #[arg(long, value_name = "SEQUENCE", value_parser = clap::value_parser!(u64).range(..=MAX_SEQUENCE))]
-    from: u64,
-    /// Last sequence, inclusive
-    #[arg(long, value_name = "SEQUENCE")]
-    to: u64,
+    /// Start: a sequence (the Unix time of a segment), a time such as 2027-01-08T19:00Z, an age such as -10m, or `last` for the start of the last broadcast
+    #[arg(
+        long,
+        value_name = "TIME",
+        default_value = "last",
+        allow_hyphen_values = true
+    )]
+    from: Bound,
+    /// Inclusive end, in the same forms [default: now, or the end of the last broadcast]
+    #[arg(long, value_name = "TIME", allow_hyphen_values = true)]
+    to: Option<Bound>,
     /// Recording to write, or - for standard output. A failed fetch leaves it unchanged
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
@@ -45,17 +53,16 @@ pub struct FetchArgs {
 }
 
 pub async fn run_fetch(args: FetchArgs) -> anyhow::Result<()> {
-    if args.from > args.to {
-        bail!(UsageError(format!(
-            "--from {} is greater than --to {}",
-            args.from, args.to
-        )));
+    if let (Bound::Sequence(first), Some(Bound::Sequence(last))) = (args.from, args.to) {
+        range::check_range(first, last)?;
     }
     let (link, config) = args.viewer.resolve_config().await?;
-    let config = FetchConfig {
+    let mut config = FetchConfig {
         allows_proxy: !args.no_proxy,
-        ..FetchConfig::new(&config, link.channel, args.from..=args.to)
+        retry_duration: RETRY_DURATION,
+        ..FetchConfig::new(&config, link.channel, 0..=0)
     };
+    config.sequences = resolve_range(&config, args.from, args.to).await?;
     if args.all_branches {
         return all_branches::save_all_branches(config, &args.output).await;
     }
@@ -89,7 +96,7 @@ async fn download_segments(
     writer: mpsc::Sender<(FetchedSegment, bool)>,
     summary: &mut Summary,
 ) -> anyhow::Result<()> {
-    while let Some(item) = fetch.next_item().await {
+    while let Some(item) = summary.await_item(fetch).await {
         match item {
             FetchItem::Segment(segment) => {
                 if let Some(follows_omission) = summary.accept_segment(&segment)?

@@ -3,11 +3,12 @@
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use gust_log::{ChannelControl, SignedHeader};
 use gust_net::client::Fetch;
-use gust_viewer::fetch::{FetchedSegment, MissingRange, MissingReason, is_link_broken};
+use gust_viewer::fetch::{FetchItem, FetchedSegment, MissingRange, MissingReason, is_link_broken};
 use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
 
 use crate::exit::VerificationError;
@@ -19,6 +20,7 @@ pub struct Summary {
     segment_count: u64,
     payload_bytes: u64,
     has_revoked_segment: bool,
+    has_reported_busy: bool,
     last_header: Option<SignedHeader>,
     forked_sequences: Option<RangeInclusive<u64>>,
     unsupplied_sequence: Option<u64>,
@@ -42,6 +44,7 @@ impl Summary {
             segment_count: 0,
             payload_bytes: 0,
             has_revoked_segment: false,
+            has_reported_busy: false,
             last_header: None,
             forked_sequences: None,
             unsupplied_sequence: None,
@@ -49,6 +52,21 @@ impl Summary {
             omitted: Vec::new(),
             unavailable: Vec::new(),
         })
+    }
+
+    /// Returns the next item, and says once if busy relays delay it.
+    pub async fn await_item(&mut self, fetch: &mut Fetch) -> Option<FetchItem> {
+        loop {
+            if let Ok(item) = tokio::time::timeout(Duration::from_secs(1), fetch.next_item()).await
+            {
+                return item;
+            }
+            if fetch.is_busy() && !std::mem::replace(&mut self.has_reported_busy, true) {
+                self.progress.suspend(|| {
+                    eprintln!("note: the relays or this link are busy; the fetch keeps trying")
+                });
+            }
+        }
     }
 
     /// Decides whether a single recording takes `segment`. If so, returns whether it links to
@@ -151,6 +169,10 @@ impl Summary {
         let ranges = &self.unavailable;
         match fetch.last_failure() {
             _ if ranges.is_empty() => Ok(()),
+            _ if fetch.is_busy() => bail!(
+                "{}; the relays are busy, so try again later",
+                join_ranges(ranges)
+            ),
             Some(failure) => {
                 bail!(
                     "{}; the last connection failure was {failure}",

@@ -2,6 +2,7 @@
 
 mod capture_time;
 mod link;
+mod record;
 mod report;
 pub mod rtmp;
 mod source;
@@ -21,6 +22,7 @@ use gust_publisher::{
 use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use self::link::LinkPrinter;
+use self::record::Recorder;
 use self::report::Reporter;
 use self::source::Source;
 use crate::credentials::CredentialOptions;
@@ -79,6 +81,9 @@ pub struct PublishArgs {
     /// Limit on unsaved segments, in MiB. Input is paused at the limit
     #[arg(long, default_value_t = DEFAULT_MAX_SPOOL_BYTES >> 20, value_name = "MIB", value_parser = value_parser!(u64).range(16..=1 << 16))]
     spool_mib: u64,
+    /// Also write the whole broadcast to this new file, as a signed recording
+    #[arg(long, value_name = "FILE")]
+    record: Option<PathBuf>,
     /// Write events to this file as JSON Lines
     #[arg(long, value_name = "FILE")]
     events: Option<PathBuf>,
@@ -116,10 +121,12 @@ pub async fn run_publish(args: PublishArgs) -> anyhow::Result<()> {
     };
     let mut link = LinkPrinter::new(config.credentials.channel(), network);
     link.print_link(publication.publisher(), &reporter);
+    let mut recorder = args.record.as_deref().map(Recorder::create).transpose()?;
     let result = forward_source(
         source,
         &mut publication,
         &mut reporter,
+        recorder.as_mut(),
         &mut link,
         &mut shutdown,
     )
@@ -135,7 +142,7 @@ pub async fn run_publish(args: PublishArgs) -> anyhow::Result<()> {
     } else if let Some(sequence) = status.saved_through.filter(|_| result.is_ok()) {
         reporter.print_line(&format!("Saved through sequence {sequence}"));
     }
-    result
+    result.and(recorder.map_or(Ok(()), Recorder::finish))
 }
 
 async fn open_source(
@@ -194,6 +201,7 @@ async fn forward_source(
     mut source: Source,
     publication: &mut Publication,
     reporter: &mut Reporter,
+    mut recorder: Option<&mut Recorder>,
     link: &mut LinkPrinter,
     shutdown: &mut ShutdownSignal,
 ) -> anyhow::Result<()> {
@@ -205,7 +213,10 @@ async fn forward_source(
         tokio::select! {
             event = publication.next_event() => match event {
                 PublisherEvent::Stopped(result) => return result.map_err(|error| explain_error(error, publication)).and(input_result),
-                event => reporter.report_event(event)?,
+                event => {
+                    recorder.iter_mut().for_each(|recorder| recorder.record_event(&event));
+                    reporter.report_event(event)?
+                }
             },
             chunk = source.chunks.recv(), if publication.is_accepting_input() => match chunk {
                 Some(Ok(chunk)) => publication.push_chunk(chunk)?,

@@ -4,7 +4,7 @@ use super::record::*;
 use super::*;
 
 #[test]
-fn a_range_that_spans_a_revocation_is_fetchable_and_unplayable() {
+fn a_range_that_spans_a_revocation_is_fetchable_and_holds_the_streamers_bytes() {
     let cluster = Cluster::start(6, 3);
     let mut viewer = start_viewer(&cluster, "viewer", "");
     let mut broadcast = Broadcast::start(&cluster, "publisher", IDENTITY, 8);
@@ -18,12 +18,7 @@ fn a_range_that_spans_a_revocation_is_fetchable_and_unplayable() {
     assert_eq!(broadcast.process.wait_for_exit(), Some(0));
     assert_eq!(viewer.wait_for_exit(), Some(0));
     ViewerRecord::read(&cluster, "viewer").check_safety(&[&broadcast]);
-    broadcast.fetch_recording(&cluster, &cluster.channel);
-    assert_failure(
-        cluster.run(&["verify", "recording.gust", "--channel", &cluster.channel]),
-        3,
-        "revoked",
-    );
+    broadcast.check_saved(&cluster, &cluster.channel);
 }
 
 #[test]
@@ -85,9 +80,10 @@ fn an_unwatched_fork_marks_every_relay_and_late_viewers_until_a_revocation() {
     restored.check_saved(&cluster, &cluster.channel);
     for (name, mut viewer) in viewers {
         assert_eq!(viewer.wait_for_exit(), Some(0));
-        ViewerRecord::read(&cluster, name)
-            .check_safety(&[&restored])
-            .check_output(&restored.input);
+        // The new key vouches for what the same encoder signed before, and only a rewind plays that.
+        let (record, broadcasts) = (ViewerRecord::read(&cluster, name), [&restored, &forked]);
+        record.check_safety(&broadcasts[..if name == "rewind" { 2 } else { 1 }]);
+        assert!(record.output.ends_with(&restored.input));
     }
 }
 

@@ -1,0 +1,212 @@
+//! `gust key vouch`: countersigns the streamer's own segments, so that a revocation spares them.
+
+use std::fs::File;
+use std::io::{BufReader, BufWriter};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use clap::Args;
+use gust_log::{SessionKey, Statement};
+use gust_net::client::{exchange_statements, read_journal};
+use gust_publisher::{Journal, SignedSegment};
+use gust_viewer::ViewerConfig;
+use gust_viewer::fetch::{FetchConfig, append_statements};
+use gust_wire::Network;
+
+use super::verify::classify_error;
+use crate::credentials::CredentialOptions;
+use crate::options::{NetworkOption, add_known_peers, get_state_home, get_unix_ms};
+use crate::staged_output::StagedOutput;
+
+/// No relay holds older segments, so their vouches are not sent.
+const MAX_RETENTION_SECONDS: u64 = 72 * 3600;
+
+#[derive(Args)]
+pub struct VouchArgs {
+    #[command(flatten)]
+    credentials: CredentialOptions,
+    #[command(flatten)]
+    network: NetworkOption,
+    #[command(flatten)]
+    state_directory: StateDirectoryOption,
+    /// Vouch for this recording instead of the encoder's record, and add the vouches to the file. Check that all of it is yours, with `gust verify --review`: a vouch cannot be withdrawn
+    #[arg(long, value_name = "FILE")]
+    recording: Option<PathBuf>,
+    /// First sequence to vouch for
+    #[arg(
+        long,
+        value_name = "SEQUENCE",
+        default_value_t = 0,
+        hide_default_value = true
+    )]
+    from: u64,
+    /// Last sequence to vouch for
+    #[arg(long, value_name = "SEQUENCE", default_value_t = u64::MAX, hide_default_value = true)]
+    to: u64,
+}
+
+/// The `--state-directory` option of the key commands.
+#[derive(Args)]
+pub struct StateDirectoryOption {
+    /// State directory of `gust publish`, with its record of what it signed [default: ~/.local/state/gust]
+    #[arg(long, env = "GUST_STATE_DIRECTORY", value_name = "DIR")]
+    state_directory: Option<PathBuf>,
+}
+
+impl StateDirectoryOption {
+    fn read_journal(&self, key: &SessionKey) -> anyhow::Result<(PathBuf, Journal)> {
+        let directory = self
+            .state_directory
+            .clone()
+            .map_or_else(get_state_home, Ok)?;
+        let journal = read_journal(&directory, key.delegation.channel)
+            .with_context(|| format!("cannot read the record in {}", directory.display()))?;
+        Ok((directory, journal))
+    }
+}
+
+pub async fn run_vouch(args: VouchArgs) -> anyhow::Result<()> {
+    let key = args.credentials.read_credentials()?.to_statement_key();
+    let is_selected = |sequence, serial| {
+        (args.from..=args.to).contains(&sequence) && serial < key.delegation.serial
+    };
+    let (statements, network) = match &args.recording {
+        Some(path) => {
+            let network = args.network.find_network()?;
+            (vouch_for_recording(&key, path, is_selected)?, network)
+        }
+        None => {
+            let (directory, journal) = args.state_directory.read_journal(&key)?;
+            let mut segments = journal.segments().to_vec();
+            segments
+                .retain(|segment| is_selected(segment.last.position.sequence, segment.key_serial));
+            ensure!(
+                !segments.is_empty(),
+                "{} has no record of a segment in that range that an older key of this channel signed; pass the encoder's --state-directory, or --recording FILE",
+                directory.display()
+            );
+            (
+                SignedSegment::sign_statements(&key, &segments),
+                Some(args.network.read_network()?),
+            )
+        }
+    };
+    eprintln!("Vouched for {}", describe_statements(&statements));
+    match network {
+        Some(network) => store_statements(&add_known_peers(network).await?, statements).await,
+        None => {
+            eprintln!(
+                "note: only this file is restored; pass --network FILE to restore what relays hold too"
+            );
+            Ok(())
+        }
+    }
+}
+
+/// Completes a revocation below `floor`: vouches for what a crashed publisher with the identity key
+/// left, and says what else stops playing. A failure is only a warning.
+pub async fn restore_history(
+    key: &SessionKey,
+    network: &Network,
+    state_directory: &StateDirectoryOption,
+    floor: u64,
+) {
+    eprintln!(
+        "Video that `gust publish --identity` published stays valid. Video that an exported key signed \
+         (or version 0.4.0) stops playing, fetching and verifying until you run `gust key vouch` with \
+         that encoder's --state-directory, or with a --recording that you have checked"
+    );
+    let result = async {
+        let (_, journal) = state_directory.read_journal(key)?;
+        let revoked = journal
+            .get_unvouched()
+            .iter()
+            .filter(|segment| segment.key_serial < floor);
+        let (own, exported): (Vec<_>, Vec<SignedSegment>) =
+            revoked.partition(|segment| segment.has_identity);
+        if !exported.is_empty() {
+            eprintln!("This machine's record has {} such segments", exported.len());
+        }
+        store_statements(network, SignedSegment::sign_statements(key, &own)).await
+    };
+    if let Err(error) = result.await {
+        tracing::warn!(
+            "the last seconds of this machine's broadcast may not play until `gust key vouch` succeeds: {error:#}"
+        );
+    }
+}
+
+/// `is_selected` takes a segment's sequence and key serial.
+fn vouch_for_recording(
+    key: &SessionKey,
+    path: &Path,
+    is_selected: impl Fn(u64, u64) -> bool,
+) -> anyhow::Result<Vec<Statement>> {
+    let input = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let describe_failure = || format!("cannot write {}", path.display());
+    let output = StagedOutput::create(path).with_context(describe_failure)?;
+    let (mut statements, mut floor) = (Vec::new(), 0);
+    append_statements(
+        BufReader::new(input),
+        BufWriter::new(output.as_file()),
+        key.delegation.channel,
+        |contents| {
+            let selected = contents
+                .segments
+                .iter()
+                .filter(|id| is_selected(id.sequence, id.serial));
+            statements =
+                Statement::sign_vouches(key, &Vec::from_iter(selected.map(|id| id.link())));
+            floor = contents.control.floor();
+            statements.clone()
+        },
+    )
+    .map_err(classify_error)?;
+    ensure!(
+        key.delegation.serial >= floor,
+        "the key that would vouch is revoked; use the identity key or a newer session key"
+    );
+    ensure!(
+        !statements.is_empty(),
+        "{} has no segment in that range that an older key signed",
+        path.display()
+    );
+    output.commit().with_context(describe_failure)?;
+    Ok(statements)
+}
+
+async fn store_statements(network: &Network, mut statements: Vec<Statement>) -> anyhow::Result<()> {
+    let oldest_sequence = (get_unix_ms() / 1000).saturating_sub(MAX_RETENTION_SECONDS);
+    statements.retain(|statement| *statement.sequences().end() >= oldest_sequence);
+    let Some(last) = statements.last() else {
+        return Ok(());
+    };
+    let config = FetchConfig::new(
+        &ViewerConfig::new(network),
+        last.channel(),
+        last.sequences(),
+    );
+    let description = describe_statements(&statements);
+    let driver = exchange_statements(config, statements, |_| false).await?;
+    ensure!(
+        driver.node().is_saved(),
+        "relays in fewer than 3 failure domains stored the vouches; the key may be revoked, or their disks full"
+    );
+    eprintln!("Relays hold the vouches for {description}");
+    Ok(())
+}
+
+fn describe_statements(statements: &[Statement]) -> String {
+    let vouches = statements
+        .iter()
+        .filter(|statement| matches!(statement, Statement::Vouch(_)));
+    let sequences = vouches.flat_map(Statement::sequences);
+    let (first, last) = (
+        sequences.clone().min().unwrap_or(0),
+        sequences.clone().max().unwrap_or(0),
+    );
+    format!(
+        "{} segments, sequences {first} to {last}",
+        sequences.count()
+    )
+}
