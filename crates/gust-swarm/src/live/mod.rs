@@ -317,7 +317,19 @@ impl Live {
     /// Handles the deferred messages of channel `id`, if it has caught up.
     pub fn resume_channel(&mut self, context: &mut Context, id: ChannelId) {
         let is_ready = |entry: &DeferredMessage| is_ready_for(context, id, &entry.message);
-        for entry in self.deferred.extract_messages(id, is_ready) {
+        let mut entries = Vec::from(self.deferred.extract_messages(id, is_ready));
+        // The newest header comes first and requests last, so that subscribers resume at the edge.
+        entries.sort_by_key(|entry| {
+            entry.message.header().is_none() && matches!(entry.message, Message::Live(_))
+        });
+        if let Some((peer, header)) = entries
+            .iter()
+            .rev()
+            .find_map(|entry| Some((entry.peer, entry.message.header()?.clone())))
+        {
+            self.process_message(context, peer, id, LiveMessage::Header(header).into());
+        }
+        for entry in entries {
             self.process_message(context, entry.peer, id, entry.message);
         }
     }

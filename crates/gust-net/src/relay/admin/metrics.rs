@@ -50,6 +50,8 @@ fn list_metrics(snapshot: &Snapshot, monitor: &Monitor) -> Vec<Metric> {
         ("referrals_total", "Subscriptions referred because the channel is not carried", stats.referrals_total),
         ("refusals_total", "Subscriptions referred for lack of capacity", stats.refusals_total),
         ("regroups_total", "Viewers advised to move to another relay", stats.regroups_total),
+        ("retries_total", "Dials, subscriptions and requests charged to the retry budget", stats.retries_total),
+        ("expired_parts_total", "Parts and headers that were too old to be forwarded", stats.expired_total),
         ("failovers_total", "Changes of a push upstream", stats.failovers_total),
         ("conflicts_total", "Conflict proofs constructed", stats.conflicts_total),
         ("receipts_total", "Storage receipts signed", archive.receipt_count),

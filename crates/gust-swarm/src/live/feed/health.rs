@@ -64,9 +64,16 @@ impl Health {
             .map_or(silent_at, |since| silent_at.min(since + PAYLOAD_TIMEOUT))
     }
 
-    pub fn is_stale(&self, now: Now, header: &SignedHeader) -> bool {
-        self.estimate_publisher_time(now, header.broadcast) - header.capture_time_ms as i64
-            > MAX_PUSHED_AGE_MS
+    /// Returns whether the part of `header` is not worth pushing. It `is_superseded` by a later keyframe.
+    pub fn is_stale(&self, now: Now, header: &SignedHeader, is_superseded: bool) -> bool {
+        let age_ms =
+            self.estimate_publisher_time(now, header.broadcast) - header.capture_time_ms as i64;
+        age_ms
+            > if is_superseded {
+                MAX_HEADER_AGE_MS
+            } else {
+                MAX_PUSHED_AGE_MS
+            }
     }
 
     /// Records that `head` has replaced `previous`.

@@ -660,9 +660,12 @@ impl Feed {
 
     /// A late relay skips to the edge: it holds and saves old parts, but sends them only on request.
     fn is_skipped(&self, scope: &Scope, header: &SignedHeader) -> bool {
+        let is_superseded = Some(header.position) < self.window.keyframe();
         scope.context.budgets.is_late(scope.now)
             && !header.flags.is_end
-            && self.health.is_stale(scope.context.now, header)
+            && self
+                .health
+                .is_stale(scope.context.now, header, is_superseded)
     }
 
     fn forward_part(

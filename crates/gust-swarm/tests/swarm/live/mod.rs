@@ -9,4 +9,6 @@ mod floods;
 mod forks;
 mod freshness;
 mod network;
+mod outage;
+mod renditions;
 mod substitutes;
