@@ -107,7 +107,11 @@ impl Attack {
         match &mut message {
             _ if is_stored_part && self.has_behaviour(Behaviour::AckAndDrop) => return None,
             _ if is_stored_part && is_old && self.has_behaviour(Behaviour::WithholdLater) => {
-                return None;
+                // An excuse keeps a fetcher waiting for longer than silence would.
+                return self
+                    .rng
+                    .random_bool(0.5)
+                    .then_some(ArchiveMessage::Busy.into());
             }
             Message::Live(LiveMessage::Freshness { statement, .. })
                 if self.has_behaviour(Behaviour::BackdateFreshness) =>
