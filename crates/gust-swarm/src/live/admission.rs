@@ -12,6 +12,8 @@ use crate::WorkClass;
 
 /// Fewest viewers that are worth a stream to a relay outside the swarm.
 pub(super) const MIN_CARRIER_VIEWER_COUNT: usize = 6;
+/// Subscribers of a channel above which a relay takes only its share of those that it introduces.
+const CROWD_SIZE: usize = 50;
 /// The least load up to which a viewer that asks five relays at once, and loses little by a
 /// referral, is admitted. It is also the limit for every new viewer once the peers are full too.
 const UNREFERRED_VIEWER_PERCENT: u64 = 90;
@@ -59,6 +61,10 @@ pub(super) fn check_subscription(
     let is_established = !scope.subscribers.has_shrunk()
         && scope.subscribers.group_size(Group::PushViewers) >= MIN_CARRIER_VIEWER_COUNT;
     if is_new_viewer && !is_insisting && !is_established && !is_in_swarm(scope, feed) {
+        return Err(ReferralReason::NotCarried);
+    }
+    // A crowd from one link must not settle on the few relays that introduce it.
+    if is_new_viewer && peer.is_surplus && !is_insisting && scope.subscribers.len() > CROWD_SIZE {
         return Err(ReferralReason::NotCarried);
     }
     let rate = get_rate(scope, feed, peer);

@@ -97,7 +97,8 @@ impl Channel {
             Some(_) => Role::Passive,
         };
         let previous = scope.subscribers.get(connection);
-        let is_random_arrival = previous.is_none() && role == Role::Viewer && !is_insisting;
+        let is_random_arrival =
+            previous.is_none() && role == Role::Viewer && !is_insisting && !peer.is_surplus;
         let subscriber = Subscriber {
             role,
             mode,

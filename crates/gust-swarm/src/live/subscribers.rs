@@ -26,6 +26,8 @@ pub(crate) struct Peer {
     pub connection: ConnectionId,
     /// Present if the peer is an authenticated member of the roster.
     pub relay: Option<RelayId>,
+    /// A viewer that came through a link or a seed, beyond this relay's share of a random choice.
+    pub is_surplus: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

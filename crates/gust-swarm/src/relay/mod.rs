@@ -274,7 +274,9 @@ impl Relay {
 
     fn handle_session_message(
         &mut self,
-        Peer { connection, relay }: Peer,
+        Peer {
+            connection, relay, ..
+        }: Peer,
         message: SessionMessage,
     ) {
         let context = &mut self.context;
@@ -291,6 +293,12 @@ impl Relay {
             ),
             SessionMessage::Pong { .. } => {
                 context.links.handle_pong(context.now.instant, connection);
+            }
+            SessionMessage::Introduced { candidate_count } => {
+                let relay_count = context.control.records().roster().len();
+                if context.rng.usize(..relay_count.max(1)) >= candidate_count.into() {
+                    self.sessions.mark_surplus(connection);
+                }
             }
             SessionMessage::Load { percent } => {
                 if let Some(relay) = relay.or_else(|| context.links.get_relay(connection)) {

@@ -42,6 +42,7 @@ struct Session {
     /// The key that TLS authenticated. Boxed, since almost every session is a client's.
     key: Option<Box<RelayId>>,
     is_relay: bool,
+    is_surplus: bool,
     is_active: bool,
     has_overflowed: bool,
     budget: TokenBucket,
@@ -68,6 +69,7 @@ impl Sessions {
         let session = Session {
             key: key.map(Box::new),
             is_relay: false,
+            is_surplus: false,
             is_active: false,
             has_overflowed: false,
             budget: create_budget(CLIENT_TOKEN_RATE),
@@ -83,6 +85,13 @@ impl Sessions {
 
     pub fn get_key(&self, connection: ConnectionId) -> Option<RelayId> {
         self.sessions.get(&connection)?.key.as_deref().copied()
+    }
+
+    /// Sets [`Peer::is_surplus`].
+    pub fn mark_surplus(&mut self, connection: ConnectionId) {
+        self.sessions
+            .entry(connection)
+            .and_modify(|session| session.is_surplus = true);
     }
 
     /// Gives `connection` the standing and limits of a relay.
@@ -109,6 +118,7 @@ impl Sessions {
             return Some(Peer {
                 connection,
                 relay: None,
+                is_surplus: false,
             });
         };
         session.is_active = true;
@@ -116,7 +126,11 @@ impl Sessions {
         session
             .budget
             .try_acquire(now, compute_cost(message))
-            .then_some(Peer { connection, relay })
+            .then_some(Peer {
+                connection,
+                relay,
+                is_surplus: session.is_surplus,
+            })
     }
 
     /// Returns a connection that has been silent for a whole period and is not `in_use`.

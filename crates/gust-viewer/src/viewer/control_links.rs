@@ -37,10 +37,12 @@ const MAX_DISCOVERED_COUNT: usize = 8;
 
 #[derive(Debug, Default)]
 pub(super) struct ControlLinks {
-    /// Present until the bootstrap relays have been replaced by the viewer's own sample.
+    /// Present until enough introducers have answered.
     introduction: Option<Box<Introduction>>,
-    /// The replaced bootstrap relays. They are dialled again only while the viewer is starved.
+    /// The replaced bootstrap relays. They are dialled again only in a lasting outage.
     introducers: Vec<Contact>,
+    /// Since when the viewer has been starved or has awaited a record.
+    urgent_since: Option<Instant>,
     /// A sample that the application has yet to put in its peer cache.
     unsaved_sample: Option<Vec<Contact>>,
     /// Bootstrap relays dialled so far. The next index is this count modulo their number.
@@ -61,16 +63,9 @@ pub(super) struct ControlLinks {
 }
 
 impl ControlLinks {
-    /// Makes `config.bootstrap` the relays to contact, in order, from every source that it names.
     pub fn new(config: &mut ViewerConfig, rng: &mut fastrand::Rng) -> Self {
-        let peers = std::mem::take(&mut config.known_peers);
-        config.bootstrap = peers.order_contacts(&config.bootstrap, config.transport, rng);
-        let has_introducer =
-            (config.bootstrap.iter()).any(|contact| !peers.cached.contains(contact));
-        let introduction = (has_introducer && !config.is_pinned)
-            .then(|| Box::new(Introduction::new(peers, config.transport, rng)));
         Self {
-            introduction,
+            introduction: Introduction::begin(config, rng),
             ..Self::default()
         }
     }
@@ -164,20 +159,19 @@ impl Pool {
     /// Closes unresponsive links, pings idle ones and replaces lost control links.
     pub fn maintain_links(&mut self, now: Now, is_awaiting_record: bool, is_starved: bool) {
         self.close_overdue_links(now.instant);
-        self.finish_introduction(now.instant);
+        self.advance_introduction(now.instant);
+        let is_urgent = is_starved || is_awaiting_record;
+        let urgent_since = self.control_links.urgent_since.or(Some(now.instant));
+        self.control_links.urgent_since = urgent_since.filter(|_| is_urgent);
         if is_awaiting_record {
             self.ping_idle_links(now.instant, URGENT_PING_INTERVAL);
         } else if now.instant - self.control_links.shown_at >= QUIET_PING_INTERVAL {
             self.ping_idle_links(now.instant, QUIET_PING_INTERVAL);
         }
-        if let Some(introduction) = &self.control_links.introduction
-            && self.control_links.bootstrap_dial_count >= self.config.bootstrap.len()
+        if (self.control_links.introduction.as_ref())
+            .is_some_and(|introduction| introduction.is_backing_off(now.instant))
         {
-            introduction.extend_contacts(
-                &mut self.config.bootstrap,
-                self.config.transport,
-                &mut self.rng,
-            );
+            return;
         }
         // While no relay answers, one dial at a time tests whether the network is back.
         let has_untried = self.control_links.bootstrap_dial_count < self.config.bootstrap.len();
@@ -193,7 +187,7 @@ impl Pool {
             && self.add_control_link(now)
         {}
         if now.instant >= self.control_links.next_reconnect_at {
-            self.reconnect_known_relay(now, is_starved || is_awaiting_record);
+            self.reconnect_known_relay(now, is_urgent);
         }
     }
 
@@ -265,7 +259,9 @@ impl Pool {
             .chain(others)
             .filter(|_| !self.config.is_pinned)
             .filter_map(|relay| Contact::from_advertisement(relay, self.config.transport));
-        let introducers = self.control_links.introducers.iter().filter(|_| is_urgent);
+        let is_lasting =
+            (self.control_links.urgent_since).is_some_and(|since| now - since >= RECONNECT_PERIOD);
+        let introducers = self.control_links.introducers.iter().filter(|_| is_lasting);
         let mut contacts: Vec<Contact> = Vec::new();
         for contact in bootstrap.cloned().chain(relays).chain(introducers.cloned()) {
             let address = AddressKey::new(&contact.address);
@@ -352,49 +348,72 @@ impl Pool {
                 * (askable_count as u32).max(1 << self.control_links.discovery_doublings);
     }
 
-    /// Sends the lookup to the link at `index`, if it is one of the first contacts.
+    /// Sends the lookup to the link at `index`, if it is an introducer.
     pub fn request_introduction(&mut self, index: usize) {
         let link = &self.links[index];
-        if let Some(introduction) = self
-            .control_links
-            .introduction
-            .as_ref()
-            .filter(|_| link.is_bootstrap)
+        if let Some(introduction) = &self.control_links.introduction
+            && link.is_control()
+            && introduction
+                .find_introducer(link.address, &self.config)
+                .is_some()
         {
-            self.outbox
-                .send_control(link.connection, introduction.create_request());
+            for request in introduction.create_requests(link.address) {
+                self.outbox.send_control(link.connection, request);
+            }
         }
     }
 
-    /// Makes the sample the bootstrap relays. The earlier links become substitutes, which close as
-    /// the new ones start to work.
-    fn finish_introduction(&mut self, now: Instant) {
-        let target = self.control_link_target();
-        let control_links = &mut *self.control_links;
-        let Some(introduction) = control_links
-            .introduction
-            .take_if(|introduction| introduction.is_due(now))
-        else {
+    /// Records that the relay at `index` is busy until `retry_at`. If it is an introducer, all are.
+    pub fn handle_busy_introducer(&mut self, index: usize, retry_at: Instant) {
+        if let Some(introduction) = &mut self.control_links.introduction
+            && introduction
+                .find_introducer(self.links[index].address, &self.config)
+                .is_some()
+        {
+            introduction.record_refusal(retry_at);
+        }
+    }
+
+    /// Moves to the sample, and asks the introducers that are still needed. The earlier links become
+    /// substitutes, which close as the new ones start to work.
+    fn advance_introduction(&mut self, now: Instant) {
+        let Some(mut introduction) = self.control_links.introduction.take() else {
             return;
         };
-        let mut introducers = std::mem::take(&mut self.config.bootstrap);
-        let dialled_count = control_links.bootstrap_dial_count.min(introducers.len());
-        let bootstrap = introduction.choose_relays(&introducers[..dialled_count], target);
-        let is_kept = |address| {
-            (bootstrap.iter()).any(|contact| AddressKey::new(&contact.address) == address)
-        };
-        for link in self.links.iter_mut().filter(|link| link.is_control()) {
-            link.is_bootstrap = is_kept(link.address);
+        if self.control_links.bootstrap_dial_count >= self.config.bootstrap.len() {
+            introduction.extend_contacts(&mut self.config, &mut self.rng);
         }
-        introducers.retain(|contact| !is_kept(AddressKey::new(&contact.address)));
-        introducers.shrink_to_fit();
-        control_links.introducers = introducers;
-        control_links.unsaved_sample = Some(introduction.to_sample());
-        (
-            control_links.bootstrap_dial_count,
-            control_links.reconnect_count,
-        ) = (0, 0);
-        self.config.bootstrap = bootstrap;
+        if let Some(replaced) = introduction.poll_move(now, &mut self.config, &mut self.rng) {
+            self.control_links.introducers.extend(replaced);
+            self.control_links.unsaved_sample = Some(introduction.to_sample());
+            self.dial_sample(now);
+            if introduction.is_complete() {
+                return;
+            }
+        }
+        if let Some(contact) = introduction.poll_introducer(now, &mut self.rng)
+            && self.is_available(now, &contact)
+        {
+            self.open_link(now, contact, None);
+        }
+        self.control_links.introduction = Some(introduction);
+    }
+
+    /// Connects to the first of the new bootstrap relays. A later honest answer displaces colluders.
+    fn dial_sample(&mut self, now: Instant) {
+        let target = self.control_link_target();
+        let bootstrap = self.config.bootstrap.iter().take(target);
+        let addresses: Vec<_> = bootstrap
+            .map(|contact| AddressKey::new(&contact.address))
+            .collect();
+        for link in self.links.iter_mut().filter(|link| link.is_control()) {
+            link.is_bootstrap = addresses.contains(&link.address);
+        }
+        self.control_links.bootstrap_dial_count = 0;
+        while self.count_links(|link| link.is_bootstrap) < addresses.len()
+            && self.has_spare_retry(now)
+            && self.dial_bootstrap(now)
+        {}
     }
 
     /// Handles the answer to `query` from the link at `index`.
@@ -405,17 +424,25 @@ impl Pool {
         query: RelayQuery,
         relays: Vec<Advertisement>,
     ) -> Result<(), Rejection> {
-        let (link, target) = (&self.links[index], self.control_link_target());
-        match &mut self.control_links.introduction {
-            Some(introduction) if introduction.is_own_query(query) && link.is_bootstrap => {
-                introduction.add_answer(now, link.address, &relays, &self.config.authorities)?;
-                // A session may end before the move.
-                if introduction.answer_count() >= target.min(self.config.bootstrap.len()) {
-                    self.control_links.unsaved_sample = Some(introduction.to_sample());
-                }
+        let link = &self.links[index];
+        if !matches!(query, RelayQuery::Sample { .. }) {
+            self.store_substitutes(link.connection, relays);
+        } else if let Some(introduction) = &mut self.control_links.introduction
+            && introduction.is_own_query(query)
+            && let Some(contact) = introduction.find_introducer(link.address, &self.config)
+        {
+            let source = (contact.clone(), now.instant - link.dialled_at());
+            introduction.add_answer(
+                now,
+                source,
+                &relays,
+                &self.config.authorities,
+                &mut self.rng,
+            )?;
+            // A session may end before the move.
+            if introduction.is_complete() {
+                self.control_links.unsaved_sample = Some(introduction.to_sample());
             }
-            _ if matches!(query, RelayQuery::Sample { .. }) => {}
-            _ => self.store_substitutes(link.connection, relays),
         }
         Ok(())
     }

@@ -1,10 +1,10 @@
 //! A viewer without a peer cache, which leaves the relays of its link for a sample of its own.
 
-use gust_viewer::{ViewerConfig, ViewerState};
+use gust_viewer::{ViewerConfig, ViewerEvent, ViewerState};
 use gust_wire::KnownPeers;
 
 use crate::delivery::assert_uninterrupted;
-use crate::harness::Harness;
+use crate::harness::{Harness, create_revocation};
 
 const RELAY_COUNT: usize = 16;
 /// The link names the relays below this index, and every answer names only later ones.
@@ -56,7 +56,13 @@ fn an_introducer_that_has_not_answered_is_heard_when_it_returns() {
     let mut harness = create_cold_viewer();
     harness.relays[4].is_frozen = true;
     harness.watch_for(30_000);
+    let record = create_revocation(2);
+    harness.relays[4].records.push(record.clone());
     harness.relays[4].is_frozen = false;
     harness.run_for(10_000);
-    assert_eq!(list_connected(&harness)[0], 4);
+    assert!(
+        harness
+            .find_event(&ViewerEvent::Revocation(record))
+            .is_some()
+    );
 }

@@ -30,6 +30,9 @@ define_messages! {
         Draining = 6,
         /// Between relays: the sender's load as a share of its capacity. Only busy relays send it.
         Load { percent: u8 } = 7,
+        /// Precedes a viewer's subscription if it chose this relay among the `candidate_count` that its
+        /// link or seeds name, and not from the whole roster. The relay would overestimate the audience.
+        Introduced { candidate_count: u16 } = 8,
     }
 }
 
