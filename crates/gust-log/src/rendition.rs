@@ -168,6 +168,11 @@ impl Signed<PartHeader> {
             .map_or(self.length, |slices| slices.measure_payload(renditions))
     }
 
+    /// Returns the number of slices, which is 0 in a stream with one rendition.
+    pub fn rendition_count(&self) -> usize {
+        self.get_slices().map_or(0, |slices| slices.0.len())
+    }
+
     /// Returns whether decoding of rendition `index` can start at this part. A rendition may have
     /// more keyframes than the stream.
     pub fn is_rendition_keyframe(&self, index: usize) -> bool {

@@ -26,6 +26,8 @@ pub struct ViewerConfig {
     pub is_pinned: bool,
     /// How the application consumes parts.
     pub playback: Playback,
+    /// Which quality of a stream with several is played.
+    pub rendition: RenditionChoice,
     /// Independently chosen relays that stay connected for revocations and conflict proofs.
     pub control_relay_count: u8,
     /// Emit [`crate::ViewerEvent::Header`] for every validly signed header, for audits.
@@ -54,6 +56,34 @@ pub enum Playback {
     Reported,
 }
 
+/// Which quality is played. A stream with one rendition ignores it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum RenditionChoice {
+    /// The highest that the link and the relays carry. [`Playback::Lossless`] gets `Highest` instead.
+    #[default]
+    Auto,
+    /// The first of the manifest.
+    Highest,
+    /// The lowest that has video.
+    Lowest,
+    /// The one with this name, in any letter case, or else the highest.
+    Name(String),
+    /// Like `Highest`, but each part carries every rendition.
+    All,
+}
+
+impl From<&str> for RenditionChoice {
+    /// Reads `auto`, `highest`, `lowest` or a rendition's name.
+    fn from(text: &str) -> Self {
+        match text.trim().to_ascii_lowercase().as_str() {
+            "auto" => Self::Auto,
+            "highest" => Self::Highest,
+            "lowest" => Self::Lowest,
+            name => Self::Name(name.into()),
+        }
+    }
+}
+
 /// Where a session starts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum StartAt {
@@ -74,6 +104,14 @@ impl Playback {
 }
 
 impl ViewerConfig {
+    /// Returns `rendition`, unless it would cause gaps in a recording.
+    pub(crate) fn resolve_rendition(&self) -> RenditionChoice {
+        match (&self.rendition, self.playback) {
+            (RenditionChoice::Auto, Playback::Lossless) => RenditionChoice::Highest,
+            (choice, _) => choice.clone(),
+        }
+    }
+
     /// Returns the default settings for `network`.
     pub fn new(network: &Network) -> Self {
         Self {
@@ -84,6 +122,7 @@ impl ViewerConfig {
             transport: Transport::default(),
             is_pinned: false,
             playback: Playback::default(),
+            rendition: RenditionChoice::default(),
             control_relay_count: DEFAULT_CONTROL_RELAY_COUNT,
             reports_headers: false,
             keeps_headers: true,

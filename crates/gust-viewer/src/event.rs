@@ -1,10 +1,11 @@
 //! What a viewer tells its application.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use gust_log::{
-    ChannelId, ChannelProfile, ConflictProof, ControlRecord, Position, Rejection, RelayId,
-    VerifiedHeader, VerifiedPart,
+    ChannelId, ChannelProfile, ConflictProof, ControlRecord, Manifest, Position, Rejection,
+    RelayId, Rendition, VerifiedHeader, VerifiedPart,
 };
 
 /// An output of [`crate::Viewer::poll_event`].
@@ -51,12 +52,31 @@ pub enum ViewerEvent {
 pub struct Play {
     /// The header, the payload and, on keyframes, the codec init.
     pub part: VerifiedPart,
+    /// Which slice of the payload to play, if the stream has several renditions. It changes only at a
+    /// keyframe of the new one.
+    pub rendition: Option<PlayedRendition>,
     /// The relay that delivered it.
     pub relay: RelayId,
     /// Time since capture: an upper bound once freshness is proven, and by the wall clock before.
     pub lag_ms: u64,
     /// The serial of an unrevoked key that vouches for a saved part, whose own key may be revoked.
     pub voucher_serial: Option<u64>,
+}
+
+/// One rendition of a stream.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PlayedRendition {
+    /// The stream's renditions.
+    pub manifest: Arc<Manifest>,
+    /// The index for [`gust_log::Part::get_media`].
+    pub index: usize,
+}
+
+impl PlayedRendition {
+    /// Returns its name, size and codec init.
+    pub fn get_description(&self) -> &Rendition {
+        &self.manifest.renditions[self.index]
+    }
 }
 
 /// An inclusive range of positions that is not played.
@@ -173,6 +193,8 @@ pub enum ViewerWarning {
     Unanswered,
     #[error("the relays are busy; try again shortly")]
     Busy,
+    #[error("the stream has no rendition of the chosen name; its highest plays instead")]
+    UnknownRendition,
     #[error(
         "the network's time differs from this machine's clock by {offset_seconds} s; check the clock"
     )]

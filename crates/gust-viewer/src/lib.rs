@@ -5,8 +5,9 @@ mod event;
 pub mod fetch;
 mod viewer;
 
-pub use config::{Playback, StartAt, ViewerConfig};
+pub use config::{Playback, RenditionChoice, StartAt, ViewerConfig};
 pub use event::{
-    AvailableRange, Gap, GapReason, Play, StallReason, ViewerEvent, ViewerState, ViewerWarning,
+    AvailableRange, Gap, GapReason, Play, PlayedRendition, StallReason, ViewerEvent, ViewerState,
+    ViewerWarning,
 };
 pub use viewer::{ChannelState, ChannelStatus, StatusQuery, Viewer};

@@ -78,8 +78,8 @@ pub(super) fn describe_rendition(play: &gust_viewer::Play) -> Option<(u8, Digest
     part.get_media(MAX_RENDITION_COUNT)
         .is_none()
         .then_some(())?;
-    let (index, media) =
-        (0..MAX_RENDITION_COUNT).find_map(|index| Some((index, part.get_media(index)?)))?;
+    let index = play.rendition.as_ref()?.index;
+    let media = part.get_media(index)?;
     let manifest = part
         .init
         .as_ref()

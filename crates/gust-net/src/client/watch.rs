@@ -2,10 +2,10 @@
 
 use std::io;
 
-use gust_log::ChannelId;
+use gust_log::{ChannelId, Manifest};
 use gust_viewer::{
-    AvailableRange, ChannelStatus, StallReason, StartAt, StatusQuery, Viewer, ViewerConfig,
-    ViewerEvent, ViewerState, ViewerWarning,
+    AvailableRange, ChannelStatus, RenditionChoice, StallReason, StartAt, StatusQuery, Viewer,
+    ViewerConfig, ViewerEvent, ViewerState, ViewerWarning,
 };
 
 use super::PeerCache;
@@ -111,6 +111,17 @@ impl Watcher {
     /// Returns the state of the current session.
     pub fn state(&self) -> ViewerState {
         self.driver.node().state()
+    }
+
+    /// See [`Viewer::set_rendition`].
+    pub fn set_rendition(&mut self, choice: RenditionChoice) {
+        let now = self.driver.now();
+        self.driver.node_mut().set_rendition(now, choice);
+    }
+
+    /// See [`Viewer::manifest`].
+    pub fn manifest(&self) -> Option<&Manifest> {
+        self.driver.node().manifest()
     }
 
     /// See [`Viewer::stall_reason`].

@@ -58,6 +58,8 @@ pub(super) struct ControlLinks {
     past_sources: Vec<Advertisement>,
     next_reconnect_at: Instant,
     reconnect_count: usize,
+    /// Those dials since the viewer became starved.
+    urgent_count: usize,
     /// When the idle links were last shown a header.
     shown_at: Instant,
 }
@@ -186,6 +188,7 @@ impl Pool {
             && self.has_spare_retry(now.instant)
             && self.add_control_link(now)
         {}
+        self.control_links.urgent_count *= usize::from(is_starved);
         if now.instant >= self.control_links.next_reconnect_at {
             self.reconnect_known_relay(now, is_urgent);
         }
@@ -221,6 +224,8 @@ impl Pool {
         let first = self.control_links.reconnect_count;
         let chosen = (first..first + contacts.len())
             .find(|index| self.is_available(now.instant, &contacts[index % contacts.len()]));
+        let target = self.control_link_target();
+        let is_cut_off = self.count_links(|link| link.is_unresponsive(now.instant)) * 2 > target;
         let mut interval = REDIAL_DELAY;
         if let Some(index) = chosen {
             let contact = contacts[index % contacts.len()].clone();
@@ -228,7 +233,11 @@ impl Pool {
             let link = self.open_link(now.instant, contact, None);
             (link.is_bootstrap, link.has_served) = (is_bootstrap, !is_bootstrap);
             self.control_links.reconnect_count = index + 1;
-            interval = if is_urgent {
+            self.control_links.urgent_count += 1;
+            // A partition may have left only relays that have no link, so each gets an early first dial.
+            interval = if is_urgent && is_cut_off && self.control_links.urgent_count < target * 2 {
+                REDIAL_DELAY / 2
+            } else if is_urgent {
                 URGENT_RECONNECT_INTERVAL
             } else {
                 (RECONNECT_PERIOD / contacts.len() as u32).max(URGENT_RECONNECT_INTERVAL)

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use gust_log::{ChannelId, PartHeader, Position};
+use gust_log::{ChannelId, Position, RenditionSet, VerifiedHeader};
 use gust_wire::schedule::{Action, Arrival, Demand, Peer, Scheduler, Want};
 use gust_wire::{
     ConnectionId, Instant, LiveMessage, Now, PartRange, Start, Subscription, SubscriptionMode,
@@ -17,18 +17,28 @@ use super::timeline::Timeline;
 
 /// A relay that the source recommended wins its trial even if it is this much later.
 const MAX_REGROUP_LOSS: Duration = Duration::from_millis(250);
+/// Time for a relay that resumes to get from its old queue to the live edge.
+const USELESS_DURATION: Duration = Duration::from_millis(800);
 
 #[derive(Debug)]
 pub(super) struct Delivery {
     channel: ChannelId,
     scheduler: Scheduler,
+    /// When parts began to arrive that were too late to play.
+    useless_since: Option<Instant>,
+    received_at: Instant,
+    /// The renditions to request, unless the stream has only one.
+    selection: Option<RenditionSet>,
 }
 
 impl Delivery {
-    pub fn new(channel: ChannelId) -> Self {
+    pub fn new(channel: ChannelId, timeline: &Timeline) -> Self {
         Self {
+            selection: timeline.renditions.get_selection(),
             channel,
             scheduler: Scheduler::default(),
+            useless_since: None,
+            received_at: Instant::default(),
         }
     }
 
@@ -63,6 +73,23 @@ impl Delivery {
         }
         self.send_actions(now.instant, pool, is_insisting);
         self.remove_lost_peers(pool);
+    }
+
+    /// Tells the media links of a change of renditions, and requests again what it made unplayable.
+    pub fn update_selection(&mut self, now: Now, pool: &mut Pool, timeline: &mut Timeline) {
+        let selection = timeline.renditions.get_selection();
+        if std::mem::replace(&mut self.selection, selection) != selection {
+            for index in 0..pool.links.len() {
+                if self.find_peer(&pool.links[index]).is_some() {
+                    self.send_selection(pool, index);
+                }
+            }
+        }
+        if timeline.apply_rendition_change() {
+            self.scheduler
+                .restart_push(now.instant, timeline.find_push_start(now));
+            self.send_actions(now.instant, pool, false);
+        }
     }
 
     /// Moves the push to the relay on `connection` if it delivers about as early as the source.
@@ -119,10 +146,11 @@ impl Delivery {
         now: Instant,
         pool: &mut Pool,
         index: usize,
-        header: &PartHeader,
+        header: &VerifiedHeader,
         is_new: bool,
         timeline: &Timeline,
     ) {
+        self.received_at = now;
         if !timeline.is_up_to_edge(now, header.position) {
             return;
         }
@@ -130,7 +158,7 @@ impl Delivery {
             position: header.position,
             next_position: header.next_position(),
             announced_at: timeline.get_announcement_time(now, header.position),
-            length: header.length,
+            length: timeline.measure_part(header),
             duration: timeline.pace.get_media_duration(header.length),
             is_new,
         };
@@ -166,6 +194,7 @@ impl Delivery {
         timeline: &Timeline,
     ) -> Option<Instant> {
         self.remove_lost_peers(pool);
+        self.useless_since = None;
         if let Some(position) = timeline.find_skip_position().max(saved_until) {
             self.scheduler.cancel_before(now.instant, position);
         }
@@ -187,10 +216,22 @@ impl Delivery {
         deadline
     }
 
-    /// Asks every relay for headers only.
-    pub fn stop_parts(&mut self, now: Instant, pool: &mut Pool) {
+    /// Asks every relay for headers only: at once if the cause `is_lasting`, and otherwise only while
+    /// useless parts keep arriving. A push that is silent in an outage costs nothing, and resumes in place.
+    pub fn stop_parts(&mut self, now: Instant, is_lasting: bool, pool: &mut Pool) {
         self.remove_lost_peers(pool);
-        self.scheduler.cancel_all(now);
+        if now - self.received_at >= USELESS_DURATION {
+            self.useless_since = None;
+        } else {
+            self.useless_since.get_or_insert(now);
+        }
+        if is_lasting
+            || self
+                .useless_since
+                .is_some_and(|since| self.received_at - since >= USELESS_DURATION)
+        {
+            self.scheduler.cancel_all(now);
+        }
         self.send_actions(now, pool, false);
     }
 
@@ -249,6 +290,21 @@ impl Delivery {
         }
     }
 
+    fn send_selection(&self, pool: &mut Pool, index: usize) {
+        let (link, channel) = (&mut pool.links[index], self.channel);
+        if let Some(renditions) = self.selection
+            && link.subscription.update_selection(renditions)
+        {
+            pool.outbox.send_control(
+                link.connection,
+                LiveMessage::SelectRenditions {
+                    channel,
+                    renditions,
+                },
+            );
+        }
+    }
+
     fn send_subscription(
         &self,
         now: Instant,
@@ -258,6 +314,9 @@ impl Delivery {
         start: Option<Position>,
         is_insisting: bool,
     ) {
+        if mode > SubscriptionMode::Control {
+            self.send_selection(pool, index);
+        }
         let link = &mut pool.links[index];
         // A carrier keeps its subscription through a change of mode.
         let is_insisting =

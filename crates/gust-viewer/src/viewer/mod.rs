@@ -4,6 +4,7 @@
 //! state. A [`session`] owns the rest. It verifies messages, orders parts in the [`timeline`], finds
 //! relays in [`search`], assigns parts to them in [`delivery`], and judges its state in [`liveness`].
 
+mod adaptation;
 mod arrivals;
 mod backfill;
 mod challenge;
@@ -23,6 +24,7 @@ mod pace;
 mod pool;
 mod raid;
 mod records;
+mod renditions;
 mod replay;
 mod search;
 mod session;
@@ -35,7 +37,9 @@ mod witness;
 
 use std::collections::BTreeMap;
 
-use gust_log::{ChannelControl, ChannelId, ChannelProfile, ControlRecord, Hash, Rejection};
+use gust_log::{
+    ChannelControl, ChannelId, ChannelProfile, ControlRecord, Hash, Manifest, Rejection,
+};
 use gust_wire::{
     CloseReason, Command, Contact, Input, Instant, LiveMessage, Message, Node, Now, SessionMessage,
 };
@@ -46,7 +50,9 @@ use self::pool::{Pool, REDIAL_DELAY, REJECTION_BACKOFF};
 use self::session::{Context, Session};
 pub use self::status::{ChannelState, ChannelStatus, StatusQuery};
 use self::timeline::Timeline;
-use crate::{AvailableRange, StallReason, StartAt, ViewerConfig, ViewerEvent, ViewerState};
+use crate::{
+    AvailableRange, RenditionChoice, StallReason, StartAt, ViewerConfig, ViewerEvent, ViewerState,
+};
 
 /// Watches one channel at a time through untrusted relays.
 ///
@@ -96,7 +102,7 @@ impl Viewer {
         let control = control.with_network(self.pool.config.network_id);
         self.secret = Hash::compute(&self.secret.0);
         let clock = PublisherClock::new(now, self.secret);
-        let timeline = Timeline::new(now, clock, self.pool.config.playback, start);
+        let timeline = Timeline::new(now, clock, &self.pool.config, start);
         self.events.push(ViewerEvent::State(ViewerState::Starting));
         for record in control.to_records() {
             self.events.push_record(record);
@@ -135,6 +141,18 @@ impl Viewer {
         if std::mem::replace(&mut self.events.is_paused, is_paused) != is_paused {
             self.update_session(now, |_, _| {});
         }
+    }
+
+    /// Changes the rendition of this session, at its next keyframe, and of later ones.
+    pub fn set_rendition(&mut self, now: Now, choice: RenditionChoice) {
+        self.pool.config.rendition = choice;
+        let choice = self.pool.config.resolve_rendition();
+        self.update_session(now, |session, _| session.set_rendition(choice));
+    }
+
+    /// Returns the renditions of a stream that has several.
+    pub fn manifest(&self) -> Option<&Manifest> {
+        Some(self.session.as_ref()?.timeline().renditions.manifest()?)
     }
 
     /// Returns the next event.

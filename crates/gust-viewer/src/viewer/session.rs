@@ -4,12 +4,14 @@ use std::time::Duration;
 
 use gust_log::{
     Advertisement, ChannelControl, ChannelId, ChannelProfile, ChannelVerifier, ControlRecord,
-    Delegated, FreshnessStatement, Hash, Part, PathStep, Rejection, SignedHeader, VerifiedHeader,
+    Delegated, FreshnessStatement, Hash, Part, PathStep, Rejection, RenditionSet, SignedHeader,
+    VerifiedHeader,
 };
 use gust_wire::{
     ControlMessage, Input, Instant, LiveMessage, Message, Now, ReferralReason, SubscriptionMode,
 };
 
+use super::adaptation::Adaptation;
 use super::backfill::{Backfill, SavedPart};
 use super::challenge::Challenger;
 use super::clock::Proof;
@@ -25,7 +27,7 @@ use super::search::{Links, Search};
 use super::timeline::{MAX_UNREAD_BYTES, Timeline};
 use super::window::HeldPart;
 use super::witness::{Relevance, Witness, show_broken_link};
-use crate::{GapReason, StartAt, ViewerEvent, ViewerState};
+use crate::{GapReason, RenditionChoice, StartAt, ViewerEvent, ViewerState, ViewerWarning};
 
 /// Maintenance intervals: while something is unresolved, and otherwise.
 const BUSY_INTERVAL: Duration = Duration::from_millis(100);
@@ -45,6 +47,7 @@ pub(super) struct Session {
     records: RecordExchange,
     timeline: Timeline,
     delivery: Box<Delivery>,
+    adaptation: Box<Adaptation>,
     search: Box<Search>,
     challenger: Challenger,
     backfill: Backfill,
@@ -74,10 +77,11 @@ impl Session {
         let (now, (raid_source, has_records)) = (context.now, raid.unwrap_or_default());
         let mut session = Self {
             verifier: control.create_verifier(),
-            delivery: Box::new(Delivery::new(control.channel())),
+            delivery: Box::new(Delivery::new(control.channel(), &timeline)),
             control,
             records: RecordExchange::new(has_records),
             timeline,
+            adaptation: Box::default(),
             search: Box::new(Search::new(&mut context.pool.rng)),
             challenger: Challenger::new(now.instant),
             backfill: Backfill::new(start),
@@ -167,6 +171,10 @@ impl Session {
         self.timeline.display.handle_report(capture_time_ms);
     }
 
+    pub fn set_rendition(&mut self, choice: RenditionChoice) {
+        self.timeline.renditions.set_choice(choice);
+    }
+
     pub fn handle_busy_relay(&mut self, now: Instant) {
         self.diagnosis.record_busy_relay(now);
     }
@@ -239,6 +247,13 @@ impl Session {
                 context.pool,
             );
         }
+        if is_maintenance_due && let Some(source) = self.delivery.scheduler().source() {
+            let jitter = context.pool.rng.f64();
+            self.adaptation
+                .step_up(now.instant, source, jitter, &mut self.timeline.renditions);
+        }
+        self.delivery
+            .update_selection(now, context.pool, &mut self.timeline);
         let part_deadline = (is_maintenance_due || self.timeline.find_awaited(now).is_some())
             .then(|| self.assign_parts(context))
             .flatten();
@@ -313,6 +328,10 @@ impl Session {
         } = saved;
         let header = part.to_verified_header();
         self.compare_header(context, &header, Relevance::Saved);
+        // A saved part has every rendition anyway.
+        if self.timeline.is_rewinding() && self.timeline.renditions.is_auto() {
+            self.timeline.renditions.switch_at_keyframe(0);
+        }
         let timeline = &mut self.timeline;
         if self.control.is_compromised() || timeline.next_position().is_none() {
             self.backfill.stop_fetch(context.pool);
@@ -335,7 +354,13 @@ impl Session {
 
     fn needs_parts(&self, now: Now) -> bool {
         let timeline = &self.timeline;
-        !(self.is_query
+        // A query needs one part for the manifest.
+        let needs_manifest = timeline.renditions.manifest().is_none()
+            && timeline
+                .window
+                .head()
+                .is_some_and(|head| head.header.rendition_count() > 0);
+        !(self.is_query && !needs_manifest
             || timeline.is_full(now.instant)
             || timeline.is_far_behind(now)
             || timeline.is_feed_useless(now))
@@ -344,13 +369,22 @@ impl Session {
     fn assign_parts(&mut self, context: &mut Context) -> Option<Instant> {
         let Context { now, pool, .. } = context;
         if !self.needs_parts(*now) {
-            self.delivery.stop_parts(now.instant, pool);
+            let is_lasting =
+                self.is_query || self.timeline.is_full(now.instant) || self.timeline.is_rewinding();
+            self.delivery.stop_parts(now.instant, is_lasting, pool);
             return None;
         }
         let mut wants = self.timeline.list_wants(*now);
         let saved_until = self.backfill.remove_supplied(now.instant, &mut wants);
+        let deadline = self
+            .delivery
+            .assign_parts(*now, &wants, saved_until, pool, &self.timeline);
+        let overdue_count = self.delivery.scheduler().count_overdue_pushes();
+        self.adaptation
+            .handle_misses(now.instant, overdue_count, &mut self.timeline.renditions);
         self.delivery
-            .assign_parts(*now, &wants, saved_until, pool, &self.timeline)
+            .update_selection(*now, pool, &mut self.timeline);
+        deadline
     }
 
     fn maintain_links(&mut self, context: &mut Context) {
@@ -504,6 +538,13 @@ impl Session {
                 );
                 self.request_maintenance();
             }
+            LiveMessage::LimitRenditions { first_index, .. } => {
+                self.handle_limit(context, index, first_index.into())
+            }
+            LiveMessage::Unavailable {
+                oldest: Some(oldest),
+                ..
+            } if link.is_source() => self.timeline.skip_unavailable(now.instant, oldest),
             LiveMessage::Freshness {
                 nonce,
                 path,
@@ -519,6 +560,36 @@ impl Session {
             _ => {}
         }
         Ok(())
+    }
+
+    /// Only a relay that pushes can lower the quality, or any while none delivers.
+    fn handle_limit(&mut self, context: &mut Context, index: usize, first_index: usize) {
+        let (now, pool) = (context.now, &mut *context.pool);
+        let link = &mut pool.links[index];
+        // The selection may have been refused, so it is repeated with the next subscription.
+        link.subscription.update_selection(RenditionSet::EMPTY);
+        let scheduler = self.delivery.scheduler();
+        let is_playing = scheduler
+            .source()
+            .is_some_and(|source| source.is_delivering(now.instant));
+        if (link.is_source() || !is_playing)
+            && self.adaptation.handle_limit(
+                now.instant,
+                first_index,
+                is_playing,
+                &mut self.timeline.renditions,
+            )
+            && scheduler.is_settled()
+            && let Some(standby) = pool
+                .links
+                .iter()
+                .find(|link| link.is_standby() && link.is_idle() && link.is_carrying())
+            && let connection = standby.connection
+            && pool.try_retry(now.instant)
+        {
+            self.delivery
+                .start_trial(now, pool, connection, &self.timeline);
+        }
     }
 
     fn handle_referral(
@@ -554,7 +625,7 @@ impl Session {
     ) -> Result<(), Rejection> {
         let now = context.now;
         let header = self.verifier.verify_header(part.header.clone())?;
-        let part = (self.verifier.verify_part(part))
+        let part = (self.verifier.verify_partial_part(part))
             .inspect_err(|_| self.compare_header(context, &header, Relevance::Unplayable))?;
         self.accept_header(context, index, &header)?;
         let link = &mut context.pool.links[index];
@@ -566,6 +637,7 @@ impl Session {
             self.diagnosis
                 .record_part(now.instant, header.position.sequence);
         }
+        let (copy, lacked_choice) = (part.clone(), self.timeline.renditions.lacks_choice());
         let is_new = link.advertisement.clone().is_some_and(|relay| {
             self.timeline.insert_part(
                 now,
@@ -576,16 +648,27 @@ impl Session {
                 },
             )
         });
+        let renditions = &mut self.timeline.renditions;
+        self.adaptation
+            .record_part(now.instant, &copy, is_new, link.round_trip(), renditions);
+        if renditions.lacks_choice() && !lacked_choice {
+            context
+                .events
+                .push(ViewerEvent::Warning(ViewerWarning::UnknownRendition));
+        }
         link.has_served |= is_new;
         link.has_delivered |= is_new;
-        self.delivery.record_part(
-            now.instant,
-            context.pool,
-            index,
-            &header,
-            is_new,
-            &self.timeline,
-        );
+        // A part without the playing rendition is no delivery.
+        if self.timeline.renditions.is_playable(&copy) {
+            self.delivery.record_part(
+                now.instant,
+                context.pool,
+                index,
+                &header,
+                is_new,
+                &self.timeline,
+            );
+        }
         Ok(())
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gust_log::{ChannelId, ChannelProfile, ConflictProof, Position, VerifiedHeader};
+use gust_log::{ChannelId, ChannelProfile, ConflictProof, Position, Rendition, VerifiedHeader};
 use gust_wire::{Command, Input, Instant, Node, Now};
 
 use super::Viewer;
@@ -34,6 +34,8 @@ pub struct ChannelStatus {
     pub head: Option<VerifiedHeader>,
     /// The streamer's own name and title for the channel.
     pub profile: ChannelProfile,
+    /// The renditions of a live stream that has several, the highest first.
+    pub renditions: Vec<Rendition>,
     /// The revocation floor, or 0 if there is none.
     pub revocation_floor: u64,
     /// The channel's conflict proof, even if a revocation has cleared it.
@@ -105,9 +107,15 @@ impl StatusQuery {
         }) && diagnosis
             .newest_header()
             .is_some_and(|head| !head.flags.is_end);
+        let manifest = timeline.renditions.manifest();
+        let needs_manifest = manifest.is_none()
+            && diagnosis
+                .newest_header()
+                .is_some_and(|head| head.rendition_count() > 0);
         let (state, reason) = match diagnosis.reason() {
             _ if !session.has_records() && !is_overdue => return None,
             reason if session.control().is_compromised() => (ChannelState::Compromised, reason),
+            _ if is_live && needs_manifest && !is_overdue => return None,
             _ if session.has_records() && is_live => (ChannelState::Live, None),
             None | Some(StallReason::RelaysBusy) if !is_overdue => return None,
             Some(StallReason::RelaysBusy)
@@ -124,6 +132,7 @@ impl StatusQuery {
             available_range: diagnosis.get_available_range(),
             head: diagnosis.newest_header().cloned(),
             profile: session.control().profile(),
+            renditions: manifest.map_or_else(Vec::new, |manifest| manifest.renditions.clone()),
             revocation_floor: session.control().floor(),
             proof: session.control().proof().cloned(),
         }))

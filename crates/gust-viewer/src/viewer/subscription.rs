@@ -1,5 +1,6 @@
 //! What the viewer has asked of one relay in the current session, and what the relay answered.
 
+use gust_log::RenditionSet;
 use gust_wire::{Instant, ReferralReason, SubscriptionMode};
 
 #[derive(Debug, Default)]
@@ -9,6 +10,8 @@ pub(super) struct SubscriptionState {
     first_requested_at: Instant,
     requested_at: Instant,
     is_insisting: bool,
+    /// The renditions that the relay was last asked for, unless it refused them.
+    selection: RenditionSet,
     /// The newest request is unanswered.
     is_pending: bool,
     /// The relay has sent the channel's control records.
@@ -34,6 +37,11 @@ impl SubscriptionState {
             (self.is_carrier, self.refusal) = (true, None);
         }
         std::mem::take(&mut self.is_pending)
+    }
+
+    /// Records a request for `selection`, and returns whether it differs from the last.
+    pub fn update_selection(&mut self, selection: RenditionSet) -> bool {
+        std::mem::replace(&mut self.selection, selection) != selection
     }
 
     /// Records a header, which shows acceptance as a `Subscribed` does.

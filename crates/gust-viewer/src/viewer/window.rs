@@ -129,6 +129,14 @@ impl Window {
     /// Keeps only the slots for which `predicate` holds.
     pub fn retain_slots(&mut self, predicate: impl Fn(&Slot) -> bool) {
         self.slots.retain(predicate);
+        self.retain_parts(|_| true);
+    }
+
+    /// Keeps only the parts for which `predicate` holds, and every header.
+    pub fn retain_parts(&mut self, predicate: impl Fn(&VerifiedPart) -> bool) {
+        for slot in &mut self.slots {
+            slot.delivery.take_if(|held| !predicate(&held.part));
+        }
         let deliveries = self.slots.iter().filter_map(|slot| slot.delivery.as_ref());
         self.part_count = deliveries.clone().count();
         self.held_bytes = deliveries.map(|delivery| delivery.part.payload.len()).sum();

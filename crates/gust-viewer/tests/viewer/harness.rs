@@ -111,6 +111,7 @@ impl Harness {
                 sample: roster.iter().rev().cloned().collect(),
                 is_frozen: false,
                 is_paused: false,
+                selection: Default::default(),
                 filter: None,
             });
         let mut config = ViewerConfig::new(&Network {
@@ -399,7 +400,12 @@ impl Harness {
     }
 
     fn send_replies(&mut self, connection: ConnectionId, index: usize, messages: Vec<Message>) {
-        for message in messages {
+        for mut message in messages {
+            if let Message::Live(LiveMessage::Part(part)) = &mut message {
+                *part = part
+                    .select_renditions(self.relays[index].selection.get())
+                    .unwrap();
+            }
             let filtered = match &mut self.relays[index].filter {
                 Some(filter) => filter(message),
                 None => vec![(0, message)],

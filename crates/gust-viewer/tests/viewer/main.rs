@@ -17,6 +17,7 @@ mod outage;
 mod raid;
 mod recovery;
 mod relay;
+mod renditions;
 mod stall_reasons;
 mod starvation;
 mod witness;

@@ -1,8 +1,10 @@
 //! A scripted relay that serves a stream which was signed in advance.
 
+use std::cell::Cell;
+
 use gust_log::{
     Advertisement, ChannelId, ConflictProof, ControlRecord, FreshnessStatement, Hash, Part,
-    Position, SessionKey,
+    Position, RenditionSet, SessionKey,
 };
 use gust_wire::{
     ArchiveMessage, ControlMessage, Listing, LiveMessage, Message, ReferralReason, SegmentId,
@@ -39,6 +41,8 @@ pub struct Relay {
     pub is_frozen: bool,
     /// Sends nothing, and keeps its input until it resumes.
     pub is_paused: bool,
+    /// The renditions that the viewer has selected.
+    pub selection: Cell<RenditionSet>,
     pub filter: Option<Filter>,
 }
 
@@ -59,6 +63,10 @@ impl Relay {
         match message {
             Message::Live(LiveMessage::Subscribe(subscription)) => {
                 self.handle_subscribe(time_ms, subscriber, subscription)
+            }
+            Message::Live(LiveMessage::SelectRenditions { renditions, .. }) => {
+                self.selection.set(renditions);
+                Vec::new()
             }
             Message::Live(LiveMessage::Unsubscribe(_)) => {
                 *subscriber = None;

@@ -8,8 +8,8 @@ const MAX_ROUND_TRIP: Duration = Duration::from_millis(450);
 const INITIAL_WINDOW_BYTES: u64 = 14_600;
 /// A window of this size no longer limits a live stream.
 const FULL_WINDOW_BYTES: u64 = 256 << 10;
-/// The delivery rate covers the samples of about this much time.
-const RATE_SPAN: Duration = Duration::from_secs(1);
+/// Each sample of the delivery rate discounts the earlier ones by one part in this many.
+const RATE_SAMPLE_COUNT: u32 = 12;
 
 /// The round trip, congestion window and delivery rate of one peer.
 #[derive(Clone, Copy, Debug)]
@@ -43,12 +43,10 @@ impl PeerEstimate {
         let Some(interval) = interval else {
             return;
         };
-        if self.sampled_duration >= RATE_SPAN {
-            self.sampled_bytes /= 2;
-            self.sampled_duration /= 2;
-        }
+        self.sampled_bytes -= self.sampled_bytes / u64::from(RATE_SAMPLE_COUNT);
+        self.sampled_duration -= self.sampled_duration / RATE_SAMPLE_COUNT;
         self.sampled_bytes = self.sampled_bytes.saturating_add(byte_count);
-        self.sampled_duration += interval;
+        self.sampled_duration += interval.max(Duration::from_micros(100));
     }
 
     /// Returns the smoothed round trip.

@@ -187,6 +187,11 @@ impl Scheduler {
         matches!(&self.assignments[..], [only] if only.kind == Kind::Push)
     }
 
+    /// Returns the number of pushes that have missed their deadline.
+    pub fn count_overdue_pushes(&self) -> usize {
+        self.iter_pushes().filter(|push| push.is_overdue).count()
+    }
+
     /// Returns whether the peer on `connection` has a push or a request.
     pub fn is_assigned(&self, connection: ConnectionId) -> bool {
         self.assignments
@@ -246,6 +251,24 @@ impl Scheduler {
     /// Ends every assignment.
     pub fn cancel_all(&mut self, now: Instant) {
         self.cancel_assignments(now, |_| true);
+    }
+
+    /// Cancels every queued part, and has the source push again from `start`.
+    pub fn restart_push(&mut self, now: Instant, start: Option<Position>) {
+        let working = self.iter_pushes().find(|push| !push.is_overdue);
+        let Some(connection) = working
+            .or(self.iter_pushes().next())
+            .map(|push| push.connection)
+        else {
+            return;
+        };
+        self.cancel_assignments(now, |other| other.connection != connection);
+        self.assignments.clear();
+        self.actions.push_back((
+            connection,
+            Action::Cancel(Position::default()..=LAST_POSITION),
+        ));
+        self.start_push(now, connection, start);
     }
 
     /// Withdraws the parts before `position`, which the receiver has given up.
@@ -320,8 +343,20 @@ impl Scheduler {
             let is_lost = matches!(kind, Kind::Trial { max_wait, .. } if now - arrival.announced_at > max_wait);
             return self.cancel_assignments(now, |other| is_lost && other.connection == connection);
         }
-        (assignment.progressed_at, assignment.is_overdue) = (Some(now), false);
+        // One part that is long overdue may be a trickle. Only a second shows that the peer has resumed.
+        let resumed_after = (assignment.progressed_at.replace(now)).max(Some(arrival.announced_at));
+        if assignment.is_overdue && resumed_after < Some(now - MAX_CREDIT * 2) {
+            return;
+        }
+        assignment.is_overdue = false;
         if kind == Kind::Request {
+            let skipping = (self
+                .iter_pushes()
+                .map(|push| (push.connection, push.start..push.first)))
+            .find(|(other, passed)| *other != connection && passed.contains(&position));
+            if let Some(peer) = skipping.and_then(|(other, _)| self.find_peer_mut(other)) {
+                peer.record_miss(now);
+            }
             return self.cancel_assignments(now, |other| {
                 other.kind == Kind::Request
                     && other.connection != connection

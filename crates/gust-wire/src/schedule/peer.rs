@@ -30,6 +30,8 @@ pub struct Peer {
     head: Option<(Position, Instant)>,
     /// When it last sent any part.
     received_at: Instant,
+    /// When a part last sampled its delivery rate.
+    sampled_at: Option<Instant>,
     /// The interval between its last two parts that arrived faster than the stream.
     transfer_time: Duration,
     /// When it last sent a part that was missing.
@@ -53,6 +55,7 @@ impl Peer {
             is_warm: false,
             head: None,
             received_at: Instant::default(),
+            sampled_at: None,
             transfer_time: Duration::ZERO,
             delivered_at: None,
             lateness: Duration::ZERO,
@@ -94,6 +97,7 @@ impl Peer {
             || interval < arrival.duration / 2;
         self.estimate
             .record_delivery(arrival.length.into(), was_queued.then_some(interval));
+        self.sampled_at = was_queued.then_some(now).or(self.sampled_at);
         if interval < get_transfer_limit(arrival.duration) {
             self.transfer_time = interval;
         }
@@ -130,6 +134,14 @@ impl Peer {
     /// Returns the estimate of the connection.
     pub fn estimate(&self) -> &PeerEstimate {
         &self.estimate
+    }
+
+    /// Returns the delivery rate in bytes a second, if a recent part has sampled it.
+    pub fn find_delivery_rate(&self, now: Instant) -> Option<u64> {
+        let is_recent = self
+            .sampled_at
+            .is_some_and(|time| now - time < ACTIVITY_DURATION * 2);
+        self.estimate.delivery_rate().filter(|_| is_recent)
     }
 
     /// Returns whether the peer holds payloads.

@@ -35,6 +35,11 @@ pub async fn run_status(args: StatusArgs) -> anyhow::Result<()> {
         .proof
         .as_ref()
         .map(|proof| proof.first.position.sequence);
+    let renditions: Vec<_> = status
+        .renditions
+        .iter()
+        .map(|rendition| &*rendition.name)
+        .collect();
     if args.json {
         let report = json!({
                    "channel": link.channel,
@@ -42,7 +47,8 @@ pub async fn run_status(args: StatusArgs) -> anyhow::Result<()> {
                    "reason": status.reason.map(StallReason::as_str),
                    "name": status.profile.name(),
         "title": status.profile.title(),
-                   "first_sequence": first_sequence,
+                   "renditions": renditions,
+            "first_sequence": first_sequence,
                    "head_sequence": head_sequence,
                    "key_serial": status.head.as_ref().map(|head| head.serial()),
                    "revocation_floor": status.revocation_floor,
@@ -59,6 +65,9 @@ pub async fn run_status(args: StatusArgs) -> anyhow::Result<()> {
             ("title", status.profile.title()),
         ] {
             text.inspect(|text| println!("{name}: {text}"));
+        }
+        if !renditions.is_empty() {
+            println!("renditions: {}", renditions.join(", "));
         }
         let floor = Some(status.revocation_floor).filter(|&floor| floor > 0);
         let fields = [

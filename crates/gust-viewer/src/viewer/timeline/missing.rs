@@ -34,7 +34,7 @@ impl Timeline {
                 ranges.push(Want {
                     positions,
                     announced_at: self.get_announcement_time(now.instant, slot.position),
-                    length: slot.header.length,
+                    length: self.measure_part(&slot.header),
                     duration: self.pace.get_media_duration(slot.header.length),
                     is_adjacent: std::mem::replace(&mut is_adjacent, true),
                 });

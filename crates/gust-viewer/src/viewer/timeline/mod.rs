@@ -14,8 +14,9 @@ use super::clock::PublisherClock;
 use super::display::{Display, is_placeholder};
 use super::events::EventQueue;
 use super::pace::Pace;
+use super::renditions::Renditions;
 use super::window::{HeldPart, Slot, Window};
-use crate::{Gap, GapReason, Play, Playback, StartAt, ViewerEvent};
+use crate::{Gap, GapReason, Play, Playback, StartAt, ViewerConfig, ViewerEvent};
 
 /// `Live` ends at this proven lag. The rest of the promised 5 s covers a late timer.
 pub(super) const MAX_LIVE_LAG_MS: i64 = 4800;
@@ -54,10 +55,13 @@ pub(super) struct Timeline {
     pub clock: PublisherClock,
     pub display: Box<Display>,
     pub pace: Pace,
+    pub renditions: Box<Renditions>,
     /// How much earlier than usual `Live` ends, because the viewer's timers have run late.
     margin_ms: u16,
     /// The session's state is `Live`.
     is_live: bool,
+    /// When it last was not, after it had been.
+    stalled_at: Option<Instant>,
     playback: Playback,
     started_at: Instant,
     /// When a part was last released, or late ones were skipped.
@@ -86,7 +90,8 @@ pub(super) struct Timeline {
 }
 
 impl Timeline {
-    pub fn new(now: Now, clock: PublisherClock, playback: Playback, start: StartAt) -> Self {
+    pub fn new(now: Now, clock: PublisherClock, config: &ViewerConfig, start: StartAt) -> Self {
+        let playback = config.playback;
         let first = match start {
             StartAt::Sequence(sequence) => Some(Position::new(sequence.min(MAX_SEQUENCE), 0)),
             StartAt::Live | StartAt::Behind(_) => None,
@@ -111,8 +116,10 @@ impl Timeline {
             key_change: None,
             is_rewinding: start != StartAt::Live,
             pace: Pace::default(),
+            renditions: Box::new(Renditions::new(config.resolve_rendition())),
             margin_ms: 0,
             is_live: false,
+            stalled_at: None,
         }
     }
 
@@ -131,10 +138,31 @@ impl Timeline {
     /// Holds `held` unless its position has passed or is held, and returns whether it was needed.
     pub fn insert_part(&mut self, now: Now, held: HeldPart) -> bool {
         let (position, missing) = (Some(held.part.header.position), self.get_first_missing());
+        if position >= missing {
+            self.renditions.observe_part(&held.part);
+        }
         position >= missing
+            && self.renditions.is_playable(&held.part)
             && self.window.insert_part(held, position == missing)
             // Before the first position is chosen, any old part would fit.
             && (missing.is_some() || position.is_some_and(|position| self.is_after_entry(now, position)))
+    }
+
+    /// Drops the held parts that a change of rendition has made unplayable. Returns whether there was
+    /// such a change, after which the parts on their way are unplayable too.
+    pub fn apply_rendition_change(&mut self) -> bool {
+        let has_changed = self.renditions.take_refetch();
+        if has_changed {
+            self.window
+                .retain_parts(|part| self.renditions.is_playable(part));
+        }
+        has_changed
+    }
+
+    /// Returns the bytes that relays send for the part of `header`.
+    pub fn measure_part(&self, header: &VerifiedHeader) -> u32 {
+        (self.renditions.get_selection())
+            .map_or(header.length, |selection| header.measure_payload(selection))
     }
 
     /// Records that the application cannot take parts now.
@@ -169,7 +197,10 @@ impl Timeline {
     }
 
     /// Records whether the session is `Live`, which ends a rewind unless it `is_fetching`.
-    pub fn set_live(&mut self, is_live: bool, is_fetching: bool) {
+    pub fn set_live(&mut self, now: Instant, is_live: bool, is_fetching: bool) {
+        if !is_live && (self.is_live || self.stalled_at.is_some()) {
+            self.stalled_at = Some(now);
+        }
         self.is_live = is_live;
         if is_live {
             self.is_rewinding &= is_fetching;
@@ -200,13 +231,23 @@ impl Timeline {
         if self.is_splice(&header) {
             return self.skip_to(header.next_position(), GapReason::Revoked);
         }
+        if !self.renditions.prepare_release(now.instant, &part) {
+            return self.skip_to(header.next_position(), GapReason::Late);
+        }
+        if !self.renditions.is_playable(&part) {
+            return;
+        }
         let skipped_from = self.uncovered.filter(|&first| first < header.position);
         let queueing_ms = self.display.get_queueing_ms(now.instant, &header);
         let lag_ms = self.get_time_ms(now, &header) - header.capture_time_ms as i64;
+        // The picture has just been frozen, so this is the time to drop the delay.
+        let is_recovering = self
+            .stalled_at
+            .is_some_and(|time| now.instant - time < HOLE_TIMEOUT);
         let is_buffer_stale = !self.is_rewinding
             && header.flags.is_keyframe
             && queueing_ms >= MIN_SKIP_GAIN_MS
-            && !self.can_stay_live(lag_ms + queueing_ms);
+            && (is_recovering || !self.can_stay_live(lag_ms + queueing_ms));
         if is_buffer_stale || skipped_from.is_some() || header.is_broadcast_start() {
             self.restart_display(events);
         }
@@ -239,6 +280,7 @@ impl Timeline {
         let lag_ms = lag_ms.max(0) as u64;
         events.push(ViewerEvent::Play(Play {
             part,
+            rendition: self.renditions.to_played(),
             relay,
             lag_ms,
             voucher_serial,
@@ -287,6 +329,18 @@ impl Timeline {
         if self.next < Some(position) {
             self.next = Some(position);
             self.gap_reason = reason;
+        }
+    }
+
+    /// Skips to `oldest`, the first part that the source holds, if a player has stalled anyway.
+    pub fn skip_unavailable(&mut self, now: Instant, oldest: Position) {
+        if !self.is_live
+            && !self.is_lossless()
+            && self.last.is_some()
+            && self.is_up_to_edge(now, oldest)
+        {
+            self.advanced_at = now;
+            self.skip_to(oldest, GapReason::Late);
         }
     }
 

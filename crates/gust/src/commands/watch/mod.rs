@@ -38,6 +38,10 @@ pub struct WatchArgs {
     /// output is a regular file]
     #[arg(long)]
     lossless: bool,
+    /// Play this quality of a stream that has several: auto, highest, lowest or a name such as 360p.
+    /// With auto, a regular file and --lossless get the highest
+    #[arg(long, value_name = "NAME", default_value = "auto")]
+    rendition: String,
     /// Stay on this channel when its streamer raids another
     #[arg(long)]
     ignore_raids: bool,
@@ -46,7 +50,7 @@ pub struct WatchArgs {
     hls: Option<String>,
     /// Serve the browser player, which verifies by itself [default: a free loopback port]
     #[arg(long, value_name = "ADDRESS", num_args = 0..=1, default_missing_value = EPHEMERAL_ADDRESS)]
-    #[arg(conflicts_with_all = ["output", "events", "from", "lossless", "ignore_raids", "hls"])]
+    #[arg(conflicts_with_all = ["output", "events", "from", "lossless", "rendition", "ignore_raids", "hls"])]
     web: Option<String>,
 }
 
@@ -68,6 +72,7 @@ pub async fn run_watch(args: WatchArgs) -> anyhow::Result<()> {
     if !args.lossless && !output.is_regular_file() {
         config.playback = Playback::Streamed;
     }
+    config.rendition = args.rendition.as_str().into();
     let mut watcher = Watcher::new(config)?;
     if let Some(cache) = open_peer_cache(&link.network) {
         watcher.set_peer_cache(cache);
@@ -88,7 +93,7 @@ pub async fn run_watch(args: WatchArgs) -> anyhow::Result<()> {
             hls.handle_event(&event);
         }
         match event {
-            ViewerEvent::Play(play) => output.start_write(&play.part),
+            ViewerEvent::Play(play) => output.start_write(&play),
             ViewerEvent::Gap(_) | ViewerEvent::Flush => output.handle_gap(),
             ViewerEvent::State(ViewerState::Ended) => {
                 if let Some(hls) = &hls {

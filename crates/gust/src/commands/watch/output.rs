@@ -7,8 +7,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Context;
-use gust_log::VerifiedPart;
 use gust_media::{OutputWriter, PlayedPart};
+use gust_viewer::Play;
 use tokio::task::JoinHandle;
 
 /// Time for the last write at shutdown. A pipe's reader may never take it.
@@ -62,15 +62,15 @@ impl Output {
         self.write.is_some()
     }
 
-    /// Starts writing `part`. The previous write must have finished.
-    pub fn start_write(&mut self, part: &VerifiedPart) {
+    /// Starts writing `play`. The previous write must have finished.
+    pub fn start_write(&mut self, play: &Play) {
         let Some(mut writer) = self.writer.take() else {
             return;
         };
         if std::mem::take(&mut self.has_gap) {
             writer.handle_gap();
         }
-        let part = PlayedPart::from(part);
+        let part = select_media(play);
         let write_part = move || writer.write_part(part).map(|()| writer);
         self.write = Some(tokio::task::spawn_blocking(write_part));
     }
@@ -104,4 +104,16 @@ impl Output {
         }
         Ok(())
     }
+}
+
+/// Returns the played rendition of a part. Each of its keyframes has its init, since a switch can be there.
+pub fn select_media(play: &Play) -> PlayedPart {
+    let Some(rendition) = &play.rendition else {
+        return PlayedPart::from(&play.part);
+    };
+    let mut part = PlayedPart::from_rendition(&play.part, rendition.index);
+    part.init = part.init.or(part
+        .is_keyframe
+        .then(|| rendition.get_description().init.clone()));
+    part
 }

@@ -79,11 +79,14 @@ impl Reporter {
             part,
             relay,
             lag_ms,
+            rendition,
             ..
         } = play;
-        let (position, length) = (part.header.position, part.header.length);
+        let position = part.header.position;
+        let media = part.get_media(rendition.as_ref().map_or(0, |rendition| rendition.index));
+        let length = media.map_or(0, |media| media.len() as u64);
         let played_bytes = self.played_bytes.get_or_insert(0);
-        *played_bytes += u64::from(length);
+        *played_bytes += length;
         self.status_line.set_message(format!(
             "{}, {lag_ms} ms behind, sequence {}, {} verified",
             state.as_str(),
@@ -91,12 +94,13 @@ impl Reporter {
             DecimalBytes(*played_bytes)
         ));
         let fields = json!({
-            "sequence": position.sequence,
-            "part": position.part,
-            "length": length,
-            "lag_ms": lag_ms,
-            "relay": relay,
-        });
+                   "sequence": position.sequence,
+                   "part": position.part,
+                   "length": length,
+                   "lag_ms": lag_ms,
+                   "relay": relay,
+        "rendition": rendition.as_ref().map(|rendition| &rendition.get_description().name),
+               });
         self.events.write_event("play", fields)
     }
 
@@ -135,6 +139,14 @@ impl Reporter {
         let message = match (warning, watcher.last_failure()) {
             (ViewerWarning::Unreachable, Some(failure)) => {
                 format!("{warning}; the last failure was {failure}")
+            }
+            (ViewerWarning::UnknownRendition, _) if let Some(manifest) = watcher.manifest() => {
+                let names: Vec<_> = manifest
+                    .renditions
+                    .iter()
+                    .map(|rendition| &*rendition.name)
+                    .collect();
+                format!("{warning}; it has {}", names.join(", "))
             }
             _ => warning.to_string(),
         };

@@ -1,0 +1,222 @@
+//! Which rendition plays, and how play moves to another at one of that rendition's keyframes.
+
+use std::sync::Arc;
+
+use gust_log::{Hash, Manifest, Part, RenditionSet};
+use gust_wire::Instant;
+
+use crate::{PlayedRendition, RenditionChoice};
+
+/// The rendition that a join asks for before it knows the manifest. In a usual ladder it is a low one,
+/// and a part without it still carries the manifest.
+const JOIN_INDEX: usize = 2;
+
+#[derive(Debug)]
+pub(super) struct Renditions {
+    choice: RenditionChoice,
+    /// The hash of the newest codec init, and the manifest if it is one.
+    init: Option<(Option<Hash>, Option<Arc<Manifest>>)>,
+    index: usize,
+    switch: Option<Switch>,
+    /// Play has changed rendition, and has yet to reach a keyframe of the new one.
+    needs_keyframe: bool,
+    /// The missing and held parts must be requested again.
+    needs_refetch: bool,
+}
+
+/// A change of rendition that waits for a keyframe.
+#[derive(Clone, Copy, Debug)]
+struct Switch {
+    index: usize,
+    /// Both renditions are downloaded meanwhile, and play stays until this time. Otherwise the
+    /// keyframe's part is requested again.
+    overlaps_until: Option<Instant>,
+}
+
+impl Renditions {
+    pub fn new(choice: RenditionChoice) -> Self {
+        Self {
+            index: match choice {
+                RenditionChoice::Highest | RenditionChoice::All => 0,
+                _ => JOIN_INDEX,
+            },
+            choice,
+            init: None,
+            switch: None,
+            needs_keyframe: false,
+            needs_refetch: false,
+        }
+    }
+
+    pub fn manifest(&self) -> Option<&Arc<Manifest>> {
+        self.init.as_ref()?.1.as_ref()
+    }
+
+    pub fn index(&self) -> usize {
+        self.index
+    }
+
+    /// Returns the rendition that play is about to change to.
+    pub fn next_index(&self) -> Option<usize> {
+        Some(self.switch?.index)
+    }
+
+    pub fn is_auto(&self) -> bool {
+        self.choice == RenditionChoice::Auto && self.manifest().is_some()
+    }
+
+    /// Returns whether the stream is known to lack the rendition that was chosen by name.
+    pub fn lacks_choice(&self) -> bool {
+        matches!(&self.choice, RenditionChoice::Name(name)
+            if self.init.is_some() && self.manifest().and_then(|manifest| manifest.find_index(name)).is_none())
+    }
+
+    /// Returns what relays should send, or `None` if the stream has one rendition.
+    pub fn get_selection(&self) -> Option<RenditionSet> {
+        let overlap = self.switch.filter(|switch| switch.overlaps_until.is_some());
+        let selection = RenditionSet::from_index(self.index).union(RenditionSet::from_index(
+            overlap.map_or(self.index, |switch| switch.index),
+        ));
+        match &self.init {
+            Some((_, None)) => None,
+            _ if self.choice == RenditionChoice::All => Some(RenditionSet::ALL),
+            _ => Some(selection),
+        }
+    }
+
+    /// Returns whether `part` has the rendition that plays.
+    pub fn is_playable(&self, part: &Part) -> bool {
+        match self.choice {
+            RenditionChoice::All => part.renditions() == RenditionSet::ALL,
+            _ => part.renditions().contains(self.index),
+        }
+    }
+
+    pub fn set_choice(&mut self, choice: RenditionChoice) {
+        self.choice = choice;
+        self.switch = None;
+        if let Some(index) = self.find_chosen_index(self.index) {
+            self.switch_at_keyframe(index);
+        }
+    }
+
+    /// Reads the manifest if `part` carries a new one.
+    pub fn observe_part(&mut self, part: &Part) {
+        let init_hash = part.header.init_hash;
+        let is_known = self
+            .init
+            .as_ref()
+            .is_some_and(|(hash, _)| *hash == init_hash);
+        if is_known || init_hash.is_some() != part.init.is_some() {
+            return;
+        }
+        let manifest = part
+            .init
+            .as_ref()
+            .and_then(|init| Manifest::from_init(init).ok()?);
+        let name = self
+            .manifest()
+            .map(|previous| &previous.renditions[self.index].name);
+        // Audio alone is a last resort, which only the adaptation chooses.
+        let index = manifest.as_ref().map_or(self.index, |manifest| {
+            (name.and_then(|name| manifest.find_index(name)))
+                .unwrap_or(self.index.min(find_lowest_video(manifest)))
+        });
+        (self.init, self.switch) = (Some((init_hash, manifest.map(Arc::new))), None);
+        if let Some(index) = self.find_chosen_index(index) {
+            self.switch_now(index);
+        }
+    }
+
+    /// Changes to rendition `index` at once. The parts before its next keyframe become a gap.
+    pub fn switch_now(&mut self, index: usize) {
+        self.switch = None;
+        if std::mem::replace(&mut self.index, index) != index {
+            (self.needs_keyframe, self.needs_refetch) = (true, true);
+        }
+    }
+
+    pub fn switch_to_lowest_video(&mut self) {
+        if let Some(index) = self.manifest().map(|manifest| find_lowest_video(manifest)) {
+            self.switch_now(index.max(self.index));
+        }
+    }
+
+    /// Changes to rendition `index` without a gap, at the cost of one round trip.
+    pub fn switch_at_keyframe(&mut self, index: usize) {
+        self.switch = (index != self.index).then_some(Switch {
+            index,
+            overlaps_until: None,
+        });
+    }
+
+    /// Downloads rendition `index` too, and changes to it at its first keyframe after `not_before`.
+    pub fn start_overlap(&mut self, index: usize, not_before: Instant) {
+        self.switch = Some(Switch {
+            index,
+            overlaps_until: Some(not_before),
+        });
+    }
+
+    pub fn cancel_switch(&mut self) {
+        self.switch = None;
+    }
+
+    /// Returns whether the parts that are held or on their way have become unplayable, once.
+    pub fn take_refetch(&mut self) -> bool {
+        std::mem::take(&mut self.needs_refetch)
+    }
+
+    /// Makes a pending switch if `part`, the next to play, allows it. Returns whether decoding can
+    /// continue with `part`, provided that it [`Self::is_playable`].
+    pub fn prepare_release(&mut self, now: Instant, part: &Part) -> bool {
+        self.observe_part(part);
+        if part.header.rendition_count() == 0 {
+            return true;
+        }
+        if let Some(Switch {
+            index,
+            overlaps_until,
+        }) = self.switch
+            && part.header.is_rendition_keyframe(index)
+        {
+            let is_held = part.renditions().contains(index);
+            match overlaps_until {
+                Some(time) if now < time || !is_held => {}
+                Some(_) => (self.index, self.switch) = (index, None),
+                None => self.switch_now(index),
+            }
+        }
+        let is_keyframe = part.header.is_rendition_keyframe(self.index);
+        self.needs_keyframe &= !(is_keyframe && self.is_playable(part));
+        is_keyframe || !self.needs_keyframe
+    }
+
+    /// Describes the rendition that plays.
+    pub fn to_played(&self) -> Option<PlayedRendition> {
+        Some(PlayedRendition {
+            manifest: self.manifest()?.clone(),
+            index: self.index,
+        })
+    }
+
+    /// Returns the index for the choice, which is `auto_index` if that is left to the adaptation.
+    fn find_chosen_index(&self, auto_index: usize) -> Option<usize> {
+        let manifest = self.manifest()?;
+        Some(match &self.choice {
+            RenditionChoice::Auto => auto_index,
+            RenditionChoice::Highest | RenditionChoice::All => 0,
+            RenditionChoice::Lowest => find_lowest_video(manifest),
+            RenditionChoice::Name(name) => manifest.find_index(name).unwrap_or(0),
+        })
+    }
+}
+
+/// Returns the last rendition with video, or else the last.
+fn find_lowest_video(manifest: &Manifest) -> usize {
+    let video = manifest
+        .renditions
+        .iter()
+        .rposition(|rendition| rendition.height > 0);
+    video.unwrap_or(manifest.renditions.len() - 1)
+}

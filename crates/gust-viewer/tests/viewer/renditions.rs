@@ -1,0 +1,147 @@
+//! Streams with several renditions. Slow links are simulated in `gust-lab`.
+
+use gust_log::{Manifest, PartDraft, PartFlags, Payload, Rendition, RenditionChunk, RenditionSet};
+use gust_viewer::{Playback, RenditionChoice, ViewerEvent, ViewerWarning};
+use gust_wire::{LiveMessage, Message, SubscriptionMode};
+
+use crate::delivery::assert_uninterrupted;
+use crate::harness::{BASE, Harness, get_channel};
+
+/// Returns a player of a stream with renditions of these `heights`, 0 being audio. All but the first
+/// have a keyframe every 400 ms.
+fn create_player(heights: &[u16], choice: RenditionChoice) -> Harness {
+    let mut harness = Harness::new(5, |config| {
+        (config.playback, config.rendition) = (Playback::Paced, choice)
+    });
+    let renditions = heights.iter().map(|&height| Rendition {
+        name: format!("{height}p"),
+        width: height,
+        height,
+        init: vec![height as u8].into(),
+    });
+    let init = Manifest {
+        renditions: renditions.collect(),
+    }
+    .to_init();
+    harness.set_drafts((10_000..70_000).step_by(200).map(|time_ms| {
+        let chunks = heights
+            .iter()
+            .enumerate()
+            .map(|(index, &height)| RenditionChunk {
+                data: vec![0; 1 + usize::from(height)].into(),
+                is_keyframe: time_ms % if index == 0 { 2000 } else { 400 } == 0,
+            });
+        PartDraft {
+            payload: Payload::take_renditions(&mut chunks.collect::<Vec<_>>()),
+            init: Some(Payload::new(init.clone())),
+            flags: PartFlags {
+                is_keyframe: time_ms % 2000 == 0,
+                is_last: time_ms % 1000 == 800,
+                ..Default::default()
+            },
+            capture_time_ms: BASE * 1000 + time_ms,
+        }
+    }));
+    harness
+}
+
+/// Returns the renditions in the order played, after checking that each began at one of its keyframes.
+fn list_played(harness: &Harness) -> Vec<usize> {
+    let mut indices = Vec::new();
+    for (_, play) in harness.list_plays() {
+        let index = play.rendition.as_ref().unwrap().index;
+        assert!(play.part.get_media(index).is_some());
+        if indices.last() != Some(&index) {
+            assert!(play.part.header.is_rendition_keyframe(index));
+            indices.push(index);
+        }
+    }
+    indices
+}
+
+#[test]
+fn auto_joins_at_low_video_and_reaches_the_highest_without_a_gap() {
+    for (heights, first) in [
+        (&[1080, 720, 360, 0][..], 2),
+        (&[720, 360, 0], 1),
+        (&[720, 360], 1),
+    ] {
+        let mut harness = create_player(heights, RenditionChoice::Auto);
+        harness.watch_for(12_000);
+        assert_uninterrupted(&harness);
+        let played = list_played(&harness);
+        assert_eq!((played[0], played[played.len() - 1]), (first, 0));
+        assert_eq!(
+            harness.relays[0].selection.get(),
+            RenditionSet::from_index(0)
+        );
+    }
+}
+
+#[test]
+fn choice_holds_and_changes_without_a_gap() {
+    let mut harness = create_player(&[1080, 720, 360, 0], "720P".into());
+    harness.watch_for(5000);
+    for choice in ["lowest", "highest", "0p"] {
+        harness.viewer.set_rendition(harness.now(), choice.into());
+        harness.run_for(5000);
+    }
+    assert_uninterrupted(&harness);
+    assert_eq!(list_played(&harness), [1, 2, 0, 3]);
+}
+
+#[test]
+fn unknown_name_plays_the_highest_with_one_warning() {
+    let mut harness = create_player(&[720, 360], "4k".into());
+    harness.watch_for(5000);
+    assert_eq!(list_played(&harness), [0]);
+    let warning = ViewerEvent::Warning(ViewerWarning::UnknownRendition);
+    assert_eq!(
+        harness
+            .events
+            .iter()
+            .filter(|(_, event)| *event == warning)
+            .count(),
+        1
+    );
+}
+
+#[test]
+fn only_the_source_can_advise_a_lower_rendition() {
+    let mut harness = create_player(&[720, 360], RenditionChoice::Auto);
+    harness.watch_for(8000);
+    let advice = LiveMessage::LimitRenditions {
+        channel: get_channel(),
+        first_index: 1,
+    };
+    for (mode, expected) in [
+        (SubscriptionMode::Headers, &[1, 0][..]),
+        (SubscriptionMode::Push, &[1, 0, 1]),
+    ] {
+        harness.send_from(harness.list_subscribed(mode)[0], advice.clone());
+        harness.run_for(1000);
+        assert_eq!(list_played(&harness), expected);
+    }
+    assert_uninterrupted(&harness);
+}
+
+#[test]
+fn source_that_sends_a_lower_rendition_is_replaced() {
+    let mut harness = create_player(&[720, 360], RenditionChoice::Auto);
+    harness.watch_for(8000);
+    let parts = harness.relays[0].parts.clone();
+    harness.relays[0].filter = Some(Box::new(move |mut message| {
+        if let Message::Live(LiveMessage::Part(part)) = &mut message {
+            let complete = parts.iter().find(|complete| complete.header == part.header);
+            *part = complete
+                .unwrap()
+                .select_renditions(RenditionSet::from_index(1))
+                .unwrap();
+        }
+        vec![(0, message)]
+    }));
+    harness.run_for(5000);
+    assert_uninterrupted(&harness);
+    assert_eq!(list_played(&harness), [1, 0]);
+    assert_eq!(harness.list_subscribed(SubscriptionMode::Push), [1]);
+}
