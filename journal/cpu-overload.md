@@ -1,5 +1,7 @@
 # CPU overload
 
+The throttle described here was replaced: see [server-scheduling.md](server-scheduling.md).
+
 ## Problem
 
 On 1,000 one-core machines a raid saturated the relays, and delivery collapsed for everyone ([real-machines.md](real-machines.md)). Admission saw only bandwidth.

@@ -132,3 +132,27 @@ The two variants gained less than the noise. Standby headers are thinned only on
 - **Queues bounded only in bytes.** After a simulated overload every connection held up to 1 MiB of stale parts, which had to drain before anything fresh. A live queue is now also dropped when its oldest frame has waited 3 s (relays: 4 s) and it is not catching up.
 - **Limits only per connection.** Many stalled readers could each hold a full queue. Each worker now has a total, and closes the longest queues.
 - **A worker blocked on its full event channel**, which would suspend its fan-out whenever the node was busy. It now stops only reading.
+
+## A whole network, by system call
+
+`gust-lab bench` (10 relays, 2,000 viewers) at e4c7d79, on a busy shared VM. Per second, all relays together: 29,000 `sendto`, 7,500 `recvfrom`, 8,600 `epoll_wait`, 5,800 `write` (mostly wake-ups of other threads) and 10,700 context switches. The viewers' parts need 10,000 writes, so at the 0.5 s/GB of one channel the roofline is a tenth of the measured 5.1 s/GB. `sendto` was 25% of the samples, sleeping and waking about as much, and encryption 4%. The busiest relay sent 46 headers for every 38 parts.
+
+| Two alternating runs each | CPU-s/GB | p50, ms | Outcome |
+|---|---|---|---|
+| A worker thread for each 256 connections | 7.17, 6.44 | 205, 227 | |
+| **One thread** | 5.78, 5.62 | 207, 207 | Adopted, until that thread is busy |
+| And sleep 2 ms before each poll | 5.60, 5.25 | 210, 209 | |
+| And sleep 5 ms | 5.09, 5.01 | 212, 216 | Rejected |
+
+Sleeping coalesces reads and writes, but a busy relay batches by itself, so it adds latency and no capacity. It would also cap a connection at one socket buffer for each sleep. These were scratch builds.
+
+A WebSocket header now takes a TLS record of its own, so the part is encrypted from the shared buffer. The gain is within the noise. CPU-s/GB as median (range) of three:
+
+| Case | Before (two runs) | At 96dde7e | nginx's cost over Gust's |
+|---|---|---|---|
+| `nginx` 1.31.1 | 1.87, 2.17 | 2.12 (2.08-2.14) | |
+| `gust` | 0.48, 0.53 | 0.47 (0.45-0.54) | 4.5 |
+| `gust-all-connections` | 0.81, 0.94 | 0.95 (0.80-1.05) | 2.2 |
+| `gust-browser` | 0.92, 1.04 | 1.06 (1.02-1.07) | 2.0 |
+
+An invocation in between gave ratios of 2.0 and 1.7. The goal of 3 is missed. These cases run on one core, where the thread policy changes nothing. The largest term left is the standby's five headers a second, each on a connection that carries nothing else, so the transport cannot merge them.
