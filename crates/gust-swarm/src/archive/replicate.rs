@@ -37,6 +37,7 @@ const MAX_WITHHOLDING_COUNT: usize = HOME_COUNT - SAVED_DOMAIN_COUNT;
 pub(super) struct Replication {
     channels: BTreeMap<ChannelId, ChannelReplication>,
     links: Links,
+    ticked_at: Instant,
 }
 
 #[derive(Debug, Default)]
@@ -121,6 +122,12 @@ impl Replication {
                 .entry(channel)
                 .and_modify(|state| state.next_round_at = now);
         }
+        // The rounds that a pause made due would otherwise all run at once, beside the backlogs.
+        if now - std::mem::replace(&mut self.ticked_at, now) >= ROUND_INTERVAL / 5 {
+            self.channels
+                .values_mut()
+                .for_each(|state| state.skip_missed_rounds(now));
+        }
         let is_late = environment.budgets.is_late(now);
         self.links.close_idle(environment, is_late);
         let (mut due_channels, mut stalled_channels) = (Vec::new(), Vec::new());
@@ -148,7 +155,7 @@ impl Replication {
             }
             self.channels
                 .entry(channel)
-                .and_modify(|state| state.next_round_at = now + ROUND_INTERVAL);
+                .and_modify(|state| state.skip_missed_rounds(now));
             self.prepare_round(environment, channel);
         }
     }
@@ -360,6 +367,16 @@ impl Replication {
                 .retain(|&relay, _| round.get_outcome(relay).is_some());
             state.is_degraded = round.has_skipped();
             state.round = None;
+        }
+    }
+}
+
+impl ChannelReplication {
+    /// Schedules the next round after `now`, keeping the channel's phase.
+    fn skip_missed_rounds(&mut self, now: Instant) {
+        if now >= self.next_round_at {
+            let missed_count = (now - self.next_round_at).as_secs() / ROUND_INTERVAL.as_secs();
+            self.next_round_at += ROUND_INTERVAL * (missed_count as u32 + 1);
         }
     }
 }

@@ -427,3 +427,34 @@ fn pinned_playback_spreads_holders_over_five_connections_and_needs_only_one() {
     assert_eq!(collect_parts(&network.finish_fetch()), parts);
     assert_eq!(network.list_fetcher_connections(), []);
 }
+
+#[test]
+fn waiting_reader_is_told_of_the_delay_and_of_new_segments_and_can_cancel() {
+    let (mut network, parts) = (
+        VirtualNetwork::start(1),
+        sign_stream(1, START..=START + 1, 0),
+    );
+    network.store_parts(&[0], &parts[..5]);
+    let (channel, sequence, last_hash) = (parts[0].header.channel, START, parts[4].header.hash());
+    let gets = (0..500).map(|request| ArchiveMessage::Get {
+        request,
+        channel,
+        sequence,
+        last_hash,
+    });
+    let list = ArchiveMessage::List {
+        channel,
+        first_sequence: START,
+        last_sequence: START + 1,
+    };
+    let cancels = [0, 499].map(|request| ArchiveMessage::CancelGet { request });
+    let mut replies = network.send_messages(0, gets.chain([list]).chain(cancels));
+    replies.retain(|reply| matches!(reply, Message::Archive(ArchiveMessage::NotHeld { .. })));
+    assert_eq!(replies, [ArchiveMessage::NotHeld { request: 499 }.into()]);
+
+    network.run_for_seconds(2);
+    let replies = network.store_parts(&[0], &parts[5..]);
+    let id = SegmentId::from_last_header(&parts[9].header);
+    assert!(replies.contains(&ArchiveMessage::Busy.into()));
+    assert!(replies.contains(&ArchiveMessage::Stored { channel, id }.into()));
+}

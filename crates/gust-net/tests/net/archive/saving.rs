@@ -6,7 +6,9 @@ use gust_swarm::archive::{DiskError, DiskRequest, DiskResponse};
 use gust_viewer::fetch::{FetchItem, MissingReason};
 use gust_wire::{ArchiveMessage, IngestMessage, LiveMessage, Message};
 
-use super::network::{START, VirtualNetwork, collect_parts, get_channel, sign_seal, sign_stream};
+use super::network::{
+    START, VirtualNetwork, collect_parts, get_channel, sign_seal, sign_stream, sign_vouches,
+};
 
 fn collect_receipts(replies: &[Message]) -> Vec<Link> {
     let mut links = Vec::new();
@@ -322,4 +324,28 @@ fn retention_counts_from_a_late_receipt_for_a_held_segment() {
     );
     network.run_for_seconds(7200);
     assert_eq!(collect_parts(&network.fetch_range(START..=START)), parts);
+}
+
+#[test]
+fn backlog_beyond_the_budget_is_saved_and_its_publisher_is_paused() {
+    let mut network = VirtualNetwork::start(1);
+    let is_pause =
+        |reply: &Message| matches!(reply, Message::Archive(ArchiveMessage::PauseBacklog { .. }));
+    let replies = network.store_parts(&[0], &sign_stream(1, START - 1099..=START - 100, 0));
+    assert_eq!(collect_receipts(&replies).len(), 1000);
+    assert!(!is_pause(&replies[0]) && replies.iter().any(is_pause));
+    let replies = network.store_parts(&[0], &sign_stream(1, START..=START, 0));
+    assert_eq!((collect_receipts(&replies).len(), replies.len()), (1, 1));
+}
+
+#[test]
+fn stolen_key_cannot_exhaust_the_space_for_vouches() {
+    let mut network = VirtualNetwork::start(1);
+    let mut count_stored = |serial, variants: std::ops::Range<u32>| {
+        let vouches = variants
+            .flat_map(|variant| sign_vouches(serial, &sign_stream(1, START..=START, variant)));
+        network.send_messages(0, vouches).len()
+    };
+    assert_eq!(count_stored(1, 0..180), 128);
+    assert_eq!(count_stored(2, 0..1), 1);
 }

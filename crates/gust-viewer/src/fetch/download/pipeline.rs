@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use gust_log::{ChannelVerifier, Part, Rejection, VerifiedPart};
+use gust_wire::schedule::PeerEstimate;
 use gust_wire::{Instant, MAX_PENDING_GETS, SegmentDownload, SegmentId};
 
 use crate::fetch::search::RESPONSE_TIMEOUT;
@@ -20,7 +21,8 @@ pub(super) struct Pipeline {
     /// The [`crate::fetch::search::Holder::epoch`] of the requests.
     epoch: u32,
     round_trip: Duration,
-    /// The mean time that the relay takes for a part. Until `is_measured` it is an assumption.
+    estimate: PeerEstimate,
+    /// The time that the relay takes for a part. Until `is_measured` it is an assumption.
     part_interval: Duration,
     is_measured: bool,
     /// It has left a request unanswered, so it is no longer assumed to be as fast as the best relay.
@@ -55,6 +57,7 @@ impl Pipeline {
             downloads: VecDeque::new(),
             epoch: 0,
             round_trip: Duration::ZERO,
+            estimate: PeerEstimate::new(Duration::ZERO),
             part_interval,
             is_measured: false,
             is_suspected: false,
@@ -208,13 +211,18 @@ impl Pipeline {
         let parts = download.segment.push_part(verifier, part)?;
         download.received_count += 1;
         self.progressed_at = now;
-        if parts.is_some() {
+        if let Some(parts) = &parts {
             let started_at = self.started_at.max(download.requested_at + self.round_trip);
-            let sample = (now - started_at) / download.received_count;
-            self.part_interval = match std::mem::replace(&mut self.is_measured, true) {
-                true => (self.part_interval * 3 + sample) / 4,
-                false => sample,
-            };
+            // A signed header takes about 400 bytes.
+            let byte_count: u64 = parts
+                .iter()
+                .map(|part| 400 + part.payload.len() as u64)
+                .sum();
+            self.estimate
+                .record_delivery(byte_count, Some(now - started_at));
+            self.part_interval =
+                self.estimate.estimate_transfer(byte_count) / download.received_count;
+            self.is_measured = true;
             self.started_at = now;
             self.downloads.remove(index);
         }

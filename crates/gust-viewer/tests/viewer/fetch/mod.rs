@@ -5,5 +5,6 @@ mod fragments;
 mod latency;
 mod model;
 mod network;
+mod overload;
 mod polling;
 mod relay;

@@ -28,6 +28,10 @@ pub enum Behaviour {
     },
     /// Reports an empty storage order.
     ConcealOrder,
+    /// Says every second that it is busy, and answers `Get` after `delay_ms`.
+    Busy {
+        delay_ms: u64,
+    },
     /// Replaces payloads.
     Alter,
 }
@@ -73,14 +77,19 @@ impl ModelRelay {
         let is_get = matches!(message, Message::Archive(ArchiveMessage::Get { .. }));
         let compute_delay = |index: u64| match self.behaviour {
             Behaviour::Delay { delay_ms } => delay_ms,
-            Behaviour::Refuse { delay_ms } if is_get => delay_ms,
+            Behaviour::Refuse { delay_ms } | Behaviour::Busy { delay_ms } if is_get => delay_ms,
             Behaviour::Drip { interval_ms } if is_get => interval_ms * index,
             _ => 0,
         };
-        (1..)
+        let busy_seconds = match self.behaviour {
+            Behaviour::Busy { delay_ms } if is_get => delay_ms / 1000,
+            _ => 0,
+        };
+        let notices = (1..busy_seconds).map(|second| (second * 1000, ArchiveMessage::Busy.into()));
+        let answers = (1..)
             .map(compute_delay)
-            .zip(self.build_answers(message, order))
-            .collect()
+            .zip(self.build_answers(message, order));
+        notices.chain(answers).collect()
     }
 
     fn build_answers(&self, message: Message, order: &[Advertisement]) -> Vec<Message> {

@@ -1,0 +1,97 @@
+//! Fetches from relays that are busy, or claim to be, and the work that waiting costs.
+
+use std::time::Duration;
+
+use gust_viewer::fetch::{FetchConfig, FetchItem, FetchMode, MissingReason};
+
+use super::network::{
+    FIRST, ModelNetwork, collect_parts, configure_fetch, create_relays, sign_branch,
+};
+use super::relay::Behaviour;
+
+#[test]
+fn busy_holders_are_waited_for_without_redials() {
+    for mode in [FetchMode::Recording, FetchMode::Playback] {
+        let (mut relays, parts) = (create_relays(), sign_branch(&[], 1, 10, b"a"));
+        for relay in &mut relays[..5] {
+            relay.store_parts(&parts);
+            relay.behaviour = Behaviour::Busy { delay_ms: 20_000 };
+        }
+        let config = FetchConfig {
+            mode,
+            ..configure_fetch(FIRST..=FIRST + 1)
+        };
+        let mut network = ModelNetwork::new(&relays, config, 0);
+        network.run_until(10_000);
+        assert!(network.fetcher.is_busy(network.now().instant));
+        assert_eq!(collect_parts(&network.finish_fetch()), parts);
+        assert!(network.dials.len() <= relays.len(), "{:?}", network.dials);
+    }
+}
+
+#[test]
+fn homes_that_only_claim_to_be_busy_do_not_hide_a_substitutes_copy() {
+    for mode in [FetchMode::Recording, FetchMode::Playback] {
+        let (mut relays, parts) = (create_relays(), sign_branch(&[], 1, 50, b"a"));
+        for relay in &mut relays[..5] {
+            relay.store_parts(&parts);
+            relay.add_false_claim(&parts[..5], 0);
+            relay.behaviour = Behaviour::Busy { delay_ms: 100_000 };
+        }
+        relays[15].store_parts(&parts);
+        let config = FetchConfig {
+            mode,
+            ..configure_fetch(FIRST..=FIRST + 9)
+        };
+        let mut network = ModelNetwork::new(&relays, config, 0);
+        assert_eq!(collect_parts(&network.finish_fetch()), parts);
+        assert!(network.time_ms <= 10_000, "{} ms", network.time_ms);
+    }
+}
+
+#[test]
+fn fetch_outlasts_a_restart_of_every_relay_and_then_gives_up() {
+    for (downtime_ms, is_expected) in [(12_000, true), (60_000, false)] {
+        let (mut relays, parts) = (create_relays(), sign_branch(&[], 1, 5, b"a"));
+        relays[3].store_parts(&parts);
+        relays
+            .iter_mut()
+            .for_each(|relay| relay.downtime_ms = 0..downtime_ms);
+        let config = FetchConfig {
+            retry_duration: Duration::from_secs(15),
+            ..configure_fetch(FIRST..=FIRST)
+        };
+        let mut network = ModelNetwork::new(&relays, config, 0);
+        match &network.finish_fetch()[..] {
+            [FetchItem::Missing(range)] => {
+                assert!(!is_expected && range.reason == MissingReason::Unreachable)
+            }
+            items => assert!(is_expected && collect_parts(items) == parts),
+        }
+        assert!(network.time_ms <= 20_000, "{} ms", network.time_ms);
+    }
+}
+
+#[test]
+fn redials_during_an_outage_stay_within_the_retry_budget() {
+    let mut relays = create_relays();
+    relays
+        .iter_mut()
+        .for_each(|relay| relay.downtime_ms = 2000..u64::MAX);
+    let config = FetchConfig {
+        mode: FetchMode::Playback,
+        ..configure_fetch(FIRST..=FIRST)
+    };
+    let mut network = ModelNetwork::new(&relays, config, 0);
+    network
+        .fetcher
+        .set_upload_deadline(network.now().instant + Duration::from_secs(100));
+    network.run_until(20_000);
+    network.dials.clear();
+    network.run_until(30_000);
+    assert!(
+        (1..=51).contains(&network.dials.len()),
+        "{}",
+        network.dials.len()
+    );
+}
