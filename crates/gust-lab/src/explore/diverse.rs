@@ -215,3 +215,27 @@ impl Generator {
         options[self.0.random_range(0..COUNT)]
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use clap::ValueEnum;
+
+    use super::*;
+    use crate::scenario::{EventKind, Scenario};
+
+    #[test]
+    fn every_kind_is_valid_and_leaves_four_fifths_of_the_relays_honest() {
+        for (seed, &kind) in (0..300).zip(ScenarioKind::value_variants()[1..].iter().cycle()) {
+            let scenario = Scenario::parse(&generate_scenario(seed, kind, 1 + seed % 3)).unwrap();
+            let attacks = scenario
+                .events
+                .iter()
+                .filter_map(|event| match &event.kind {
+                    EventKind::Malicious { target, .. } => target.count,
+                    _ => None,
+                });
+            let relay_count: u32 = scenario.relays.iter().map(|group| group.count).sum();
+            assert!(5 * attacks.sum::<u32>() <= relay_count, "seed {seed}");
+        }
+    }
+}

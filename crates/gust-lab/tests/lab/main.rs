@@ -1,6 +1,7 @@
 //! Tests of the lab, with a module per topic.
 
 mod compare;
+mod explore;
 mod lossless_recovery;
 mod scenario_file;
 mod simulator;

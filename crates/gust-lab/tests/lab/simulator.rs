@@ -131,9 +131,15 @@ fn diagnosis_names_the_delaying_relays_and_leaves_the_result_unchanged() {
 
 #[test]
 fn properties_hold_when_the_busiest_relays_turn_malicious() {
-    let simulate_attack = |behaviour: &str, share: f64| {
+    let simulate_attack = |behaviour: &str, share: f64, has_renditions: bool| {
+        let renditions = if has_renditions {
+            "renditions = [1, 0.3], size_kb"
+        } else {
+            "size_kb"
+        };
+        let base = BASE_SCENARIO.replace("size_kb", renditions);
         simulate(&format!(
-            "{BASE_SCENARIO}
+            "{base}
             [[events]]
             at_s = 8
             kind = 'malicious'
@@ -161,13 +167,23 @@ fn properties_hold_when_the_busiest_relays_turn_malicious() {
         ))
     };
     let describe = |report: &Report| format!("{:?} {:?}", report.figures, report.timeline);
-    let harmless = describe(&simulate_attack("alter", 0.0));
+    let harmless = [false, true]
+        .map(|has_renditions| describe(&simulate_attack("alter", 0.0, has_renditions)));
     for behaviour in Behaviour::value_variants() {
-        let report = simulate_attack(behaviour.to_possible_value().unwrap().get_name(), 1.0);
+        let has_renditions = matches!(
+            behaviour,
+            Behaviour::ForceLowQuality | Behaviour::SwapRenditions
+        );
+        let report = simulate_attack(
+            behaviour.to_possible_value().unwrap().get_name(),
+            1.0,
+            has_renditions,
+        );
         assert!(report.passed, "{behaviour:?}: {report}");
         // `split_view` acts only on a rival that publishes through it, as in the next test.
         assert!(
-            describe(&report) != harmless || *behaviour == Behaviour::SplitView,
+            describe(&report) != harmless[usize::from(has_renditions)]
+                || *behaviour == Behaviour::SplitView,
             "{behaviour:?} changed nothing"
         );
     }
