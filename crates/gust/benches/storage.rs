@@ -1,5 +1,5 @@
 //! Times saving (`-- save`), a relay that opens 180,000 segments (`-- index`), and `gust fetch`
-//! of 1 GB (`-- fetch`).
+//! and rewinds of up to 1 GB (`-- fetch`).
 
 #[allow(dead_code, reason = "the benchmark uses part of the test harness")]
 #[path = "../tests/cli/harness.rs"]
@@ -18,7 +18,7 @@ use gust_store::{SegmentStore, StoreOptions};
 use gust_swarm::archive::{DiskRequest, DiskResponse};
 use harness::{Cluster, assert_success, run_fetch};
 
-const RUN_COUNT: usize = 5;
+const RUN_COUNT: usize = 3;
 /// Sequences per file, as with the default retention.
 const FILE_SEQUENCE_COUNT: u64 = 60;
 
@@ -37,7 +37,7 @@ fn main() -> anyhow::Result<()> {
         time_index(now_seconds - 7199..=now_seconds)?;
     }
     if is_selected("fetch") {
-        time_fetch(now_seconds - 3999..=now_seconds)?;
+        time_fetch(now_seconds - 4099..=now_seconds - 100)?;
     }
     Ok(())
 }
@@ -138,18 +138,37 @@ fn time_fetch(sequences: RangeInclusive<u64>) -> anyhow::Result<()> {
     (0..5).for_each(|index| cluster.wait_until_ready(index));
 
     let channel = ChannelId::from(derive_key("identity", 0).public_key()).to_string();
-    let measure_rate = |run_command: &dyn Fn() -> Output| {
+    let measure_ms = |run_command: &dyn Fn() -> Output| {
         let start = Instant::now();
         assert_success(run_command());
-        1000.0 / start.elapsed().as_secs_f64()
+        start.elapsed().as_millis()
     };
-    for _ in 0..RUN_COUNT {
-        let fetch_rate = measure_rate(&|| run_fetch(&cluster, &channel, &sequences, &[]));
-        let verify_rate =
-            measure_rate(&|| cluster.run(&["verify", "recording", "--channel", &channel]));
-        anyhow::ensure!(cluster.path("recording").metadata()?.len() > 1_000_000_000);
-        std::fs::remove_file(cluster.path("recording"))?;
-        println!("1 GB: fetch {fetch_rate:.0} MB/s, verify {verify_rate:.0} MB/s");
+    for segment_count in [1, 60, 4000] {
+        let range = sequences.end() + 1 - segment_count..=*sequences.end();
+        let first = range.start().to_string();
+        let rewind = [
+            "watch",
+            &channel,
+            "--network",
+            "network.toml",
+            "--from",
+            &first,
+            "--output",
+            "payload",
+        ];
+        for _ in 0..RUN_COUNT {
+            let fetch_ms = measure_ms(&|| run_fetch(&cluster, &channel, &range, &[]));
+            let verify_ms =
+                measure_ms(&|| cluster.run(&["verify", "recording", "--channel", &channel]));
+            let rewind_ms = measure_ms(&|| cluster.run(&rewind));
+            for name in ["recording", "payload"] {
+                anyhow::ensure!(cluster.path(name).metadata()?.len() >= segment_count * 250_000);
+                std::fs::remove_file(cluster.path(name))?;
+            }
+            println!(
+                "{segment_count} segments of 250 KB: fetch {fetch_ms} ms, verify {verify_ms} ms, rewind {rewind_ms} ms"
+            );
+        }
     }
     Ok(())
 }
@@ -210,13 +229,17 @@ fn generate_segments(
         },
         None,
     );
+    let last_sequence = *sequences.end();
     sequences.map(move |sequence| {
         let drafts = (0..5).map(|part| PartDraft {
             payload: Payload::new(harness::generate_bytes(sequence * 5 + part, part_length)),
             flags: PartFlags {
                 is_last: part == 4,
+                is_end: part == 4 && sequence == last_sequence,
+                is_keyframe: true,
                 ..Default::default()
             },
+            capture_time_ms: sequence * 1000 + part * 200,
             ..Default::default()
         });
         drafts
