@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use gust_log::{Hash, SAVED_DOMAIN_COUNT, Statement, StatementSet, count_domains};
 use gust_wire::{ArchiveMessage, Command, Input, Instant, Node, Now, Outbox};
 
+use super::download::BUSY_TIMEOUT;
 use super::search::{POLL_INTERVAL, RESPONSE_TIMEOUT, Search};
 use super::types::FetchConfig;
 
@@ -21,6 +22,8 @@ pub struct StatementExchange {
     uploads: Vec<Upload>,
     outbox: Outbox,
     next_tick_at: Instant,
+    /// Until then, relays that refuse as busy are dialled again.
+    retry_deadline: Option<Instant>,
 }
 
 #[derive(Debug, Default)]
@@ -42,6 +45,7 @@ impl StatementExchange {
             uploads: Vec::new(),
             outbox: Outbox::default(),
             next_tick_at: now.instant,
+            retry_deadline: Some(now.instant + BUSY_TIMEOUT),
         };
         exchange.handle_timeout(now);
         exchange
@@ -55,7 +59,8 @@ impl StatementExchange {
                 .is_some_and(|upload| self.is_stored(upload))
         };
         let mut holders = self.search.holders().iter().enumerate();
-        !self.search.is_searching()
+        !self.needs_retry()
+            && !self.search.is_searching()
             && holders.all(|(index, holder)| !holder.is_usable() || is_done(index))
     }
 
@@ -88,6 +93,12 @@ impl StatementExchange {
             .iter_previous_claimed()
             .filter(|&sequence| sequence < first_sequence)
             .collect()
+    }
+
+    fn needs_retry(&self) -> bool {
+        self.retry_deadline.is_some()
+            && self.search.count_busy(Instant::default()) > 0
+            && !(self.search.has_home_quorum() && self.is_saved())
     }
 
     fn is_stored(&self, upload: &Upload) -> bool {
@@ -127,10 +138,16 @@ impl Node for StatementExchange {
         let is_late = now >= self.next_tick_at + POLL_INTERVAL;
         self.next_tick_at = now + POLL_INTERVAL;
         self.search.handle_timeout(now, &mut self.outbox, is_late);
+        self.retry_deadline.take_if(|deadline| now >= *deadline);
+        if self.needs_retry() {
+            self.search.poll_holders(now, &mut self.outbox);
+        }
         self.continue_listings(now);
         for (index, upload) in self.uploads.iter_mut().enumerate() {
             let holder = &self.search.holders()[index];
-            if !upload.pending.is_empty() && now >= upload.sent_at + 2 * RESPONSE_TIMEOUT {
+            if !holder.is_usable() && !upload.pending.is_empty() {
+                *upload = Upload::default();
+            } else if !upload.pending.is_empty() && now >= upload.sent_at + 2 * RESPONSE_TIMEOUT {
                 self.search.fail_holder(&mut self.outbox, index);
             } else if upload.pending.is_empty() && holder.is_usable() && holder.relay().is_some() {
                 for statement in self
