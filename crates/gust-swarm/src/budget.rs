@@ -25,6 +25,9 @@ const RETRY_BURST: Duration = Duration::from_secs(4);
 /// A late relay extends a timeout by at most this much, since the peer may really be dead.
 const MAX_EXTENSION: Duration = Duration::from_secs(3);
 
+/// A relay recovers for as long as it was late, up to this.
+const MAX_RECOVERY_DURATION: Duration = Duration::from_secs(5);
+
 /// Work that yields to established delivery, highest priority first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum WorkClass {
@@ -65,6 +68,8 @@ pub struct Budgets {
     health: LocalHealth,
     /// When the relay last resumed from a pause.
     resumed_at: Instant,
+    /// When the current or last period of lateness began.
+    late_since: Instant,
     retries: RetryBudget,
     /// Indexed by [`WorkClass`]. Each holds one second of its current rate.
     buckets: [TokenBucket; WorkClass::ALL.len()],
@@ -78,6 +83,7 @@ impl Default for Budgets {
         Self {
             health: LocalHealth::default(),
             resumed_at: Instant::default(),
+            late_since: Instant::default(),
             retries: RetryBudget::new(MIN_RETRY_RATE, MIN_RETRY_RATE * RETRY_BURST.as_secs()),
             buckets: WorkClass::ALL
                 .map(|_| TokenBucket::new(MAX_OPERATION_RATE, MAX_OPERATION_RATE)),
@@ -90,10 +96,19 @@ impl Default for Budgets {
 impl Budgets {
     /// Records that the relay ran at `now` for work that was due at `due_at`.
     pub fn record_wakeup(&mut self, now: Instant, due_at: Instant) {
+        let was_recovering = self.is_recovering(due_at);
         self.health.record_wakeup(now, due_at);
+        if !was_recovering && self.is_late(now) {
+            self.late_since = due_at;
+        }
         if now - due_at >= MAX_EXTENSION / 2 {
             self.resumed_at = now;
         }
+    }
+
+    /// Makes the relay late for a moment, because its input is delayed by something other than its CPU.
+    pub fn record_congestion(&mut self, now: Instant) {
+        self.record_wakeup(now, now - MAX_EXTENSION / 3);
     }
 
     /// Records the share of the CPU that the relay's established connections use.
@@ -115,6 +130,11 @@ impl Budgets {
     /// Returns whether the relay is itself late, so that a peer's silence is no evidence.
     pub fn is_late(&self, now: Instant) -> bool {
         self.health.is_late(now)
+    }
+
+    /// Returns whether the relay is late or was so recently that its peers are probably still searching.
+    pub fn is_recovering(&self, now: Instant) -> bool {
+        now < self.health.late_until() + self.get_recovery_duration()
     }
 
     /// Returns when a timeout at `deadline` counts against a peer.
@@ -168,8 +188,13 @@ impl Budgets {
         bucket.try_acquire(now, operation_count.min(rate))
     }
 
+    fn get_recovery_duration(&self) -> Duration {
+        (self.health.late_until() - self.late_since).min(MAX_RECOVERY_DURATION)
+    }
+
     fn compute_rate(&self, now: Instant, class: WorkClass) -> u64 {
-        if self.is_late(now) {
+        // Fork comparison has a deadline, and adds no lasting work.
+        if self.is_late(now) || self.is_recovering(now) && class != WorkClass::ForkComparison {
             return MIN_OPERATION_RATE;
         }
         let spare_percent = class

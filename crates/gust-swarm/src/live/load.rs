@@ -45,6 +45,8 @@ pub(super) struct Usage {
     pub active_feed_count: usize,
     /// New feeds that have received nothing yet.
     pub starting_feed_count: usize,
+    /// Feeds whose parts arrive, but late.
+    pub delayed_feed_count: usize,
     pub viewer_count: usize,
     pub child_count: usize,
 }
@@ -103,6 +105,7 @@ impl Load {
             feed_count,
             active_feed_count,
             starting_feed_count,
+            delayed_feed_count,
             viewer_count,
             child_count
         );
@@ -128,8 +131,14 @@ impl Load {
         }
     }
 
-    /// Returns whether input probably waits for the downlink. Call it before [`Self::decay_counters`].
-    pub fn is_downlink_saturated(&self) -> bool {
+    /// Returns whether the relay's own links, or the whole network, delay its input. Faulty upstreams
+    /// delay only some feeds. Call it before [`Self::decay_counters`].
+    pub fn is_input_congested(&self) -> bool {
+        self.is_downlink_saturated()
+            || self.total.delayed_feed_count > (self.total.active_feed_count / 3).max(3)
+    }
+
+    fn is_downlink_saturated(&self) -> bool {
         self.received_bytes > self.get_capacity_share(100 - SLACK_PERCENT)
     }
 

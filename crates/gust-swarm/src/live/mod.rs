@@ -159,9 +159,8 @@ impl Live {
     /// Runs the periodic work that belongs to no channel.
     pub fn handle_tick(&mut self, context: &mut Context, interval: Duration) {
         let (now, load) = (context.now.instant, &mut self.table.load);
-        if load.is_downlink_saturated() {
-            // The relay's own link delays its input, so no peer is to blame.
-            context.budgets.record_wakeup(now, now - interval * 2);
+        if load.is_input_congested() {
+            context.budgets.record_congestion(now);
         }
         context
             .budgets

@@ -474,7 +474,13 @@ impl Relay {
                 }
                 self.events.push_back(RelayEvent::RecordAccepted(record));
             }
-            ControlEvent::Synchronized => self.live.resume_deferred(&mut self.context),
+            ControlEvent::Synchronized => {
+                // Its peers have been searching meanwhile, and all relays may have started together.
+                self.context
+                    .budgets
+                    .record_congestion(self.context.now.instant);
+                self.live.resume_deferred(&mut self.context)
+            }
             ControlEvent::ChannelSynchronized(channel) => {
                 self.live.resume_channel(&mut self.context, channel)
             }

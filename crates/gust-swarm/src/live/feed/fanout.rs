@@ -241,11 +241,12 @@ fn skip_unaffordable(scope: &mut Scope, window: &Window, peer: Peer, first: Posi
         return first;
     };
     let part_count = window.find_indices(&(first..=keyframe)).len() as u64;
+    let (is_recent, budgets) = (
+        first.sequence + 1 >= keyframe.sequence,
+        &mut scope.context.budgets,
+    );
     if scope.load.has_room(0, MAX_BURST_PERCENT)
-        && scope
-            .context
-            .budgets
-            .try_acquire(scope.now, WorkClass::Join, part_count)
+        && (is_recent || budgets.try_acquire(scope.now, WorkClass::Read, part_count))
     {
         return first;
     }

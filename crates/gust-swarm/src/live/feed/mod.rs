@@ -77,6 +77,8 @@ pub(super) struct Feed {
     fetching_since: Option<Instant>,
     /// When an upstream last delivered a missing part.
     delivered_at: Instant,
+    /// When a part last arrived long after its header.
+    delayed_at: Instant,
     /// When a missing part is next due.
     fetch_deadline: Option<Instant>,
     created_at: Instant,
@@ -104,6 +106,7 @@ impl Feed {
             expected_viewers: None,
             fetching_since: None,
             delivered_at: Instant::default(),
+            delayed_at: Instant::default(),
             fetch_deadline: None,
             created_at: now,
             review_at: get_next_review_time(now),
@@ -224,6 +227,7 @@ impl Feed {
             fetched_bytes_per_second: self.get_fetched_rate() * u64::from(is_fetched),
             feed_count: self.is_attached().into(),
             active_feed_count: is_active.into(),
+            delayed_feed_count: (self.delayed_at + REVIEW_INTERVAL * 2 > self.review_at).into(),
             starting_feed_count: (is_starting && !is_active).into(),
             ..Usage::default()
         }
@@ -592,6 +596,9 @@ impl Feed {
         let insertion = self.window.insert_part(index, &part);
         let slot = self.window.slot(index);
         let (offered_at, was_requested) = (slot.offered_at, slot.requested_at.is_some());
+        if scope.now - slot.seen_at > EXCHANGE_TIMEOUT {
+            self.delayed_at = scope.now;
+        }
         if let Insertion::New(previous) = insertion {
             scope.context.stats.parts_total += 1;
             scope.context.stats.payload_bytes_total += u64::from(length);
@@ -660,7 +667,11 @@ impl Feed {
 
     /// A late relay skips to the edge: it holds and saves old parts, but sends them only on request.
     fn is_skipped(&self, scope: &Scope, header: &SignedHeader) -> bool {
-        let is_superseded = Some(header.position) < self.window.keyframe();
+        // A hole in a stream that has resumed would stall its viewers again.
+        let is_next = header
+            .previous
+            .is_some_and(|previous| self.fanout.announced() >= Some(previous.position));
+        let is_superseded = !is_next && Some(header.position) < self.window.keyframe();
         scope.context.budgets.is_late(scope.now)
             && !header.flags.is_end
             && self
@@ -762,24 +773,7 @@ impl Feed {
         let Some(fetching_since) = self.fetching_since else {
             return;
         };
-        // A relay that cannot keep up gives up what no player needs. The archive repairs itself.
-        let budgets = &scope.context.budgets;
-        if budgets.is_retry_exhausted(scope.now) {
-            self.window.skip_before(
-                self.window
-                    .resume_position()
-                    .max(self.window.keyframe())
-                    .unwrap_or_default(),
-            );
-        } else if budgets.is_late(scope.now)
-            && self.window.find_unsettled().next().is_some_and(|index| {
-                self.is_skipped(scope, self.window.slot(index).header())
-                    || self.window.slot(index).part().is_some()
-            })
-        {
-            self.window
-                .skip_before(self.window.keyframe().unwrap_or_default());
-        }
+        self.skip_unaffordable_parts(scope);
         let (mut wants, mut previous_index) = (Vec::new(), None);
         for index in self.window.find_unsettled() {
             let Some(positions) = self.window.find_missing(index) else {
@@ -819,6 +813,27 @@ impl Feed {
         };
         let deadline = self.upstreams.assign_parts(scope, &demand);
         self.fetch_deadline = self.fetch_deadline.into_iter().chain(deadline).min();
+    }
+
+    /// A relay that cannot keep up gives up what no player needs. The archive repairs itself.
+    fn skip_unaffordable_parts(&mut self, scope: &Scope) {
+        let (budgets, window) = (&scope.context.budgets, &mut self.window);
+        let (Some(keyframe), Some(missing)) = (
+            window.keyframe(),
+            window
+                .find_unsettled()
+                .next()
+                .and_then(|index| window.find_missing(index)),
+        ) else {
+            return;
+        };
+        if budgets.is_retry_exhausted(scope.now) {
+            window.skip_before(keyframe.max(window.resume_position().unwrap_or_default()));
+        } else if budgets.is_recovering(scope.now)
+            && missing.start().sequence + 1 < keyframe.sequence
+        {
+            window.skip_before(keyframe);
+        }
     }
 
     fn request_from_publisher(
