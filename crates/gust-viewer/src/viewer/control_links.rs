@@ -82,6 +82,10 @@ impl ControlLinks {
         if link.is_connected() && std::mem::take(&mut self.discovery_doublings) > 0 {
             self.next_discovery_at = Instant::default();
         }
+        self.record_source(link, target);
+    }
+
+    fn record_source(&mut self, link: &Link, target: usize) {
         if link.has_served
             && link.has_delivered
             && !link.is_bootstrap
@@ -498,7 +502,11 @@ impl Pool {
         if let Some((index, _)) =
             surplus.max_by_key(|(_, link)| (!link.is_bootstrap, !link.has_served))
         {
-            self.close_link(now, index, Duration::ZERO);
+            // An earlier source would be redialled at once.
+            self.control_links.record_source(&self.links[index], target);
+            if !self.control_links.is_past_source(&self.links[index]) {
+                self.close_link(now, index, Duration::ZERO);
+            }
         }
     }
 }

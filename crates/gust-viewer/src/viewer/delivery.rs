@@ -75,12 +75,12 @@ impl Delivery {
         self.remove_lost_peers(pool);
     }
 
-    /// Tells the media links of a change of renditions, and requests again what it made unplayable.
+    /// Tells the relays that send parts of a change of renditions, and requests again what it made unplayable.
     pub fn update_selection(&mut self, now: Now, pool: &mut Pool, timeline: &mut Timeline) {
         let selection = timeline.renditions.get_selection();
         if std::mem::replace(&mut self.selection, selection) != selection {
             for index in 0..pool.links.len() {
-                if self.find_peer(&pool.links[index]).is_some() {
+                if self.scheduler.is_assigned(pool.links[index].connection) {
                     self.send_selection(pool, index);
                 }
             }
@@ -265,6 +265,7 @@ impl Delivery {
                     self.send_subscription(now, pool, index, SubscriptionMode::Headers, None, false)
                 }
                 Action::Request(positions) => {
+                    self.send_selection(pool, index);
                     let (first, last) = positions.into_inner();
                     pool.outbox.send_control(
                         connection,
@@ -314,7 +315,7 @@ impl Delivery {
         start: Option<Position>,
         is_insisting: bool,
     ) {
-        if mode > SubscriptionMode::Control {
+        if mode == SubscriptionMode::Push {
             self.send_selection(pool, index);
         }
         let link = &mut pool.links[index];

@@ -142,6 +142,12 @@ impl Pool {
         self.budget.has_capacity(now, RETRY_RESERVE + 1)
     }
 
+    /// Returns whether a retry would leave one for a hedge. Insisting may use the rest of the reserve:
+    /// it is the last resort, and goes to a relay that answers.
+    pub fn may_insist(&self, now: Instant) -> bool {
+        self.budget.has_capacity(now, 2)
+    }
+
     /// Returns the jittered delay before a relay is asked again. Its advice is capped, since it may lie.
     pub fn draw_retry_delay(&mut self, retry_after: Duration) -> Duration {
         let delay = retry_after.clamp(REDIAL_DELAY, REJECTION_BACKOFF);

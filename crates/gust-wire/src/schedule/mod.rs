@@ -34,6 +34,8 @@ const FULL_LINK_PART_COUNT: u8 = 3;
 const MAX_CREDIT: Duration = Duration::from_millis(300);
 /// A peer keeps a request for parts that it lacks for a little longer. It may then be asked again.
 const REQUEST_LIFETIME: Duration = Duration::from_secs(2);
+/// Retries that requests leave for finding a source, which matters more than a skipped part.
+const REQUEST_RESERVE: u64 = 2;
 /// A standby that is on average this much earlier than the source gets a trial. It bounds what a
 /// source gains by delivering just inside its deadline.
 const MIN_GAIN: Duration = Duration::from_millis(170);
@@ -627,7 +629,12 @@ impl Scheduler {
             let new_request = self.assignments[old_count..].last_mut();
             match new_request.filter(|request| request.connection == connection) {
                 Some(request) if Some(request.last) == previous_last => request.last = last,
-                request if is_delivering || request.is_some() || budget.try_acquire(now) => {
+                request
+                    if is_delivering
+                        || request.is_some()
+                        || budget.has_capacity(now, REQUEST_RESERVE + 1)
+                            && budget.try_acquire(now) =>
+                {
                     self.assignments.push(Assignment::new(
                         now,
                         connection,

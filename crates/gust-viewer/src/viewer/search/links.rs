@@ -37,7 +37,9 @@ impl Links<'_> {
         for index in 0..self.pool.links.len() {
             let link = &self.pool.links[index];
             let head = self.delivery.find_peer(link).and_then(Peer::head);
-            if head.is_some_and(|(_, head_at)| link.active_at() < head_at + SILENCE_TIMEOUT * 2)
+            // A source gets a second ping, since its path may fail just after its feed.
+            let period = SILENCE_TIMEOUT * (1 + u32::from(link.is_source()));
+            if head.is_some_and(|(_, head_at)| link.active_at() < head_at + period)
                 && now - link.active_at() >= SILENCE_TIMEOUT
             {
                 self.pool.ping_link(now, index);
@@ -214,7 +216,9 @@ impl Links<'_> {
         });
         let chosen =
             idle.min_by_key(|(_, link)| (!link.is_bootstrap, link.subscription.requested_at()));
-        let Some((index, _)) = chosen.filter(|_| self.pool.has_spare_retry(now)) else {
+        let is_allowed =
+            self.pool.has_spare_retry(now) || is_insisting && self.pool.may_insist(now);
+        let Some((index, _)) = chosen.filter(|_| is_allowed) else {
             return false;
         };
         self.pool.try_retry(now);
