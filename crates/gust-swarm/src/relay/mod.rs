@@ -11,7 +11,7 @@ use std::time::Duration;
 use gust_log::{Advertisement, ControlRecord, Rejection, RelayId};
 use gust_wire::{
     CheckpointMessage, CloseReason, Command, ConnectionId, Input, Instant, LiveMessage, Message,
-    Node, Now, Priority, SessionMessage, Welcome, measure_frame,
+    Node, Now, Priority, SessionMessage, TokenBucket, Welcome, measure_frame,
 };
 
 use crate::archive::{ArchiveEvent, ArchiveStats, DiskRequest, DiskResponse, Recovered};
@@ -26,6 +26,8 @@ pub use stats::{ChannelStats, RelayStats};
 
 /// Period of link probes, idle checks and retries.
 const TICK_INTERVAL: Duration = Duration::from_millis(250);
+/// Introductions a second, about 2% of a core, beyond which a relay says that a crowd is joining.
+const CALM_INTRODUCTION_RATE: u64 = 50;
 /// The server's side of a TCP and TLS handshake.
 const HANDSHAKE_BYTES: usize = 1000;
 /// Longest drain. Peers that have not moved by then fail over as after a crash.
@@ -50,6 +52,7 @@ pub enum RelayEvent {
 pub struct Relay {
     context: Context,
     sessions: Sessions,
+    introduction_budget: TokenBucket,
     live: Live,
     witness: Witness,
     events: VecDeque<RelayEvent>,
@@ -71,6 +74,7 @@ impl Relay {
             witness: Witness::new(context.rng.u64(..)),
             context,
             sessions: Sessions::default(),
+            introduction_budget: TokenBucket::new(CALM_INTRODUCTION_RATE, CALM_INTRODUCTION_RATE),
             live,
             events: VecDeque::new(),
             next_tick_at: now.instant,
@@ -298,6 +302,11 @@ impl Relay {
                 let relay_count = context.control.records().roster().len();
                 if context.rng.usize(..relay_count.max(1)) >= candidate_count.into() {
                     self.sessions.mark_surplus(connection);
+                }
+                if !self.introduction_budget.try_acquire(context.now.instant, 1) {
+                    context
+                        .outbox
+                        .send_control(connection, SessionMessage::Crowded);
                 }
             }
             SessionMessage::Load { percent } => {

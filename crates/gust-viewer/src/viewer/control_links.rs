@@ -72,6 +72,12 @@ impl ControlLinks {
         }
     }
 
+    pub fn handle_crowded(&mut self) {
+        self.introduction
+            .iter_mut()
+            .for_each(|introduction| introduction.record_crowd());
+    }
+
     pub fn take_sample(&mut self) -> Option<Vec<Contact>> {
         self.unsaved_sample.take()
     }
@@ -174,11 +180,9 @@ impl Pool {
         } else if now.instant - self.control_links.shown_at >= QUIET_PING_INTERVAL {
             self.ping_idle_links(now.instant, QUIET_PING_INTERVAL);
         }
-        if (self.control_links.introduction.as_ref())
-            .is_some_and(|introduction| introduction.is_backing_off(now.instant))
-        {
-            return;
-        }
+        let limit = (self.control_links.introduction.as_mut())
+            .and_then(|introduction| introduction.limit_links(now.instant));
+        let target = self.control_link_target().min(limit.unwrap_or(usize::MAX));
         // While no relay answers, one dial at a time tests whether the network is back.
         let has_untried = self.control_links.bootstrap_dial_count < self.config.bootstrap.len();
         let is_resuming = self.is_resuming(now.instant);
@@ -188,12 +192,12 @@ impl Pool {
             link.is_control() && (!is_lost || is_resuming && link.is_connected())
         };
         while (has_untried || !self.is_isolated(now.instant))
-            && self.count_links(is_usable) < self.control_link_target()
+            && self.count_links(is_usable) < target
             && self.has_spare_retry(now.instant)
             && self.add_control_link(now)
         {}
         self.control_links.urgent_count *= usize::from(is_starved);
-        if now.instant >= self.control_links.next_reconnect_at {
+        if limit.is_none() && now.instant >= self.control_links.next_reconnect_at {
             self.reconnect_known_relay(now, is_urgent);
         }
     }

@@ -7,11 +7,17 @@ use std::ops::Range;
 use std::time::Duration;
 
 use gust_log::{Advertisement, PublicKey, Rejection};
-use gust_wire::{Contact, Instant, KnownPeers, Lookup, Now, RelayQuery, SessionMessage};
+use gust_wire::{
+    Contact, Instant, KnownPeers, Lookup, MAX_CONTACT_COUNT, Now, RelayQuery, SEARCH_STEP_DURATION,
+    SessionMessage,
+};
 
 use super::link::AddressKey;
 use crate::ViewerConfig;
 
+/// Introducers that are dialled at once if a link names only a few. The others follow their first
+/// answer, unless it says that a crowd is joining, or [`SEARCH_STEP_DURATION`] without one.
+const FIRST_INTRODUCER_COUNT: usize = 3;
 /// From the first answer to the move, which leaves time for the other answers and for the join.
 const MOVE_DELAY_MS: Range<u64> = 1500..3000;
 /// Between the dials of later introducers. One that returns is then heard within 10 s.
@@ -39,6 +45,10 @@ pub(super) struct Introduction {
     answered: Vec<Contact>,
     /// After the move, the introducers that may yet be asked, in turn.
     remaining: Option<Vec<Contact>>,
+    started_at: Option<Instant>,
+    /// An introducer has said that many viewers are joining.
+    is_crowded: bool,
+    /// An introducer has refused, or answered late.
     is_congested: bool,
     move_at: Option<Instant>,
     next_dial_at: Instant,
@@ -80,6 +90,8 @@ impl Introduction {
                 .clamp(1, config.bootstrap.len()),
             answered: Vec::new(),
             remaining: None,
+            started_at: None,
+            is_crowded: false,
             is_congested: false,
             move_at: None,
             next_dial_at: Instant::default(),
@@ -154,9 +166,23 @@ impl Introduction {
         self.next_dial_at = self.next_dial_at.max(retry_at);
     }
 
-    /// Returns whether a lost control link must wait, because only introducers could replace it.
-    pub fn is_backing_off(&self, now: Instant) -> bool {
-        self.remaining.is_none() && now < self.next_dial_at
+    pub fn record_crowd(&mut self) {
+        self.is_crowded = true;
+    }
+
+    /// Returns the most control links to dial for now, since only introducers could supply more.
+    pub fn limit_links(&mut self, now: Instant) -> Option<usize> {
+        if self.remaining.is_some() {
+            return None;
+        }
+        if now < self.next_dial_at {
+            return Some(0);
+        }
+        let elapsed = now - *self.started_at.get_or_insert(now);
+        let is_waiting = self.answered.is_empty() && elapsed < SEARCH_STEP_DURATION;
+        let has_few =
+            self.cached.is_empty() && usize::from(self.candidate_count) <= MAX_CONTACT_COUNT;
+        (has_few && (is_waiting || self.is_crowded)).then_some(FIRST_INTRODUCER_COUNT)
     }
 
     pub fn is_complete(&self) -> bool {

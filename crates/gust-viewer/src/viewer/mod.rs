@@ -315,6 +315,7 @@ fn handle_message(
         Message::Session(SessionMessage::Relays { query, relays, .. }) => {
             pool.handle_relays(now, index, query, relays)?
         }
+        Message::Session(SessionMessage::Crowded) => pool.control_links.handle_crowded(),
         Message::Session(SessionMessage::Draining) if !pool.config.is_pinned => {
             pool.close_link(now.instant, index, REJECTION_BACKOFF)
         }

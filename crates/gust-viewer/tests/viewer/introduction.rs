@@ -1,7 +1,7 @@
 //! A viewer without a peer cache, which leaves the relays of its link for a sample of its own.
 
 use gust_viewer::{ViewerConfig, ViewerEvent, ViewerState};
-use gust_wire::KnownPeers;
+use gust_wire::{KnownPeers, Message, SessionMessage};
 
 use crate::delivery::assert_uninterrupted;
 use crate::harness::{Harness, create_revocation};
@@ -65,4 +65,36 @@ fn an_introducer_that_has_not_answered_is_heard_when_it_returns() {
             .find_event(&ViewerEvent::Revocation(record))
             .is_some()
     );
+}
+
+#[test]
+fn a_crowd_delays_two_of_the_five_introducers_but_every_one_is_asked() {
+    for (is_crowded, expected_count) in [(false, INTRODUCER_COUNT), (true, 3)] {
+        let mut harness = create_cold_viewer();
+        for relay in harness.relays.iter_mut().filter(|_| is_crowded) {
+            relay.filter = Some(Box::new(|message| match message {
+                Message::Session(SessionMessage::Relays { .. }) => {
+                    vec![(0, SessionMessage::Crowded.into()), (0, message)]
+                }
+                message => vec![(0, message)],
+            }));
+        }
+        let count_asked = |harness: &Harness| {
+            let is_notice = |message: &Message| {
+                *message == SessionMessage::Introduced { candidate_count: 5 }.into()
+            };
+            harness
+                .sent
+                .iter()
+                .filter(|(_, message)| is_notice(message))
+                .count()
+        };
+        harness.watch_for(1400);
+        assert_eq!(
+            (harness.viewer.state(), count_asked(&harness)),
+            (ViewerState::Live, expected_count)
+        );
+        harness.run_for(15_000);
+        assert_eq!(count_asked(&harness), INTRODUCER_COUNT);
+    }
 }

@@ -33,6 +33,8 @@ define_messages! {
         /// Precedes a viewer's subscription if it chose this relay among the `candidate_count` that its
         /// link or seeds name, and not from the whole roster. The relay would overestimate the audience.
         Introduced { candidate_count: u16 } = 8,
+        /// Answers `Introduced` if many viewers are joining. The viewer delays its other introducers.
+        Crowded = 9,
     }
 }
 
