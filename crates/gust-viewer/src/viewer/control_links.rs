@@ -380,14 +380,14 @@ impl Pool {
         }
     }
 
-    /// Records that the relay at `index` is busy until `retry_at`. If it is an introducer, all are.
-    pub fn handle_busy_introducer(&mut self, index: usize, retry_at: Instant) {
+    /// Records that the relay at `index` is busy for `backoff`. If it is an introducer, all are.
+    pub fn handle_busy_introducer(&mut self, now: Instant, index: usize, backoff: Duration) {
         if let Some(introduction) = &mut self.control_links.introduction
             && introduction
                 .find_introducer(self.links[index].address, &self.config)
                 .is_some()
         {
-            introduction.record_refusal(retry_at);
+            introduction.record_refusal(now, backoff);
         }
     }
 

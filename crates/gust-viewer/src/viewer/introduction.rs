@@ -160,8 +160,10 @@ impl Introduction {
         Ok(())
     }
 
-    /// Records that an introducer was busy, and dials no other before `retry_at`.
-    pub fn record_refusal(&mut self, retry_at: Instant) {
+    /// Records that an introducer was busy, and dials no other for `backoff`. That is capped, since
+    /// the introducer may be keeping the viewer from an honest one.
+    pub fn record_refusal(&mut self, now: Instant, backoff: Duration) {
+        let retry_at = now + backoff.min(SEARCH_STEP_DURATION * 2);
         self.is_congested = true;
         self.next_dial_at = self.next_dial_at.max(retry_at);
     }
@@ -179,10 +181,14 @@ impl Introduction {
             return Some(0);
         }
         let elapsed = now - *self.started_at.get_or_insert(now);
-        let is_waiting = self.answered.is_empty() && elapsed < SEARCH_STEP_DURATION;
+        let is_waiting = if self.answered.is_empty() {
+            elapsed < SEARCH_STEP_DURATION
+        } else {
+            self.is_crowded
+        };
         let has_few =
             self.cached.is_empty() && usize::from(self.candidate_count) <= MAX_CONTACT_COUNT;
-        (has_few && (is_waiting || self.is_crowded)).then_some(FIRST_INTRODUCER_COUNT)
+        (has_few && is_waiting).then_some(FIRST_INTRODUCER_COUNT)
     }
 
     pub fn is_complete(&self) -> bool {

@@ -256,3 +256,37 @@ fn idle_relay_admits_a_new_channel_while_the_upstreams_of_another_withhold() {
         network.close_client(viewer);
     }
 }
+
+#[test]
+fn a_crowd_from_one_link_counts_once_and_does_not_settle_on_its_introducer() {
+    let mut network = TestNetwork::new(40);
+    let mut encoder = network.add_encoder(0..5, 0);
+    // The link names one relay, which therefore sees all 120 viewers. The homes alone can serve them.
+    let viewers = [(); 120].map(|()| {
+        let viewer = network.connect_client(30);
+        let subscription = Subscription {
+            channel: network.channel,
+            mode: SubscriptionMode::Headers,
+            start: Start::Keyframe,
+            is_insisting: false,
+            is_browser: false,
+        };
+        network.send_message(
+            viewer,
+            gust_wire::SessionMessage::Introduced { candidate_count: 1 },
+        );
+        network.send_message(viewer, LiveMessage::Subscribe(subscription));
+        viewer
+    });
+    network.stream_for(&mut encoder, 1);
+    for viewer in viewers {
+        let (_, ranks) = network.get_referral(viewer).unwrap();
+        assert!(ranks.iter().all(|&rank| rank < 10), "{ranks:?}");
+    }
+    let is_told = |viewer| {
+        network
+            .get_messages(viewer)
+            .contains(&gust_wire::SessionMessage::Crowded.into())
+    };
+    assert_eq!([viewers[0], viewers[119]].map(is_told), [false, true]);
+}
