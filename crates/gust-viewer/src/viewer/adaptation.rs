@@ -38,6 +38,8 @@ pub(super) struct Adaptation {
     /// When there last was a queue or a step.
     disturbed_at: Instant,
     probed_at: Instant,
+    /// When a relay last sent advice or another rendition, which explains its miss.
+    refused_at: Option<Instant>,
     /// Steps up that the link, and that a relay, has defeated since the last success.
     failure_count: u32,
     refusal_count: u32,
@@ -56,7 +58,14 @@ impl Adaptation {
         if let Some((_, byte_count)) = &mut self.queue {
             *byte_count += part.payload.len() as u64;
         }
-        if !is_new || !renditions.is_auto() || part.header.rendition_count() == 0 {
+        if !renditions.is_playable(part) {
+            self.refused_at = Some(now);
+        }
+        if !is_new
+            || !renditions.is_auto()
+            || !renditions.has_init(part)
+            || part.header.rendition_count() == 0
+        {
             return;
         }
         let capture_ms = part.header.capture_time_ms as i64;
@@ -104,9 +113,20 @@ impl Adaptation {
             return;
         }
         self.abort_step_up(now, renditions);
-        if overdue_count > 1 {
+        if self
+            .refused_at
+            .is_some_and(|time| now - time < PROBE_INTERVAL)
+        {
+            // Advice counts only from a relay that delivers.
+            renditions.cancel_switch();
+        } else if overdue_count > 1 {
             renditions.switch_to_lowest_video();
         }
+    }
+
+    /// Records advice to lower the quality, whether or not it is followed.
+    pub fn record_advice(&mut self, now: Instant) {
+        self.refused_at = Some(now);
     }
 
     fn abort_step_up(&mut self, now: Instant, renditions: &mut Renditions) {
@@ -120,13 +140,13 @@ impl Adaptation {
         }
     }
 
-    /// Follows a relay that has room only from rendition `first_index` on. Returns whether it has refused
-    /// a step up often enough to try another relay.
+    /// Follows a relay that has room only from rendition `first_index` on. Play changes at once, with a gap,
+    /// only if it `is_stalled`. Returns whether a step up has been refused often enough to try another relay.
     pub fn handle_limit(
         &mut self,
         now: Instant,
         first_index: usize,
-        is_playing: bool,
+        is_stalled: bool,
         renditions: &mut Renditions,
     ) -> bool {
         let count = renditions
@@ -143,7 +163,7 @@ impl Adaptation {
                 return false;
             }
             renditions.cancel_switch();
-        } else if is_playing {
+        } else if !is_stalled {
             renditions.switch_at_keyframe(renditions.index() + 1);
         } else {
             renditions.switch_now(renditions.index() + 1);

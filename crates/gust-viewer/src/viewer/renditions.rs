@@ -11,11 +11,21 @@ use crate::{PlayedRendition, RenditionChoice};
 /// and a part without it still carries the manifest.
 const JOIN_INDEX: usize = 2;
 
+/// Codec inits that are remembered. A part whose manifest is forgotten becomes a gap.
+const MAX_INIT_COUNT: usize = 4;
+
+/// The hash of a codec init, and the manifest if it is one.
+type Init = (Option<Hash>, Option<Arc<Manifest>>);
+
 #[derive(Debug)]
 pub(super) struct Renditions {
     choice: RenditionChoice,
-    /// The hash of the newest codec init, and the manifest if it is one.
-    init: Option<(Option<Hash>, Option<Arc<Manifest>>)>,
+    /// The codec init at the play position.
+    init: Option<Init>,
+    /// Those of the recent parts, the newest last. A part ahead of the play position may have another.
+    known_inits: Vec<Init>,
+    /// The `init_hash` of the last part with media that was offered for release.
+    released_hash: Option<Option<Hash>>,
     index: usize,
     switch: Option<Switch>,
     /// Play has changed rendition, and has yet to reach a keyframe of the new one.
@@ -42,6 +52,8 @@ impl Renditions {
             },
             choice,
             init: None,
+            known_inits: Vec::new(),
+            released_hash: None,
             switch: None,
             needs_keyframe: false,
             needs_refetch: false,
@@ -100,20 +112,39 @@ impl Renditions {
         }
     }
 
-    /// Reads the manifest if `part` carries a new one.
-    pub fn observe_part(&mut self, part: &Part) {
+    /// Reads the codec init that `part` carries, and adopts its init if it `is_next` to play.
+    pub fn observe_part(&mut self, part: &Part, is_next: bool) {
         let init_hash = part.header.init_hash;
-        let is_known = self
-            .init
-            .as_ref()
-            .is_some_and(|(hash, _)| *hash == init_hash);
-        if is_known || init_hash.is_some() != part.init.is_some() {
+        if self.has_init(part) {
             return;
         }
-        let manifest = part
-            .init
-            .as_ref()
-            .and_then(|init| Manifest::from_init(init).ok()?);
+        let known = self.known_inits.iter().find(|init| init.0 == init_hash);
+        let init = match known {
+            Some(init) => init.clone(),
+            None if init_hash.is_some() != part.init.is_some() => return,
+            None => {
+                let manifest =
+                    (part.init.as_ref()).and_then(|init| Manifest::from_init(init).ok()?);
+                if self.known_inits.len() == MAX_INIT_COUNT {
+                    self.known_inits.remove(0);
+                }
+                self.known_inits.reserve_exact(1);
+                self.known_inits
+                    .push_mut((init_hash, manifest.map(Arc::new)))
+                    .clone()
+            }
+        };
+        if is_next {
+            self.adopt_init(init);
+        }
+    }
+
+    /// Returns whether `part` has the codec init of the play position.
+    pub fn has_init(&self, part: &Part) -> bool {
+        (self.init.as_ref()).is_some_and(|(hash, _)| *hash == part.header.init_hash)
+    }
+
+    fn adopt_init(&mut self, (init_hash, manifest): Init) {
         let name = self
             .manifest()
             .map(|previous| &previous.renditions[self.index].name);
@@ -122,7 +153,7 @@ impl Renditions {
             (name.and_then(|name| manifest.find_index(name)))
                 .unwrap_or(self.index.min(find_lowest_video(manifest)))
         });
-        (self.init, self.switch) = (Some((init_hash, manifest.map(Arc::new))), None);
+        (self.init, self.switch) = (Some((init_hash, manifest)), None);
         if let Some(index) = self.find_chosen_index(index) {
             self.switch_now(index);
         }
@@ -170,10 +201,21 @@ impl Renditions {
     /// Makes a pending switch if `part`, the next to play, allows it. Returns whether decoding can
     /// continue with `part`, provided that it [`Self::is_playable`].
     pub fn prepare_release(&mut self, now: Instant, part: &Part) -> bool {
-        self.observe_part(part);
+        self.observe_part(part, true);
+        let init_hash = part.header.init_hash;
+        let previous_hash = match part.header.length {
+            0 => None,
+            _ => self.released_hash.replace(init_hash),
+        };
         if part.header.rendition_count() == 0 {
             return true;
         }
+        if !self.has_init(part) || self.manifest().is_none() {
+            self.needs_keyframe = true;
+            return false;
+        }
+        self.needs_keyframe |= previous_hash.is_some_and(|hash| hash != init_hash)
+            && self.choice != RenditionChoice::All;
         if let Some(Switch {
             index,
             overlaps_until,
@@ -192,10 +234,10 @@ impl Renditions {
         is_keyframe || !self.needs_keyframe
     }
 
-    /// Describes the rendition that plays.
-    pub fn to_played(&self) -> Option<PlayedRendition> {
+    /// Describes the rendition of `part` that plays.
+    pub fn to_played(&self, part: &Part) -> Option<PlayedRendition> {
         Some(PlayedRendition {
-            manifest: self.manifest()?.clone(),
+            manifest: self.manifest().filter(|_| self.has_init(part))?.clone(),
             index: self.index,
         })
     }

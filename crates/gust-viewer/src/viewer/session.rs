@@ -24,7 +24,7 @@ use super::pool::{Pool, REJECTION_BACKOFF};
 use super::raid::Raids;
 use super::records::RecordExchange;
 use super::search::{Links, Search};
-use super::timeline::{MAX_UNREAD_BYTES, Timeline};
+use super::timeline::{HOLE_TIMEOUT, MAX_UNREAD_BYTES, Timeline};
 use super::window::HeldPart;
 use super::witness::{Relevance, Witness, show_broken_link};
 use crate::{GapReason, RenditionChoice, StartAt, ViewerEvent, ViewerState, ViewerWarning};
@@ -562,21 +562,25 @@ impl Session {
         Ok(())
     }
 
-    /// Only a relay that pushes can lower the quality, or any while none delivers.
+    /// Only a source that delivers can lower the quality, or any relay once failover has had its time.
     fn handle_limit(&mut self, context: &mut Context, index: usize, first_index: usize) {
         let (now, pool) = (context.now, &mut *context.pool);
         let link = &mut pool.links[index];
+        self.adaptation.record_advice(now.instant);
         // The selection may have been refused, so it is repeated with the next subscription.
         link.subscription.update_selection(RenditionSet::EMPTY);
         let scheduler = self.delivery.scheduler();
         let is_playing = scheduler
             .source()
-            .is_some_and(|source| source.is_delivering(now.instant));
-        if (link.is_source() || !is_playing)
+            .is_some_and(|source| source.is_delivering(now.instant) && !source.is_overdue());
+        // Until then another relay may supply the playing rendition.
+        let is_stalled = self.timeline.last_header().is_none()
+            || now.instant - self.timeline.released_at() >= HOLE_TIMEOUT * 3 / 4;
+        if (link.is_source() && is_playing || is_stalled)
             && self.adaptation.handle_limit(
                 now.instant,
                 first_index,
-                is_playing,
+                is_stalled,
                 &mut self.timeline.renditions,
             )
             && scheduler.is_settled()

@@ -10,6 +10,11 @@ use crate::harness::{BASE, Harness, get_channel};
 /// Returns a player of a stream with renditions of these `heights`, 0 being audio. All but the first
 /// have a keyframe every 400 ms.
 fn create_player(heights: &[u16], choice: RenditionChoice) -> Harness {
+    create_player_until(heights, choice, u64::MAX)
+}
+
+/// The same for a stream that has no renditions from capture time `end_ms` on.
+fn create_player_until(heights: &[u16], choice: RenditionChoice, end_ms: u64) -> Harness {
     let mut harness = Harness::new(5, |config| {
         (config.playback, config.rendition) = (Playback::Paced, choice)
     });
@@ -32,8 +37,11 @@ fn create_player(heights: &[u16], choice: RenditionChoice) -> Harness {
                 is_keyframe: time_ms % if index == 0 { 2000 } else { 400 } == 0,
             });
         PartDraft {
-            payload: Payload::take_renditions(&mut chunks.collect::<Vec<_>>()),
-            init: Some(Payload::new(init.clone())),
+            payload: match time_ms < end_ms {
+                true => Payload::take_renditions(&mut chunks.collect::<Vec<_>>()),
+                false => Payload::new(vec![0; 100]),
+            },
+            init: (time_ms < end_ms).then(|| Payload::new(init.clone())),
             flags: PartFlags {
                 is_keyframe: time_ms % 2000 == 0,
                 is_last: time_ms % 1000 == 800,
@@ -144,4 +152,42 @@ fn source_that_sends_a_lower_rendition_is_replaced() {
     assert_uninterrupted(&harness);
     assert_eq!(list_played(&harness), [1, 0]);
     assert_eq!(harness.list_subscribed(SubscriptionMode::Push), [1]);
+}
+
+#[test]
+fn part_that_is_overtaken_by_another_init_keeps_its_manifest() {
+    let mut harness = create_player_until(&[720, 360], "360p".into(), 16_000);
+    for relay in &mut harness.relays {
+        relay.filter = Some(Box::new(|message| {
+            let is_delayed = matches!(&message, Message::Live(LiveMessage::Part(part))
+                if part.header.capture_time_ms == BASE * 1000 + 15_400);
+            vec![(u64::from(is_delayed) * 900, message)]
+        }));
+    }
+    harness.watch_for(10_000);
+    assert_uninterrupted(&harness);
+    for (_, play) in harness.list_plays() {
+        let expected = (play.part.header.rendition_count() > 0).then_some(1);
+        assert_eq!(play.rendition.as_ref().map(|played| played.index), expected);
+    }
+}
+
+#[test]
+fn relays_that_send_advice_in_place_of_parts_are_replaced() {
+    let mut harness = create_player(&[720, 360], RenditionChoice::Auto);
+    harness.watch_for(8000);
+    for mode in [SubscriptionMode::Push, SubscriptionMode::Headers] {
+        let index = harness.list_subscribed(mode)[0];
+        harness.relays[index].filter = Some(Box::new(|message| {
+            let advice = LiveMessage::LimitRenditions {
+                channel: get_channel(),
+                first_index: 1,
+            };
+            let is_part = matches!(message, Message::Live(LiveMessage::Part(_)));
+            vec![(0, if is_part { advice.into() } else { message })]
+        }));
+    }
+    harness.run_for(10_000);
+    assert_uninterrupted(&harness);
+    assert_eq!(list_played(&harness).last(), Some(&0));
 }

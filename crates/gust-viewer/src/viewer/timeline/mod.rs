@@ -139,7 +139,8 @@ impl Timeline {
     pub fn insert_part(&mut self, now: Now, held: HeldPart) -> bool {
         let (position, missing) = (Some(held.part.header.position), self.get_first_missing());
         if position >= missing {
-            self.renditions.observe_part(&held.part);
+            let is_next = position == missing || self.last.is_none();
+            self.renditions.observe_part(&held.part, is_next);
         }
         position >= missing
             && self.renditions.is_playable(&held.part)
@@ -279,8 +280,8 @@ impl Timeline {
         self.advance_past(header);
         let lag_ms = lag_ms.max(0) as u64;
         events.push(ViewerEvent::Play(Play {
+            rendition: self.renditions.to_played(&part),
             part,
-            rendition: self.renditions.to_played(),
             relay,
             lag_ms,
             voucher_serial,
