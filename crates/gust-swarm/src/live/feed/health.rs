@@ -64,16 +64,12 @@ impl Health {
             .map_or(silent_at, |since| silent_at.min(since + PAYLOAD_TIMEOUT))
     }
 
-    /// Returns whether the part of `header` is not worth pushing. It `is_superseded` by a later keyframe.
-    pub fn is_stale(&self, now: Now, header: &SignedHeader, is_superseded: bool) -> bool {
+    /// Returns whether the part of `header` is not worth pushing. A stream that `is_resuming` must
+    /// start with slack, or any further delay would stall its viewers again.
+    pub fn is_stale(&self, now: Now, header: &SignedHeader, is_resuming: bool) -> bool {
         let age_ms =
             self.estimate_publisher_time(now, header.broadcast) - header.capture_time_ms as i64;
-        age_ms
-            > if is_superseded {
-                MAX_HEADER_AGE_MS
-            } else {
-                MAX_PUSHED_AGE_MS
-            }
+        age_ms > MAX_PUSHED_AGE_MS / if is_resuming { 2 } else { 1 }
     }
 
     /// Records that `head` has replaced `previous`.

@@ -47,6 +47,8 @@ const PUBLISHER_DELAY: Duration = Duration::from_millis(300);
 /// Time after which a home asks the publisher, however many other homes announce the part. A source
 /// that is sending a backlog gets up to three times as long.
 const EXCHANGE_TIMEOUT: Duration = Duration::from_millis(700);
+/// Segments by which a recovering relay may trail the newest keyframe before it skips there.
+const MAX_BACKLOG_SEQUENCES: u64 = 2;
 /// Segments that a publisher needs to notice a missing receipt and dial a substitute.
 const TAKEOVER_SEGMENT_COUNT: u64 = 3;
 /// Consecutive requests to the publisher after which a home looks for the substitute that is pushed to.
@@ -77,6 +79,8 @@ pub(super) struct Feed {
     fetching_since: Option<Instant>,
     /// When an upstream last delivered a missing part.
     delivered_at: Instant,
+    /// Earlier parts were skipped after an outage.
+    push_start: Position,
     /// When a part last arrived long after its header.
     delayed_at: Instant,
     /// When a missing part is next due.
@@ -106,6 +110,7 @@ impl Feed {
             expected_viewers: None,
             fetching_since: None,
             delivered_at: Instant::default(),
+            push_start: Position::default(),
             delayed_at: Instant::default(),
             fetch_deadline: None,
             created_at: now,
@@ -493,7 +498,7 @@ impl Feed {
             self.window.remove_revoked(floor);
             self.publishers.remove_revoked(floor);
             self.health.reset(scope.now);
-            self.raid_sequence = None;
+            (self.raid_sequence, self.push_start) = (None, Position::default());
             self.fanout
                 .reset_announced(self.latest().map(|latest| latest.position));
             self.upstreams.reset_positions(self.get_status(scope).head);
@@ -656,6 +661,7 @@ impl Feed {
         if is_head {
             self.health
                 .record_head(scope.context.now, previous_head.as_ref(), header);
+            self.skip_to_edge(scope);
         }
         if self.upstreams.find(sender).is_some() {
             let offered_at = self.window.record_offer(scope.now, index);
@@ -665,18 +671,28 @@ impl Feed {
         Ok(Some(index))
     }
 
-    /// A late relay skips to the edge: it holds and saves old parts, but sends them only on request.
+    /// After an outage, a relay resumes at the newest keyframe. It does so once, since a further hole
+    /// would stall its viewers again.
+    fn skip_to_edge(&mut self, scope: &Scope) {
+        if let Some((announced, keyframe)) = self.fanout.announced().zip(self.window.keyframe())
+            && announced.sequence + MAX_BACKLOG_SEQUENCES < keyframe.sequence
+            && scope.context.budgets.is_recovering(scope.now)
+        {
+            self.push_start = keyframe;
+            self.window.skip_before(keyframe);
+        }
+    }
+
+    /// Returns whether the part of `header` is held and saved, but sent only on request.
     fn is_skipped(&self, scope: &Scope, header: &SignedHeader) -> bool {
-        // A hole in a stream that has resumed would stall its viewers again.
-        let is_next = header
-            .previous
-            .is_some_and(|previous| self.fanout.announced() >= Some(previous.position));
-        let is_superseded = !is_next && Some(header.position) < self.window.keyframe();
-        scope.context.budgets.is_late(scope.now)
-            && !header.flags.is_end
-            && self
-                .health
-                .is_stale(scope.context.now, header, is_superseded)
+        let is_resuming = self.fanout.announced().is_none_or(|announced| {
+            announced.sequence + MAX_BACKLOG_SEQUENCES < header.position.sequence
+        });
+        let is_stale = || {
+            scope.context.budgets.is_late(scope.now)
+                && self.health.is_stale(scope.context.now, header, is_resuming)
+        };
+        !header.flags.is_end && (header.position < self.push_start || is_stale())
     }
 
     fn forward_part(
@@ -773,7 +789,15 @@ impl Feed {
         let Some(fetching_since) = self.fetching_since else {
             return;
         };
-        self.skip_unaffordable_parts(scope);
+        if scope.context.budgets.is_retry_exhausted(scope.now) {
+            // The relay gives up what no player needs. The archive repairs itself.
+            self.window.skip_before(
+                self.window
+                    .keyframe()
+                    .max(self.window.resume_position())
+                    .unwrap_or_default(),
+            );
+        }
         let (mut wants, mut previous_index) = (Vec::new(), None);
         for index in self.window.find_unsettled() {
             let Some(positions) = self.window.find_missing(index) else {
@@ -813,27 +837,6 @@ impl Feed {
         };
         let deadline = self.upstreams.assign_parts(scope, &demand);
         self.fetch_deadline = self.fetch_deadline.into_iter().chain(deadline).min();
-    }
-
-    /// A relay that cannot keep up gives up what no player needs. The archive repairs itself.
-    fn skip_unaffordable_parts(&mut self, scope: &Scope) {
-        let (budgets, window) = (&scope.context.budgets, &mut self.window);
-        let (Some(keyframe), Some(missing)) = (
-            window.keyframe(),
-            window
-                .find_unsettled()
-                .next()
-                .and_then(|index| window.find_missing(index)),
-        ) else {
-            return;
-        };
-        if budgets.is_retry_exhausted(scope.now) {
-            window.skip_before(keyframe.max(window.resume_position().unwrap_or_default()));
-        } else if budgets.is_recovering(scope.now)
-            && missing.start().sequence + 1 < keyframe.sequence
-        {
-            window.skip_before(keyframe);
-        }
     }
 
     fn request_from_publisher(
