@@ -1,5 +1,5 @@
-//! Recovery from a segment file, its index, its statements and the clock file, then a read of
-//! every segment.
+//! Recovery from a segment file, its index, its statements, its shards and the clock file, then a
+//! read of every segment and shard.
 //!
 //! With checksums as found, a read yields the stored parts or an error. An odd first byte has the
 //! checksums recomputed, so that mutations reach the decoders behind them.
@@ -12,14 +12,18 @@ use std::sync::mpsc::{self, Receiver};
 use gust_fuzz::FIXTURE;
 use gust_store::{SegmentStore, StoreOptions};
 use gust_swarm::archive::{DiskRequest, DiskResponse, Recovered};
+use gust_wire::{Block, SHARD_COUNT, Shard};
 
 const FILE_NAMES: [&str; 3] = [
     "segments/clock",
     "segments/0000000000.index",
     "segments/0000000000.segments",
 ];
-/// It gets the same content as the clock file.
-const STATEMENTS_FILE_NAME: &str = "segments/0000000000.statements";
+/// They get the same content as the clock file.
+const SIDE_FILE_NAMES: [&str; 2] = [
+    "segments/0000000000.statements",
+    "segments/0000000000.shards",
+];
 /// Offsets in a record header; see `docs/storage.md`.
 const LENGTH_OFFSET: usize = 99;
 const BODY_CHECKSUM_OFFSET: usize = 103;
@@ -44,11 +48,23 @@ fn read_store(input: &[u8]) -> Option<usize> {
     }
     let directory = tempfile::tempdir().unwrap();
     fs::create_dir(directory.path().join("segments")).unwrap();
-    fs::write(directory.path().join(STATEMENTS_FILE_NAME), &files[0]).unwrap();
+    for name in SIDE_FILE_NAMES {
+        fs::write(directory.path().join(name), &files[0]).unwrap();
+    }
     for (name, content) in FILE_NAMES.iter().zip(files) {
         fs::write(directory.path().join(name), content).unwrap();
     }
     let (store, recovered, responses) = open_store(directory.path())?;
+    for (_, location) in recovered.shards {
+        store.submit(DiskRequest::ReadShard { token: 0, location });
+        if let Ok(DiskResponse::ShardRead {
+            result: Ok(shard), ..
+        }) = responses.recv()
+            && shard.verify(gust_log::NetworkId([0; 32])).is_ok()
+        {
+            assert!(create_shards().contains(&shard));
+        }
+    }
     let mut readable_count = 0;
     for segment in recovered.segments {
         store.submit(DiskRequest::Read {
@@ -96,7 +112,17 @@ fn open_store(directory: &Path) -> Option<(SegmentStore, Recovered, Receiver<Dis
     Some((store, recovered, responses))
 }
 
-fn create_seeds() -> [Vec<u8>; 5] {
+fn create_shards() -> Vec<Shard> {
+    let holders = [gust_log::fixtures::derive_key("holder", 0)
+        .public_key()
+        .into(); SHARD_COUNT];
+    let segments = [FIXTURE.parts[..2].to_vec()];
+    Block::sign_blocks(&FIXTURE.session_key, &segments, &holders, Vec::new())[0]
+        .to_shards()
+        .unwrap()
+}
+
+fn create_seeds() -> [Vec<u8>; 6] {
     let directory = tempfile::tempdir().unwrap();
     let (store, ..) = open_store(directory.path()).unwrap();
     for parts in FIXTURE.parts.chunks(5) {
@@ -114,6 +140,11 @@ fn create_seeds() -> [Vec<u8>; 5] {
             FIXTURE.parts[1].header.link(),
         ),
     });
+    store.submit(DiskRequest::WriteShard {
+        token: 0,
+        clock_seconds: 1,
+        shard: Box::new(create_shards().remove(0)),
+    });
     store.submit(DiskRequest::Expire {
         clock_seconds: 2,
         cutoff_seconds: 0,
@@ -121,13 +152,15 @@ fn create_seeds() -> [Vec<u8>; 5] {
     drop(store);
     let [clock, index, segments] =
         FILE_NAMES.map(|name| fs::read(directory.path().join(name)).unwrap());
-    let statements = fs::read(directory.path().join(STATEMENTS_FILE_NAME)).unwrap();
+    let [statements, shards] =
+        SIDE_FILE_NAMES.map(|name| fs::read(directory.path().join(name)).unwrap());
     [
         (0_u8, &clock, &index[..]),
         (1, &clock, &index),
         (0, &clock, &[]),
         (1, &clock, &[]),
         (0, &statements, &index),
+        (0, &shards, &index),
     ]
     .map(|(selector, clock, index)| {
         [

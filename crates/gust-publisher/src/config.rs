@@ -40,6 +40,8 @@ pub struct PublisherConfig {
     pub key_lifetime: Duration,
     /// Limit on the segments that await receipts.
     pub max_spool_bytes: u64,
+    /// Have saved segments spread as shards, if the network has [`gust_wire::SHARD_COUNT`] relays.
+    pub uses_wide_storage: bool,
     /// Stop if no home has accepted the channel this long after the start. `None` retries forever.
     /// An outage after the first contact never stops the publisher.
     pub connect_timeout: Option<Duration>,
@@ -111,6 +113,7 @@ impl PublisherConfig {
             profile: ChannelProfile::default(),
             key_lifetime: DEFAULT_KEY_LIFETIME,
             max_spool_bytes: DEFAULT_MAX_SPOOL_BYTES,
+            uses_wide_storage: true,
             connect_timeout: None,
         }
     }

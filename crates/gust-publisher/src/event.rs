@@ -27,6 +27,13 @@ pub enum PublisherEvent {
         /// The receipts so far, in order of arrival.
         receipts: Vec<Receipt>,
     },
+    /// The publisher has finished spreading a block of saved segments.
+    Spread {
+        /// The segments.
+        sequences: Vec<u64>,
+        /// The shards with a receipt. Any [`gust_wire::DATA_SHARD_COUNT`] rebuild the block.
+        receipt_count: usize,
+    },
     /// A segment left the spool without being saved.
     Abandoned {
         /// The segment.

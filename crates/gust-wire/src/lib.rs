@@ -15,6 +15,7 @@ mod rate;
 mod retry;
 pub mod schedule;
 mod segment;
+mod shard;
 mod time;
 
 pub use chain_ends::{CHECKPOINT_INTERVAL, ChainEnds, SUCCESSOR_TIMEOUT, is_anchor, is_checkpoint};
@@ -36,6 +37,11 @@ pub use node::{CloseReason, Command, ConnectionId, Input, Node, Outbox, Priority
 pub use rate::TokenBucket;
 pub use retry::{Backoff, LocalHealth, RetryBudget};
 pub use segment::{SegmentDownload, SegmentId};
+pub use shard::{
+    Block, BlockContent, BlockManifest, DATA_SHARD_COUNT, MAX_BLOCK_LENGTH,
+    MAX_BLOCK_SEGMENT_COUNT, MAX_BLOCK_STATEMENT_COUNT, MAX_MISSING_SHARD_COUNT, SHARD_COUNT,
+    Shard, ShardReceipt, ShardSummary,
+};
 pub use time::{Instant, Now};
 
 /// The wire protocol and its version, negotiated by TLS ALPN or as the WebSocket subprotocol.

@@ -9,7 +9,7 @@ use gust_log::{
 };
 use gust_wire::{
     ArchiveMessage, Command, ConnectionId, ControlMessage, IngestMessage, Input, LiveMessage,
-    Message, RecordAnswer, SessionMessage, SubscriptionMode,
+    Message, RecordAnswer, SessionMessage, ShardMessage, SubscriptionMode,
 };
 use rand::prelude::*;
 
@@ -106,6 +106,12 @@ impl Attack {
         });
         match &mut message {
             _ if is_stored_part && self.has_behaviour(Behaviour::AckAndDrop) => return None,
+            Message::Shard(ShardMessage::Data { .. })
+                if self.has_behaviour(Behaviour::AckAndDrop)
+                    || self.has_behaviour(Behaviour::WithholdLater) =>
+            {
+                return None;
+            }
             _ if is_stored_part && is_old && self.has_behaviour(Behaviour::WithholdLater) => {
                 // An excuse keeps a fetcher waiting for longer than silence would.
                 return self

@@ -52,6 +52,8 @@ pub struct Scenario {
     #[serde(default = "get_default::<600, _>")]
     pub key_lifetime_s: f64,
     #[serde(default)]
+    pub wide_storage: bool,
+    #[serde(default)]
     pub clock_error_ms: f64,
     pub late_audit_age_s: Option<f64>,
     pub cluster: Option<Cluster>,

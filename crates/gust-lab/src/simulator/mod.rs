@@ -75,9 +75,15 @@ pub fn run(plan: &Arc<Plan>, options: &SimulatorOptions) -> anyhow::Result<Histo
     } else {
         thread_count * SHARDS_PER_THREAD
     };
+    // Shards hold encoded parts, which need real signatures.
+    let is_signing_elided = !plan.scenario.wide_storage;
     let pool = rayon::ThreadPoolBuilder::new()
         .num_threads(thread_count)
-        .start_handler(|_| gust_log::fixtures::elide_signing_on_this_thread())
+        .start_handler(move |_| {
+            if is_signing_elided {
+                gust_log::fixtures::elide_signing_on_this_thread()
+            }
+        })
         .build()?;
     let diagnosis_writer = (options.diagnose.as_ref())
         .map(|directory| {

@@ -186,7 +186,11 @@ fn classify_message(message: &Message, is_newcomer: bool) -> (Lane, CpuClass) {
         Message::Control(_) | Message::Session(SessionMessage::Hello(_)) => {
             (Lane::Control, CpuClass::Control)
         }
+        Message::Shard(
+            gust_wire::ShardMessage::Get { .. } | gust_wire::ShardMessage::Data { .. },
+        ) => (Lane::Storage, CpuClass::Bulk),
         Message::Archive(ArchiveMessage::Store { .. } | ArchiveMessage::Offer(_))
+        | Message::Shard(_)
         | Message::Checkpoint(_)
         | Message::Unknown => (Lane::Storage, CpuClass::Background),
         Message::Archive(_) => (Lane::Storage, CpuClass::Bulk),

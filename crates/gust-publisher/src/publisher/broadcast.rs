@@ -200,6 +200,7 @@ impl Publisher {
             .writer
             .append_part(key, draft)
             .expect("the segmenter and the key ring enforce the header's rules");
+        self.spool.add_part(now, &part, &mut self.output);
         let header = &part.header;
         let relays = self
             .discovery
@@ -224,9 +225,13 @@ impl Publisher {
         }
         self.head = Some(header.clone());
         self.published_bytes += part.payload.len() as u64;
-        self.spool.add_part(now, &part, &mut self.output);
-        self.queue
-            .add_part(now, part.clone(), &self.homes, &mut self.output.outbox);
+        self.queue.add_part(
+            now,
+            part.clone(),
+            self.is_input_delayed,
+            &self.homes,
+            &mut self.output.outbox,
+        );
         self.output.emit_event(PublisherEvent::Published(part));
         self.send_parts(now);
     }

@@ -9,12 +9,16 @@ mod receive;
 mod replication;
 mod segmenter;
 mod spool;
+mod spreading;
 mod startup;
 
 use std::time::Duration;
 
 use fastrand::Rng;
-use gust_log::{ChannelControl, ChannelId, HOME_COUNT, Position, SessionKey, SignedHeader};
+use gust_log::{
+    ChannelControl, ChannelId, HOME_COUNT, Position, SAVED_DOMAIN_COUNT, SessionKey, SignedHeader,
+    count_domains,
+};
 use gust_wire::{
     Command, Contact, IngestMessage, Input, Instant, LocalHealth, Node, Now, RetryBudget, Transport,
 };
@@ -27,6 +31,7 @@ use self::profile::ProfileSender;
 use self::replication::ReplicationQueue;
 use self::segmenter::Segmenter;
 use self::spool::Spool;
+use self::spreading::Spreading;
 use self::startup::Startup;
 use crate::clock::BroadcastClock;
 use crate::discovery::{Discovery, LONG_QUERY_LENGTH};
@@ -43,6 +48,8 @@ const OUTAGE_WARNING_DELAY: Duration = Duration::from_secs(3);
 /// Time after the end marker or the latest receipt in which saved segments may still gain their
 /// fourth and fifth copies.
 const FINAL_COPY_TIMEOUT: Duration = Duration::from_secs(5);
+/// The same for their shards. The next run spreads what is left.
+const FINAL_SPREAD_TIMEOUT: Duration = Duration::from_secs(30);
 /// Connections that a publisher opens each second at most, whatever fails. They are a third of the
 /// messages that it sends when healthy.
 const RETRY_RATE: u64 = 10;
@@ -84,6 +91,8 @@ pub struct Publisher {
     homes: Homes,
     queue: ReplicationQueue,
     spool: Spool,
+    spreading: Spreading,
+    uses_wide_storage: bool,
     prober: Prober,
     profile: ProfileSender,
     retries: RetryBudget,
@@ -132,6 +141,8 @@ impl Publisher {
         let mut publisher = Self {
             phase: Phase::Starting(Startup::new(now.instant)),
             control: ChannelControl::new(channel).with_network(network.id()),
+            spreading: Spreading::new(config.credentials.to_statement_key()),
+            uses_wide_storage: config.uses_wide_storage,
             keys: KeyRing::new(
                 config.credentials,
                 network.id(),
@@ -244,6 +255,10 @@ impl Publisher {
     /// Processes the answer to a disk request.
     pub fn handle_disk_response(&mut self, now: Now, response: DiskResponse) {
         self.run_step(now, |publisher| {
+            let order = publisher.discovery.directory.order();
+            publisher
+                .spreading
+                .handle_disk_response(now.instant, &response, order);
             publisher
                 .spool
                 .handle_disk_response(response, &mut publisher.output)
@@ -313,6 +328,7 @@ impl Publisher {
         self.spool
             .handle_tick(now, is_in_handover, &mut self.homes, &mut self.output);
         self.start_offers(now);
+        self.spread_blocks(now);
         self.spool
             .evict_segments(now, &self.homes, &mut self.output);
     }
@@ -324,6 +340,7 @@ impl Publisher {
             || self.segmenter.is_idle()
             || self.queue.is_saturated()
             || self.homes.is_cut_off(now)
+            || self.homes.is_recovering(now)
             || self.health.is_late(now)
             || self.control.is_compromised()
         {
@@ -411,6 +428,31 @@ impl Publisher {
             .start_offers(now, is_behind, budget, &self.homes, &mut self.output);
     }
 
+    fn spread_blocks(&mut self, now: Instant) {
+        let (spreading, output) = (&mut self.spreading, &mut self.output);
+        spreading.add_statements(output.statements.drain(..));
+        let has_ended =
+            matches!(self.phase, Phase::Saving { .. }) && self.spool.unsaved_count() == 0;
+        spreading.close_block(now, has_ended, output);
+        spreading.advance_blocks(now, &self.homes, output);
+        // Only a publisher that reaches the network can tell that a holder is unavailable.
+        let domains = self
+            .homes
+            .iter_responsive(now)
+            .map(|home| home.relay.domain());
+        if count_domains(domains) >= SAVED_DOMAIN_COUNT && !self.queue.is_behind(now) {
+            spreading.start_uploads(
+                now,
+                self.discovery.directory.order(),
+                &mut self.retries,
+                output,
+            );
+        }
+        for sequence in spreading.take_finished() {
+            self.spool.release_segment(sequence, output);
+        }
+    }
+
     fn compute_final_result(&self, now: Instant) -> Option<Result<(), PublishError>> {
         let Phase::Saving {
             ended_at, result, ..
@@ -418,11 +460,13 @@ impl Publisher {
         else {
             return None;
         };
-        let is_waiting = !self.spool.is_empty()
-            && (now - ended_at.max(self.spool.last_receipt_at()) < FINAL_COPY_TIMEOUT
-                || self
-                    .spool
-                    .can_make_progress(self.discovery.directory.domain_count()));
+        let idle_duration = now - ended_at.max(self.spool.last_receipt_at());
+        let is_waiting = !self.spreading.is_empty() && idle_duration < FINAL_SPREAD_TIMEOUT
+            || !self.spool.is_empty()
+                && (idle_duration < FINAL_COPY_TIMEOUT
+                    || self
+                        .spool
+                        .can_make_progress(self.discovery.directory.domain_count()));
         (!is_waiting).then(
             || match self.spool.unsaved_count() + self.spool.lost_count() {
                 0 => result,
@@ -433,6 +477,7 @@ impl Publisher {
 
     fn close_connections(&mut self, now: Instant) {
         self.homes.close_links(now, &mut self.output.outbox);
+        self.spreading.close_uploads(&mut self.output);
         self.discovery.restart_search(&mut self.output.outbox);
         self.prober.suspend_probes(now, &mut self.output.outbox);
     }

@@ -9,6 +9,8 @@ use crate::{DiskRequest, PublisherEvent, PublisherWarning};
 #[derive(Debug, Default)]
 pub(super) struct Output {
     pub outbox: Outbox,
+    /// The statements signed since the last tick.
+    pub statements: Vec<gust_log::Statement>,
     pub events: VecDeque<PublisherEvent>,
     pub disk_requests: VecDeque<DiskRequest>,
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use gust_log::{ControlRecord, FreshnessStatement, HOME_COUNT, Hash, Rejection, SignedHeader};
 use gust_wire::{
     ArchiveMessage, CloseReason, ConnectionId, ControlMessage, IngestMessage, Input, Instant,
-    LiveMessage, Message, Now, ReferralReason, SessionMessage,
+    LiveMessage, Message, Now, ReferralReason, SHARD_COUNT, SessionMessage, ShardMessage,
 };
 
 use super::broadcast::Broadcast;
@@ -29,6 +29,11 @@ impl Publisher {
             } => records
                 .iter()
                 .try_for_each(|record| self.apply_record(now.instant, record)),
+            input if self.spreading.has_connection(connection) => {
+                return self
+                    .spreading
+                    .handle_input(now.instant, input, &mut self.output);
+            }
             input if is_lookup => {
                 self.discovery
                     .handle_input(now.instant, input, &mut self.output.outbox);
@@ -87,7 +92,14 @@ impl Publisher {
             // The substitutes that are being dialled may no longer be needed.
             self.next_tick_at = self.next_tick_at.min(now.instant);
         }
-        home.handle_message(now.instant);
+        // These arrive even if nothing reaches the relay.
+        if !matches!(
+            message,
+            Message::Live(LiveMessage::Challenge { .. })
+                | Message::Session(SessionMessage::Load { .. })
+        ) {
+            home.handle_message(now.instant);
+        }
         match message {
             Message::Session(SessionMessage::Welcome(welcome)) if !home.is_accepted() => {
                 welcome.verify(
@@ -129,14 +141,16 @@ impl Publisher {
                 home.reputation.record_suspicion(now.instant)
             }
             Message::Archive(ArchiveMessage::Receipt(receipt)) => {
-                let copy_count = HOME_COUNT.min(self.discovery.directory.order().len());
+                let relay_count = self.discovery.directory.order().len();
+                let is_spread = self.uses_wide_storage && relay_count >= SHARD_COUNT;
                 let relay = home.relay.id();
                 home.handle_receipt(now.instant);
                 self.spool.handle_receipt(
                     now.instant,
                     home,
                     receipt,
-                    copy_count,
+                    HOME_COUNT.min(relay_count),
+                    is_spread.then_some(&mut self.spreading),
                     &mut self.output,
                 )?;
                 self.homes.clear_failures(relay);
@@ -153,6 +167,9 @@ impl Publisher {
             Message::Archive(ArchiveMessage::StoreRefused { sequence, .. }) => {
                 self.spool.handle_refusal(now.instant, home, sequence)
             }
+            Message::Shard(ShardMessage::Receipts { block, receipts }) => self
+                .spreading
+                .handle_receipts(now.instant, connection, block, &receipts),
             Message::Control(ControlMessage::Stored { key, version }) => {
                 self.profile.handle_stored(connection, key, version)
             }

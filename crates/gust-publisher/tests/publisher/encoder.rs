@@ -37,6 +37,8 @@ impl Encoder {
             network.to_description(),
             Credentials::Identity(get_identity()),
         );
+        // The scripted relays store no shards.
+        config.uses_wide_storage = false;
         configure(&mut config);
         Self {
             publisher: Publisher::new(network.now, config.clone(), StoredState::default(), [0; 32]),

@@ -8,8 +8,10 @@ use std::sync::Arc;
 
 use gust_log::Part;
 use gust_swarm::archive::{DiskError, Location};
+use gust_wire::Shard;
 
 use super::format::{decode_record, encode_file_header};
+use super::shard_file;
 use crate::{FileSystem, WritableFile};
 
 /// The error number of a read from a bad sector.
@@ -39,6 +41,10 @@ impl Directory {
 
     pub fn get_statements_path(&self, file: u32) -> PathBuf {
         self.path.join(format!("{file:010}.statements"))
+    }
+
+    pub fn get_shards_path(&self, file: u32) -> PathBuf {
+        self.path.join(format!("{file:010}.shards"))
     }
 
     /// Version 0.4.0 kept its seals in this file.
@@ -72,9 +78,10 @@ impl Directory {
         Ok(file)
     }
 
-    /// Removes a segment file, its index and its statements, if they exist.
+    /// Removes a segment file, its index, its statements and its shards, if they exist.
     pub fn remove_files(&self, file: u32) -> io::Result<()> {
         [
+            self.get_shards_path(file),
             self.get_statements_path(file),
             self.get_endorsements_path(file),
             self.get_index_path(file),
@@ -103,15 +110,49 @@ impl Directory {
         location: Location,
         buffer: &mut Vec<u8>,
     ) -> Result<Vec<Part>, DiskError> {
-        let path = self.get_segment_path(location.file);
-        buffer.resize(location.length as usize, 0);
-        File::open(&path)
-            .and_then(|file| file.read_exact_at(buffer, location.offset.into()))
-            .and_then(|()| decode_record(buffer).ok_or_else(|| io::Error::new(ErrorKind::InvalidData, "checksum mismatch")))
-            .map_err(|error| {
-                tracing::warn!(path = %path.display(), location.offset, %error, "cannot read a segment");
-                let is_corrupt = matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof | ErrorKind::InvalidData);
-                if is_corrupt || error.raw_os_error() == Some(EIO) { DiskError::Corrupt } else { DiskError::Io }
-            })
+        read_record(
+            &self.get_segment_path(location.file),
+            location,
+            buffer,
+            decode_record,
+        )
     }
+
+    pub fn read_shard(
+        &self,
+        location: Location,
+        buffer: &mut Vec<u8>,
+    ) -> Result<Box<Shard>, DiskError> {
+        read_record(
+            &self.get_shards_path(location.file),
+            location,
+            buffer,
+            shard_file::decode_record,
+        )
+    }
+}
+
+fn read_record<T>(
+    path: &Path,
+    location: Location,
+    buffer: &mut Vec<u8>,
+    decode: impl Fn(&[u8]) -> Option<T>,
+) -> Result<T, DiskError> {
+    buffer.resize(location.length as usize, 0);
+    let result = File::open(path)
+        .and_then(|file| file.read_exact_at(buffer, location.offset.into()))
+        .and_then(|()| {
+            decode(buffer)
+                .ok_or_else(|| io::Error::new(ErrorKind::InvalidData, "checksum mismatch"))
+        });
+    result.map_err(|error| {
+        tracing::warn!(path = %path.display(), location.offset, %error, "cannot read a record");
+        match error.kind() {
+            ErrorKind::NotFound | ErrorKind::UnexpectedEof | ErrorKind::InvalidData => {
+                DiskError::Corrupt
+            }
+            _ if error.raw_os_error() == Some(EIO) => DiskError::Corrupt,
+            _ => DiskError::Io,
+        }
+    })
 }

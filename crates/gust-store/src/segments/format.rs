@@ -168,12 +168,12 @@ fn decode_metadata(bytes: &[u8]) -> Option<&[u8]> {
     strip_checksum(bytes)?.strip_prefix(&*encode_file_header())
 }
 
-fn append_checksum(mut bytes: Vec<u8>) -> Vec<u8> {
+pub(super) fn append_checksum(mut bytes: Vec<u8>) -> Vec<u8> {
     bytes.put_u32_le(crc32fast::hash(&bytes));
     bytes
 }
 
-fn strip_checksum(bytes: &[u8]) -> Option<&[u8]> {
+pub(super) fn strip_checksum(bytes: &[u8]) -> Option<&[u8]> {
     let (content, checksum) = bytes.split_last_chunk::<CHECKSUM_LENGTH>()?;
     (crc32fast::hash(content).to_le_bytes() == *checksum).then_some(content)
 }

@@ -4,6 +4,7 @@
 mod directory;
 mod format;
 mod recovery;
+mod shard_file;
 mod writer;
 
 use std::io;
@@ -12,7 +13,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
-use gust_swarm::archive::{DiskRequest, DiskResponse, Location, Recovered};
+use gust_swarm::archive::{DiskRequest, DiskResponse, Recovered};
 
 use crate::{FileSystem, OsFileSystem};
 use directory::Directory;
@@ -45,7 +46,7 @@ pub enum SegmentStoreError {
 #[derive(Debug)]
 pub struct SegmentStore {
     writer: mpsc::Sender<DiskRequest>,
-    readers: Vec<mpsc::Sender<(u64, Location)>>,
+    readers: Vec<mpsc::Sender<DiskRequest>>,
     quota_bytes: Arc<AtomicU64>,
     /// Declared last, so that the senders are dropped before the threads are joined.
     _threads: JoinedThreads,
@@ -91,9 +92,9 @@ impl SegmentStore {
     /// Queues `request` without blocking. The archive bounds the requests that are outstanding.
     pub fn submit(&self, request: DiskRequest) {
         let is_queued = match request {
-            DiskRequest::Read { token, location } => self.readers
+            DiskRequest::Read { token, .. } | DiskRequest::ReadShard { token, .. } => self.readers
                 [token as usize % READER_THREAD_COUNT]
-                .send((token, location))
+                .send(request)
                 .is_ok(),
             request => self.writer.send(request).is_ok(),
         };
@@ -120,11 +121,8 @@ impl SegmentStore {
                         .name("segment-reader".into())
                         .spawn(move || {
                             let mut buffer = Vec::new();
-                            for (token, location) in requests {
-                                on_response(DiskResponse::Read {
-                                    token,
-                                    result: directory.read_segment(location, &mut buffer),
-                                });
+                            for request in requests {
+                                on_response(execute_read(&directory, request, &mut buffer));
                             }
                         })?,
                 );
@@ -142,6 +140,20 @@ impl SegmentStore {
             quota_bytes,
             _threads: threads,
         })
+    }
+}
+
+fn execute_read(directory: &Directory, request: DiskRequest, buffer: &mut Vec<u8>) -> DiskResponse {
+    match request {
+        DiskRequest::Read { token, location } => DiskResponse::Read {
+            token,
+            result: directory.read_segment(location, buffer),
+        },
+        DiskRequest::ReadShard { token, location } => DiskResponse::ShardRead {
+            token,
+            result: directory.read_shard(location, buffer),
+        },
+        _ => unreachable!("other requests go to the writer thread"),
     }
 }
 

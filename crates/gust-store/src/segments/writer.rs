@@ -7,13 +7,15 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::Receiver;
 
 use gust_log::{Part, Statement};
-use gust_swarm::archive::{DiskError, DiskRequest, DiskResponse, Location};
+use gust_swarm::archive::{DiskError, DiskRequest, DiskResponse, Location, compute_shard_quota};
+use gust_wire::Shard;
 
 use super::directory::Directory;
 use super::format::{
     self, CHECKSUM_LENGTH, CLOCK_FILE_LENGTH, FILE_HEADER_LENGTH, RECORD_HEADER_LENGTH,
     RecordHeader,
 };
+use super::shard_file;
 use crate::WritableFile;
 
 /// Length at which a file is closed early. It bounds the scan after a crash to about a second.
@@ -29,6 +31,8 @@ pub(super) struct FileSummary {
     number: u32,
     /// Length of the file, its index and its statements.
     byte_count: u64,
+    /// Length of its shard file.
+    pub shard_bytes: u64,
     /// The retention clock at the last write.
     pub clock_seconds: u64,
 }
@@ -44,6 +48,8 @@ pub(super) struct Writer {
     unsynced_writes: Vec<(u64, Location)>,
     /// The same for its statements.
     unsynced_statements: Vec<u64>,
+    /// The same for its shards.
+    unsynced_shards: Vec<(u64, Location)>,
     responses: Vec<DiskResponse>,
     buffer: Vec<u8>,
 }
@@ -56,8 +62,11 @@ struct ActiveFile {
     /// Created with the first statement.
     statements: Option<Box<dyn WritableFile>>,
     statements_length: u64,
-    /// The retention clock at the last statement.
-    statements_clock_seconds: u64,
+    /// Created with the first shard.
+    shards: Option<Box<dyn WritableFile>>,
+    shards_length: u32,
+    /// The retention clock at the last statement or shard.
+    clock_seconds: u64,
 }
 
 impl ActiveFile {
@@ -72,6 +81,25 @@ impl ActiveFile {
         self.statements.insert(file).append(bytes)
     }
 
+    fn append_shard(&mut self, directory: &Directory, bytes: &[u8]) -> io::Result<Location> {
+        let (offset, length) = (
+            self.shards_length.max(FILE_HEADER_LENGTH as u32),
+            bytes.len() as u32,
+        );
+        self.shards_length = offset + length;
+        let path = directory.get_shards_path(self.number);
+        let file = self
+            .shards
+            .take()
+            .map_or_else(|| directory.create_file(&path), Ok)?;
+        self.shards.insert(file).append(bytes)?;
+        Ok(Location {
+            file: self.number,
+            offset,
+            length,
+        })
+    }
+
     fn measure_length(&self) -> u64 {
         u64::from(self.length) + self.statements_length
     }
@@ -82,6 +110,7 @@ impl FileSummary {
         Self {
             number,
             byte_count: measure_files(length, headers.len()),
+            shard_bytes: 0,
             clock_seconds: headers
                 .iter()
                 .map(|header| header.clock_seconds)
@@ -106,6 +135,7 @@ impl Writer {
             quota_bytes,
             unsynced_writes: Vec::new(),
             unsynced_statements: Vec::new(),
+            unsynced_shards: Vec::new(),
             responses: Vec::new(),
             buffer: Vec::new(),
         }
@@ -146,11 +176,24 @@ impl Writer {
                                 .push(DiskResponse::StatementWritten { token, result })
                         }
                     },
+                    DiskRequest::WriteShard {
+                        token,
+                        clock_seconds,
+                        shard,
+                    } => match self.append_shard(&shard, clock_seconds) {
+                        Ok(location) => self.unsynced_shards.push((token, location)),
+                        Err(error) => self.responses.push(DiskResponse::ShardWritten {
+                            token,
+                            result: Err(error),
+                        }),
+                    },
                     DiskRequest::Expire {
                         clock_seconds,
                         cutoff_seconds,
                     } => self.expire_files(clock_seconds, cutoff_seconds),
-                    DiskRequest::Read { .. } => unreachable!("reads go to the reader threads"),
+                    DiskRequest::Read { .. } | DiskRequest::ReadShard { .. } => {
+                        unreachable!("reads go to the reader threads")
+                    }
                 }
             }
             if !self.sync_writes() {
@@ -162,13 +205,7 @@ impl Writer {
     }
 
     fn append_record(&mut self, parts: &[Part], clock_seconds: u64) -> io::Result<Location> {
-        if self
-            .active_file
-            .as_ref()
-            .is_some_and(|active| active.length >= MAX_FILE_LENGTH)
-        {
-            self.close_file();
-        }
+        self.close_long_file();
         let offset = self
             .active_file
             .as_ref()
@@ -190,9 +227,40 @@ impl Writer {
         let bytes = postcard::to_vec(&(clock_seconds, statement)).map_err(io::Error::other)?;
         let active = self.take_file((FILE_HEADER_LENGTH + bytes.len()) as u64)?;
         let active = self.active_file.insert(active);
-        active.statements_clock_seconds = clock_seconds;
+        active.clock_seconds = clock_seconds;
         let result = active.append_statement(&self.directory, &bytes);
         result.inspect_err(|_| self.close_file())
+    }
+
+    fn append_shard(&mut self, shard: &Shard, clock_seconds: u64) -> Result<Location, DiskError> {
+        let bytes = shard_file::encode_record(shard, clock_seconds).map_err(|_| DiskError::Io)?;
+        let byte_count = (FILE_HEADER_LENGTH + bytes.len()) as u64;
+        if self.measure_shards() + byte_count > compute_shard_quota(self.quota_bytes.load(Relaxed))
+        {
+            return Err(DiskError::Full);
+        }
+        self.close_long_file();
+        let active = self
+            .take_file(byte_count)
+            .map_err(|error| self.report_error(&error))?;
+        let active = self.active_file.insert(active);
+        active.clock_seconds = clock_seconds;
+        active
+            .append_shard(&self.directory, &bytes)
+            .map_err(|error| {
+                self.close_file();
+                self.report_error(&error)
+            })
+    }
+
+    fn close_long_file(&mut self) {
+        if self
+            .active_file
+            .as_ref()
+            .is_some_and(|active| active.length.max(active.shards_length) >= MAX_FILE_LENGTH)
+        {
+            self.close_file();
+        }
     }
 
     /// Takes or creates the active file, if the quota has room for `byte_count` more.
@@ -222,14 +290,34 @@ impl Writer {
             headers: Vec::new(),
             statements: None,
             statements_length: 0,
-            statements_clock_seconds: 0,
+            shards: None,
+            shards_length: 0,
+            clock_seconds: 0,
         })
     }
 
     /// Answers the unsynced writes, and returns false if fsync failed. The file must then be
     /// closed: the kernel may have dropped the pages, and a second fsync would report success.
     fn sync_writes(&mut self) -> bool {
-        self.sync_statements() & self.sync_segments()
+        self.sync_statements() & self.sync_segments() & self.sync_shards()
+    }
+
+    fn sync_shards(&mut self) -> bool {
+        let active = self
+            .active_file
+            .as_mut()
+            .filter(|_| !self.unsynced_shards.is_empty());
+        let Some(file) = active.and_then(|active| active.shards.as_mut()) else {
+            return true;
+        };
+        let result = file.sync().map_err(|error| self.report_error(&error));
+        for (token, location) in self.unsynced_shards.drain(..) {
+            self.responses.push(DiskResponse::ShardWritten {
+                token,
+                result: result.map(|()| location),
+            });
+        }
+        result.is_ok()
     }
 
     fn sync_statements(&mut self) -> bool {
@@ -293,7 +381,8 @@ impl Writer {
             );
             let mut summary =
                 FileSummary::new(active.number, active.measure_length(), &active.headers);
-            summary.clock_seconds = summary.clock_seconds.max(active.statements_clock_seconds);
+            summary.clock_seconds = summary.clock_seconds.max(active.clock_seconds);
+            summary.shard_bytes = active.shards_length.into();
             self.closed_files.push_back(summary);
         }
     }
@@ -322,12 +411,26 @@ impl Writer {
             .extend(last_file.map(|last_file| DiskResponse::Expired { last_file }));
     }
 
+    fn measure_shards(&self) -> u64 {
+        let active_bytes = self
+            .active_file
+            .as_ref()
+            .map_or(0, |active| active.shards_length);
+        u64::from(active_bytes)
+            + self
+                .closed_files
+                .iter()
+                .map(|file| file.shard_bytes)
+                .sum::<u64>()
+    }
+
     fn measure_usage(&self) -> u64 {
         let active_bytes = self.active_file.as_ref().map_or(0, |active| {
             measure_files(active.measure_length(), active.headers.len())
         });
         CLOCK_FILE_LENGTH as u64
             + active_bytes
+            + self.measure_shards()
             + self
                 .closed_files
                 .iter()

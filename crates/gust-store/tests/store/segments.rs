@@ -10,6 +10,7 @@ use gust_log::fixtures::{create_session_key, create_stream, derive_key};
 use gust_log::{Part, Statement};
 use gust_store::{FileSystem, SegmentStore, SegmentStoreError, StoreOptions, WritableFile};
 use gust_swarm::archive::{DiskError, DiskRequest, DiskResponse, Location, Recovered};
+use gust_wire::{Block, SHARD_COUNT, Shard};
 use tempfile::TempDir;
 
 const FIRST_FILE: &str = "segments/0000000000.segments";
@@ -57,6 +58,31 @@ impl TestStore {
             panic!("expected Read")
         };
         result
+    }
+
+    fn write_shard(&self, shard: &Shard) -> Result<Location, DiskError> {
+        let shard = Box::new(shard.clone());
+        self.store.submit(DiskRequest::WriteShard {
+            token: 3,
+            clock_seconds: 5,
+            shard,
+        });
+        let Ok(DiskResponse::ShardWritten { token: 3, result }) = self.responses.recv() else {
+            panic!("expected ShardWritten")
+        };
+        result
+    }
+
+    fn read_recovered_shards(&self) -> Vec<Shard> {
+        let read_shard = |&(_, location)| {
+            self.store
+                .submit(DiskRequest::ReadShard { token: 4, location });
+            let Ok(DiskResponse::ShardRead { token: 4, result }) = self.responses.recv() else {
+                panic!("expected ShardRead")
+            };
+            *result.unwrap()
+        };
+        self.recovered.shards.iter().map(read_shard).collect()
     }
 
     fn read_recovered(&self) -> Vec<Vec<Part>> {
@@ -404,4 +430,61 @@ fn newer_format_version_is_an_error() {
         result,
         Err(SegmentStoreError::UnsupportedVersion { version: 2, .. })
     ));
+}
+
+fn create_shards() -> Vec<Shard> {
+    let key = create_session_key(&derive_key("identity", 0), 1, 1..=100);
+    let holders = [derive_key("holder", 0).public_key().into(); SHARD_COUNT];
+    Block::sign_blocks(&key, &create_segments(8), &holders, Vec::new())[0]
+        .to_shards()
+        .unwrap()
+}
+
+#[test]
+fn acknowledged_shards_survive_power_loss_after_any_failed_operation() {
+    let shards = create_shards();
+    for failing_operation in 3..24 {
+        let (directory, disk) = (TempDir::new().unwrap(), FaultyDisk::default());
+        let store = TestStore::open_with(directory.path(), disk.to_options());
+        disk.0.lock().unwrap().failing_operation = Some(failing_operation);
+        let mut acknowledged = Vec::new();
+        for shard in &shards[..6] {
+            acknowledged.extend(store.write_shard(shard).map(|_| shard.clone()));
+            let remains = disk.copy_durable_state();
+            let recovered =
+                TestStore::open_with(remains.path(), FaultyDisk::default().to_options())
+                    .read_recovered_shards();
+            assert!(recovered == acknowledged, "operation {failing_operation}");
+        }
+        assert!(acknowledged.len() >= 5, "operation {failing_operation}");
+    }
+}
+
+#[test]
+fn shards_leave_room_for_segments_across_restarts_and_expire() {
+    let (directory, shards) = (TempDir::new().unwrap(), create_shards());
+    let open_store = || TestStore::open_with(directory.path(), StoreOptions::new(40_000));
+    let stored_count = shards
+        .iter()
+        .take_while(|shard| open_store().write_shard(shard).is_ok())
+        .count();
+    assert!((2..10).contains(&stored_count), "{stored_count}");
+
+    let store = open_store();
+    assert!(store.read_recovered_shards() == shards[..stored_count]);
+    assert_eq!(store.write_shard(&shards[23]), Err(DiskError::Full));
+    for parts in create_segments(5) {
+        store.write_segment(&parts, 5).unwrap();
+    }
+    store.store.submit(DiskRequest::Expire {
+        clock_seconds: 100,
+        cutoff_seconds: 6,
+    });
+    assert!(matches!(
+        store.responses.recv(),
+        Ok(DiskResponse::Expired { .. })
+    ));
+    store.write_shard(&shards[23]).unwrap();
+    drop(store);
+    assert!(open_store().read_recovered_shards() == shards[23..]);
 }

@@ -175,6 +175,11 @@ impl Catalog {
         })
     }
 
+    /// Queues a request whose sender limits how many are outstanding.
+    pub fn request_disk(&mut self, class: DiskClass, request: DiskRequest) {
+        self.disk.push(class, request, 0);
+    }
+
     /// Requests the expiry of old files, and returns whether that was due.
     pub fn expire_files(&mut self, now: Instant) -> bool {
         let is_due = now >= self.next_expiry_at;
@@ -346,6 +351,7 @@ impl Catalog {
                 self.handle_statement_written(now.instant, token, result.ok())
             }
             DiskResponse::Read { token, result } => self.handle_read(token, result),
+            DiskResponse::ShardWritten { .. } | DiskResponse::ShardRead { .. } => {}
             DiskResponse::Expired { last_file } => {
                 for channel in self.index.list_channels() {
                     self.index
@@ -555,7 +561,7 @@ impl Catalog {
             })
     }
 
-    fn read_retention_clock(&self, now: Instant) -> u64 {
+    pub fn read_retention_clock(&self, now: Instant) -> u64 {
         self.clock_origin.1 + (now - self.clock_origin.0).as_secs()
     }
 

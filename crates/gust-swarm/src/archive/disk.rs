@@ -4,7 +4,7 @@
 //! never reads the wall clock, so a clock step expires nothing.
 
 use gust_log::{ChannelId, Part, Statement};
-use gust_wire::SegmentId;
+use gust_wire::{SegmentId, Shard, ShardSummary};
 
 /// What the archive asks of its store. Responses may come in any order.
 #[derive(Clone, Debug)]
@@ -22,6 +22,15 @@ pub enum DiskRequest {
         clock_seconds: u64,
         statement: Statement,
     },
+    /// Stores a shard. Answered by `ShardWritten` once it is durable. Shards get no more than their
+    /// share of the quota, so that they cannot keep a segment from being saved.
+    WriteShard {
+        token: u64,
+        clock_seconds: u64,
+        shard: Box<Shard>,
+    },
+    /// Reads a shard. Answered by `ShardRead`.
+    ReadShard { token: u64, location: Location },
     /// Reads a segment. Answered by `Read`.
     Read { token: u64, location: Location },
     /// Records the clock, and deletes the files that were last written before `cutoff_seconds`.
@@ -50,6 +59,16 @@ pub enum DiskResponse {
     Read {
         token: u64,
         result: Result<Vec<Part>, DiskError>,
+    },
+    /// Answers the `WriteShard` with `token`.
+    ShardWritten {
+        token: u64,
+        result: Result<Location, DiskError>,
+    },
+    /// Answers the `ReadShard` with `token`. The shard is not verified.
+    ShardRead {
+        token: u64,
+        result: Result<Box<Shard>, DiskError>,
     },
     /// Every file numbered up to `last_file` is deleted.
     Expired { last_file: u32 },
@@ -95,6 +114,8 @@ pub struct Recovered {
     pub segments: Vec<StoredSegment>,
     /// The unverified statements, each with the number of its file, oldest write first.
     pub statements: Vec<(u32, Statement)>,
+    /// The shards, oldest write first.
+    pub shards: Vec<(ShardSummary, Location)>,
     /// The highest recorded value of the retention clock.
     pub clock_seconds: u64,
 }
@@ -102,4 +123,10 @@ pub struct Recovered {
 /// Returns the approximate size of `part` in memory or on disk, with 400 bytes for its signed header.
 pub(super) fn measure_part(part: &Part) -> u64 {
     (400 + part.payload.len() + part.init.as_ref().map_or(0, |init| init.len())) as u64
+}
+
+/// Returns the part of `quota_bytes` that shards may use: what they take of a channel's storage.
+pub fn compute_shard_quota(quota_bytes: u64) -> u64 {
+    let shard_copy_count = (gust_wire::SHARD_COUNT / gust_wire::DATA_SHARD_COUNT) as u64;
+    quota_bytes / (gust_log::HOME_COUNT as u64 + shard_copy_count) * shard_copy_count
 }

@@ -8,6 +8,7 @@ use gust_wire::{ConnectionId, Now, Outbox};
 use super::catalog::Catalog;
 use super::placement::Placement;
 use super::settings::ArchiveStats;
+use super::shards::ShardIndex;
 use crate::Budgets;
 use crate::control::ControlPlane;
 
@@ -46,6 +47,7 @@ pub(super) struct Environment<'a> {
     pub control: &'a ControlPlane,
     pub budgets: &'a mut Budgets,
     pub catalog: &'a mut Catalog,
+    pub shards: &'a mut ShardIndex,
     pub placement: &'a mut Placement,
     pub rng: &'a mut fastrand::Rng,
     pub stats: &'a mut ArchiveStats,

@@ -29,7 +29,7 @@ impl Listings {
         sequences: RangeInclusive<u64>,
         is_repair: bool,
     ) {
-        let listing = create_listing(environment, channel, sequences.clone());
+        let listing = create_listing(environment, channel, sequences.clone(), is_repair);
         environment
             .outbox
             .send_control(connection, ArchiveMessage::Listing(Box::new(listing)));
@@ -77,6 +77,7 @@ fn create_listing(
     environment: &Environment,
     channel: ChannelId,
     sequences: RangeInclusive<u64>,
+    is_repair: bool,
 ) -> Listing {
     let (now, control, catalog) = (environment.now, environment.control, &*environment.catalog);
     let mut listing = Listing {
@@ -101,14 +102,31 @@ fn create_listing(
     let entries = catalog.index().get_entries(channel);
     let (earlier, entries) =
         entries.split_at(entries.partition_point(|entry| entry.id.sequence < first_sequence));
-    listing.previous_sequence = earlier.last().map(|entry| entry.id.sequence);
-    for variants in entries.chunk_by(|left, right| left.id.sequence == right.id.sequence) {
-        let sequence = variants[0].id.sequence;
+    // The segments of a shard are listed like stored ones, since the relay can rebuild them.
+    let rebuildable = environment.shards.iter_segments(channel);
+    let earlier = earlier
+        .last()
+        .map(|entry| entry.id)
+        .into_iter()
+        .chain(rebuildable.clone());
+    listing.previous_sequence = earlier
+        .map(|id| id.sequence)
+        .filter(|&sequence| sequence < first_sequence)
+        .max();
+    let stored = entries
+        .iter()
+        .map(|entry| entry.id)
+        .take(2 * MAX_LISTING_LENGTH);
+    let mut ids: Vec<_> = stored
+        .chain(rebuildable.filter(|id| id.sequence >= first_sequence && !is_repair))
+        .collect();
+    ids.sort();
+    ids.dedup();
+    for variants in ids.chunk_by(|left, right| left.sequence == right.sequence) {
+        let sequence = variants[0].sequence;
         listing.is_truncated = listing.segments.len() + variants.len() > MAX_LISTING_LENGTH;
         if !listing.is_truncated {
-            listing
-                .segments
-                .extend(variants.iter().map(|entry| entry.id));
+            listing.segments.extend(variants);
         }
         if listing.is_truncated || sequence > last_sequence {
             last_sequence = sequence;

@@ -3,10 +3,11 @@
 use std::collections::VecDeque;
 
 use gust_log::{ChannelId, Part, Statement};
-use gust_wire::SegmentId;
+use gust_wire::{SegmentId, Shard};
 
 use super::disk::{
-    DiskError, DiskRequest, DiskResponse, Location, Recovered, StoredSegment, measure_part,
+    DiskError, DiskRequest, DiskResponse, Location, Recovered, StoredSegment, compute_shard_quota,
+    measure_part,
 };
 use super::statements::measure_statement;
 
@@ -18,21 +19,28 @@ pub struct MemoryStore {
     /// Tokens of the unsynced writes, which are the last records.
     unsynced_tokens: Vec<u64>,
     used_bytes: u64,
+    shard_bytes: u64,
     quota_bytes: u64,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 struct Record {
-    /// Empty if the record is a statement.
+    /// Empty if the record is a statement or a shard.
     parts: Box<[Part]>,
     statement: Option<Statement>,
+    shard: Option<Box<Shard>>,
     clock_seconds: u64,
     length: u32,
 }
 
 impl Record {
+    fn measure_shard(&self) -> u64 {
+        u64::from(self.length) * u64::from(self.shard.is_some())
+    }
+
     fn create_response(&self, token: u64, result: Result<Location, DiskError>) -> DiskResponse {
         match self.statement {
+            None if self.shard.is_some() => DiskResponse::ShardWritten { token, result },
             None => DiskResponse::Written { token, result },
             Some(_) => DiskResponse::StatementWritten {
                 token,
@@ -50,6 +58,7 @@ impl MemoryStore {
             first_file: 0,
             unsynced_tokens: Vec::new(),
             used_bytes: 0,
+            shard_bytes: 0,
             quota_bytes,
         }
     }
@@ -65,8 +74,8 @@ impl MemoryStore {
                 let record = Record {
                     length: parts.iter().map(measure_part).sum::<u64>() as u32,
                     parts: parts.into(),
-                    statement: None,
                     clock_seconds,
+                    ..Record::default()
                 };
                 self.append_record(token, record)
             }
@@ -77,11 +86,37 @@ impl MemoryStore {
             } => {
                 let record = Record {
                     length: measure_statement(&statement) as u32,
-                    parts: Box::default(),
                     statement: Some(statement),
                     clock_seconds,
+                    ..Record::default()
                 };
                 self.append_record(token, record)
+            }
+            DiskRequest::WriteShard {
+                token,
+                clock_seconds,
+                shard,
+            } => {
+                let length =
+                    gust_wire::measure_frame(&gust_wire::ShardMessage::Put(shard.clone()).into())
+                        as u32;
+                self.append_record(
+                    token,
+                    Record {
+                        length,
+                        shard: Some(shard),
+                        clock_seconds,
+                        ..Record::default()
+                    },
+                )
+            }
+            DiskRequest::ReadShard { token, location } => {
+                let index = location.file.checked_sub(self.first_file);
+                let shard = index.and_then(|index| self.records.get(index as usize)?.shard.clone());
+                Some(DiskResponse::ShardRead {
+                    token,
+                    result: shard.ok_or(DiskError::Corrupt),
+                })
             }
             DiskRequest::Read { token, location } => {
                 let index = location.file.checked_sub(self.first_file);
@@ -141,6 +176,15 @@ impl MemoryStore {
         });
         Recovered {
             segments: segments.collect(),
+            shards: records
+                .clone()
+                .filter_map(|(index, record)| {
+                    Some((
+                        record.shard.as_ref()?.to_summary(),
+                        self.get_location(index),
+                    ))
+                })
+                .collect(),
             statements: records
                 .filter_map(|(index, record)| {
                     Some((self.get_location(index).file, record.statement.clone()?))
@@ -164,10 +208,14 @@ impl MemoryStore {
     }
 
     fn append_record(&mut self, token: u64, record: Record) -> Option<DiskResponse> {
-        if self.used_bytes + u64::from(record.length) > self.quota_bytes {
+        let shard_bytes = self.shard_bytes + record.measure_shard();
+        if self.used_bytes + u64::from(record.length) > self.quota_bytes
+            || record.shard.is_some() && shard_bytes > compute_shard_quota(self.quota_bytes)
+        {
             return Some(record.create_response(token, Err(DiskError::Full)));
         }
         self.used_bytes += u64::from(record.length);
+        self.shard_bytes = shard_bytes;
         self.unsynced_tokens.push(token);
         self.records.push_back(record);
         None
@@ -186,10 +234,9 @@ impl MemoryStore {
     }
 
     fn remove_records(&mut self, indices: std::ops::Range<usize>) {
-        self.used_bytes -= self
-            .records
-            .drain(indices)
-            .map(|record| u64::from(record.length))
-            .sum::<u64>();
+        for record in self.records.drain(indices) {
+            self.used_bytes -= u64::from(record.length);
+            self.shard_bytes -= record.measure_shard();
+        }
     }
 }

@@ -22,18 +22,19 @@ mod replicate;
 mod save;
 mod serve;
 mod settings;
+mod shards;
 mod statements;
 
 use std::collections::VecDeque;
 
-use gust_log::{
-    ChannelId, Hash, Part, Rejection, RelayId, SignedHeader, StatementSet, VerifiedPart,
-};
+use gust_log::{ChannelId, Rejection, RelayId, SignedHeader, StatementSet, VerifiedPart};
 use gust_wire::{ArchiveMessage, ConnectionId, Input, Instant, Message, Now};
 use rustc_hash::FxHashMap;
 
 use self::catalog::{Catalog, CatalogEvent, Origin};
-pub use self::disk::{DiskError, DiskRequest, DiskResponse, Location, Recovered, StoredSegment};
+pub use self::disk::{
+    DiskError, DiskRequest, DiskResponse, Location, Recovered, StoredSegment, compute_shard_quota,
+};
 use self::disk_queue::DiskClass;
 use self::environment::Environment;
 pub use self::environment::{ArchiveContext, ArchiveEvent};
@@ -44,12 +45,14 @@ use self::reads::ReadPurpose;
 use self::serve::Get;
 use self::settings::TICK_INTERVAL;
 pub use self::settings::{ArchiveSettings, ArchiveStats, DEFAULT_RETENTION};
+use self::shards::{SegmentRequest, ShardEntry, ShardIndex, Shards};
 use crate::ChannelPolicy;
 
 /// The storage state machine of one relay.
 #[derive(Debug)]
 pub struct Archive {
     catalog: Catalog,
+    shard_index: ShardIndex,
     placement: Placement,
     protocols: Protocols,
     rng: fastrand::Rng,
@@ -70,13 +73,22 @@ struct Protocols {
     proxy: proxy::Proxy,
     /// The relay that TLS authenticated on each accepted connection.
     accepted_peers: FxHashMap<ConnectionId, RelayId>,
-    exported_segments: VecDeque<(u64, Vec<Part>)>,
+    shards: Shards,
 }
 
 impl Archive {
     /// Creates an archive from what its store `recovered`.
-    pub fn new(settings: ArchiveSettings, recovered: Recovered, now: Now) -> Self {
+    pub fn new(settings: ArchiveSettings, mut recovered: Recovered, now: Now) -> Self {
+        let mut shard_index = ShardIndex::default();
+        for (summary, location) in std::mem::take(&mut recovered.shards) {
+            shard_index.insert_entry(ShardEntry {
+                summary,
+                location,
+                is_recovered: true,
+            });
+        }
         let mut archive = Self {
+            shard_index,
             placement: Placement::new(settings.key.public_key().into()),
             protocols: Protocols {
                 saves: save::Saves::new(settings.key.clone()),
@@ -86,7 +98,7 @@ impl Archive {
                 repairs: repair::Repairs::new(settings.repair_bytes_per_second),
                 proxy: Default::default(),
                 accepted_peers: FxHashMap::default(),
-                exported_segments: VecDeque::new(),
+                shards: Shards::new(now.instant, &settings),
             },
             rng: fastrand::Rng::with_seed(settings.seed),
             stats: ArchiveStats::default(),
@@ -143,7 +155,12 @@ impl Archive {
 
     /// Returns the counters and gauges.
     pub fn stats(&self) -> ArchiveStats {
-        self.catalog.index().add_gauges(self.stats)
+        let (shard_count, shard_bytes) = self.shard_index.measure_shards();
+        self.catalog.index().add_gauges(ArchiveStats {
+            shard_count,
+            shard_bytes,
+            ..self.stats
+        })
     }
 
     /// Returns whether only a read can show that no stored header conflicts with `header`.
@@ -155,30 +172,6 @@ impl Archive {
     /// [`ArchiveEvent::Conflict`]. Returns false if a read exceeds a limit.
     pub fn compare_header(&mut self, header: &SignedHeader) -> bool {
         self.catalog.compare_header(header)
-    }
-
-    /// Reads a segment in the background, for [`Self::poll_exported_segment`]. Returns false if it
-    /// is not stored, or if too many reads are pending.
-    pub fn export_segment(
-        &mut self,
-        channel: ChannelId,
-        sequence: u64,
-        last_hash: Hash,
-        token: u64,
-    ) -> bool {
-        let entry = self
-            .catalog
-            .index()
-            .find_entry(channel, sequence, last_hash);
-        entry.is_some_and(|entry| {
-            self.catalog
-                .try_read_segment(channel, entry, ReadPurpose::Export(token))
-        })
-    }
-
-    /// Returns the token and the parts of a finished export. There are none if the read failed.
-    pub fn poll_exported_segment(&mut self) -> Option<(u64, Vec<Part>)> {
-        self.protocols.exported_segments.pop_front()
     }
 
     /// Sends the receipts for live segments of `channel` to `connection` until it closes.
@@ -202,9 +195,28 @@ impl Archive {
     /// any other input.
     pub fn handle_input(&mut self, context: &mut ArchiveContext, input: Input) -> Option<Input> {
         let (connection, protocols) = (input.connection(), &mut self.protocols);
-        let is_dialled =
-            protocols.replication.is_dialled(connection) || protocols.proxy.is_dialled(connection);
+        let is_dialled = protocols.replication.is_dialled(connection)
+            || protocols.proxy.is_dialled(connection)
+            || protocols.shards.is_dialled(connection);
         match input {
+            Input::Message {
+                message: Message::Shard(message),
+                ..
+            } => {
+                let is_relay = protocols.accepted_peers.contains_key(&connection);
+                self.run_step(context, |protocols, environment| {
+                    if let Err(reason) =
+                        protocols
+                            .shards
+                            .handle_message(environment, connection, is_relay, message)
+                    {
+                        environment
+                            .events
+                            .push_back(ArchiveEvent::Rejected { connection, reason });
+                    }
+                });
+                return None;
+            }
             Input::Message {
                 message: Message::Archive(message),
                 ..
@@ -222,7 +234,12 @@ impl Archive {
             Input::Accepted {
                 peer: Some(peer), ..
             } => drop(protocols.accepted_peers.insert(connection, peer)),
-            Input::Closed { .. } => self.remove_connection(connection),
+            Input::Closed { .. } => {
+                self.remove_connection(connection);
+                if is_dialled {
+                    self.run_step(context, |_, _| {});
+                }
+            }
             _ => {}
         }
         (!is_dialled).then_some(input)
@@ -237,6 +254,7 @@ impl Archive {
             protocols.repairs.remove_connection(connection);
         }
         protocols.saves.remove_connection(connection);
+        protocols.shards.remove_connection(connection);
         protocols.listings.remove_connection(connection);
         protocols.proxy.remove_connection(connection);
         protocols.readers.remove_connection(connection);
@@ -258,6 +276,7 @@ impl Archive {
                 protocols.saves.handle_tick(environment);
                 protocols.proxy.close_expired(environment);
             }
+            protocols.shards.handle_tick(environment);
             protocols.readers.handle_tick(environment);
             protocols.repairs.handle_tick(environment);
             protocols
@@ -286,10 +305,12 @@ impl Archive {
 
     /// Processes a response from the store.
     pub fn handle_disk_response(&mut self, context: &mut ArchiveContext, response: DiskResponse) {
-        self.run_step(context, |_, environment| {
-            environment
-                .catalog
-                .handle_disk_response(environment.now, response)
+        self.run_step(context, |protocols, environment| {
+            if let Some(response) = protocols.shards.handle_disk_response(environment, response) {
+                environment
+                    .catalog
+                    .handle_disk_response(environment.now, response);
+            }
         });
     }
 
@@ -306,6 +327,7 @@ impl Archive {
             control: context.control,
             budgets: context.budgets,
             catalog: &mut self.catalog,
+            shards: &mut self.shard_index,
             placement: &mut self.placement,
             rng: &mut self.rng,
             stats: &mut self.stats,
@@ -314,6 +336,30 @@ impl Archive {
         step(&mut self.protocols, &mut environment);
         while let Some(event) = environment.catalog.poll_event() {
             self.protocols.handle_catalog_event(&mut environment, event);
+        }
+        let Protocols {
+            readers, shards, ..
+        } = &mut self.protocols;
+        loop {
+            while let Some(request) = readers.poll_rebuild_request() {
+                shards.request_segment(request);
+            }
+            let finished = shards.advance_jobs(&mut environment);
+            if finished.is_empty() {
+                break;
+            }
+            for (
+                SegmentRequest {
+                    connection,
+                    request,
+                    token,
+                    ..
+                },
+                parts,
+            ) in finished
+            {
+                readers.send_segment(&mut environment, connection, request, token, parts);
+            }
         }
     }
 }
@@ -470,7 +516,7 @@ impl Protocols {
                 ReadPurpose::AnswerAudit { connection, nonce } => {
                     repair::answer_audit(environment, connection, channel, nonce, &parts)
                 }
-                ReadPurpose::Export(token) => self.exported_segments.push_back((token, parts)),
+                ReadPurpose::Spread(token) => self.shards.handle_segment(environment, token, parts),
                 ReadPurpose::LoadHead
                 | ReadPurpose::CompareHeader(_)
                 | ReadPurpose::CompareVariants => {}

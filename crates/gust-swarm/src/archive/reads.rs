@@ -42,8 +42,8 @@ pub enum ReadPurpose {
         connection: ConnectionId,
         nonce: u64,
     },
-    /// For another module of the relay, with its token.
-    Export(u64),
+    /// For the spreader, with its token.
+    Spread(u64),
 }
 
 impl Reads {

@@ -4,12 +4,13 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use gust_log::{ChannelId, Hash, Part};
+use gust_log::{ChannelId, Hash, MAX_PART_LENGTH, Part};
 use gust_wire::{ArchiveMessage, ConnectionId, Instant, MAX_PENDING_GETS, Priority};
 
 use super::disk_queue::DiskClass;
 use super::environment::{ArchiveEvent, Environment};
 use super::reads::ReadPurpose;
+use super::shards::SegmentRequest;
 
 /// The largest window of a connection: 640 Mbit/s at a round trip of 100 ms. It starts at an eighth.
 const MAX_WINDOW_BYTES: u64 = 8 << 20;
@@ -29,6 +30,8 @@ pub(super) struct Readers {
     unacknowledged_bytes: u64,
     /// Bytes that may overtake live viewers. A segment may overdraw it.
     allowance: i64,
+    /// The transfers of segments that must first be rebuilt from shards.
+    rebuild_requests: VecDeque<SegmentRequest>,
 }
 
 #[derive(Debug)]
@@ -81,6 +84,10 @@ impl Readers {
         if let Some(reader) = self.connections.remove(&connection) {
             self.unacknowledged_bytes -= reader.measure_transfers();
         }
+    }
+
+    pub fn poll_rebuild_request(&mut self) -> Option<SegmentRequest> {
+        self.rebuild_requests.pop_front()
     }
 
     /// Lets `byte_count` more bytes overtake live viewers. Zero withdraws what is left.
@@ -270,35 +277,47 @@ impl Readers {
             else {
                 break;
             };
-            let Some(entry) = environment
+            let (token, started_at) = (environment.rng.u64(..), environment.now.instant);
+            let length = if let Some(entry) = environment
                 .catalog
                 .index()
                 .find_entry(channel, sequence, last_hash)
-            else {
+            {
+                let purpose = ReadPurpose::Serve {
+                    connection,
+                    request,
+                    token,
+                };
+                environment
+                    .catalog
+                    .read_segment(reader.class, channel, entry, purpose);
+                entry.location.length.into()
+            } else if let Some(id) = environment
+                .shards
+                .iter_segments(channel)
+                .find(|id| id.last_hash == last_hash)
+            {
+                self.rebuild_requests.push_back(SegmentRequest {
+                    connection,
+                    request,
+                    token,
+                    channel,
+                    id,
+                    started_at,
+                });
+                (u64::from(id.last_part) + 1) * MAX_PART_LENGTH as u64
+            } else {
                 environment
                     .outbox
                     .send_control(connection, ArchiveMessage::NotHeld { request });
                 continue;
             };
-            let (token, length, started_at) = (
-                environment.rng.u64(..),
-                entry.location.length.into(),
-                environment.now.instant,
-            );
             reader.transfers.push_back(Transfer {
                 token,
                 length,
                 started_at,
             });
             self.unacknowledged_bytes += length;
-            let purpose = ReadPurpose::Serve {
-                connection,
-                request,
-                token,
-            };
-            environment
-                .catalog
-                .read_segment(reader.class, channel, entry, purpose);
         }
         if reader.transfers.is_empty()
             && !reader.queue.is_empty()

@@ -57,6 +57,12 @@ pub struct ArchiveStats {
     pub segment_count: u64,
     /// Bytes in stored segments.
     pub stored_bytes: u64,
+    /// Stored shards.
+    pub shard_count: u64,
+    /// Bytes in stored shards.
+    pub shard_bytes: u64,
+    /// Lost shards that the relay encoded again.
+    pub repaired_shard_count: u64,
     /// Receipts signed.
     pub receipt_count: u64,
     /// Segments refused, or lost to a failed write.

@@ -12,6 +12,7 @@ mod ingest;
 mod live;
 mod message_type;
 mod session;
+mod shard;
 
 pub use archive::*;
 pub use capabilities::{Capabilities, describe_build};
@@ -22,6 +23,7 @@ pub use ingest::*;
 pub use live::*;
 pub use message_type::{MessageCounts, MessageType};
 pub use session::*;
+pub use shard::*;
 
 use gust_log::SignedHeader;
 
@@ -38,6 +40,8 @@ define_protocols! {
     Archive(ArchiveMessage) = 4,
     /// Fork detection between relays.
     Checkpoint(CheckpointMessage) = 5,
+    /// Wide storage.
+    Shard(ShardMessage) = 6,
 }
 
 impl Message {

@@ -18,3 +18,4 @@ mod trust;
 mod upgrade;
 mod video;
 mod watch;
+mod wide_storage;

@@ -40,13 +40,13 @@ fn publish_payload(cluster: &Cluster, name: &str, payload: &[u8]) -> RangeInclus
     get_sequence(&events[0])..=get_sequence(events.last().unwrap())
 }
 
-fn read_metric(cluster: &Cluster, index: usize, name: &str) -> Option<u64> {
+pub fn read_metric(cluster: &Cluster, index: usize, name: &str) -> Option<u64> {
     let text = cluster.request_admin(index, "/metrics").ok()?;
     text.lines()
         .find_map(|line| line.strip_prefix(&format!("gust_{name} "))?.parse().ok())
 }
 
-fn destroy_relay(cluster: &Cluster, index: usize) {
+pub fn destroy_relay(cluster: &Cluster, index: usize) {
     cluster.kill_relay(index);
     fs::remove_dir_all(&cluster.relays[index].data_directory).unwrap();
 }

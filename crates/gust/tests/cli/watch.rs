@@ -115,6 +115,28 @@ fn status_follows_the_channel() {
 }
 
 #[test]
+fn name_and_title_reach_viewers_as_text_and_the_next_run_replaces_them() {
+    let cluster = Cluster::start(8, 4);
+    let viewer = cluster.spawn_viewer("viewer", &[]);
+    for (index, title) in ["<b>Speedrun</b> \"any%\"", "Zweiter Anlauf ü"]
+        .into_iter()
+        .enumerate()
+    {
+        let publisher = cluster.spawn_publisher(
+            &format!("publisher-{index}"),
+            &["--synthetic", "--name", "Ada", "--title", title],
+        );
+        publisher.wait_for_events("saved", 1);
+        let status = query_status(&cluster);
+        assert_eq!([&status["name"], &status["title"]], ["Ada", title]);
+        let event = viewer.wait_for_events("profile", index + 1);
+        assert_eq!([&event["name"], &event["title"]], ["Ada", title]);
+    }
+    let mut publisher = cluster.spawn_publisher("escape", &["--synthetic", "--title", "\u{1b}[2J"]);
+    assert_eq!(publisher.wait_for_exit(), Some(2));
+}
+
+#[test]
 fn unreachable_relay_is_one_clear_error() {
     let cluster = Cluster::start(3, 3);
     cluster.kill_relay(0);

@@ -33,6 +33,8 @@ fn list_metrics(snapshot: &Snapshot, monitor: &Monitor) -> Vec<Metric> {
         ("stored_channels", "Channels with a stored segment", archive.channel_count),
         ("stored_segments", "Segments stored", archive.segment_count),
         ("stored_bytes", "Size of the stored segments", archive.stored_bytes),
+        ("stored_shards", "Shards stored", archive.shard_count),
+        ("shard_bytes", "Size of the stored shards", archive.shard_bytes),
         ("committed_bytes_per_second", "Egress that current subscriptions need", stats.committed_bytes_per_second),
         ("cpu_load_percent", "Recent share of time that established connections took", transport.cpu_load_percent.get()),
         ("certificate_expiry_timestamp_seconds", "Expiry of the relay certificate", advertisement.certificate.expires_at_seconds),

@@ -70,7 +70,7 @@ fn render_gauges(snapshot: &Snapshot, monitor: &Monitor) -> Markup {
     let Snapshot { limits, stats, archive, transport, .. } = snapshot;
     let sent = monitor.history().back().map_or(0.0, |traffic| traffic.sent);
     let (capacity, cpu) = (limits.get_bytes_per_second() as f64, transport.cpu_load_percent.get());
-    let (stored, quota) = (archive.stored_bytes as f64, limits.disk_bytes as f64);
+    let (stored, quota) = ((archive.stored_bytes + archive.shard_bytes) as f64, limits.disk_bytes as f64);
     let (connection_count, max_count) = (transport.connections.get(), limits.connection_count);
     let live_count = monitor.channels().iter().filter(|stats| stats.bytes_per_second > 0).count();
     let lifetime = snapshot.certificate_lifetime.map(format_duration);

@@ -67,7 +67,7 @@ fn liars_do_not_count_as_copies() {
             token,
             result: Err(DiskError::Io),
         }),
-        DiskRequest::Expire { .. } | DiskRequest::WriteStatement { .. } => None,
+        _ => None,
     });
     let false_statuses = [
         Some(ReplicaStatus::Complete {

@@ -10,6 +10,7 @@ mod reputation;
 mod tests;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -39,6 +40,8 @@ const SURPLUS_DURATION: Duration = Duration::from_secs(2);
 /// Homes added when the stream does not reach other relays, and how long they stay.
 const EXTRA_HOME_STEP: usize = 2;
 const EXTRA_HOME_DURATION: Duration = Duration::from_secs(600);
+/// For this long before and after an outage, relays that pass nothing on are taken to be overloaded.
+const RECOVERY_DURATION: Duration = Duration::from_secs(10);
 
 /// All links to homes.
 #[derive(Debug)]
@@ -53,6 +56,10 @@ pub(super) struct Homes {
     reputations: BTreeMap<RelayId, Reputation>,
     extra_count: usize,
     extra_until: Instant,
+    /// When the network was last in reach, unless it has never been.
+    reachable_at: Option<Instant>,
+    /// The latest outage, extended at both ends.
+    recovery: Range<Instant>,
 }
 
 impl Homes {
@@ -66,6 +73,8 @@ impl Homes {
             reputations: BTreeMap::new(),
             extra_count: 0,
             extra_until: Instant::default(),
+            reachable_at: None,
+            recovery: Range::default(),
         }
     }
 
@@ -106,6 +115,11 @@ impl Homes {
         let home_count = home_count.count();
         let domain_count = count_domains(responsive.map(|home| home.relay.domain()));
         home_count <= HOME_COUNT / 2 || home_count < HOME_COUNT && domain_count < SAVED_DOMAIN_COUNT
+    }
+
+    /// Returns whether an outage is in progress or has only just ended.
+    pub fn is_recovering(&self, now: Instant) -> bool {
+        now < self.recovery.end
     }
 
     /// Raises the number of homes, because the present ones do not pass the stream on. If the new
@@ -224,6 +238,7 @@ impl Homes {
         {
             self.fail_link(now, connection, LinkFailure::Transient, outbox);
         }
+        self.track_outage(now);
         for index in 0..self.links.len() {
             // The first answers to a lookup may have omitted the relays that rank above it.
             let rank = self.find_rank(self.links[index].relay.id());
@@ -247,6 +262,30 @@ impl Homes {
         self.dialer.retain_failures(|id| self.order.contains(&id));
         self.reputations.retain(|id, _| self.order.contains(id));
         is_sufficient
+    }
+
+    /// A suspicion keeps substitutes for minutes. After an outage every channel would have some.
+    fn track_outage(&mut self, now: Instant) {
+        // Three colluders cannot feign either sign.
+        let responsive_count = self.iter_responsive(now).count();
+        if responsive_count > 1 && self.iter_accepted().count() - responsive_count < HOME_COUNT - 1
+        {
+            self.reachable_at = Some(now);
+        } else if let Some(reachable_at) = self.reachable_at {
+            if !self.is_recovering(now) {
+                self.recovery.start = reachable_at - RECOVERY_DURATION;
+            }
+            self.recovery.end = now + RECOVERY_DURATION;
+        }
+        if self.is_recovering(now) {
+            if self.extra_until >= self.recovery.start + EXTRA_HOME_DURATION {
+                self.extra_count = 0;
+            }
+            let linked = self.links.iter_mut().map(|home| &mut home.reputation);
+            for reputation in linked.chain(self.reputations.values_mut()) {
+                reputation.forget_suspicion(self.recovery.start);
+            }
+        }
     }
 
     /// Relays that failed are retried but not counted, so the stream returns to the top ranks,

@@ -20,7 +20,7 @@ const MIN_OFFER_PAUSE: Duration = Duration::from_millis(1500);
 #[derive(Clone, Copy, Debug)]
 pub(in crate::publisher) struct Reputation {
     delay: Duration,
-    is_suspected: bool,
+    suspected_since: Option<Instant>,
     judged_at: Instant,
     storage_failed_at: Option<Instant>,
     receipt_at: Instant,
@@ -33,7 +33,7 @@ impl Default for Reputation {
     fn default() -> Self {
         Self {
             delay: UNTESTED_DELAY,
-            is_suspected: false,
+            suspected_since: None,
             judged_at: Instant::default(),
             storage_failed_at: None,
             receipt_at: Instant::default(),
@@ -52,7 +52,7 @@ impl Reputation {
 
     /// Returns whether the relay withheld a part, or signed a receipt for one that it did not hold.
     pub fn is_suspected(&self) -> bool {
-        self.is_suspected
+        self.suspected_since.is_some()
     }
 
     pub fn is_storing(&self, now: Instant) -> bool {
@@ -90,7 +90,13 @@ impl Reputation {
     }
 
     pub fn record_suspicion(&mut self, now: Instant) {
-        (self.is_suspected, self.judged_at) = (true, now);
+        self.suspected_since.get_or_insert(now);
+        self.judged_at = now;
+    }
+
+    /// Discards a suspicion that arose after `instant`.
+    pub(super) fn forget_suspicion(&mut self, instant: Instant) {
+        self.suspected_since.take_if(|since| *since >= instant);
     }
 
     pub fn record_receipt(&mut self, now: Instant) {
@@ -112,14 +118,14 @@ impl Reputation {
 
     /// Discards the delay of a relay that was out of reach, since that says nothing about its speed.
     pub(super) fn forget_outage(&mut self) {
-        if !self.is_suspected {
+        if !self.is_suspected() {
             self.delay = UNTESTED_DELAY;
         }
     }
 
     pub(super) fn expire_evidence(&mut self, now: Instant) {
         if now - self.judged_at >= EVIDENCE_LIFETIME {
-            (self.delay, self.is_suspected) = (UNTESTED_DELAY, false);
+            (self.delay, self.suspected_since) = (UNTESTED_DELAY, None);
         }
     }
 }

@@ -1,7 +1,7 @@
 //! One recent part: who was sent it, who holds it, and who passed it on.
 
 use gust_log::{HOME_COUNT, Part};
-use gust_wire::{ConnectionId, Instant, LiveMessage, Outbox, Priority};
+use gust_wire::{ConnectionId, Instant, LiveMessage, Outbox, Priority, TokenBucket};
 use smallvec::SmallVec;
 
 use crate::publisher::homes::{Home, Homes};
@@ -14,6 +14,8 @@ const SMALL_PART_LENGTH: usize = 2000;
 pub(super) struct Entry {
     pub part: Part,
     pub signed_at: Instant,
+    /// It was too old to play live when it was signed, so it is uploaded only once.
+    pub is_stale: bool,
     /// The uploads of the payload, oldest first, at most one for each link.
     transfers: SmallVec<[Transfer; 1]>,
     holders: SmallVec<[ConnectionId; HOME_COUNT]>,
@@ -34,10 +36,11 @@ pub(super) struct Transfer {
 }
 
 impl Entry {
-    pub fn new(now: Instant, part: Part) -> Self {
+    pub fn new(now: Instant, part: Part, is_stale: bool) -> Self {
         Self {
             part,
             signed_at: now,
+            is_stale,
             transfers: SmallVec::new(),
             holders: SmallVec::new(),
             requesters: SmallVec::new(),
@@ -134,10 +137,19 @@ impl Entry {
         outbox.send(connection, message, Priority::Relay);
     }
 
-    pub fn send_headers(&mut self, now: Instant, homes: &mut Homes, outbox: &mut Outbox) {
+    /// The last header of a segment is always sent, and the others within `limit`.
+    pub fn send_headers(
+        &mut self,
+        now: Instant,
+        limit: &mut TokenBucket,
+        homes: &mut Homes,
+        outbox: &mut Outbox,
+    ) {
         self.is_announced = true;
         let is_small = self.part.payload.len() < SMALL_PART_LENGTH;
-        if is_small && !self.part.header.flags.is_last {
+        if !self.part.header.flags.is_last
+            && (is_small || self.is_stale || !limit.try_acquire(now, 1))
+        {
             return;
         }
         for home in homes.iter_accepted_mut() {

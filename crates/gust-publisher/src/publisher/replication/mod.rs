@@ -14,7 +14,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use gust_log::{Link, Part, Position, RelayId, SignedHeader};
-use gust_wire::{ConnectionId, Instant, Outbox};
+use gust_wire::{ConnectionId, Instant, Outbox, TokenBucket};
 use smallvec::SmallVec;
 
 pub(super) use self::budget::{CopyBudget, CopyClass};
@@ -39,6 +39,8 @@ const MAX_ACTIVE_COUNT: usize = 3;
 const MIN_WINDOW_BYTES: usize = 512 * 1024;
 /// Above that, the window is what the link acknowledged in this time, which exceeds a round trip.
 const WINDOW_DURATION: Duration = Duration::from_millis(400);
+/// Parts that are announced each second.
+const HEADER_RATE: u64 = 20;
 
 /// The recent parts, and who holds them.
 #[derive(Debug, Default)]
@@ -48,6 +50,7 @@ pub(super) struct ReplicationQueue {
     /// The home that gets each new part, and since when.
     primary: Option<(ConnectionId, Instant)>,
     budget: CopyBudget,
+    header_limit: HeaderLimit,
     /// How long the latest part took to reach a second home. If all homes are overloaded, the next
     /// is as slow as the last, and must not be replaced for that.
     forwarding_time: Duration,
@@ -64,6 +67,16 @@ pub(super) struct ReplicationQueue {
     is_window_full: bool,
 }
 
+/// Limits the announcements, since in a burst of parts one header does the work of all.
+#[derive(Debug)]
+struct HeaderLimit(TokenBucket);
+
+impl Default for HeaderLimit {
+    fn default() -> Self {
+        Self(TokenBucket::new(HEADER_RATE, HEADER_RATE / 4))
+    }
+}
+
 /// When one link last did something with a part.
 #[derive(Clone, Copy, Debug, Default)]
 struct Progress {
@@ -76,8 +89,15 @@ struct Progress {
 }
 
 impl ReplicationQueue {
-    pub fn add_part(&mut self, now: Instant, part: Part, homes: &Homes, outbox: &mut Outbox) {
-        let (entry, byte_count) = (Entry::new(now, part.clone()), measure_part(&part));
+    pub fn add_part(
+        &mut self,
+        now: Instant,
+        part: Part,
+        is_stale: bool,
+        homes: &Homes,
+        outbox: &mut Outbox,
+    ) {
+        let (entry, byte_count) = (Entry::new(now, part.clone(), is_stale), measure_part(&part));
         if part.header.position.part == 0 {
             // A small payload would otherwise overtake the header, through the other homes.
             let substitutes = homes
@@ -92,8 +112,10 @@ impl ReplicationQueue {
             .map(|entry| measure_part(&entry.part))
             .sum();
         let queued_ms = (now - self.entries[0].signed_at).as_millis() as u64;
-        self.budget
-            .refill(byte_count, queued_bytes * 1000 / queued_ms.max(1000));
+        self.budget.refill(
+            byte_count * u64::from(!is_stale),
+            queued_bytes * 1000 / queued_ms.max(1000),
+        );
     }
 
     pub fn remove_revoked(&mut self, floor: u64) {
@@ -253,7 +275,7 @@ impl ReplicationQueue {
             let entry = &mut self.entries[index];
             let is_due = |first: &Transfer| !is_queued || now - first.sent_at >= WINDOW_DURATION;
             if !entry.is_announced() && entry.transfers().first().is_some_and(is_due) {
-                entry.send_headers(now, homes, outbox);
+                entry.send_headers(now, &mut self.header_limit.0, homes, outbox);
             }
             is_queued = !entry.is_held() || !entry.is_announced();
         }
@@ -475,7 +497,9 @@ impl ReplicationQueue {
         entry: &Entry,
         homes: &Homes,
     ) -> Option<(ConnectionId, Option<CopyClass>)> {
-        if !entry.awaits_forwarding() && entry.requesters().is_empty() {
+        if !entry.awaits_forwarding() && entry.requesters().is_empty()
+            || entry.is_stale && entry.is_held()
+        {
             return None;
         }
         let select_home = |is_eligible: &dyn Fn(&Home) -> bool| {

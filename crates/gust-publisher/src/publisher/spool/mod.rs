@@ -18,6 +18,7 @@ use self::statements::StatementQueue;
 use super::homes::{Home, Homes};
 use super::output::Output;
 use super::replication::CopyBudget;
+use super::spreading::Spreading;
 use crate::{
     AbandonReason, DiskRequest, DiskResponse, PublisherConfig, PublisherEvent, PublisherWarning,
     Receipt, SpooledSegment, StoredState,
@@ -94,6 +95,9 @@ pub(super) struct Spool {
     /// The revocation floor.
     floor: u64,
     segments: BTreeMap<u64, Segment>,
+    /// The lengths of the saved segments whose files are kept until they are spread.
+    retained: BTreeMap<u64, u64>,
+    retained_bytes: u64,
     offers: Offers,
     statements: StatementQueue,
     byte_count: u64,
@@ -134,6 +138,8 @@ impl Spool {
             channel: config.credentials.channel(),
             floor: 0,
             segments,
+            retained: BTreeMap::new(),
+            retained_bytes: 0,
             offers: Offers::new(rng),
             statements,
             byte_count: stored
@@ -200,6 +206,8 @@ impl Spool {
     }
 
     pub fn add_part(&mut self, now: Instant, part: &Part, output: &mut Output) {
+        // It precedes the writes that wait for fsync, so that a kill does not lose it.
+        output.request_disk(DiskRequest::AppendPart(part.clone()));
         let content = SpooledSegment::from_part(part);
         self.byte_count += content.byte_count;
         self.segments
@@ -218,7 +226,6 @@ impl Spool {
         if part.header.flags.is_end {
             self.statements.request_vouch(now);
         }
-        output.request_disk(DiskRequest::AppendPart(part.clone()));
     }
 
     /// Declares that the newest segment gets no more parts.
@@ -244,13 +251,14 @@ impl Spool {
     }
 
     /// Records a receipt. The segment leaves the spool once it is saved with `copy_count` copies,
-    /// unless all their holders are suspected.
+    /// unless all their holders are suspected. A saved segment goes to `spreading`, if given.
     pub fn handle_receipt(
         &mut self,
         now: Instant,
         home: &Home,
         record: Signed<StorageReceipt>,
         copy_count: usize,
+        spreading: Option<&mut Spreading>,
         output: &mut Output,
     ) -> Result<(), Rejection> {
         let sequence = record.last.position.sequence;
@@ -279,6 +287,11 @@ impl Spool {
         {
             segment.is_saved = true;
             self.highest_saved = self.highest_saved.max(Some(sequence));
+            if let Some(spreading) = spreading {
+                spreading.add_segment(now, sequence, segment.content.byte_count);
+                self.retained.insert(sequence, segment.content.byte_count);
+                self.retained_bytes += segment.content.byte_count;
+            }
             output.emit_event(PublisherEvent::Saved {
                 last: segment.content.last,
                 receipts: segment.receipts.clone(),
@@ -288,6 +301,16 @@ impl Spool {
             self.remove_segment(sequence, output);
         }
         Ok(())
+    }
+
+    /// Stops keeping the file of `sequence` for spreading.
+    pub fn release_segment(&mut self, sequence: u64, output: &mut Output) {
+        if let Some(byte_count) = self.retained.remove(&sequence) {
+            self.retained_bytes -= byte_count;
+            if !self.segments.contains_key(&sequence) {
+                output.request_disk(DiskRequest::RemoveSegment(sequence));
+            }
+        }
     }
 
     pub fn handle_refusal(&mut self, now: Instant, home: &mut Home, sequence: u64) {
@@ -412,6 +435,12 @@ impl Spool {
     /// segment that no relay holds goes only if every home refuses to store: the stream is live then,
     /// and keeping the segment would stop it.
     pub fn evict_segments(&mut self, now: Instant, homes: &Homes, output: &mut Output) {
+        // Spreading never holds up the stream.
+        while self.byte_count + self.retained_bytes > self.max_bytes
+            && let Some(&sequence) = self.retained.keys().next()
+        {
+            self.release_segment(sequence, output);
+        }
         while self.is_full() {
             let responsive = homes.iter_responsive(now);
             let storing = responsive
@@ -506,7 +535,9 @@ impl Spool {
         if let Some(segment) = self.segments.remove(&sequence) {
             self.byte_count -= segment.content.byte_count;
             self.offers.remove_segment(sequence);
-            output.request_disk(DiskRequest::RemoveSegment(sequence));
+            if !self.retained.contains_key(&sequence) {
+                output.request_disk(DiskRequest::RemoveSegment(sequence));
+            }
         }
     }
 

@@ -179,6 +179,7 @@ impl StatementQueue {
         if self.pending.len() >= MAX_PENDING_COUNT {
             self.pending.pop_front();
         }
+        output.statements.push(statement.clone());
         output.emit_event(PublisherEvent::Stated(statement.clone()));
         self.pending.push_back(Pending {
             statement,

@@ -58,6 +58,13 @@ impl Reporter {
                     json!({"sequence": last.position.sequence, "receipts": receipts}),
                 )
             }
+            PublisherEvent::Spread {
+                sequences,
+                receipt_count,
+            } => (
+                "spread",
+                json!({"sequences": sequences, "receipt_count": receipt_count}),
+            ),
             PublisherEvent::KeyChanged(delegation) => (
                 "key",
                 json!({"serial": delegation.serial, "first_sequence": delegation.first_sequence, "last_sequence": delegation.last_sequence}),

@@ -1,0 +1,410 @@
+//! Wide storage: groups saved segments into blocks, and keeps each until its shards have receipts.
+//!
+//! A home encodes and sends the shards, so the publisher uploads only a manifest. All homes may
+//! collude, so a holder counts as unavailable only once the publisher has tried it first-hand.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use gust_log::{Advertisement, HOME_COUNT, Hash, Part, RelayId, SessionKey, Signed, Statement};
+use gust_wire::{
+    Block, ConnectionId, Contact, DATA_SHARD_COUNT, Input, Instant, MAX_BLOCK_LENGTH,
+    MAX_BLOCK_SEGMENT_COUNT, MAX_BLOCK_STATEMENT_COUNT, MAX_MISSING_SHARD_COUNT, Message, Priority,
+    RetryBudget, SHARD_COUNT, ShardMessage, ShardReceipt,
+};
+
+use super::homes::Homes;
+use super::output::Output;
+use crate::{DiskRequest, DiskResponse, PublisherEvent};
+
+/// A block that is not full is closed when its oldest segment has been saved for this long.
+const BLOCK_DURATION: Duration = Duration::from_secs(20);
+/// Blocks in memory, and uploads to holders, at once.
+const WINDOW_LENGTH: usize = 4;
+/// Time for a home or a holder to answer. It exceeds the time that a home gives the holders.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(6);
+/// Homes that were busy get a second turn, until a block is this old.
+const UPLOAD_DELAY: Duration = Duration::from_secs(30);
+/// A block with too few receipts to outlast its colluders is tried for this long, in case of a partition.
+const MAX_BLOCK_AGE: Duration = Duration::from_secs(300);
+/// Statements that wait for a block: those of four hours.
+const MAX_STATEMENT_COUNT: usize = 1024;
+
+#[derive(Debug)]
+pub(super) struct Spreading {
+    key: SessionKey,
+    /// The saved segments that are in no block yet, each with its size and the time of its save.
+    waiting: BTreeMap<u64, (u64, Instant)>,
+    /// The segments of the next block, as far as they have been read.
+    reading: BTreeMap<u64, Option<Vec<Part>>>,
+    statements: VecDeque<Statement>,
+    blocks: Vec<PendingBlock>,
+    uploads: Vec<Upload>,
+    /// The holders that the publisher could not supply itself, and when they are needed again.
+    unavailable: BTreeMap<RelayId, Instant>,
+    /// The home that spread the previous block. It has links to the holders.
+    spreader: Option<RelayId>,
+    /// Until then the homes get no second turn, since the previous block needed uploads.
+    distrusted_until: Instant,
+    finished: Vec<u64>,
+}
+
+#[derive(Debug)]
+struct PendingBlock {
+    block: Block,
+    created_at: Instant,
+    /// Bit `i` is set if shard `i` has a receipt.
+    receipt_mask: u32,
+    tried_homes: Vec<RelayId>,
+    /// The home whose answer is awaited.
+    home: Option<(ConnectionId, RelayId)>,
+    next_attempt_at: Instant,
+}
+
+#[derive(Debug)]
+struct Upload {
+    connection: ConnectionId,
+    holder: RelayId,
+    block: Hash,
+    index: usize,
+    deadline: Instant,
+}
+
+impl PendingBlock {
+    fn hash(&self) -> Hash {
+        self.block.manifest().hash()
+    }
+
+    /// Returns the indices and holders of the shards that have no receipt and may yet get one.
+    fn iter_missing<'a>(
+        &'a self,
+        unavailable: &'a BTreeMap<RelayId, Instant>,
+    ) -> impl Iterator<Item = (usize, RelayId)> {
+        let holders = self.block.manifest().holders.iter().copied().enumerate();
+        holders.filter(|(index, holder)| {
+            self.receipt_mask & (1 << index) == 0 && !unavailable.contains_key(holder)
+        })
+    }
+}
+
+impl Spreading {
+    pub fn new(key: SessionKey) -> Self {
+        Self {
+            key,
+            waiting: BTreeMap::new(),
+            reading: BTreeMap::new(),
+            statements: VecDeque::new(),
+            blocks: Vec::new(),
+            uploads: Vec::new(),
+            unavailable: BTreeMap::new(),
+            spreader: None,
+            distrusted_until: Instant::default(),
+            finished: Vec::new(),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.waiting.is_empty() && self.reading.is_empty() && self.blocks.is_empty()
+    }
+
+    pub fn has_connection(&self, connection: ConnectionId) -> bool {
+        self.uploads
+            .iter()
+            .any(|upload| upload.connection == connection)
+    }
+
+    pub fn add_segment(&mut self, now: Instant, sequence: u64, byte_count: u64) {
+        self.waiting.insert(sequence, (byte_count, now));
+    }
+
+    /// Adds seals and vouches to the next blocks, so that they outlast the homes too.
+    pub fn add_statements(&mut self, statements: impl Iterator<Item = Statement>) {
+        statements.for_each(|statement| self.statements.push_front(statement));
+        self.statements.truncate(MAX_STATEMENT_COUNT);
+    }
+
+    pub fn close_uploads(&mut self, output: &mut Output) {
+        self.uploads
+            .drain(..)
+            .for_each(|upload| output.outbox.close(upload.connection));
+    }
+
+    /// Returns the segments that the spool need no longer keep for this.
+    pub fn take_finished(&mut self) -> Vec<u64> {
+        std::mem::take(&mut self.finished)
+    }
+
+    /// Closes a block if one is due, which it is at once if the broadcast `has_ended`.
+    pub fn close_block(&mut self, now: Instant, has_ended: bool, output: &mut Output) {
+        let (mut total_bytes, mut run) = (0, Vec::new());
+        for (&sequence, &(byte_count, _)) in self.waiting.iter().take(MAX_BLOCK_SEGMENT_COUNT) {
+            total_bytes += byte_count;
+            if total_bytes > MAX_BLOCK_LENGTH as u64 && !run.is_empty() {
+                break;
+            }
+            run.push(sequence);
+        }
+        let is_due = has_ended
+            || run.len() < self.waiting.len()
+            || self
+                .waiting
+                .values()
+                .any(|(_, saved_at)| now - *saved_at >= BLOCK_DURATION);
+        if is_due && self.reading.is_empty() && self.blocks.len() < WINDOW_LENGTH {
+            for sequence in run {
+                self.waiting.remove(&sequence);
+                self.reading.insert(sequence, None);
+                output.request_disk(DiskRequest::ReadSegment(sequence));
+            }
+        }
+    }
+
+    /// Takes a segment from the spool, and signs the next block once all its segments are read.
+    pub fn handle_disk_response(
+        &mut self,
+        now: Instant,
+        response: &DiskResponse,
+        order: &[Advertisement],
+    ) {
+        let Some(segment) = self.reading.get_mut(&response.sequence) else {
+            return;
+        };
+        *segment = Some(response.parts.clone());
+        if self.reading.values().any(Option::is_none) {
+            return;
+        }
+        // The homes have full copies, and get shards only in a network that is too small without them.
+        let (homes, others) = order.split_at(HOME_COUNT.min(order.len()));
+        let holders: Vec<_> = others
+            .iter()
+            .chain(homes)
+            .take(SHARD_COUNT)
+            .map(|relay| relay.id())
+            .collect();
+        let mut segments = Vec::new();
+        for (sequence, parts) in std::mem::take(&mut self.reading) {
+            match parts.filter(|parts| !parts.is_empty() && holders.len() == SHARD_COUNT) {
+                Some(parts) => segments.push(parts),
+                None => self.finished.push(sequence),
+            }
+        }
+        if !segments.is_empty() {
+            let statement_count = self.statements.len().min(MAX_BLOCK_STATEMENT_COUNT);
+            let statements = self.statements.drain(..statement_count).collect();
+            let blocks = Block::sign_blocks(&self.key, &segments, &holders, statements);
+            self.blocks
+                .extend(blocks.into_iter().map(|block| PendingBlock {
+                    block,
+                    created_at: now,
+                    receipt_mask: 0,
+                    tried_homes: Vec::new(),
+                    home: None,
+                    next_attempt_at: now,
+                }));
+        }
+    }
+
+    /// Takes the receipts that arrived on the link to a home or a holder.
+    pub fn handle_receipts(
+        &mut self,
+        now: Instant,
+        connection: ConnectionId,
+        block: Hash,
+        receipts: &[Signed<ShardReceipt>],
+    ) {
+        let is_upload = self.has_connection(connection);
+        let Some(pending) = self
+            .blocks
+            .iter_mut()
+            .find(|pending| pending.hash() == block)
+        else {
+            return;
+        };
+        let home = pending.home.take_if(|(other, _)| *other == connection);
+        // A holder can give the home an invalid receipt, so that is no fault of the sender.
+        for receipt in receipts
+            .iter()
+            .take(SHARD_COUNT * usize::from(is_upload || home.is_some()))
+        {
+            let holder = pending
+                .block
+                .manifest()
+                .holders
+                .get(usize::from(receipt.index));
+            if receipt.block == block
+                && holder.is_some_and(|&holder| receipt.verify_signature(holder).is_ok())
+            {
+                pending.receipt_mask |= 1 << receipt.index;
+            }
+        }
+        if let Some((_, relay)) = home {
+            pending.next_attempt_at = now;
+            if pending.iter_missing(&self.unavailable).count() <= MAX_MISSING_SHARD_COUNT {
+                self.spreader = Some(relay);
+            }
+        }
+    }
+
+    /// Processes input on the link to a holder.
+    pub fn handle_input(&mut self, now: Instant, input: Input, output: &mut Output) {
+        let connection = input.connection();
+        let Some(upload) = self
+            .uploads
+            .iter_mut()
+            .find(|upload| upload.connection == connection)
+        else {
+            return;
+        };
+        match input {
+            Input::Connected { .. } => {
+                let pending = self
+                    .blocks
+                    .iter()
+                    .find(|pending| pending.hash() == upload.block);
+                let shards = pending.and_then(|pending| pending.block.to_shards());
+                if let Some(shard) = shards.and_then(|shards| shards.into_iter().nth(upload.index))
+                {
+                    upload.deadline = now + ANSWER_TIMEOUT;
+                    output.outbox.send(
+                        connection,
+                        ShardMessage::Put(Box::new(shard)),
+                        Priority::Bulk,
+                    );
+                }
+            }
+            Input::Message {
+                message: Message::Shard(ShardMessage::Receipts { block, receipts }),
+                ..
+            } => {
+                upload.deadline = now;
+                self.handle_receipts(now, connection, block, &receipts);
+            }
+            Input::Closed { .. } => upload.deadline = now,
+            _ => {}
+        }
+    }
+
+    /// Finishes the blocks that have their receipts, and asks the next home for the others.
+    pub fn advance_blocks(&mut self, now: Instant, homes: &Homes, output: &mut Output) {
+        self.unavailable.retain(|_, until| now < *until);
+        for upload in self.uploads.extract_if(.., |upload| now >= upload.deadline) {
+            output.outbox.close(upload.connection);
+            match self
+                .blocks
+                .iter()
+                .find(|pending| pending.hash() == upload.block)
+            {
+                Some(pending) if pending.receipt_mask & (1 << upload.index) == 0 => {
+                    self.unavailable.insert(upload.holder, now + MAX_BLOCK_AGE);
+                }
+                Some(_) => self.distrusted_until = now + 2 * UPLOAD_DELAY,
+                None => {}
+            }
+        }
+        self.finish_blocks(now, output);
+        for pending in self
+            .blocks
+            .iter_mut()
+            .filter(|pending| now >= pending.next_attempt_at)
+        {
+            pending.home = None;
+            let untried = homes
+                .iter_responsive(now)
+                .filter(|home| !pending.tried_homes.contains(&home.relay.id()));
+            // The first homes serve the most viewers.
+            let best = untried.max_by_key(|home| {
+                (
+                    Some(home.relay.id()) == self.spreader,
+                    !home.is_substitute(),
+                    home.rank(),
+                )
+            });
+            if let Some(home) = best {
+                let (manifest, index_mask) =
+                    (pending.block.manifest().clone(), !pending.receipt_mask);
+                output.outbox.send(
+                    home.connection,
+                    ShardMessage::Spread {
+                        manifest,
+                        index_mask,
+                    },
+                    Priority::Bulk,
+                );
+                pending.tried_homes.push(home.relay.id());
+                pending.home = Some((home.connection, home.relay.id()));
+                pending.next_attempt_at = now + ANSWER_TIMEOUT;
+                self.spreader.take_if(|_| pending.tried_homes.len() > 1);
+            } else if now - pending.created_at < UPLOAD_DELAY && now >= self.distrusted_until {
+                pending.tried_homes.clear();
+                pending.next_attempt_at = now + ANSWER_TIMEOUT;
+            }
+        }
+    }
+
+    /// Dials the holders that no home has supplied.
+    pub fn start_uploads(
+        &mut self,
+        now: Instant,
+        order: &[Advertisement],
+        budget: &mut RetryBudget,
+        output: &mut Output,
+    ) {
+        let is_exhausted = |pending: &&PendingBlock| {
+            pending.home.is_none()
+                && !pending.tried_homes.is_empty()
+                && now >= pending.next_attempt_at
+        };
+        let mut unknown = Vec::new();
+        for pending in self.blocks.iter().filter(is_exhausted) {
+            for (index, holder) in pending.iter_missing(&self.unavailable) {
+                let Some(relay) = order.iter().find(|relay| relay.id() == holder) else {
+                    unknown.push((holder, now + MAX_BLOCK_AGE));
+                    continue;
+                };
+                if self.uploads.len() < WINDOW_LENGTH
+                    && self.uploads.iter().all(|upload| upload.holder != holder)
+                    && budget.try_acquire(now)
+                {
+                    self.uploads.push(Upload {
+                        connection: output.outbox.connect(Contact::from_relay(relay)),
+                        holder,
+                        block: pending.hash(),
+                        index,
+                        deadline: now + ANSWER_TIMEOUT / 2,
+                    });
+                }
+            }
+        }
+        self.unavailable.extend(unknown);
+    }
+
+    fn finish_blocks(&mut self, now: Instant, output: &mut Output) {
+        let mut index = 0;
+        while let Some(pending) = self.blocks.get_mut(index) {
+            let receipt_count = pending.receipt_mask.count_ones() as usize;
+            let is_complete =
+                pending.iter_missing(&self.unavailable).count() <= MAX_MISSING_SHARD_COUNT;
+            let is_safe = receipt_count >= DATA_SHARD_COUNT * 3 / 2;
+            if is_complete && is_safe || now - pending.created_at >= MAX_BLOCK_AGE {
+                let content = self.blocks.remove(index).block.manifest().content.clone();
+                let has_other_stripe = |other: &PendingBlock| {
+                    other.block.manifest().content.segments == content.segments
+                };
+                if !self.blocks.iter().any(has_other_stripe) {
+                    let sequences: Vec<_> = content.segments.iter().map(|id| id.sequence).collect();
+                    self.finished.extend(&sequences);
+                    output.emit_event(PublisherEvent::Spread {
+                        sequences,
+                        receipt_count,
+                    });
+                }
+                continue;
+            }
+            if is_complete && pending.home.is_none() && now >= pending.next_attempt_at {
+                (pending.tried_homes, pending.next_attempt_at) = (Vec::new(), now + UPLOAD_DELAY);
+                self.unavailable.clear();
+            }
+            index += 1;
+        }
+    }
+}

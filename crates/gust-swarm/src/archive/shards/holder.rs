@@ -1,0 +1,203 @@
+//! Stores the shards that a relay is sent, and reads them back.
+
+use std::collections::BTreeMap;
+
+use gust_log::{CLOCK_TOLERANCE_SECONDS, ChannelId, Delegated, Hash, Rejection, SecretKey, Signed};
+use gust_wire::{BlockManifest, ConnectionId, Shard, ShardMessage, ShardReceipt, ShardSummary};
+
+use super::index::ShardEntry;
+use crate::archive::disk_queue::DiskClass;
+use crate::archive::environment::Environment;
+use crate::archive::{DiskError, DiskRequest, Location};
+
+/// Writes, and reads, that may wait for the disk: 50 MB of the largest shards.
+const MAX_PENDING_COUNT: usize = 256;
+/// Blocks of one key that start at one sequence: the stripes of a run, twice over.
+const MAX_BLOCKS_PER_SEQUENCE: usize = 32;
+
+/// Who waits for a shard from the disk.
+#[derive(Clone, Copy, Debug)]
+pub enum Reader {
+    Peer(ConnectionId),
+    Rebuild,
+}
+
+#[derive(Debug)]
+pub struct Holder {
+    key: SecretKey,
+    /// By token. A write that this relay made for itself has no sender.
+    writes: BTreeMap<u64, (ShardSummary, Option<ConnectionId>)>,
+    reads: BTreeMap<u64, (Hash, Location, Reader)>,
+    next_token: u64,
+}
+
+impl Holder {
+    pub fn new(key: SecretKey) -> Self {
+        Self {
+            key,
+            writes: BTreeMap::new(),
+            reads: BTreeMap::new(),
+            next_token: 0,
+        }
+    }
+
+    /// Starts to store `shard`. Returns the receipts if they do not have to wait for the disk.
+    pub fn store_shard(
+        &mut self,
+        environment: &mut Environment,
+        shard: Shard,
+        sender: Option<ConnectionId>,
+    ) -> Result<Option<Vec<Signed<ShardReceipt>>>, Rejection> {
+        let summary = shard.to_summary();
+        let (channel, first_sequence) = (summary.channel, *summary.content.sequences().start());
+        let held = environment
+            .shards
+            .find_entry(channel, summary.block)
+            .cloned();
+        if held
+            .as_ref()
+            .is_some_and(|held| held.summary.index == summary.index && !held.is_recovered)
+        {
+            return Ok(Some(vec![self.sign_receipt(&summary)]));
+        }
+        // The shard of another relay is a repair, and must not displace this relay's own.
+        let is_assigned = shard.manifest.holders.get(usize::from(shard.index))
+            == Some(&environment.placement.own_id());
+        let is_pending = self
+            .writes
+            .values()
+            .any(|(other, _)| other.block == summary.block);
+        let later = environment
+            .shards
+            .get_entries(channel, first_sequence)
+            .iter();
+        let rivals = later.take_while(|entry| entry.first_sequence() == first_sequence);
+        if !is_assigned && (held.is_some() || is_pending)
+            || rivals
+                .filter(|entry| entry.summary.serial == summary.serial)
+                .count()
+                >= MAX_BLOCKS_PER_SEQUENCE
+            || self.writes.len() >= MAX_PENDING_COUNT
+            || !environment.catalog.accepts_repair(environment.now.instant)
+            || !is_acceptable(environment, &shard.manifest)
+        {
+            return Ok(Some(Vec::new()));
+        }
+        shard.verify(environment.control.network_id())?;
+        // They are written first, so the receipt covers them.
+        for statement in shard
+            .manifest
+            .statements
+            .iter()
+            .filter(|statement| statement.channel() == channel)
+        {
+            // The signer of the manifest is at fault for an invalid one, not the sender.
+            let _ = environment.store_statement(statement.clone(), None);
+        }
+        let (token, clock_seconds) = (
+            self.next_token,
+            environment
+                .catalog
+                .read_retention_clock(environment.now.instant),
+        );
+        self.next_token += 1;
+        self.writes.insert(token, (summary, sender));
+        let request = DiskRequest::WriteShard {
+            token,
+            clock_seconds,
+            shard: Box::new(shard),
+        };
+        environment
+            .catalog
+            .request_disk(DiskClass::Background, request);
+        Ok(None)
+    }
+
+    /// Returns the sender of a finished write, with the block and its receipts.
+    pub fn handle_written(
+        &mut self,
+        environment: &mut Environment,
+        token: u64,
+        result: Result<Location, DiskError>,
+    ) -> Option<(Option<ConnectionId>, Hash, Vec<Signed<ShardReceipt>>)> {
+        let (summary, sender) = self.writes.remove(&token)?;
+        let (block, receipts) = (
+            summary.block,
+            Vec::from_iter(result.map(|_| self.sign_receipt(&summary))),
+        );
+        if let Ok(location) = result {
+            environment.shards.insert_entry(ShardEntry {
+                summary,
+                location,
+                is_recovered: false,
+            });
+        }
+        Some((sender, block, receipts))
+    }
+
+    /// Starts to read this relay's shard of `block`, and returns whether it did.
+    pub fn read_shard(
+        &mut self,
+        environment: &mut Environment,
+        channel: ChannelId,
+        block: Hash,
+        reader: Reader,
+    ) -> bool {
+        let entry = environment.shards.find_entry(channel, block);
+        let Some(&ShardEntry { location, .. }) =
+            entry.filter(|_| self.reads.len() < MAX_PENDING_COUNT)
+        else {
+            return false;
+        };
+        let token = self.next_token;
+        self.next_token += 1;
+        self.reads.insert(token, (block, location, reader));
+        environment
+            .catalog
+            .request_disk(DiskClass::Read, DiskRequest::ReadShard { token, location });
+        true
+    }
+
+    /// Returns the reader of a finished read, with its answer. A corrupt shard is forgotten, so that
+    /// an audit replaces it.
+    pub fn handle_read(
+        &mut self,
+        environment: &mut Environment,
+        token: u64,
+        result: Result<Box<Shard>, DiskError>,
+    ) -> Option<(Reader, ShardMessage)> {
+        let (block, location, reader) = self.reads.remove(&token)?;
+        let result = result.and_then(|shard| {
+            let is_intact = shard.manifest.hash() == block
+                && shard.verify(environment.control.network_id()).is_ok();
+            is_intact.then_some(shard).ok_or(DiskError::Corrupt)
+        });
+        if result == Err(DiskError::Corrupt) {
+            environment.stats.corrupt_count += 1;
+            environment
+                .shards
+                .remove_entries(|entry| entry.location == location);
+        }
+        Some((
+            reader,
+            ShardMessage::Data {
+                block,
+                shard: result.ok(),
+            },
+        ))
+    }
+
+    fn sign_receipt(&self, summary: &ShardSummary) -> Signed<ShardReceipt> {
+        let ShardSummary { block, index, .. } = *summary;
+        Signed::sign(ShardReceipt { block, index }, &self.key)
+    }
+}
+
+/// Returns whether the relay does any work for the unverified `manifest`.
+pub fn is_acceptable(environment: &mut Environment, manifest: &Delegated<BlockManifest>) -> bool {
+    let latest_sequence = environment.now.unix_ms / 1000 + CLOCK_TOLERANCE_SECONDS;
+    let retained = environment.catalog.compute_retained_from(environment.now)..=latest_sequence;
+    retained.contains(manifest.content.sequences().end())
+        && manifest.serial() >= environment.control.records().floor(manifest.channel)
+        && environment.is_storage_candidate(manifest.channel)
+}

@@ -1,0 +1,110 @@
+//! The shards on the disk, and the segments that the relay can therefore rebuild.
+
+use std::collections::BTreeMap;
+
+use gust_log::{ChannelId, Hash};
+use gust_wire::{SegmentId, ShardSummary};
+
+use crate::archive::Location;
+
+#[derive(Debug, Default)]
+pub struct ShardIndex {
+    /// Each in ascending order of first sequence.
+    channels: BTreeMap<ChannelId, Vec<ShardEntry>>,
+}
+
+#[derive(Clone, Debug)]
+pub struct ShardEntry {
+    pub summary: ShardSummary,
+    pub location: Location,
+    /// An earlier run wrote it, and may have lost power before it was durable.
+    pub is_recovered: bool,
+}
+
+impl ShardEntry {
+    pub fn first_sequence(&self) -> u64 {
+        *self.summary.content.sequences().start()
+    }
+}
+
+impl ShardIndex {
+    /// Adds `entry`, in place of any other shard of its block.
+    pub fn insert_entry(&mut self, entry: ShardEntry) {
+        let entries = self.channels.entry(entry.summary.channel).or_default();
+        let start =
+            entries.partition_point(|other| other.first_sequence() < entry.first_sequence());
+        match entries[start..]
+            .iter_mut()
+            .find(|other| other.summary.block == entry.summary.block)
+        {
+            Some(other) => *other = entry,
+            None => entries.insert(start, entry),
+        }
+    }
+
+    pub fn remove_entries(&mut self, predicate: impl Fn(&ShardEntry) -> bool) {
+        self.channels.retain(|_, entries| {
+            entries.retain(|entry| !predicate(entry));
+            !entries.is_empty()
+        });
+    }
+
+    pub fn list_channels(&self) -> Vec<ChannelId> {
+        self.channels.keys().copied().collect()
+    }
+
+    /// Returns the entries whose blocks start at `first_sequence` or later.
+    pub fn get_entries(&self, channel: ChannelId, first_sequence: u64) -> &[ShardEntry] {
+        let entries = self.channels.get(&channel).map_or(&[][..], Vec::as_slice);
+        &entries[entries.partition_point(|entry| entry.first_sequence() < first_sequence)..]
+    }
+
+    pub fn find_entry(&self, channel: ChannelId, block: Hash) -> Option<&ShardEntry> {
+        let mut entries = self.get_entries(channel, 0).iter();
+        entries.rfind(|entry| entry.summary.block == block)
+    }
+
+    /// Returns the segments in the blocks of `channel`, in no particular order.
+    pub fn iter_segments(&self, channel: ChannelId) -> impl Iterator<Item = SegmentId> + Clone {
+        let entries = self.get_entries(channel, 0).iter();
+        entries.flat_map(|entry| entry.summary.content.segments.iter().copied())
+    }
+
+    /// Returns all the stripes of a run that includes segment `id`, in order and none of them `excluded`.
+    /// The newest key's run is preferred, since a stolen key can describe garbage.
+    pub fn find_stripes(
+        &self,
+        channel: ChannelId,
+        id: SegmentId,
+        excluded: &[Hash],
+    ) -> Option<Vec<Hash>> {
+        let summaries = self
+            .get_entries(channel, 0)
+            .iter()
+            .map(|entry| &entry.summary);
+        let mut candidates: Vec<_> = summaries
+            .filter(|summary| {
+                summary.content.segments.contains(&id) && !excluded.contains(&summary.block)
+            })
+            .collect();
+        candidates.sort_by_key(|summary| std::cmp::Reverse(summary.serial));
+        candidates.iter().find_map(|first| {
+            let find_stripe = |stripe| {
+                let is_match = |other: &&&ShardSummary| {
+                    (other.serial, other.content.stripe) == (first.serial, stripe)
+                        && other.content.segments == first.content.segments
+                };
+                Some(candidates.iter().find(is_match)?.block)
+            };
+            (0..first.content.stripe_count).map(find_stripe).collect()
+        })
+    }
+
+    /// Returns the number and the total length of the stored shards.
+    pub fn measure_shards(&self) -> (u64, u64) {
+        let entries = self.channels.values().flatten();
+        entries.fold((0, 0), |(count, length), entry| {
+            (count + 1, length + u64::from(entry.location.length))
+        })
+    }
+}

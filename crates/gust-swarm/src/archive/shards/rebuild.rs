@@ -1,0 +1,210 @@
+//! Restores blocks from the shards of other relays, for a reader or for repair.
+//!
+//! A reader thus needs no decoder and no further connections: it asks one holder for a segment, as
+//! it would ask a home, and verifies the parts.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use gust_log::{Advertisement, ChannelId, ChannelVerifier, Hash, Part, Rejection};
+use gust_wire::{
+    Block, ConnectionId, DATA_SHARD_COUNT, Instant, MAX_BLOCK_LENGTH, SegmentDownload, SegmentId,
+    Shard, ShardMessage,
+};
+
+use super::holder::{Holder, Reader};
+use super::links::{Links, list_candidates};
+use super::measure_operations;
+use crate::WorkClass;
+use crate::archive::environment::Environment;
+
+/// Holders asked beyond those needed, since a fifth may never answer.
+const EXTRA_REQUEST_COUNT: usize = 3;
+/// A holder that has not answered in this time is replaced, though its answer still counts.
+const HEDGE_DELAY: Duration = Duration::from_millis(400);
+const REBUILD_TIMEOUT: Duration = Duration::from_secs(6);
+/// Blocks that are being restored, and restored ones that are kept: enough for the largest segment.
+const MAX_BLOCK_COUNT: usize = 16;
+/// A restored block is kept for its other segments.
+const CACHE_LIFETIME: Duration = Duration::from_secs(20);
+
+#[derive(Debug, Default)]
+pub struct Rebuilder {
+    jobs: BTreeMap<Hash, Job>,
+    /// The outcomes of recent jobs, the oldest first.
+    results: VecDeque<(Hash, Option<Block>, Instant)>,
+}
+
+#[derive(Debug)]
+struct Job {
+    channel: ChannelId,
+    shards: Vec<Shard>,
+    unasked: VecDeque<Advertisement>,
+    /// When each awaited holder was asked. `None` is this relay's disk.
+    pending: BTreeMap<Option<ConnectionId>, Instant>,
+    deadline: Instant,
+}
+
+/// How far the restoration of something has come.
+#[derive(Debug)]
+pub enum Progress<T> {
+    Pending,
+    Done(T),
+    Failed,
+}
+
+impl Rebuilder {
+    pub fn is_awaiting(&self, connection: ConnectionId) -> bool {
+        self.jobs
+            .values()
+            .any(|job| job.pending.contains_key(&Some(connection)))
+    }
+
+    /// Returns `block` once it is restored, and starts on that as soon as `class` has the budget.
+    pub fn poll_block(
+        &mut self,
+        environment: &mut Environment,
+        holder: &mut Holder,
+        (channel, block): (ChannelId, Hash),
+        class: WorkClass,
+    ) -> Progress<Block> {
+        if let Some((_, result, _)) = self.results.iter().find(|result| result.0 == block) {
+            return result.clone().map_or(Progress::Failed, Progress::Done);
+        }
+        let now = environment.now.instant;
+        if !self.jobs.contains_key(&block)
+            && self.jobs.len() < MAX_BLOCK_COUNT
+            && environment
+                .budgets
+                .try_acquire(now, class, measure_operations(MAX_BLOCK_LENGTH))
+        {
+            let is_reading = holder.read_shard(environment, channel, block, Reader::Rebuild);
+            let job = Job {
+                channel,
+                shards: Vec::new(),
+                unasked: list_candidates(environment, channel).into(),
+                pending: is_reading.then_some((None, now)).into_iter().collect(),
+                deadline: now + REBUILD_TIMEOUT,
+            };
+            self.jobs.insert(block, job);
+        }
+        Progress::Pending
+    }
+
+    /// Returns the verified parts of segment `id`. Blocks that do not yield it are added to `excluded`.
+    pub fn poll_segment(
+        &mut self,
+        environment: &mut Environment,
+        holder: &mut Holder,
+        (channel, id): (ChannelId, SegmentId),
+        excluded: &mut Vec<Hash>,
+    ) -> Progress<Vec<Part>> {
+        while let Some(stripes) = environment.shards.find_stripes(channel, id, excluded) {
+            let (mut blocks, mut is_pending) = (Vec::new(), false);
+            for &stripe in &stripes {
+                match self.poll_block(environment, holder, (channel, stripe), WorkClass::Read) {
+                    Progress::Done(block) => blocks.push(block),
+                    Progress::Pending => is_pending = true,
+                    Progress::Failed => {}
+                }
+            }
+            if is_pending {
+                return Progress::Pending;
+            }
+            let verifier =
+                ChannelVerifier::new(channel).with_network(environment.control.network_id());
+            if let Some(parts) = extract_segment(&blocks, id, verifier) {
+                return Progress::Done(parts);
+            }
+            excluded.extend(stripes);
+        }
+        Progress::Failed
+    }
+
+    /// Takes the answer of a holder, or of this relay's disk.
+    pub fn handle_shard(
+        &mut self,
+        environment: &Environment,
+        holder: Option<ConnectionId>,
+        block: Hash,
+        shard: Option<Box<Shard>>,
+    ) -> Result<(), Rejection> {
+        if let Some(job) = self.jobs.get_mut(&block)
+            && job.pending.remove(&holder).is_some()
+            && let Some(shard) = shard.filter(|shard| shard.manifest.hash() == block)
+            && job.shards.iter().all(|other| other.index != shard.index)
+        {
+            shard.verify(environment.control.network_id())?;
+            job.shards.push(*shard);
+        }
+        Ok(())
+    }
+
+    pub fn remove_connection(&mut self, connection: ConnectionId) {
+        for job in self.jobs.values_mut() {
+            job.pending.remove(&Some(connection));
+        }
+    }
+
+    /// Asks further holders, and finishes the jobs that have enough shards or cannot get them.
+    pub fn advance_jobs(&mut self, environment: &mut Environment, links: &mut Links) {
+        let now = environment.now.instant;
+        self.results.retain(|(_, _, expires_at)| now < *expires_at);
+        self.jobs.retain(|&block, job| {
+            let needed_count = DATA_SHARD_COUNT.saturating_sub(job.shards.len());
+            if needed_count == 0
+                || now >= job.deadline
+                || job.pending.is_empty() && job.unasked.is_empty()
+            {
+                let result = Block::from_shards(&job.shards);
+                let lifetime = if result.is_some() {
+                    CACHE_LIFETIME
+                } else {
+                    HEDGE_DELAY
+                };
+                self.results.push_back((block, result, now + lifetime));
+                return false;
+            }
+            let recent = job
+                .pending
+                .values()
+                .filter(|&&asked_at| now - asked_at < HEDGE_DELAY);
+            for _ in recent.count()..needed_count + EXTRA_REQUEST_COUNT {
+                if let Some(relay) = job.unasked.pop_front() {
+                    let request = ShardMessage::Get {
+                        channel: job.channel,
+                        block,
+                    };
+                    job.pending
+                        .insert(Some(links.send_message(environment, &relay, request)), now);
+                }
+            }
+            true
+        });
+        self.results
+            .drain(..self.results.len().saturating_sub(MAX_BLOCK_COUNT));
+    }
+}
+
+/// A stolen key can sign a block of anything, and a reader would blame this relay for passing it on.
+fn extract_segment(
+    blocks: &[Block],
+    id: SegmentId,
+    mut verifier: ChannelVerifier,
+) -> Option<Vec<Part>> {
+    let index = blocks
+        .first()?
+        .manifest()
+        .content
+        .segments
+        .iter()
+        .position(|other| *other == id)?;
+    let parts = Block::decode_segments(blocks)?.into_iter().nth(index)?;
+    let mut download = SegmentDownload::new(id);
+    for part in parts {
+        if let Some(verified) = download.push_part(&mut verifier, part).ok()? {
+            return Some(verified.iter().map(|part| part.to_part()).collect());
+        }
+    }
+    None
+}

@@ -1,0 +1,313 @@
+//! Wide storage: runs of saved segments, erasure-coded so that any 8 of 24 relays restore them.
+//!
+//! The encoding is deterministic. A publisher therefore uploads only a signed manifest, and a home
+//! that holds the segments produces the same shards. `journal/wide-storage.md` derives the numbers.
+
+use bytes::Bytes;
+use gust_log::{
+    ChannelId, Delegated, Hash, MAX_SEQUENCE, NetworkId, NonceTree, Part, PathStep, Record,
+    Rejection, RelayId, SessionKey, SessionRecord, Statement, compute_root,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::SegmentId;
+
+/// Shards of one block. A network with fewer relays keeps only plain copies.
+pub const SHARD_COUNT: usize = 24;
+/// Shards that restore a block.
+pub const DATA_SHARD_COUNT: usize = 8;
+/// Shards that a block may lack before anyone spends bandwidth on them.
+pub const MAX_MISSING_SHARD_COUNT: usize = 3;
+/// Longest block. One of its shards then fits a frame, beside the largest manifest.
+pub const MAX_BLOCK_LENGTH: usize = DATA_SHARD_COUNT * 200_000;
+/// Most segments in one block.
+pub const MAX_BLOCK_SEGMENT_COUNT: usize = 64;
+/// Most statements in one manifest.
+pub const MAX_BLOCK_STATEMENT_COUNT: usize = 8;
+/// Most blocks into which one run of segments is cut: enough for the largest segment.
+const MAX_STRIPE_COUNT: u8 = 16;
+
+/// Describes one block, and commits to its shards. Its record hash identifies the block.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlockManifest {
+    /// The channel.
+    pub channel: ChannelId,
+    /// Hash of the signer's delegation.
+    pub delegation_hash: Hash,
+    /// Any sequence that the signer's delegation covers.
+    pub delegated_sequence: u64,
+    /// What the block holds.
+    pub content: BlockContent,
+    /// The relay that is to store each shard.
+    pub holders: Vec<RelayId>,
+    /// Seals and vouches, which every holder stores as they are.
+    pub statements: Vec<Statement>,
+    /// Length of the block in bytes.
+    pub length: u32,
+    /// Root of the Merkle tree over the shards.
+    pub root: Hash,
+}
+
+/// A run of segments, and the stripe of its encoding that one block holds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlockContent {
+    /// In ascending order of sequence.
+    pub segments: Vec<SegmentId>,
+    /// Index of the stripe.
+    pub stripe: u8,
+    /// 1, unless the run is longer than [`MAX_BLOCK_LENGTH`].
+    pub stripe_count: u8,
+}
+
+/// One shard with all that it takes to verify it alone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Shard {
+    /// Its block.
+    pub manifest: Delegated<BlockManifest>,
+    /// Below [`SHARD_COUNT`].
+    pub index: u8,
+    /// From its leaf to the manifest's root.
+    pub path: Vec<PathStep>,
+    /// The coded bytes.
+    pub data: Bytes,
+}
+
+/// What a holder keeps in memory of a stored shard.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardSummary {
+    /// The channel.
+    pub channel: ChannelId,
+    /// Hash of the manifest.
+    pub block: Hash,
+    /// Serial of the key that signed the manifest.
+    pub serial: u64,
+    /// Index of the shard.
+    pub index: u8,
+    /// What the block holds.
+    pub content: BlockContent,
+}
+
+/// States that a relay holds a shard durably. Signed by the relay.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardReceipt {
+    /// Hash of the manifest.
+    pub block: Hash,
+    /// Index of the shard.
+    pub index: u8,
+}
+
+impl Record for BlockManifest {
+    const DOMAIN_TAG: &'static str = "gust/block-manifest";
+}
+
+impl Record for ShardReceipt {
+    const DOMAIN_TAG: &'static str = "gust/shard-receipt";
+}
+
+impl SessionRecord for BlockManifest {
+    fn channel(&self) -> ChannelId {
+        self.channel
+    }
+
+    fn delegation_hash(&self) -> Hash {
+        self.delegation_hash
+    }
+
+    fn sequence(&self) -> u64 {
+        self.delegated_sequence
+    }
+
+    fn check_fields(&self) -> Result<(), Rejection> {
+        let BlockContent {
+            segments,
+            stripe,
+            stripe_count,
+        } = &self.content;
+        let is_valid = (1..=MAX_BLOCK_SEGMENT_COUNT).contains(&segments.len())
+            && segments.is_sorted_by(|left, right| left.sequence < right.sequence)
+            && *self.content.sequences().end() <= MAX_SEQUENCE
+            && stripe < stripe_count
+            && *stripe_count <= MAX_STRIPE_COUNT
+            && self.holders.len() == SHARD_COUNT
+            && self.statements.len() <= MAX_BLOCK_STATEMENT_COUNT
+            && (1..=MAX_BLOCK_LENGTH).contains(&(self.length as usize));
+        is_valid.then_some(()).ok_or(Rejection::Malformed(
+            "a field of the block manifest is out of range",
+        ))
+    }
+}
+
+impl BlockContent {
+    /// Returns the range from the first segment to the last.
+    pub fn sequences(&self) -> std::ops::RangeInclusive<u64> {
+        let get_sequence = |id: Option<&SegmentId>| id.map_or(0, |id| id.sequence);
+        get_sequence(self.segments.first())..=get_sequence(self.segments.last())
+    }
+}
+
+/// A block with its manifest.
+#[derive(Clone, Debug)]
+pub struct Block {
+    manifest: Delegated<BlockManifest>,
+    bytes: Bytes,
+}
+
+impl Block {
+    /// Signs the blocks of a run of whole `segments`, for `holders`. The first carries `statements`.
+    pub fn sign_blocks(
+        key: &SessionKey,
+        segments: &[Vec<Part>],
+        holders: &[RelayId],
+        mut statements: Vec<Statement>,
+    ) -> Vec<Self> {
+        let last_parts = segments.iter().filter_map(|parts| parts.last());
+        let ids: Vec<_> = last_parts
+            .map(|part| SegmentId::from_last_header(&part.header))
+            .collect();
+        let stripes = encode_stripes(segments);
+        let sign_block = |(stripe, bytes): (u8, &Bytes)| Self {
+            manifest: key.sign_record(BlockManifest {
+                channel: key.delegation.channel,
+                delegation_hash: key.delegation.hash(),
+                delegated_sequence: key.delegation.first_sequence,
+                content: BlockContent {
+                    segments: ids.clone(),
+                    stripe,
+                    stripe_count: stripes.len() as u8,
+                },
+                holders: holders.to_vec(),
+                statements: std::mem::take(&mut statements),
+                length: bytes.len() as u32,
+                root: encode_shards(bytes).1.root(),
+            }),
+            bytes: bytes.clone(),
+        };
+        (0..).zip(&stripes).map(sign_block).collect()
+    }
+
+    /// Returns the block of a verified `manifest`, from the `segments` that it names.
+    pub fn from_segments(
+        manifest: Delegated<BlockManifest>,
+        segments: &[Vec<Part>],
+    ) -> Option<Self> {
+        let bytes = encode_stripes(segments)
+            .into_iter()
+            .nth(manifest.content.stripe.into())?;
+        Some(Self { manifest, bytes })
+    }
+
+    /// Restores a block from at least [`DATA_SHARD_COUNT`] of its verified shards, all different.
+    pub fn from_shards(shards: &[Shard]) -> Option<Self> {
+        let manifest = shards.first()?.manifest.clone();
+        let indexed = shards
+            .iter()
+            .map(|shard| (usize::from(shard.index), &*shard.data));
+        let originals = indexed
+            .clone()
+            .filter(|(index, _)| *index < DATA_SHARD_COUNT);
+        let recovery =
+            indexed.filter_map(|(index, data)| Some((index.checked_sub(DATA_SHARD_COUNT)?, data)));
+        let mut pieces = reed_solomon_simd::decode(
+            DATA_SHARD_COUNT,
+            SHARD_COUNT - DATA_SHARD_COUNT,
+            originals.clone(),
+            recovery,
+        )
+        .ok()?;
+        pieces.extend(originals.map(|(index, data)| (index, data.to_vec())));
+        let mut bytes = pieces.into_values().collect::<Vec<_>>().concat();
+        bytes.truncate(manifest.length as usize);
+        Some(Self {
+            manifest,
+            bytes: bytes.into(),
+        })
+    }
+
+    /// Returns the manifest.
+    pub fn manifest(&self) -> &Delegated<BlockManifest> {
+        &self.manifest
+    }
+
+    /// Returns all shards in order, or `None` if the manifest commits to other bytes.
+    pub fn to_shards(&self) -> Option<Vec<Shard>> {
+        let (pieces, tree) = encode_shards(&self.bytes);
+        let to_shard = |(index, data)| Shard {
+            manifest: self.manifest.clone(),
+            index,
+            path: tree.path(usize::from(index)).collect(),
+            data,
+        };
+        (tree.root() == self.manifest.root).then(|| (0..).zip(pieces).map(to_shard).collect())
+    }
+
+    /// Returns the unverified segments in `blocks`, which are all the stripes of one run, in order.
+    pub fn decode_segments(blocks: &[Self]) -> Option<Vec<Vec<Part>>> {
+        let stripes: Vec<_> = blocks.iter().map(|block| &*block.bytes).collect();
+        postcard::from_bytes_exact(&stripes.concat()).ok()
+    }
+}
+
+impl Shard {
+    /// Checks that the shard is the one that a key of its channel, valid on `network`, committed to.
+    pub fn verify(&self, network: NetworkId) -> Result<(), Rejection> {
+        self.manifest.delegation.check_network(network)?;
+        self.manifest.verify(self.manifest.channel)?;
+        let is_valid = usize::from(self.index) < SHARD_COUNT
+            && self.path.len() <= SHARD_COUNT.next_power_of_two().ilog2() as usize
+            && self.data.len() == measure_shard(self.manifest.length as usize)
+            && compute_root(hash_leaf(self.index, &self.data), &self.path) == self.manifest.root;
+        is_valid.then_some(()).ok_or(Rejection::Malformed(
+            "the shard does not match its manifest",
+        ))
+    }
+
+    /// Returns what a holder keeps in memory.
+    pub fn to_summary(&self) -> ShardSummary {
+        ShardSummary {
+            channel: self.manifest.channel,
+            block: self.manifest.hash(),
+            serial: self.manifest.serial(),
+            index: self.index,
+            content: self.manifest.content.clone(),
+        }
+    }
+}
+
+fn encode_stripes(segments: &[Vec<Part>]) -> Vec<Bytes> {
+    let bytes = postcard::to_vec(segments).expect("parts contain only types that postcard encodes");
+    let bytes = Bytes::from(bytes);
+    let stripes = bytes.chunks(MAX_BLOCK_LENGTH);
+    stripes.map(|stripe| bytes.slice_ref(stripe)).collect()
+}
+
+/// The code's output is the same in all its versions only for multiples of 64 bytes.
+fn measure_shard(block_length: usize) -> usize {
+    block_length.div_ceil(DATA_SHARD_COUNT).next_multiple_of(64)
+}
+
+fn encode_shards(bytes: &[u8]) -> (Vec<Bytes>, NonceTree) {
+    let shard_length = measure_shard(bytes.len());
+    let mut padded = bytes.to_vec();
+    padded.resize(shard_length * DATA_SHARD_COUNT, 0);
+    let originals = padded.chunks(shard_length);
+    let recovery = reed_solomon_simd::encode(
+        DATA_SHARD_COUNT,
+        SHARD_COUNT - DATA_SHARD_COUNT,
+        originals.clone(),
+    )
+    .expect("the shard counts are supported, and the length is even and positive");
+    let pieces: Vec<_> = originals
+        .map(Bytes::copy_from_slice)
+        .chain(recovery.into_iter().map(Bytes::from))
+        .collect();
+    let leaves = (0..)
+        .zip(&pieces)
+        .map(|(index, data)| hash_leaf(index, data));
+    let tree = NonceTree::new(leaves.collect()).expect("a block has shards");
+    (pieces, tree)
+}
+
+/// The input has 33 bytes and that of an inner node 64, so neither passes for the other.
+fn hash_leaf(index: u8, data: &[u8]) -> Hash {
+    Hash::compute(&[&[index], &Hash::compute(data).0[..]].concat())
+}

@@ -1,0 +1,138 @@
+//! Saved segments outlive every relay that gave a receipt, on real relay processes.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::ops::RangeInclusive;
+use std::time::{Duration, Instant};
+
+use crate::harness::{
+    Cluster, Process, REVOKE, Signal, TIMEOUT, assert_success, generate_bytes, run_fetch,
+    run_verify, wait_until,
+};
+use crate::storage::{destroy_relay, read_metric};
+
+const RELAY_COUNT: usize = 30;
+
+fn start_publisher(cluster: &Cluster, payload: &[u8]) -> Process {
+    let mut publisher = cluster.spawn_publisher("publisher", &["--input", "-"]);
+    publisher.feed_stdin(payload, 500_000);
+    publisher
+}
+
+fn get_sequences(publisher: &Process) -> RangeInclusive<u64> {
+    let events = publisher.read_events("published");
+    let get_sequence = |index: usize| events[index]["sequence"].as_u64().unwrap();
+    get_sequence(0)..=get_sequence(events.len() - 1)
+}
+
+/// Returns the indices of the running relays at which the metric `name` is positive.
+fn select_relays(cluster: &Cluster, name: &str) -> BTreeSet<usize> {
+    (0..RELAY_COUNT)
+        .filter(|&index| read_metric(cluster, index, name) > Some(0))
+        .collect()
+}
+
+/// Destroys every relay with a plain copy, and `holder_count` of those with only shards.
+fn destroy_copies(cluster: &Cluster, holder_count: usize) {
+    let homes = select_relays(cluster, "stored_segments");
+    let holders = select_relays(cluster, "stored_shards");
+    for &index in homes
+        .iter()
+        .chain(holders.difference(&homes).take(holder_count))
+    {
+        destroy_relay(cluster, index);
+    }
+}
+
+#[track_caller]
+fn assert_history(cluster: &Cluster, sequences: &RangeInclusive<u64>, expected: &[u8]) {
+    let started_at = Instant::now();
+    assert_success(run_fetch(cluster, &cluster.channel, sequences, &[]));
+    let fetch_duration = started_at.elapsed();
+    assert_success(run_verify(
+        cluster,
+        &cluster.channel,
+        &["--network", "network.toml"],
+    ));
+    assert!(
+        fs::read(cluster.path("payload")).unwrap() == expected,
+        "the fetch differs"
+    );
+
+    let _ = fs::remove_file(cluster.path("rewind.jsonl"));
+    let started_at = Instant::now();
+    let mut viewer = cluster.spawn_viewer("rewind", &["--from", &sequences.start().to_string()]);
+    viewer.wait_for_events("play", 1);
+    let rewind_delay = started_at.elapsed();
+    assert_eq!(viewer.wait_for_exit(), Some(0));
+    assert!(viewer.read_stdout() == expected, "the rewind differs");
+    println!("fetch: {fetch_duration:?}, start of the rewind: {rewind_delay:?}");
+    assert!(fetch_duration < Duration::from_secs(10));
+    assert!(rewind_delay < Duration::from_secs(2));
+}
+
+#[test]
+fn segments_outlive_all_homes_and_three_holders_and_a_revocation() {
+    let (cluster, payload) = (Cluster::start(RELAY_COUNT, 6), generate_bytes(1, 4_000_000));
+    let mut publisher = start_publisher(&cluster, &payload);
+    assert_eq!(publisher.wait_for_exit(), Some(0));
+    let shard_bytes: u64 = (0..RELAY_COUNT)
+        .filter_map(|index| read_metric(&cluster, index, "shard_bytes"))
+        .sum();
+    let ratio = shard_bytes as f64 / payload.len() as f64;
+    println!("shards: {ratio:.2} times the stream");
+    assert!((2.5..3.3).contains(&ratio));
+
+    destroy_copies(&cluster, 3);
+    assert_history(&cluster, &get_sequences(&publisher), &payload);
+    assert_success(cluster.run(REVOKE));
+    assert_history(&cluster, &get_sequences(&publisher), &payload);
+}
+
+#[test]
+fn eight_shards_suffice_after_every_holder_crashed() {
+    let (mut cluster, payload) = (Cluster::start(RELAY_COUNT, 6), generate_bytes(2, 2_000_000));
+    let mut publisher = start_publisher(&cluster, &payload);
+    assert_eq!(publisher.wait_for_exit(), Some(0));
+    let holder_count = select_relays(&cluster, "stored_shards").len();
+    destroy_copies(&cluster, holder_count - 8);
+    let survivors = select_relays(&cluster, "stored_shards");
+    survivors
+        .iter()
+        .for_each(|&index| cluster.kill_relay(index));
+    survivors
+        .iter()
+        .for_each(|&index| cluster.restart_relay(index));
+    survivors
+        .iter()
+        .for_each(|&index| cluster.wait_until_ready(index));
+    assert_history(&cluster, &get_sequences(&publisher), &payload);
+}
+
+#[test]
+fn publisher_uploads_the_shards_itself_when_every_copy_is_lost_first() {
+    let (cluster, payload) = (Cluster::start(RELAY_COUNT, 6), generate_bytes(3, 1_000_000));
+    let mut publisher = cluster.spawn_publisher("publisher", &["--input", "-"]);
+    let mut stdin = publisher.take_stdin();
+    std::io::Write::write_all(&mut stdin, &payload).unwrap();
+    publisher.wait_for_events("saved", 3);
+    assert!(publisher.read_events("spread").is_empty());
+    let homes = select_relays(&cluster, "stored_segments");
+    homes
+        .iter()
+        .for_each(|&index| cluster.signal_relay(index, Signal::STOP));
+    homes
+        .iter()
+        .for_each(|&index| destroy_relay(&cluster, index));
+
+    let first_sequence = *get_sequences(&publisher).start();
+    wait_until("the first block's receipts", 2 * TIMEOUT, || {
+        publisher
+            .read_events("spread")
+            .iter()
+            .any(|event| event["sequences"][0] == first_sequence)
+    });
+    drop(stdin);
+    assert_eq!(publisher.wait_for_exit(), Some(0));
+    assert_history(&cluster, &get_sequences(&publisher), &payload);
+}
