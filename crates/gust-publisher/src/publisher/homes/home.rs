@@ -33,6 +33,8 @@ pub(in crate::publisher) struct Home {
     awaiting_since: Option<Instant>,
     ping_sent_at: Instant,
     is_ping_pending: bool,
+    /// Until then a late answer shows that the relay or the path to it is overloaded.
+    slow_until: Instant,
     round_trip: Duration,
     has_sent_receipt: bool,
     is_draining: bool,
@@ -61,6 +63,7 @@ impl Home {
             awaiting_since: Some(now),
             ping_sent_at: Instant::default(),
             is_ping_pending: false,
+            slow_until: Instant::default(),
             // One round trip is for TCP, and one for TLS.
             round_trip: (connected_at.unwrap_or(now) - opened_at) / 2,
             has_sent_receipt: false,
@@ -120,6 +123,10 @@ impl Home {
         self.is_accepted() && !self.is_draining && self.measure_silence(now) < SILENCE_TIMEOUT
     }
 
+    pub(super) fn is_slow(&self, now: Instant) -> bool {
+        !self.is_responsive(now) || now < self.slow_until
+    }
+
     pub fn is_ping_pending(&self) -> bool {
         self.is_ping_pending
     }
@@ -147,6 +154,10 @@ impl Home {
     }
 
     pub fn handle_message(&mut self, now: Instant) {
+        if self.is_ping_pending && now - self.ping_sent_at >= self.round_trip + SILENCE_TIMEOUT / 6
+        {
+            self.slow_until = now + 3 * SILENCE_TIMEOUT;
+        }
         if self.measure_silence(now) >= SILENCE_TIMEOUT * 2 {
             self.reputation.forget_outage();
         }

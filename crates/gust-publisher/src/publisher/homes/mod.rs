@@ -267,9 +267,11 @@ impl Homes {
     /// A suspicion keeps substitutes for minutes. After an outage every channel would have some.
     fn track_outage(&mut self, now: Instant) {
         // Three colluders cannot feign either sign.
-        let responsive_count = self.iter_responsive(now).count();
-        if responsive_count > 1 && self.iter_accepted().count() - responsive_count < HOME_COUNT - 1
-        {
+        let slow_count = self
+            .iter_accepted()
+            .filter(|home| home.is_slow(now))
+            .count();
+        if self.iter_responsive(now).count() > 1 && slow_count < HOME_COUNT - 1 {
             self.reachable_at = Some(now);
         } else if let Some(reachable_at) = self.reachable_at {
             if !self.is_recovering(now) {
