@@ -367,10 +367,15 @@ impl<'a> Replay<'a> {
             .last()
             .map(|part| part.display_time - part.capture_time)
         {
-            Some(delay) => self
-                .playback
-                .skipped
-                .extend(captured.trim(delay, -delay).iter()),
+            Some(mut delay) => {
+                // After a flush the player shows the next part at once, so the loss is over by then.
+                if let Some(last) = captured.iter().last().filter(|_| self.has_flush) {
+                    delay = delay.min(time - last.end);
+                }
+                self.playback
+                    .skipped
+                    .extend(captured.trim(delay, -delay).iter());
+            }
             None => self
                 .playback
                 .skipped

@@ -306,3 +306,24 @@ fn gap_is_charged_where_its_media_would_have_been_displayed() {
         (to_seconds(get_play_time(100)), 1.0)
     );
 }
+
+#[test]
+fn gap_after_a_flush_is_charged_in_full_before_the_next_play() {
+    let mut run = Run::new();
+    run.remove_plays(99..120);
+    run.add_viewer_record(
+        get_play_time(99) + 3 * SECOND,
+        ViewerRecord::Play(build_sign(99).part),
+    );
+    let ([first, last], time) = (
+        [100, 119].map(|index| build_sign(index).part.position),
+        get_play_time(120) - 1,
+    );
+    run.add_viewer_record(time, ViewerRecord::Flush);
+    run.add_viewer_record(time, ViewerRecord::Gap { first, last });
+    let outage = &run.check_history().worst_outages[0];
+    assert_eq!(
+        (outage.start_s, outage.duration_s),
+        (to_seconds(time - 4 * SECOND), 4.0)
+    );
+}
