@@ -164,7 +164,8 @@ fn sign_message(mut message: Message, key: &SessionKey) -> Message {
         Message::Live(
             LiveMessage::Part(Part { header, .. })
             | LiveMessage::Header(header)
-            | LiveMessage::Witness(header)
+            | LiveMessage::Show(header)
+            | LiveMessage::Compare(header)
             | LiveMessage::Subscribed {
                 head: Some(header), ..
             },
@@ -310,11 +311,6 @@ fn list_fault_messages() -> Vec<Message> {
             channel,
             first: last,
             last: position,
-        }
-        .into(),
-        LiveMessage::GetHeader {
-            channel,
-            position: last,
         }
         .into(),
         LiveMessage::Unavailable {

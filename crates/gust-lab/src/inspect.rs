@@ -25,7 +25,8 @@ macro_rules! match_header {
         match $message {
             Message::Live(
                 LiveMessage::Header(header)
-                | LiveMessage::Witness(header)
+                | LiveMessage::Show(header)
+                | LiveMessage::Compare(header)
                 | LiveMessage::Subscribed {
                     head: Some(header), ..
                 },

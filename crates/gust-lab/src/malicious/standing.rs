@@ -124,7 +124,10 @@ impl Attack {
             {
                 self.backdate_statement(statement);
             }
-            Message::Live(LiveMessage::Witness(_)) | Message::Checkpoint(_) if drops_control => {
+            Message::Live(LiveMessage::Show(_) | LiveMessage::Compare(_))
+            | Message::Checkpoint(_)
+                if drops_control =>
+            {
                 return None;
             }
             Message::Control(

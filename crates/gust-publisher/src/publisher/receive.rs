@@ -207,17 +207,10 @@ impl Publisher {
                     );
                 }
             }
-            LiveMessage::GetHeader { position, .. } if home.admit_query(now.instant) => {
-                if let Some(header) = self.queue.find_header(position) {
-                    self.output
-                        .outbox
-                        .send_control(connection, LiveMessage::Witness(header.clone()));
-                }
-            }
             LiveMessage::Challenge { nonce, .. } if home.admit_query(now.instant) => {
                 self.answer_challenge(now.instant, connection, nonce);
             }
-            LiveMessage::Witness(header) => self.inspect_header(now, header)?,
+            LiveMessage::Compare(header) => self.inspect_header(now, header)?,
             _ => {}
         }
         Ok(())
@@ -234,7 +227,7 @@ impl Publisher {
                 self.prober.handle_subscribed();
                 head
             }
-            LiveMessage::Header(header) | LiveMessage::Witness(header) => Some(header),
+            LiveMessage::Header(header) | LiveMessage::Compare(header) => Some(header),
             _ => None,
         };
         let Some(header) = header else { return Ok(()) };

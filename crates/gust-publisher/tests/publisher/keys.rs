@@ -186,7 +186,7 @@ fn forged_revocations_and_headers_change_nothing() {
     );
     encoder
         .network
-        .send_to_publisher(2, LiveMessage::Witness(header));
+        .send_to_publisher(2, LiveMessage::Compare(header));
     encoder.stream_for(3);
     encoder.assert_lossless_finish();
     assert_eq!(
@@ -202,7 +202,7 @@ fn the_streamer_is_told_once_of_a_foreign_header_and_of_a_conflict() {
     let own = encoder.parts[0].header.clone();
     encoder
         .network
-        .send_from_homes(LiveMessage::Witness(own.clone()));
+        .send_from_homes(LiveMessage::Compare(own.clone()));
     encoder.stream_for(1);
     assert_eq!(encoder.list_warnings(), []);
     let (position, serial) = (own.position, own.serial());
@@ -215,7 +215,7 @@ fn the_streamer_is_told_once_of_a_foreign_header_and_of_a_conflict() {
     .header;
     encoder
         .network
-        .send_from_homes(LiveMessage::Witness(rival.clone()));
+        .send_from_homes(LiveMessage::Compare(rival.clone()));
     encoder
         .network
         .flood_record(ControlRecord::Conflict(ConflictProof {

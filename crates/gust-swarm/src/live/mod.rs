@@ -251,7 +251,7 @@ impl Live {
             let connections = feed.iter_unaware_publishers(&header).collect();
             context
                 .outbox
-                .broadcast(connections, LiveMessage::Witness(header), Priority::Control);
+                .broadcast(connections, LiveMessage::Compare(header), Priority::Control);
         }
     }
 

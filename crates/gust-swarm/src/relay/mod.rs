@@ -215,10 +215,10 @@ impl Relay {
             return self.context.record_result(connection, Err(reason));
         }
         let handle_header = match &message {
-            Message::Live(LiveMessage::Witness(_)) if self.context.links.contains(connection) => {
+            Message::Live(LiveMessage::Compare(_)) if self.context.links.contains(connection) => {
                 Witness::handle_tip
             }
-            Message::Live(LiveMessage::Witness(_)) => Witness::handle_shown,
+            Message::Live(LiveMessage::Show(_)) => Witness::handle_shown,
             _ => Witness::handle_delivery,
         };
         self.dispatch_message(connection, message);
@@ -271,7 +271,7 @@ impl Relay {
                 self.witness
                     .handle_want(self.context.now.instant, connection, &indices)
             }
-            Message::Live(LiveMessage::Witness(_)) => {}
+            Message::Live(LiveMessage::Show(_) | LiveMessage::Compare(_)) => {}
             message => self.live.handle_message(&mut self.context, peer, message),
         }
     }

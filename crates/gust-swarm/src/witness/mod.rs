@@ -249,7 +249,7 @@ impl Witness {
             .advance_holder(now, sender, channel, header.position)
         {
             if !is_advancing && !self.history.has_successor(tip) {
-                let message = LiveMessage::Witness(tip.clone());
+                let message = LiveMessage::Compare(tip.clone());
                 environment.outbox.send_control(sender, message);
             }
         }
@@ -377,7 +377,7 @@ impl Witness {
             .tips
             .insert_tip(environment.now.instant, source, header);
         if environment.try_acquire(holders.len() as u64) {
-            let message = LiveMessage::Witness(header.clone());
+            let message = LiveMessage::Compare(header.clone());
             environment
                 .outbox
                 .broadcast(holders, message, Priority::Control);

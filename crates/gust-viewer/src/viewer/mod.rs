@@ -308,7 +308,7 @@ fn handle_message(
             return Err(Rejection::Malformed("the first message is not Welcome"));
         }
         // A relay sends witnesses unasked, so they do not show that requests reach it.
-        Message::Live(LiveMessage::Witness(_)) => {}
+        Message::Live(LiveMessage::Compare(_)) => {}
         _ => link.record_reply(now.instant),
     }
     match message {

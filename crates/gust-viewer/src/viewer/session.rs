@@ -491,7 +491,7 @@ impl Session {
                     return Err(Rejection::Replayed);
                 }
             }
-            LiveMessage::Witness(header) => {
+            LiveMessage::Compare(header) => {
                 let header = self.verifier.verify_header(header)?;
                 self.compare_header(context, &header, Relevance::Tip);
             }

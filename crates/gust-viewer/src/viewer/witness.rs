@@ -139,7 +139,7 @@ fn show_header(
         .filter(|link| link.advertisement.is_some());
     for link in links.clone().filter(|link| predicate(link)) {
         pool.outbox
-            .send_control(link.connection, LiveMessage::Witness(header.clone()));
+            .send_control(link.connection, LiveMessage::Show(header.clone()));
     }
     links.map(|link| link.connection).collect()
 }

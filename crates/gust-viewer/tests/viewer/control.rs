@@ -222,7 +222,7 @@ fn head_is_shown_to_relays_that_send_no_headers() {
     let idle = harness.list_subscribed(SubscriptionMode::Control);
     let mut sent = harness.sent.iter();
     assert!(sent.any(|(index, message)| idle.contains(index)
-        && matches!(message, Message::Live(LiveMessage::Witness(_)))));
+        && matches!(message, Message::Live(LiveMessage::Show(_)))));
 }
 
 #[test]
@@ -231,8 +231,7 @@ fn every_control_relay_is_shown_the_head_within_8_seconds() {
     for _ in 0..3 {
         let sent_count = harness.sent.len();
         harness.run_for(8000);
-        let is_witness =
-            |message: &Message| matches!(message, Message::Live(LiveMessage::Witness(_)));
+        let is_witness = |message: &Message| matches!(message, Message::Live(LiveMessage::Show(_)));
         let idle = harness.list_subscribed(SubscriptionMode::Control);
         assert_eq!(idle.len(), 3);
         for relay in idle {
@@ -256,7 +255,7 @@ fn last_header_before_a_gap_is_shown_to_every_relay() {
         assert!(
             harness
                 .sent
-                .contains(&(index, LiveMessage::Witness(last.clone()).into()))
+                .contains(&(index, LiveMessage::Show(last.clone()).into()))
         );
     }
 }
@@ -275,7 +274,7 @@ fn branch_that_avoids_checkpoints_is_shown_within_7_seconds() {
     }
     harness.set_parts(&parts);
     harness.run_for(7500);
-    assert!(harness.sent.iter().any(|sent| matches!(sent, (4, Message::Live(LiveMessage::Witness(header))) if header.position.part > 0)));
+    assert!(harness.sent.iter().any(|sent| matches!(sent, (4, Message::Live(LiveMessage::Show(header))) if header.position.part > 0)));
 }
 
 #[test]

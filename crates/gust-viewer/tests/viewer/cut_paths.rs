@@ -156,7 +156,7 @@ fn link_that_carries_only_witnesses_is_replaced_if_requests_go_unanswered() {
     let mut harness = Harness::new(1, |config| config.playback = Playback::Paced);
     harness.watch_for(3000);
     // After a partition, TCP's backoff can hold one direction for many seconds longer.
-    let witness = LiveMessage::Witness(harness.relays[0].parts[100].header.clone());
+    let witness = LiveMessage::Compare(harness.relays[0].parts[100].header.clone());
     harness.relays[0].filter = Some(Box::new(move |_| vec![(0, witness.clone().into())]));
     harness.run_for(5500);
     assert_eq!(harness.dialled.len(), 2);

@@ -75,7 +75,7 @@ impl Relay {
             Message::Live(LiveMessage::Challenge { channel, nonce }) => {
                 Vec::from_iter(self.answer_challenge(time_ms, channel, nonce))
             }
-            Message::Live(LiveMessage::Witness(second)) => self
+            Message::Live(LiveMessage::Show(second)) => self
                 .iter_held(time_ms, second.channel)
                 .filter(|part| part.header.position == second.position && part.header != second)
                 .map(|part| {

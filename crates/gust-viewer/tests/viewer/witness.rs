@@ -11,7 +11,7 @@ fn two_old_rivals_yield_a_proof_without_a_relay() {
     let mut harness = Harness::start_live(|_| {});
     for variant in [0, 1] {
         let header = create_parts(1, 3..=3, variant).remove(1).header;
-        harness.send_from(4, LiveMessage::Witness(header));
+        harness.send_from(4, LiveMessage::Compare(header));
     }
     harness.run_for(100);
     assert_eq!(harness.viewer.state(), ViewerState::Compromised);
@@ -39,14 +39,14 @@ fn flood_of_headers_ahead_of_the_clock_does_not_displace_the_played_chain() {
     let mut flood = create_parts(1, 200..=600, 1);
     flood.retain(|part| is_checkpoint(&part.header));
     for (index, part) in flood.iter().cycle().take(160).enumerate() {
-        harness.send_from(3, LiveMessage::Witness(part.header.clone()));
+        harness.send_from(3, LiveMessage::Compare(part.header.clone()));
         harness.run_for(50);
         if index == 30 {
             harness.sent.clear();
         }
     }
     assert!(harness.sent.iter().any(|sent| {
-        matches!(sent, (4, Message::Live(LiveMessage::Witness(header)))
+        matches!(sent, (4, Message::Live(LiveMessage::Show(header)))
             if header.position.sequence < BASE + 200)
     }));
 }
@@ -93,6 +93,6 @@ fn first_header_of_a_broadcast_is_shown() {
     assert!(
         harness
             .sent
-            .contains(&(4, LiveMessage::Witness(parts[0].header.clone()).into()))
+            .contains(&(4, LiveMessage::Show(parts[0].header.clone()).into()))
     );
 }

@@ -1,7 +1,7 @@
 //! A publisher's link to a home.
 //!
 //! After `Accepted`, the link carries [`crate::LiveMessage`]s with the publisher as the upstream
-//! (`Part` or `Header` out; `GetParts`, `Challenge` and `Witness` in), the channel's control
+//! (`Part` or `Header` out; `GetParts`, `Challenge` and `Compare` in), the channel's control
 //! records, and [`crate::ArchiveMessage::Receipt`]s.
 
 use gust_log::{ChannelId, Position, SignedHeader};

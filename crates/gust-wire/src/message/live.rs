@@ -48,15 +48,10 @@ define_messages! {
             position: Position,
             oldest: Option<Position>,
         } = 7,
-        /// Requests the header at `position`, to turn a broken backlink into a proof. Answered by
-        /// `Witness` if it is held.
-        GetHeader {
-            channel: ChannelId,
-            position: Position,
-        } = 8,
-        /// Shows a header for comparison, in any direction. It offers no payload. A relay that did
-        /// not know it forwards it toward the homes, and homes forward it to the publisher.
-        Witness(SignedHeader) = 9,
+        /// From a viewer: a checkpoint or chain end, which the relay takes to the channel's witnesses.
+        Show(SignedHeader) = 9,
+        /// From a relay: a header to compare with those that the receiver holds. It offers no payload.
+        Compare(SignedHeader) = 18,
         /// Requests a freshness proof for a nonce or a root of nonces.
         Challenge { channel: ChannelId, nonce: Hash } = 10,
         /// Answers `Challenge`: `path` leads from `nonce` to the statement's root.
@@ -176,11 +171,11 @@ impl LiveMessage {
             | Self::LimitRenditions { channel, .. }
             | Self::GetParts { channel, .. }
             | Self::Unavailable { channel, .. }
-            | Self::GetHeader { channel, .. }
             | Self::Challenge { channel, .. } => *channel,
-            Self::Part(Part { header, .. }) | Self::Header(header) | Self::Witness(header) => {
-                header.channel
-            }
+            Self::Part(Part { header, .. })
+            | Self::Header(header)
+            | Self::Show(header)
+            | Self::Compare(header) => header.channel,
             Self::Freshness { statement, .. } => statement.channel,
             Self::Raid(notice) => notice.channel,
         }

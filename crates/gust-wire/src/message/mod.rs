@@ -57,7 +57,11 @@ impl Message {
             | Self::Archive(
                 ArchiveMessage::Store { part, .. } | ArchiveMessage::Data { part, .. },
             ) => Some(&part.header),
-            Self::Live(LiveMessage::Header(header) | LiveMessage::Witness(header)) => Some(header),
+            Self::Live(
+                LiveMessage::Header(header)
+                | LiveMessage::Show(header)
+                | LiveMessage::Compare(header),
+            ) => Some(header),
             Self::Live(LiveMessage::Subscribed { head, .. })
             | Self::Ingest(IngestMessage::Accepted { head, .. }) => head.as_ref(),
             Self::Archive(ArchiveMessage::Proxied { message, .. }) => match &**message {

@@ -269,7 +269,7 @@ fn late_rival_header_conflicts_with_the_disk_of_a_restarted_home() {
     network.start_relay(order[0]);
     network.run_for_seconds(2);
     for (header, is_rival) in [(&parts[6].header, false), (&rival[7].header, true)] {
-        network.send_messages(order[7], [LiveMessage::Witness(header.clone())]);
+        network.send_messages(order[7], [LiveMessage::Show(header.clone())]);
         network.run_for_seconds(3);
         assert!((0..8).all(|index| {
             network

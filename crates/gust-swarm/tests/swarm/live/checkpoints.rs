@@ -24,7 +24,7 @@ fn start_fork(network: &mut TestNetwork) -> (Encoder, Vec<SignedHeader>) {
 
 pub fn show_header(network: &mut TestNetwork, rank: usize, header: &SignedHeader) {
     let client = network.connect_client(rank);
-    network.send_message(client, LiveMessage::Witness(header.clone()));
+    network.send_message(client, LiveMessage::Show(header.clone()));
     network.close_client(client);
 }
 
@@ -178,7 +178,7 @@ fn replayed_old_headers_are_offered_at_a_bounded_rate() {
     let mut network = TestNetwork::new(12);
     for header in sign_old_headers(&network) {
         let client = open_connection(&mut network, None);
-        count_reactions(&mut network, client, LiveMessage::Witness(header));
+        count_reactions(&mut network, client, LiveMessage::Show(header));
     }
     let mut positions = BTreeSet::new();
     for seconds in 1..=2 {
@@ -201,11 +201,7 @@ fn repeated_want_is_answered_once() {
     let mut network = TestNetwork::new(12);
     let (_, rivals) = start_fork(&mut network);
     let client = open_connection(&mut network, None);
-    count_reactions(
-        &mut network,
-        client,
-        LiveMessage::Witness(rivals[0].clone()),
-    );
+    count_reactions(&mut network, client, LiveMessage::Show(rivals[0].clone()));
     let mut offers = collect_offers(&mut network, false);
     let link = offers[0].0;
     let mut whole_counts = Vec::new();
@@ -248,12 +244,12 @@ fn tip_is_passed_on_only_to_peers_that_hold_later_headers() {
         count_reactions(
             &mut network,
             connection,
-            LiveMessage::Witness(headers[index].clone()),
+            LiveMessage::Show(headers[index].clone()),
         );
         connection
     });
     let connection = collect_offers(&mut network, false)[0].0;
-    let message = LiveMessage::Witness(headers[1].clone()).into();
+    let message = LiveMessage::Compare(headers[1].clone()).into();
     network.relays[11].handle_input(
         network.now,
         Input::Message {

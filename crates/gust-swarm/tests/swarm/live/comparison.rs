@@ -27,7 +27,7 @@ fn wrap_part(network: &TestNetwork, part: &Part) -> [Message; MESSAGE_KIND_COUNT
     [
         LiveMessage::Part(part.clone()).into(),
         LiveMessage::Header(header.clone()).into(),
-        LiveMessage::Witness(header.clone()).into(),
+        LiveMessage::Show(header.clone()).into(),
         LiveMessage::Subscribed {
             channel,
             mode: SubscriptionMode::Push,
@@ -119,10 +119,7 @@ fn rival_in_a_rate_limited_message_is_compared() {
     for _ in 0..200 {
         network.send_message(client, SessionMessage::Ping);
     }
-    network.send_message(
-        client,
-        LiveMessage::Witness(sign_part(&network, 1, 1).header),
-    );
+    network.send_message(client, LiveMessage::Show(sign_part(&network, 1, 1).header));
     network.stream_for(&mut encoder, 2);
     assert_eq!(network.relays[11].stats().rate_limited_total, 1);
     assert_eq!(network.count_compromised(), 12);
@@ -232,9 +229,9 @@ fn viewer_that_shows_a_header_past_the_end_of_the_stored_chain_receives_that_end
         let mut rivals = create_stream(&network.create_key(1), sequences, 1).into_iter();
         let checkpoint = rivals.find(|part| is_checkpoint(&part.header)).unwrap();
         let viewer = network.connect_client(find_rank_outside_home_groups(&network));
-        network.send_message(viewer, LiveMessage::Witness(checkpoint.header));
+        network.send_message(viewer, LiveMessage::Show(checkpoint.header));
         network.run_for(SECOND * 2);
-        let expected = LiveMessage::Witness(encoder.parts[5].header.clone());
+        let expected = LiveMessage::Compare(encoder.parts[5].header.clone());
         let messages = network.get_live_messages(viewer);
         assert_eq!(
             messages.collect::<Vec<_>>(),
@@ -256,11 +253,11 @@ fn viewers_that_show_a_header_before_the_stored_chain_has_ended_receive_its_end_
         // The homes have compared the header by the time of the second viewer's claim.
         let viewers = [1, 2].map(|offset| {
             let viewer = network.connect_client(relay_count - offset);
-            network.send_message(viewer, LiveMessage::Witness(checkpoint.header.clone()));
+            network.send_message(viewer, LiveMessage::Show(checkpoint.header.clone()));
             network.run_for(SECOND * 3);
             viewer
         });
-        let expected = LiveMessage::Witness(encoder.parts[4].header.clone());
+        let expected = LiveMessage::Compare(encoder.parts[4].header.clone());
         for viewer in viewers {
             let messages: Vec<_> = network.get_live_messages(viewer).collect();
             assert_eq!(messages, [&expected], "{relay_count} relays");
@@ -318,9 +315,9 @@ fn viewer_receives_the_last_header_of_a_chain_although_its_part_was_not_stored()
     let mut rivals = create_stream(&network.create_key(1), sequences, 1).into_iter();
     let checkpoint = rivals.find(|part| is_checkpoint(&part.header)).unwrap();
     let viewer = network.connect_client(11);
-    network.send_message(viewer, LiveMessage::Witness(checkpoint.header));
+    network.send_message(viewer, LiveMessage::Show(checkpoint.header));
     network.run_for(SECOND * 2);
-    let expected = LiveMessage::Witness(last);
+    let expected = LiveMessage::Compare(last);
     assert!(
         network
             .get_live_messages(viewer)

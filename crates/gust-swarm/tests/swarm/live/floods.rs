@@ -44,7 +44,7 @@ fn show_headers(
     for chunk in headers.chunks(chunk_length) {
         let client = network.connect_client(rank);
         for header in chunk {
-            network.send_message(client, LiveMessage::Witness(header.clone()));
+            network.send_message(client, LiveMessage::Show(header.clone()));
         }
     }
 }

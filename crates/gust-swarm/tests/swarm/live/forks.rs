@@ -77,7 +77,7 @@ fn every_kind_of_rival_marks_every_node_wherever_it_enters() {
                 network.send_message(link, LiveMessage::Header(key.sign_record(rival)));
             } else {
                 let client = network.connect_client(rank);
-                network.send_message(client, LiveMessage::Witness(key.sign_record(rival)));
+                network.send_message(client, LiveMessage::Show(key.sign_record(rival)));
             }
             network.stream_for(&mut encoder, 1);
             assert_eq!(
@@ -188,7 +188,7 @@ fn old_rival_is_found_with_and_without_the_homes() {
         let mut encoder = network.add_encoder(0..5, 0);
         network.stream_for(&mut encoder, age_seconds);
         network.is_reachable = is_reachable;
-        network.send_message(viewer, LiveMessage::Witness(rival.header));
+        network.send_message(viewer, LiveMessage::Show(rival.header));
         network.stream_for(&mut encoder, 1);
         assert_eq!(network.count_compromised(), expected_count);
     }
@@ -206,7 +206,7 @@ fn rival_is_found_without_the_homes_after_the_relay_has_left_the_channel() {
     assert_eq!(network.count_carriers(), 5);
     network.is_reachable = |from, to| (from < 5) == (to < 5);
     let client = network.connect_client(11);
-    network.send_message(client, LiveMessage::Witness(rival.header));
+    network.send_message(client, LiveMessage::Show(rival.header));
     network.stream_for(&mut encoder, 1);
     assert_eq!(network.count_compromised(), 7);
 }
@@ -218,7 +218,7 @@ fn old_rival_shown_to_a_relay_that_never_carried_the_channel_is_found_in_the_arc
     let mut encoder = network.add_encoder(0..5, 0);
     network.stream_for(&mut encoder, 80);
     let client = network.connect_client(11);
-    network.send_message(client, LiveMessage::Witness(rival.header));
+    network.send_message(client, LiveMessage::Show(rival.header));
     network.stream_for(&mut encoder, 1);
     assert_eq!(network.count_compromised(), 12);
 }

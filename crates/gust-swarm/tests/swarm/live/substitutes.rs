@@ -28,7 +28,7 @@ fn assert_proof_after_outage(network: &mut TestNetwork) {
 /// Returns a viewer of the relay at `rank` that has shown `header`.
 fn add_holder(network: &mut TestNetwork, rank: usize, header: &SignedHeader) -> Client {
     let viewer = network.subscribe_client(rank, SubscriptionMode::Control, Start::Keyframe, false);
-    network.send_message(viewer, LiveMessage::Witness(header.clone()));
+    network.send_message(viewer, LiveMessage::Show(header.clone()));
     viewer
 }
 
@@ -164,7 +164,7 @@ fn end_of_a_short_branch_reaches_the_viewers_of_another_relay_once() {
         isolate_homes(&mut network);
         let viewer = add_holder(&mut network, relay_count - 1, checkpoint.unwrap());
         show_header(&mut network, relay_count - 2, &rival);
-        let expected = LiveMessage::Witness(rival);
+        let expected = LiveMessage::Compare(rival);
         for _ in 0..2 {
             network.run_for(Duration::from_secs(4));
             let messages = network.get_live_messages(viewer);
@@ -201,7 +201,7 @@ fn headers_are_not_shared_while_every_home_answers() {
     }
     network.run_for(MEETING_DEADLINE);
     let mut messages = network.get_live_messages(viewer);
-    assert!(!messages.any(|message| matches!(message, LiveMessage::Witness(_))));
+    assert!(!messages.any(|message| matches!(message, LiveMessage::Compare(_))));
 }
 
 #[test]
@@ -221,7 +221,7 @@ fn flood_during_an_outage_sends_a_viewer_at_most_four_headers_a_second() {
     }
     let messages = network.get_live_messages(viewer);
     let count = messages
-        .filter(|message| matches!(message, LiveMessage::Witness(_)))
+        .filter(|message| matches!(message, LiveMessage::Compare(_)))
         .count();
     assert!((1..=40).contains(&count), "{count} headers in 10 s");
 }
@@ -283,7 +283,7 @@ fn replays_do_not_keep_a_recent_header_from_a_viewer() {
             .for_each(|header| show_header(&mut network, 9, header));
         network.run_for(Duration::from_millis(250));
     }
-    let expected = LiveMessage::Witness(rival);
+    let expected = LiveMessage::Compare(rival);
     assert!(
         network
             .get_live_messages(viewer)
