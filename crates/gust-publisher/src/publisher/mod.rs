@@ -324,6 +324,7 @@ impl Publisher {
         }
         self.profile
             .send_record(now, &self.homes, &mut self.output.outbox);
+        self.spool.mark_skipped(now, self.queue.resumed_sequence());
         let is_in_handover = self.queue.is_in_handover(now, &self.homes);
         self.spool
             .handle_tick(now, is_in_handover, &mut self.homes, &mut self.output);

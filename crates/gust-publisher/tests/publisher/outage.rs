@@ -210,3 +210,16 @@ fn an_idle_publisher_sends_each_home_one_message_a_second() {
     );
     assert!(network.dials.len() <= 2);
 }
+
+#[test]
+fn homes_that_forward_nothing_just_after_an_outage_keep_no_substitutes() {
+    let mut encoder = Encoder::start_with(TestNetwork::new(40, 5), |_| {});
+    encoder.stream_for(5);
+    encoder.network.paused_until = encoder.network.now.instant + Duration::from_secs(5);
+    encoder.network.set_behaviour(0..5, Behaviour::Withhold);
+    encoder.stream_for(8);
+    encoder.network.set_behaviour(0..5, Behaviour::Honest);
+    encoder.stream_for(15);
+    assert!(list_publisher_links(&encoder).len() <= HOME_COUNT + 1);
+    encoder.assert_lossless_finish();
+}

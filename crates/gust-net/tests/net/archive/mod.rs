@@ -5,3 +5,4 @@ mod network;
 mod recording;
 mod repair;
 mod saving;
+mod shards;

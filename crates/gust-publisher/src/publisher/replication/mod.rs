@@ -64,6 +64,8 @@ pub(super) struct ReplicationQueue {
     stall_count: u32,
     /// A part expired that no home held, and none has been acknowledged since.
     has_gap: bool,
+    /// Live delivery last resumed at this sequence, and left the earlier ones to the spool.
+    resumed_sequence: u64,
     is_window_full: bool,
 }
 
@@ -130,6 +132,10 @@ impl ReplicationQueue {
 
     pub fn primary(&self) -> Option<ConnectionId> {
         self.primary.map(|(connection, _)| connection)
+    }
+
+    pub fn resumed_sequence(&self) -> u64 {
+        self.resumed_sequence
     }
 
     pub fn budget_mut(&mut self) -> &mut CopyBudget {
@@ -294,6 +300,7 @@ impl ReplicationQueue {
             && let Some(newest) = self.entries.back().map(|entry| entry.part.header.clone())
         {
             let start = newest.keyframe.unwrap_or(newest.position).sequence;
+            self.resumed_sequence = start;
             self.entries
                 .retain(|entry| entry.part.header.position.sequence >= start);
         }
@@ -333,8 +340,9 @@ impl ReplicationQueue {
         // A failover then chooses among the running homes. Their acknowledgements do not tell, since
         // the most distant home's arrive last.
         if let Some(silent_since) = silent_since {
+            let pause = MAX_DELAY * u32::from(homes.is_recovering(now));
             let homes = homes.iter_accepted_mut();
-            homes.for_each(|home| home.send_ping(now, silent_since, outbox));
+            homes.for_each(|home| home.send_ping(now, silent_since.min(now - pause), outbox));
         }
         for &connection in misses.keys() {
             self.progress.entry(connection).or_default().missed_at = now;
@@ -550,9 +558,13 @@ impl ReplicationQueue {
         let changed_at = latest
             .sent_at
             .max(first.acknowledged_at.unwrap_or_default());
-        // A further upload cannot help while a backlog is what delays the first.
+        // A further upload cannot help while a backlog or an overload is what delays the first.
         let is_queued = !entry.is_held() && self.backlog.is_some();
-        if is_queued || now - changed_at < STEP_TIMEOUT || active.len() >= MAX_ACTIVE_COUNT {
+        if is_queued
+            || homes.is_recovering(now)
+            || now - changed_at < STEP_TIMEOUT
+            || active.len() >= MAX_ACTIVE_COUNT
+        {
             return None;
         }
         // Before that age each requester gets one part, so that all are tested at once.

@@ -397,6 +397,18 @@ impl Spool {
         }
     }
 
+    /// Offers the segments before `sequence` at once, since live delivery has skipped them.
+    pub fn mark_skipped(&mut self, now: Instant, sequence: u64) {
+        for (_, segment) in self
+            .segments
+            .range_mut(..sequence)
+            .rev()
+            .take_while(|(_, segment)| !segment.is_overdue)
+        {
+            segment.due_at = segment.due_at.min(Some(now - RECEIPT_TIMEOUT));
+        }
+    }
+
     /// Runs the timers of segments and offers.
     pub fn handle_tick(
         &mut self,
