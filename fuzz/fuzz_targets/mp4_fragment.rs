@@ -20,7 +20,7 @@ fn check_input(input: &[u8]) -> bool {
     let (init, fragments) = input.split_at(moof_offset.unwrap_or(0));
     let mut gateway = HlsGateway::default();
     let (mut output, mut assembler) = (OutputAssembler::default(), FragmentAssembler::default());
-    let mut adapter = PlayerAdapter::for_browser();
+    let mut adapter = PlayerAdapter::for_browser(true);
     fragments
         .chunks(PART_LENGTH)
         .enumerate()

@@ -8,93 +8,194 @@ use axum::extract::{Path, State};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
+use gust_log::{Rendition, RenditionSet};
+use gust_viewer::Play;
 use tokio::sync::watch;
 
 use crate::{FragmentAssembler, Mp4Error, PlayedPart, PlayerAdapter};
 use playlist::Playlist;
 
-/// The URL path of the media playlist.
+/// The URL path of the playlist, which is a master playlist if the stream has renditions.
 pub const PLAYLIST_PATH: &str = "/stream.m3u8";
 
+const PLAYLIST_TYPE: &str = "application/vnd.apple.mpegurl";
 /// How long a playlist request waits for the first segment. Players fail on an empty playlist.
 const FIRST_SEGMENT_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// Collects a viewer's output into HLS segments in memory.
 #[derive(Debug, Default)]
 pub struct HlsGateway {
+    /// The first keyframe decides them, since players read a master playlist only once.
+    variants: watch::Sender<Vec<Variant>>,
+}
+
+#[derive(Debug, Default)]
+struct Variant {
+    /// `None` for the only variant of a gateway.
+    rendition: Option<Rendition>,
     assembler: FragmentAssembler,
     adapter: PlayerAdapter,
-    playlist: watch::Sender<Playlist>,
+    playlist: Playlist,
 }
+
+type Variants = watch::Receiver<Vec<Variant>>;
 
 impl HlsGateway {
     /// Returns the HTTP routes of the playlist and its segments.
     pub fn build_router(&self) -> axum::Router {
         axum::Router::new()
             .route(PLAYLIST_PATH, get(serve_playlist))
-            .route("/{name}", get(serve_segment))
+            .route(
+                "/{name}",
+                get(async |state, Path(name)| serve_file(state, Path((0, name))).await),
+            )
+            .route("/{variant}/{name}", get(serve_file))
             // Pages of any origin may play the stream, which is public.
             .layer(axum::middleware::map_response(
                 async |response: Response| ([(header::ACCESS_CONTROL_ALLOW_ORIGIN, "*")], response),
             ))
-            .with_state(self.playlist.subscribe())
+            .with_state(self.variants.subscribe())
     }
 
-    /// Adds a verified part.
+    /// Adds a played part. If the viewer receives every rendition, each becomes a variant.
+    pub fn push_play(&mut self, play: &Play) -> Result<(), Mp4Error> {
+        let is_complete = play.part.renditions() == RenditionSet::ALL;
+        let manifest = play
+            .rendition
+            .as_ref()
+            .filter(|_| is_complete)
+            .map(|played| &played.manifest);
+        let renditions = manifest.map_or(&[][..], |manifest| &manifest.renditions);
+        self.push_variants(renditions, |variant_index, variant| {
+            let (Some(manifest), Some(rendition)) = (manifest, &variant.rendition) else {
+                return PlayedPart::from(play);
+            };
+            // A rendition that has left the stream is replaced by the nearest with video.
+            let video_count = renditions
+                .iter()
+                .filter(|rendition| rendition.height > 0)
+                .count();
+            let index = manifest
+                .find_index(&rendition.name)
+                .unwrap_or(variant_index.min(video_count.saturating_sub(1)));
+            // Segments end at the keyframes that all variants share.
+            PlayedPart {
+                is_keyframe: play.part.header.flags.is_keyframe,
+                ..PlayedPart::from_rendition(&play.part, index)
+            }
+        })
+    }
+
+    /// Adds a verified part of a stream with one quality.
     pub fn push_part(&mut self, part: PlayedPart) -> Result<(), Mp4Error> {
-        let fragments = self.assembler.push_part(part)?.into_iter();
-        for fragment in fragments.filter_map(|fragment| self.adapter.adapt_fragment(fragment)) {
-            self.playlist
-                .send_modify(|playlist| playlist.push_fragment(&fragment));
-        }
-        Ok(())
+        self.push_variants(&[], |_, _| part.clone())
     }
 
     /// Marks the next segment as a discontinuity.
     pub fn handle_gap(&mut self) {
-        self.assembler.handle_gap();
+        self.update_variants(|variant| variant.assembler.handle_gap());
     }
 
     /// Stops serving everything added so far, after a revocation or a conflict.
     pub fn discard_segments(&mut self) {
-        self.assembler.handle_gap();
-        self.playlist.send_modify(Playlist::discard_segments);
+        self.handle_gap();
+        self.update_variants(|variant| variant.playlist.discard_segments());
     }
 
-    /// Ends the playlist, after the signed end of the stream.
+    /// Ends the playlists, after the signed end of the stream.
     pub fn end_stream(&mut self) {
-        self.playlist.send_modify(Playlist::end_stream);
+        self.update_variants(|variant| variant.playlist.end_stream());
+    }
+
+    fn update_variants(&self, update: impl Fn(&mut Variant)) {
+        self.variants
+            .send_modify(|variants| variants.iter_mut().for_each(update));
+    }
+
+    fn push_variants(
+        &self,
+        renditions: &[Rendition],
+        select_part: impl Fn(usize, &Variant) -> PlayedPart,
+    ) -> Result<(), Mp4Error> {
+        let mut result = Ok(());
+        self.variants.send_modify(|variants| {
+            let is_start = |part: PlayedPart| part.is_keyframe && !part.payload.is_empty();
+            if variants.is_empty() && is_start(select_part(0, &Variant::default())) {
+                let create_variant = |index| Variant {
+                    rendition: renditions.get(index).cloned(),
+                    ..Variant::default()
+                };
+                variants.extend((0..renditions.len().max(1)).map(create_variant));
+            }
+            for (index, variant) in variants.iter_mut().enumerate() {
+                match variant.assembler.push_part(select_part(index, variant)) {
+                    Ok(fragments) => (fragments.into_iter())
+                        .filter_map(|fragment| variant.adapter.adapt_fragment(fragment))
+                        .for_each(|fragment| variant.playlist.push_fragment(&fragment)),
+                    Err(error) => result = Err(error),
+                }
+            }
+        });
+        result
     }
 }
 
-async fn serve_playlist(State(mut playlist): State<watch::Receiver<Playlist>>) -> Response {
-    let playable = playlist.wait_for(Playlist::is_playable);
-    match tokio::time::timeout(FIRST_SEGMENT_TIMEOUT, playable).await {
-        Ok(Ok(playlist)) => build_response("application/vnd.apple.mpegurl", playlist.to_string()),
-        _ => (
+async fn serve_playlist(State(mut variants): State<Variants>) -> Response {
+    let playable = variants.wait_for(|variants| {
+        variants
+            .first()
+            .is_some_and(|first| first.playlist.is_playable())
+    });
+    let Ok(Ok(variants)) = tokio::time::timeout(FIRST_SEGMENT_TIMEOUT, playable).await else {
+        return (
             StatusCode::SERVICE_UNAVAILABLE,
             "no verified video is available\n",
         )
-            .into_response(),
+            .into_response();
+    };
+    let format_entry = |(index, variant): (usize, &Variant)| {
+        let resolution = match variant
+            .rendition
+            .as_ref()
+            .filter(|_| variant.playlist.is_playable())?
+        {
+            Rendition { height: 0, .. } => String::new(),
+            Rendition { width, height, .. } => format!(",RESOLUTION={width}x{height}"),
+        };
+        Some(format!(
+            "#EXT-X-STREAM-INF:{}{resolution}\n{index}{PLAYLIST_PATH}\n",
+            variant.playlist.format_attributes()
+        ))
+    };
+    let entries: String = variants
+        .iter()
+        .enumerate()
+        .filter_map(format_entry)
+        .collect();
+    match entries.is_empty() {
+        true => build_response(PLAYLIST_TYPE, variants[0].playlist.to_string()),
+        false => build_response(PLAYLIST_TYPE, format!("#EXTM3U\n{entries}")),
     }
 }
 
-async fn serve_segment(
-    State(playlist): State<watch::Receiver<Playlist>>,
-    Path(name): Path<String>,
+async fn serve_file(
+    State(variants): State<Variants>,
+    Path((index, name)): Path<(usize, String)>,
 ) -> Response {
-    match find_segment(&playlist.borrow(), &name) {
-        Some(data) => build_response("video/mp4", data),
-        None => StatusCode::NOT_FOUND.into_response(),
-    }
-}
-
-fn find_segment(playlist: &Playlist, name: &str) -> Option<bytes::Bytes> {
-    match name.split_once('.')? {
-        (number, "m4s") => playlist.get_segment(number.parse().ok()?),
-        (number, "mp4") => playlist.get_init(number.parse().ok()?),
-        _ => None,
-    }
+    let variants = variants.borrow();
+    let response = variants.get(index).and_then(|Variant { playlist, .. }| {
+        Some(match name.split_once('.')? {
+            (_, "m3u8") => build_response(PLAYLIST_TYPE, playlist.to_string()),
+            (number, "m4s") => {
+                build_response("video/mp4", playlist.get_segment(number.parse().ok()?)?)
+            }
+            (number, "mp4") => {
+                build_response("video/mp4", playlist.get_init(number.parse().ok()?)?)
+            }
+            _ => return None,
+        })
+    });
+    response.unwrap_or(StatusCode::NOT_FOUND.into_response())
 }
 
 /// Nothing is cacheable: a revocation withdraws segments, and each run numbers them from zero.

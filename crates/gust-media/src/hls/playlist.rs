@@ -32,6 +32,7 @@ pub(super) struct Playlist {
     open_data: Vec<u8>,
     /// The number of the first segment in the playlist.
     first_listed_number: u64,
+    mime_type: String,
     is_ended: bool,
 }
 
@@ -64,6 +65,7 @@ impl Playlist {
         }
         self.open_info.discontinuity_number += u64::from(is_discontinuity);
         self.open_info.init_number += u64::from(fragment.has_new_init);
+        self.mime_type.clone_from(&fragment.init.mime_type);
         self.open_info.init = fragment.init.data.clone();
         self.open_info.duration += duration;
         self.open_data.extend_from_slice(&data);
@@ -82,6 +84,18 @@ impl Playlist {
     /// Returns whether a player can start on this playlist.
     pub fn is_playable(&self) -> bool {
         self.is_ended || !self.segments.is_empty()
+    }
+
+    /// Returns the `BANDWIDTH` and `CODECS` attributes of this playlist in a master playlist.
+    pub fn format_attributes(&self) -> String {
+        let get_rate = |(info, data): &(SegmentInfo, Bytes)| {
+            8000 * data.len() as u128 / info.duration.max(MIN_SEGMENT_DURATION).as_millis()
+        };
+        let codecs = self.mime_type.split_once('=').unwrap_or_default().1;
+        format!(
+            "BANDWIDTH={},CODECS={codecs}",
+            self.segments.iter().map(get_rate).max().unwrap_or(0)
+        )
     }
 
     pub fn get_segment(&self, number: u64) -> Option<Bytes> {

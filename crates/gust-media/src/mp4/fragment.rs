@@ -30,6 +30,13 @@ pub(crate) struct Sample {
 }
 
 impl Sample {
+    #[cfg(not(target_arch = "wasm32"))]
+    pub fn append_data(&mut self, data: &[u8]) {
+        let mut buffer = bytes::BytesMut::from(std::mem::take(&mut self.data));
+        buffer.extend_from_slice(data);
+        self.data = buffer.freeze();
+    }
+
     pub fn from_audio(data: Bytes, duration: u32) -> Self {
         Self {
             data,

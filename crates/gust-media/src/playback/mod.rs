@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use gust_log::{Manifest, VerifiedPart};
+use gust_viewer::Play;
 
 use crate::mp4::boxes::BoxBody;
 use crate::mp4::{InitSegment, Mp4Error, Run, Sample, Track, decode_fragment, encode_fragment};
@@ -52,6 +53,20 @@ impl PlayedPart {
             needs_init: part.header.init_hash.is_some(),
             init,
         }
+    }
+}
+
+impl From<&Play> for PlayedPart {
+    /// Selects the played rendition. Each of its keyframes has its init, since a switch can be there.
+    fn from(play: &Play) -> Self {
+        let Some(rendition) = &play.rendition else {
+            return Self::from(&play.part);
+        };
+        let part = Self::from_rendition(&play.part, rendition.index);
+        let init = part
+            .is_keyframe
+            .then(|| rendition.get_description().init.clone());
+        Self { init, ..part }
     }
 }
 
@@ -144,7 +159,7 @@ impl FragmentAssembler {
             self.entry_time = None;
             self.splicer.request_splice();
         }
-        if part.is_keyframe && !part.payload.is_empty() {
+        if part.is_keyframe && (!part.payload.is_empty() || part.init.is_some()) {
             self.start_keyframe(part.init)?;
         }
         let Some(init) = self.init.clone().filter(|_| self.is_synchronized) else {

@@ -59,7 +59,11 @@ impl Splicer {
                 (ns + 1) * i128::from(timescale) / NANOS_PER_SECOND + 1
             });
             run.start = start.max(earliest).min(u64::MAX.into()) as u64;
-            absorb_delay(run, (earliest - start).clamp(0, i32::MAX.into()) as u32);
+            absorb_delay(
+                run,
+                index == 0,
+                (earliest - start).clamp(0, i32::MAX.into()) as u32,
+            );
             let last_duration = run.samples.last().map_or(0, |sample| sample.duration);
             self.last_sample_starts_ns[index] = Some(convert_to_ns(
                 run.get_end().saturating_sub(last_duration.into()),
@@ -85,9 +89,13 @@ impl Splicer {
 }
 
 /// Shortens the first samples of a run that starts `delay` late, so that the later ones are on time.
-/// This happens to a track that starts earlier than the fragment at a splice, but arrives after it.
-fn absorb_delay(run: &mut Run, mut delay: u32) {
+/// Pictures keep their presentation times. This happens at a switch to a rendition with B-frames, and
+/// to a track that starts earlier than the fragment at a splice but arrives after it.
+fn absorb_delay(run: &mut Run, is_video: bool, mut delay: u32) {
     for sample in &mut run.samples {
+        if is_video {
+            sample.composition_offset = sample.composition_offset.saturating_sub_unsigned(delay);
+        }
         let reduction = delay.min(sample.duration.saturating_sub(1));
         sample.duration -= reduction;
         delay -= reduction;

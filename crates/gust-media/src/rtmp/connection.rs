@@ -6,8 +6,9 @@ use std::time::{Duration, Instant};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
+use super::transcoder::Transcoders;
 use super::{IngestConfig, IngestEvent, Session, SessionError, SessionEvent};
 use crate::transmux::{STILL_TIMEOUT, TransmuxError, Transmuxer};
 
@@ -15,6 +16,8 @@ use crate::transmux::{STILL_TIMEOUT, TransmuxError, Transmuxer};
 const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// Bounds a write to a client that does not read, and the wait for a client to close.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Bounds the wait for the transcoders' last pictures.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 const READ_BUFFER_SIZE: usize = 32 << 10;
 
 /// Why a connection was closed.
@@ -37,6 +40,7 @@ pub(super) struct Connection {
     read_buffer: Vec<u8>,
     session: Session,
     transmuxer: Transmuxer,
+    transcoders: Transcoders,
     events: mpsc::Sender<IngestEvent>,
 }
 
@@ -47,12 +51,15 @@ impl Connection {
         config: &IngestConfig,
         events: mpsc::Sender<IngestEvent>,
     ) -> Self {
+        let mut transmuxer = Transmuxer::new(config.fragment_duration);
+        transmuxer.set_transcoded_heights(&config.transcoded_heights);
         Self {
             socket,
             address,
             read_buffer: vec![0; READ_BUFFER_SIZE],
             session: Session::new(&config.stream_key),
-            transmuxer: Transmuxer::new(config.fragment_duration),
+            transmuxer,
+            transcoders: Transcoders::new(config.fragment_duration),
             events,
         }
     }
@@ -79,6 +86,7 @@ impl Connection {
     pub async fn forward_stream(mut self, stop: oneshot::Receiver<()>) {
         self.emit_event(IngestEvent::Connected(self.address)).await;
         let error = self.transmux_until(stop).await.err();
+        let _ = timeout(DRAIN_TIMEOUT, self.drain_transcoders()).await;
         self.transmuxer.flush();
         self.emit_chunks().await;
         let reason = error.as_ref().map(ToString::to_string);
@@ -114,15 +122,35 @@ impl Connection {
                 };
                 self.transmuxer.push_tag(tag, Instant::now())?;
             }
+            self.feed_transcoders();
             self.emit_chunks().await;
             self.write_output().await?;
             tokio::select! {
                 _ = &mut stop => return Ok(()),
-                result = timeout(STILL_TIMEOUT, self.read_input()) => match result {
-                    Ok(length) => if length? == 0 { return Ok(()) },
-                    Err(_) => self.transmuxer.handle_timeout(Instant::now()),
+                Some((height, output)) = self.transcoders.receive_output() => {
+                    self.transmuxer.push_transcoded(height, output, Instant::now());
+                }
+                length = self.socket.read(&mut self.read_buffer), if !self.transmuxer.is_backlogged() => match length? {
+                    0 => return Ok(()),
+                    length => self.session.push_input(&self.read_buffer[..length]),
                 },
+                () = sleep(STILL_TIMEOUT) => self.transmuxer.handle_timeout(Instant::now()),
             }
+        }
+    }
+
+    fn feed_transcoders(&mut self) {
+        while let Some(picture) = self.transmuxer.poll_source_picture() {
+            self.transcoders.push_picture(picture);
+        }
+    }
+
+    async fn drain_transcoders(&mut self) {
+        self.feed_transcoders();
+        self.transcoders.close_inputs();
+        while let Some((height, output)) = self.transcoders.receive_output().await {
+            self.transmuxer
+                .push_transcoded(height, output, Instant::now());
         }
     }
 

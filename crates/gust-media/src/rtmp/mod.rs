@@ -6,6 +6,7 @@
 mod chunk;
 mod connection;
 mod session;
+mod transcoder;
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -18,6 +19,7 @@ use crate::transmux::{MediaChunk, StreamFormat, TransmuxWarning};
 use connection::Connection;
 pub use connection::ConnectionError;
 pub use session::{Session, SessionError, SessionEvent};
+pub use transcoder::check_ffmpeg;
 
 /// Connections that have not presented the stream key yet. Past it the oldest is closed, so idle
 /// sockets cannot lock the encoder out.
@@ -34,6 +36,8 @@ pub struct IngestConfig {
     pub stream_key: String,
     /// The media time after which a fragment is cut.
     pub fragment_duration: Duration,
+    /// The heights of the renditions that a local ffmpeg adds.
+    pub transcoded_heights: Vec<u16>,
 }
 
 /// What happened at the RTMP server. Events of consecutive encoders never interleave.

@@ -5,6 +5,7 @@ use mp4_atom::{self as atom, Atom, esds};
 
 use super::report::TransmuxError;
 use crate::aac::AacConfig;
+use crate::mp4::encode_init;
 
 pub(super) const VIDEO_TRACK_ID: u32 = 1;
 pub(super) const AUDIO_TRACK_ID: u32 = 2;
@@ -121,6 +122,15 @@ impl TrackFormat {
             resolution,
         })
     }
+}
+
+/// Returns the initialization segment of the given tracks.
+pub(super) fn encode_formats(video: Option<&TrackFormat>, audio: Option<&TrackFormat>) -> Bytes {
+    let formats = [(VIDEO_TRACK_ID, video), (AUDIO_TRACK_ID, audio)];
+    let tracks = formats
+        .iter()
+        .filter_map(|&(id, format)| Some((id, &format?.data[..])));
+    encode_init(&tracks.collect::<Vec<_>>())
 }
 
 fn build_track(track_id: u32, timescale: u32, handler: &[u8; 4], codec: atom::Codec) -> atom::Trak {

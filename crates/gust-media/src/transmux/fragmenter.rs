@@ -3,12 +3,10 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
-
 use super::format::{AUDIO_TRACK_ID, TrackFormat, VIDEO_TRACK_ID};
 use super::picture::{Picture, PictureKind};
 use super::timing::{AudioClock, VideoClock};
-use crate::mp4::{Run, Sample, encode_fragment, encode_init};
+use crate::mp4::{Run, Sample};
 
 /// The newest picture is published this long after its arrival, even if none has followed.
 pub(crate) const STILL_TIMEOUT: Duration = Duration::from_millis(400);
@@ -21,20 +19,18 @@ const AUDIO_ONLY_KEYFRAME_INTERVAL_MS: u64 = 1000;
 /// After this much audio without a picture, new viewers start with the audio alone.
 const VIDEO_TIMEOUT_MS: u64 = 30_000;
 
-/// One fragment, ready to be signed.
-#[derive(Debug, Clone)]
-pub struct MediaChunk {
-    /// One `moof` and its `mdat`.
-    pub data: Bytes,
-    /// The initialization segment that decodes `data`. It changes only at a keyframe.
-    pub init: Bytes,
-    /// Playback can start at this chunk, if only with its audio.
+/// The samples of one fragment.
+#[derive(Debug)]
+pub(super) struct Cut {
+    /// Counts from 1.
+    pub sequence_number: u32,
+    pub video: Option<Run>,
+    pub audio: Option<Run>,
+    /// The formats change only at a keyframe.
+    pub video_format: Option<TrackFormat>,
+    pub audio_format: Option<TrackFormat>,
     pub is_keyframe: bool,
-    /// This is the first chunk of an encoder connection, so its timestamps restart.
-    pub is_discontinuity: bool,
-    /// When the oldest frame of the chunk arrived.
     pub captured_at: Instant,
-    /// The decode time of the first frame.
     pub media_time: Duration,
 }
 
@@ -54,12 +50,13 @@ pub(super) struct Fragmenter {
     video_clock: VideoClock,
     audio: PendingTrack,
     audio_clock: AudioClock,
-    init: Bytes,
+    /// The formats of the last cut.
+    formats: [Option<TrackFormat>; 2],
     fragment_count: u64,
     last_picture_ms: Option<u64>,
     last_keyframe_ms: Option<u64>,
     keyframe_interval_ms: u64,
-    chunks: VecDeque<MediaChunk>,
+    cuts: VecDeque<Cut>,
 }
 
 impl Fragmenter {
@@ -70,8 +67,8 @@ impl Fragmenter {
         }
     }
 
-    pub fn poll_chunk(&mut self) -> Option<MediaChunk> {
-        self.chunks.pop_front()
+    pub fn poll_cut(&mut self) -> Option<Cut> {
+        self.cuts.pop_front()
     }
 
     pub fn get_format(&self) -> StreamFormat {
@@ -85,8 +82,22 @@ impl Fragmenter {
         }
     }
 
+    pub fn get_last_picture_ms(&self) -> Option<u64> {
+        self.last_picture_ms
+    }
+
     pub fn has_picture(&self) -> bool {
         self.last_picture_ms.is_some()
+    }
+
+    /// Returns the format, the decode time and the sample of the picture that was pushed last.
+    pub fn get_newest_picture(&self) -> Option<(&TrackFormat, u64, &Sample)> {
+        let newest = self.video.samples.last()?;
+        Some((
+            self.video.format.as_ref()?,
+            newest.decode_time,
+            &newest.sample,
+        ))
     }
 
     /// Declares a video track whose first keyframe has not arrived.
@@ -229,30 +240,30 @@ impl Fragmenter {
         else {
             return;
         };
-        let formats = [
-            (VIDEO_TRACK_ID, &self.video.format),
-            (AUDIO_TRACK_ID, &self.audio.format),
-        ];
-        let tracks = formats
-            .iter()
-            .filter_map(|(id, format)| Some((*id, &format.as_ref()?.data[..])));
-        let init = encode_init(&tracks.collect::<Vec<_>>());
+        let formats = [self.video.format.clone(), self.audio.format.clone()];
         let is_keyframe = match (&video, &audio) {
             (Some((run, _)), _) => run.samples[0].is_sync,
             (None, run) => run
                 .as_ref()
                 .is_some_and(|(run, _)| self.select_audio_keyframe(run)),
-        } || init != self.init;
-        self.init = init;
+        } || formats != self.formats;
+        self.formats = formats.clone();
         self.fragment_count += 1;
-        let runs: Vec<Run> = video.into_iter().chain(audio).map(|(run, _)| run).collect();
-        self.chunks.push_back(MediaChunk {
-            data: encode_fragment(self.fragment_count as u32, &runs),
-            init: self.init.clone(),
+        let ([video_format, audio_format], [video, audio]) =
+            (formats, [video, audio].map(|run| run.map(|(run, _)| run)));
+        let media_time_ms = video
+            .as_ref()
+            .or(audio.as_ref())
+            .map_or(0, |run| self.convert_start_to_ms(run));
+        self.cuts.push_back(Cut {
+            sequence_number: self.fragment_count as u32,
+            video,
+            audio,
+            video_format,
+            audio_format,
             is_keyframe,
-            is_discontinuity: self.fragment_count == 1,
             captured_at,
-            media_time: Duration::from_millis(self.convert_start_to_ms(&runs[0])),
+            media_time: Duration::from_millis(media_time_ms),
         });
     }
 
@@ -318,9 +329,7 @@ impl PendingTrack {
         let Some(newest) = self.samples.last_mut().filter(|_| !is_full) else {
             return false;
         };
-        let mut buffer = bytes::BytesMut::from(std::mem::take(&mut newest.sample.data));
-        buffer.extend_from_slice(data);
-        newest.sample.data = buffer.freeze();
+        newest.sample.append_data(data);
         self.size += data.len();
         true
     }

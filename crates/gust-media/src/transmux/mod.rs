@@ -1,7 +1,7 @@
 //! Converts FLV tags to fragmented MP4, without transcoding and without I/O.
 //!
 //! ```text
-//! flv (packets) -> video, audio (samples) -> timing (one timeline) -> fragmenter (chunks)
+//! flv (packets) -> video, audio (samples) -> timing -> fragmenter (cuts) -> renditions (chunks)
 //! ```
 
 mod audio;
@@ -10,23 +10,34 @@ mod format;
 mod fragmenter;
 mod h264;
 mod picture;
+mod renditions;
 mod report;
 mod timing;
 mod video;
 
+use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
+
+use crate::mp4::{Run, encode_fragment};
 use audio::AudioParser;
 use flv::{Content, Packet};
 pub use flv::{Tag, TagKind};
+use format::{VIDEO_TRACK_ID, encode_formats};
 use fragmenter::Fragmenter;
 pub(crate) use fragmenter::STILL_TIMEOUT;
-pub use fragmenter::{MediaChunk, StreamFormat};
+pub use fragmenter::StreamFormat;
 use picture::PictureKind;
+pub use renditions::MediaChunk;
+use renditions::{RenditionMuxer, TrackSource};
 use report::Warnings;
 pub use report::{TransmuxError, TransmuxWarning};
 use timing::Timeline;
 use video::VideoParser;
+
+/// Most renditions that a transcoder may add.
+pub const MAX_TRANSCODED_COUNT: usize = renditions::MAX_SECONDARY_COUNT;
 
 /// Frames that wait for a late sequence header: about one second.
 const MAX_WAITING_FRAMES: usize = 40;
@@ -45,7 +56,25 @@ pub struct Transmuxer {
     skipped_picture_count: usize,
     timeline: Timeline,
     fragmenter: Fragmenter,
+    secondary_parsers: BTreeMap<TrackSource, VideoParser>,
+    /// Frames of further tracks that precede the first of the main track.
+    early_frames: Vec<Arrival>,
+    transcoded_heights: Vec<u16>,
+    source_pictures: VecDeque<SourcePicture>,
+    muxer: RenditionMuxer,
     warnings: Warnings,
+}
+
+/// A picture of the main track, as input for a transcoder.
+#[derive(Debug)]
+pub(crate) struct SourcePicture {
+    /// The initialization segment of the video alone, and a fragment with this picture.
+    pub init: Bytes,
+    pub fragment: Bytes,
+    pub is_sync: bool,
+    pub time_ms: u64,
+    /// The renditions to produce.
+    pub heights: Vec<u16>,
 }
 
 #[derive(Debug)]
@@ -64,6 +93,46 @@ impl Transmuxer {
         }
     }
 
+    /// Makes the stream wait for transcoded renditions of these heights, if they are below the source's.
+    pub(crate) fn set_transcoded_heights(&mut self, heights: &[u16]) {
+        self.transcoded_heights = heights.to_vec();
+    }
+
+    pub(crate) fn poll_source_picture(&mut self) -> Option<SourcePicture> {
+        self.source_pictures.pop_front()
+    }
+
+    /// Adds the output of the transcoder for `height`, which has the times of its input.
+    pub(crate) fn push_transcoded(
+        &mut self,
+        height: u16,
+        output: Result<Tag, String>,
+        now: Instant,
+    ) {
+        let result = output.and_then(|tag| {
+            // RTMP timestamps wrap, and the source's times do not.
+            let reference_ms = self.fragmenter.get_last_picture_ms().unwrap_or(0);
+            let step_ms = tag.timestamp_ms.wrapping_sub(reference_ms as u32) as i32;
+            let time_ms = reference_ms.saturating_add_signed(step_ms.into());
+            let push_packet = |packet| {
+                self.push_secondary(TrackSource::Transcoder(height), &packet, Some(time_ms))
+            };
+            let result = flv::parse_tag(&tag)
+                .and_then(|packets| packets.into_iter().try_for_each(push_packet));
+            result.map_err(|error| error.to_string())
+        });
+        if let Err(cause) = result {
+            self.warnings
+                .add_warning(TransmuxWarning::TranscoderFailed(height, cause));
+        }
+        self.encode_cuts(Some(now));
+    }
+
+    /// Returns whether input should pause until the transcoders have caught up.
+    pub(crate) fn is_backlogged(&self) -> bool {
+        !self.transcoded_heights.is_empty() && self.muxer.is_backlogged()
+    }
+
     /// Adds a tag that arrived at `now`. A malformed tag is skipped with a warning.
     pub fn push_tag(&mut self, tag: Tag, now: Instant) -> Result<(), TransmuxError> {
         let result = flv::parse_tag(&tag).and_then(|packets| {
@@ -78,7 +147,7 @@ impl Transmuxer {
                 )
             })
         });
-        self.fragmenter.handle_timeout(now);
+        self.handle_timeout(now);
         if self.timeline.has_different_bases() {
             self.warnings
                 .add_warning(TransmuxWarning::DifferentTimeBases);
@@ -94,6 +163,7 @@ impl Transmuxer {
     /// Emits the frames that have waited too long for a successor. Call it while no tag arrives.
     pub fn handle_timeout(&mut self, now: Instant) {
         self.fragmenter.handle_timeout(now);
+        self.encode_cuts(Some(now));
     }
 
     /// Emits every pending frame, at the end of the stream.
@@ -105,11 +175,12 @@ impl Transmuxer {
             }
         }
         self.fragmenter.flush();
+        self.encode_cuts(None);
     }
 
     /// Returns the next finished chunk.
     pub fn poll_chunk(&mut self) -> Option<MediaChunk> {
-        self.fragmenter.poll_chunk()
+        self.muxer.poll_chunk()
     }
 
     /// Returns the next warning for the streamer.
@@ -122,9 +193,99 @@ impl Transmuxer {
         self.fragmenter.get_format()
     }
 
+    fn encode_cuts(&mut self, now: Option<Instant>) {
+        while let Some(cut) = self.fragmenter.poll_cut() {
+            self.muxer.push_cut(cut);
+        }
+        self.muxer.encode_cuts(now, &mut self.warnings);
+    }
+
+    fn push_secondary_arrival(&mut self, arrival: Arrival) -> Result<(), TransmuxError> {
+        let time_ms = self.timeline.follow_video(arrival.timestamp_ms);
+        if arrival.packet.content != Content::Config
+            && time_ms.is_none()
+            && self.early_frames.len() < MAX_WAITING_FRAMES
+        {
+            self.early_frames.push(arrival);
+            return Ok(());
+        }
+        self.push_secondary(
+            TrackSource::Encoder(arrival.packet.track_id),
+            &arrival.packet,
+            time_ms,
+        )
+    }
+
+    fn push_secondary(
+        &mut self,
+        source: TrackSource,
+        packet: &Packet,
+        time_ms: Option<u64>,
+    ) -> Result<(), TransmuxError> {
+        let picture = self
+            .secondary_parsers
+            .entry(source)
+            .or_default()
+            .push_packet(packet, &mut self.warnings)?;
+        if let (
+            Content::Frame {
+                composition_offset_ms,
+                ..
+            },
+            Some(time_ms),
+            false,
+        ) = (packet.content, time_ms, picture.data.is_empty())
+        {
+            self.muxer
+                .push_picture(source, picture, time_ms, composition_offset_ms);
+        }
+        Ok(())
+    }
+
+    /// Queues the newest picture for the transcoders. The first decides which are needed.
+    fn queue_source_picture(&mut self, is_first: bool) {
+        let Some((format, time_ms, sample)) = self
+            .fragmenter
+            .get_newest_picture()
+            .filter(|_| !self.transcoded_heights.is_empty())
+        else {
+            return;
+        };
+        if is_first {
+            self.transcoded_heights.retain(|&height| {
+                let is_lower = format
+                    .resolution
+                    .is_some_and(|(_, source_height)| height < source_height);
+                if !is_lower {
+                    self.warnings
+                        .add_warning(TransmuxWarning::NeedlessRendition(height));
+                }
+                is_lower && self.muxer.declare_track(TrackSource::Transcoder(height))
+            });
+        }
+        // A picture is queued again with each further slice, and replaces the incomplete one.
+        self.source_pictures
+            .pop_back_if(|previous| previous.time_ms == time_ms);
+        let run = Run {
+            track_id: VIDEO_TRACK_ID,
+            start: time_ms,
+            samples: vec![sample.clone()],
+        };
+        self.source_pictures.push_back(SourcePicture {
+            init: encode_formats(Some(format), None),
+            fragment: encode_fragment(1, &[run]),
+            is_sync: sample.is_sync,
+            time_ms,
+            heights: self.transcoded_heights.clone(),
+        });
+    }
+
     fn push_packet(&mut self, kind: TagKind, arrival: Arrival) -> Result<(), TransmuxError> {
         let track_id = arrival.packet.track_id;
         if *self.track_ids[kind as usize].get_or_insert(track_id) != track_id {
+            if kind == TagKind::Video && self.muxer.declare_track(TrackSource::Encoder(track_id)) {
+                return self.push_secondary_arrival(arrival);
+            }
             self.warnings
                 .add_warning(TransmuxWarning::ExtraTrack(get_kind_name(kind), track_id));
             return Ok(());
@@ -205,6 +366,10 @@ impl Transmuxer {
         if has_started || matches!(picture.kind, PictureKind::Sync(_)) {
             self.fragmenter
                 .push_picture(picture, time_ms, offset_ms, arrival.received_at);
+            self.queue_source_picture(!has_started);
+            for arrival in std::mem::take(&mut self.early_frames) {
+                self.push_secondary_arrival(arrival)?;
+            }
         } else {
             self.skipped_picture_count += 1;
             if self.skipped_picture_count == MAX_WAITING_FRAMES {

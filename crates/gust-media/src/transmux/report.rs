@@ -69,7 +69,21 @@ pub enum TransmuxWarning {
     MissingKeyframe,
     #[error("the encoder sent a malformed {0} message, which was skipped")]
     MalformedTag(&'static str),
-    #[error("{0} track {1} is not published; viewers get only the first {0} track")]
+    #[error(
+        "{0} is late or has stopped, so viewers do without it for now; if it is transcoded, the machine may be too slow"
+    )]
+    LateRendition(String),
+    #[error(
+        "{0} has no keyframes at those of the first track, so viewers do without it; give every track the same keyframe interval, without scene detection"
+    )]
+    UnalignedKeyframes(String),
+    #[error("the {0}p rendition is not produced, because the encoder's picture is no higher")]
+    NeedlessRendition(u16),
+    #[error("ffmpeg failed to produce the {0}p rendition: {1}")]
+    TranscoderFailed(u16, String),
+    #[error(
+        "{0} track {1} is not published; a stream has one audio track and up to seven video tracks"
+    )]
     ExtraTrack(&'static str, u8),
     #[error(
         "the timestamps of audio and video have different bases; the tracks are aligned by arrival"

@@ -47,6 +47,24 @@ impl Timeline {
         self.has_different_bases
     }
 
+    /// Returns the time of a further video track, which follows the clock of the main one.
+    pub fn follow_video(&self, timestamp_ms: u32) -> Option<u64> {
+        let last = self.tracks[TagKind::Video as usize]?;
+        let get_step = |offset: u32| {
+            i64::from(
+                timestamp_ms
+                    .wrapping_add(offset)
+                    .wrapping_sub(last.time_ms as u32) as i32,
+            )
+        };
+        let mut steps = [last.offset]
+            .into_iter()
+            .chain(self.offsets.iter().copied())
+            .map(get_step);
+        let step_ms = steps.find(|step_ms| step_ms.abs() <= 10 * MAX_SKEW_MS)?;
+        Some((last.time_ms + step_ms).max(0) as u64)
+    }
+
     pub fn map_timestamp(&mut self, kind: TagKind, timestamp_ms: u32, now: Instant) -> u64 {
         let own = self.tracks[kind as usize];
         let (earliest_ms, expected_ms, latest_ms) = match own.or(self.tracks[1 - kind as usize]) {

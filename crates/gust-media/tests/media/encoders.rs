@@ -425,10 +425,6 @@ fn the_streamer_is_told_what_is_skipped() {
             add_tag(b"\x27\x01\0\0\0\0\0\x10\0\x41"),
             "malformed video message",
         ),
-        (
-            add_tag(b"\xa6\x03avc1\x01frame"),
-            "video track 1 is not published",
-        ),
     ] {
         let (chunks, warnings) = transmux_with_warnings(tags);
         assert!(warnings.contains(expected), "{warnings}");
@@ -491,7 +487,10 @@ fn a_join_in_an_open_group_of_pictures_decodes_cleanly() {
 }
 
 fn adapt_parts(parts: Vec<PlayedPart>) -> Vec<u8> {
-    let (mut assembler, mut adapter) = (FragmentAssembler::default(), PlayerAdapter::for_browser());
+    let (mut assembler, mut adapter) = (
+        FragmentAssembler::default(),
+        PlayerAdapter::for_browser(true),
+    );
     let fragments = parts
         .into_iter()
         .flat_map(|part| assembler.push_part(part).unwrap());

@@ -3,6 +3,7 @@
 mod encoders;
 mod hls;
 mod playback;
+mod renditions;
 mod rtmp;
 mod support;
 mod transmux;

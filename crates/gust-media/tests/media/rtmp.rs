@@ -12,20 +12,25 @@ use tokio::task::{JoinHandle, spawn_blocking};
 
 use crate::support::*;
 
-const STREAM_KEY: &str = "correct-key";
+pub const STREAM_KEY: &str = "correct-key";
 
-struct Server {
+pub struct Server {
     address: SocketAddr,
     events: mpsc::Receiver<IngestEvent>,
 }
 
 impl Server {
     async fn start() -> Self {
+        Self::start_transcoding(Vec::new()).await
+    }
+
+    pub async fn start_transcoding(transcoded_heights: Vec<u16>) -> Self {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
         let config = IngestConfig {
             stream_key: STREAM_KEY.into(),
             fragment_duration: FRAGMENT_DURATION,
+            transcoded_heights,
         };
         Self {
             address,
@@ -37,7 +42,7 @@ impl Server {
         format!("rtmp://{}/live/{stream_key}", self.address)
     }
 
-    fn publish_clip(&self, clip: Bytes, options: &str, stream_key: &str) -> JoinHandle<String> {
+    pub fn publish_clip(&self, clip: Bytes, options: &str, stream_key: &str) -> JoinHandle<String> {
         spawn_ffmpeg(
             format!(
                 "-i - -c copy {options} -f flv {}",
@@ -55,7 +60,7 @@ impl Server {
     }
 
     /// Returns the chunks of the next encoder, or the message of the error that closed it.
-    async fn receive_stream(&mut self) -> Result<Vec<MediaChunk>, String> {
+    pub async fn receive_stream(&mut self) -> Result<Vec<MediaChunk>, String> {
         let mut chunks = Vec::new();
         loop {
             match self.receive_event().await {

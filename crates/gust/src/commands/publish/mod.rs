@@ -51,6 +51,9 @@ pub struct PublishArgs {
     /// Stream key of --rtmp [default: a random key, saved in the state directory]
     #[arg(long, env = "GUST_STREAM_KEY", hide_env_values = true, value_name = "KEY", value_parser = rtmp::parse_stream_key)]
     stream_key: Option<String>,
+    /// Add these lower qualities of the --rtmp stream with a local ffmpeg, such as 720p,360p
+    #[arg(long, conflicts_with_all = ["input", "synthetic"], value_name = "HEIGHTS", value_delimiter = ',', value_parser = rtmp::parse_rendition)]
+    renditions: Vec<u16>,
     /// Publish the bytes of this file unchanged; - is standard input
     #[arg(long, group = "source", value_name = "FILE")]
     input: Option<PathBuf>,
@@ -158,6 +161,7 @@ async fn open_source(
         let config = IngestConfig {
             stream_key,
             fragment_duration: args.part_duration,
+            transcoded_heights: rtmp::check_renditions(&args.renditions).await?,
         };
         return rtmp::start_rtmp(address, config).await;
     }

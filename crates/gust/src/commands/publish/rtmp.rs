@@ -1,13 +1,14 @@
 //! The `--rtmp` source: an encoder such as OBS.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use gust_log::ChannelId;
-use gust_media::rtmp::{IngestConfig, IngestEvent, spawn_ingest};
-use gust_media::transmux::{MediaChunk, StreamFormat};
+use gust_media::rtmp::{IngestConfig, IngestEvent, check_ffmpeg, spawn_ingest};
+use gust_media::transmux::{MAX_TRANSCODED_COUNT, MediaChunk, StreamFormat};
 use gust_net::files::TomlFile;
 use gust_net::{Clock, SystemClock};
 use gust_publisher::Chunk;
@@ -17,6 +18,7 @@ use tokio::time::Instant;
 
 use super::capture_time::MediaClock;
 use super::source::{Source, SourceSender};
+use crate::exit::UsageError;
 use crate::listener::{bind_listener, get_local_address};
 
 /// Above this, joins and recovery from a gap are noticeably slow.
@@ -72,6 +74,29 @@ pub fn parse_stream_key(text: &str) -> anyhow::Result<String> {
     Ok(key.to_owned())
 }
 
+/// Parses the height of a rendition, such as `720p`.
+pub fn parse_rendition(text: &str) -> anyhow::Result<u16> {
+    let height = text.trim().trim_end_matches(['p', 'P']).parse().ok();
+    height
+        .filter(|height| (32..=2160).contains(height) && height % 2 == 0)
+        .context("expected an even height from 32p to 2160p, such as 720p")
+}
+
+/// Returns the distinct `heights`, if this machine can produce them.
+pub async fn check_renditions(heights: &[u16]) -> anyhow::Result<Vec<u16>> {
+    let heights = Vec::from_iter(BTreeSet::from_iter(heights.iter().copied()));
+    ensure!(
+        heights.len() <= MAX_TRANSCODED_COUNT,
+        UsageError(format!(
+            "--renditions takes at most {MAX_TRANSCODED_COUNT} heights"
+        ))
+    );
+    if !heights.is_empty() {
+        check_ffmpeg().await.context("--renditions needs ffmpeg with libx264 on the PATH; install it, or send several video tracks from the encoder")?;
+    }
+    Ok(heights)
+}
+
 /// Listens for an encoder and prints its settings. The source ends only when it is stopped.
 pub async fn start_rtmp(address: &str, config: IngestConfig) -> anyhow::Result<Source> {
     let listener = bind_listener("--rtmp", address).await?;
@@ -116,6 +141,7 @@ fn convert_chunk(chunk: MediaChunk, clock: &mut MediaClock, is_blocking: bool) -
         is_keyframe: chunk.is_keyframe,
         is_discontinuity: chunk.is_discontinuity,
         init: Some(chunk.init),
+        renditions: chunk.renditions,
         ..Chunk::from_bytes(chunk.data, captured_at)
     }
 }

@@ -5,7 +5,6 @@ use std::time::Duration;
 use gust_media::hls::{HlsGateway, PLAYLIST_PATH};
 use gust_viewer::{ViewerEvent, ViewerState};
 
-use super::output::select_media;
 use crate::listener::spawn_http_server;
 use crate::shutdown::ShutdownSignal;
 
@@ -31,7 +30,7 @@ impl HlsOutput {
     pub fn handle_event(&mut self, event: &ViewerEvent) {
         match event {
             ViewerEvent::Play(play) => {
-                if let Err(error) = self.gateway.push_part(select_media(play))
+                if let Err(error) = self.gateway.push_play(play)
                     && !std::mem::replace(&mut self.has_warned, true)
                 {
                     tracing::warn!("--hls needs a stream that is published with --rtmp: {error}");

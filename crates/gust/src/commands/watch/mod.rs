@@ -72,7 +72,13 @@ pub async fn run_watch(args: WatchArgs) -> anyhow::Result<()> {
     if !args.lossless && !output.is_regular_file() {
         config.playback = Playback::Streamed;
     }
-    config.rendition = args.rendition.as_str().into();
+    config.rendition = match args.rendition.as_str().into() {
+        // An HLS player chooses by itself.
+        gust_viewer::RenditionChoice::Auto if args.hls.is_some() => {
+            gust_viewer::RenditionChoice::All
+        }
+        choice => choice,
+    };
     let mut watcher = Watcher::new(config)?;
     if let Some(cache) = open_peer_cache(&link.network) {
         watcher.set_peer_cache(cache);

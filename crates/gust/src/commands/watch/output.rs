@@ -70,7 +70,7 @@ impl Output {
         if std::mem::take(&mut self.has_gap) {
             writer.handle_gap();
         }
-        let part = select_media(play);
+        let part = PlayedPart::from(play);
         let write_part = move || writer.write_part(part).map(|()| writer);
         self.write = Some(tokio::task::spawn_blocking(write_part));
     }
@@ -104,16 +104,4 @@ impl Output {
         }
         Ok(())
     }
-}
-
-/// Returns the played rendition of a part. Each of its keyframes has its init, since a switch can be there.
-pub fn select_media(play: &Play) -> PlayedPart {
-    let Some(rendition) = &play.rendition else {
-        return PlayedPart::from(&play.part);
-    };
-    let mut part = PlayedPart::from_rendition(&play.part, rendition.index);
-    part.init = part.init.or(part
-        .is_keyframe
-        .then(|| rendition.get_description().init.clone()));
-    part
 }

@@ -1,0 +1,443 @@
+//! Encodes the cuts of the main track as chunks. If there are further video tracks, each cut waits
+//! for their pictures of the same time, and becomes one self-contained fragment for each rendition.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use gust_log::{MAX_RENDITION_COUNT, Manifest, Rendition, RenditionChunk};
+
+use super::format::{TrackFormat, VIDEO_TRACK_ID, encode_formats};
+use super::fragmenter::Cut;
+use super::picture::{Picture, PictureKind};
+use super::report::{TransmuxWarning, Warnings};
+use super::timing::VideoClock;
+use crate::mp4::{Run, Sample, encode_fragment};
+
+/// A cut is published without a track that is this late.
+const TRACK_TIMEOUT: Duration = Duration::from_millis(1500);
+/// Nothing waits for such a track again for this long, and a stream goes no longer without a keyframe
+/// in all its renditions.
+const RETRY_INTERVAL_MS: u64 = 10_000;
+/// Pictures of two tracks are simultaneous within this margin.
+const MARGIN_MS: u64 = 8;
+/// Bounds what waits, in either direction, when input is faster than real time or one track leads.
+const MAX_WAITING_CUTS: usize = 64;
+const MAX_PENDING_SIZE: usize = 64 << 20;
+/// The main track and the audio take two renditions.
+pub(super) const MAX_SECONDARY_COUNT: usize = MAX_RENDITION_COUNT - 2;
+
+/// One fragment of each rendition, ready to be signed.
+#[derive(Debug, Clone)]
+pub struct MediaChunk {
+    /// One `moof` and its `mdat`, if the stream has one quality.
+    pub data: Bytes,
+    /// Otherwise the fragment of each rendition, which may be empty.
+    pub renditions: Vec<RenditionChunk>,
+    /// The initialization segment, or the manifest of the renditions. It changes only at a keyframe.
+    pub init: Bytes,
+    /// Playback can start at this chunk, if only with its audio.
+    pub is_keyframe: bool,
+    /// This is the first chunk of an encoder connection, so its timestamps restart.
+    pub is_discontinuity: bool,
+    /// When the oldest frame of the chunk arrived.
+    pub captured_at: Instant,
+    /// The decode time of the first frame.
+    pub media_time: Duration,
+}
+
+/// Where a further video track comes from.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum TrackSource {
+    /// The Enhanced RTMP track ID.
+    Encoder(u8),
+    /// The height of the picture.
+    Transcoder(u16),
+}
+
+#[derive(Debug, Default)]
+pub(super) struct RenditionMuxer {
+    tracks: BTreeMap<TrackSource, SecondaryTrack>,
+    cuts: VecDeque<Cut>,
+    /// When the oldest cut began to wait.
+    waiting_since: Option<Instant>,
+    /// Presentation minus decode time at the main track's last sync picture.
+    main_delay_ms: i32,
+    /// The renditions of the manifest in `init`, with their own inits.
+    members: Vec<(Member, Bytes)>,
+    init: Bytes,
+    last_keyframe_ms: u64,
+    chunks: VecDeque<MediaChunk>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Member {
+    Main,
+    Secondary(TrackSource),
+    Audio,
+}
+
+#[derive(Debug, Default)]
+struct SecondaryTrack {
+    clock: VideoClock,
+    delay_ms: i32,
+    pending: VecDeque<PendingPicture>,
+    pending_size: usize,
+    /// The order time of the newest picture.
+    progress_ms: Option<u64>,
+    format: Option<TrackFormat>,
+    /// No cut before this time waits for the track.
+    ignored_until_ms: u64,
+}
+
+#[derive(Debug)]
+struct PendingPicture {
+    sample: Sample,
+    decode_time: u64,
+    /// The decode time plus the track's reordering delay, which tracks with and without B-frames share.
+    order_time_ms: u64,
+    /// Of a sync picture.
+    format: Option<TrackFormat>,
+}
+
+impl RenditionMuxer {
+    /// Makes cuts wait for the track `source`. Returns `false` if there are too many.
+    pub fn declare_track(&mut self, source: TrackSource) -> bool {
+        let has_space =
+            self.tracks.len() < MAX_SECONDARY_COUNT || self.tracks.contains_key(&source);
+        has_space
+            .then(|| self.tracks.entry(source).or_default())
+            .is_some()
+    }
+
+    pub fn push_picture(
+        &mut self,
+        source: TrackSource,
+        picture: Picture,
+        time_ms: u64,
+        offset_ms: i32,
+    ) {
+        if let Some(track) = self.tracks.get_mut(&source) {
+            track.push_picture(picture, time_ms, offset_ms);
+        }
+    }
+
+    pub fn push_cut(&mut self, cut: Cut) {
+        self.cuts.push_back(cut);
+    }
+
+    pub fn poll_chunk(&mut self) -> Option<MediaChunk> {
+        self.chunks.pop_front()
+    }
+
+    /// Returns whether input should wait for the further tracks to catch up.
+    pub fn is_backlogged(&self) -> bool {
+        self.cuts.len() >= MAX_WAITING_CUTS / 2
+    }
+
+    /// Encodes the cuts that every track has covered, or that have waited too long. Without `now`
+    /// the stream has ended.
+    pub fn encode_cuts(&mut self, now: Option<Instant>, warnings: &mut Warnings) {
+        while let Some(cut) = self.cuts.front() {
+            if let Some(run) = cut.video.as_ref().filter(|run| run.samples[0].is_sync) {
+                self.main_delay_ms = run.samples[0].composition_offset;
+            }
+            let span = cut
+                .video
+                .as_ref()
+                .map(|run| Span::new(run, self.main_delay_ms));
+            if let Some((span, now)) = span.zip(now) {
+                let is_overdue = now
+                    .saturating_duration_since(*self.waiting_since.get_or_insert(now))
+                    >= TRACK_TIMEOUT;
+                for (source, track) in self
+                    .tracks
+                    .iter_mut()
+                    .filter(|(_, track)| track.is_awaited(span))
+                {
+                    if !is_overdue && self.cuts.len() < MAX_WAITING_CUTS {
+                        return;
+                    }
+                    track.ignored_until_ms = span.end_ms + RETRY_INTERVAL_MS;
+                    warnings.add_warning(TransmuxWarning::LateRendition(source.describe_track()));
+                }
+            }
+            self.waiting_since = None;
+            let Some(cut) = self.cuts.pop_front() else {
+                return;
+            };
+            let chunk = self.encode_cut(cut, span, warnings);
+            self.chunks.push_back(chunk);
+        }
+    }
+
+    fn encode_cut(&mut self, cut: Cut, span: Option<Span>, warnings: &mut Warnings) -> MediaChunk {
+        let encode_runs = |video: Option<&Run>| {
+            let runs: Vec<Run> = video.into_iter().chain(&cut.audio).cloned().collect();
+            if runs.is_empty() {
+                Bytes::new()
+            } else {
+                encode_fragment(cut.sequence_number, &runs)
+            }
+        };
+        let mut chunk = MediaChunk {
+            data: encode_runs(cut.video.as_ref()),
+            renditions: Vec::new(),
+            init: encode_formats(cut.video_format.as_ref(), cut.audio_format.as_ref()),
+            is_keyframe: cut.is_keyframe,
+            is_discontinuity: cut.sequence_number == 1,
+            captured_at: cut.captured_at,
+            media_time: cut.media_time,
+        };
+        if self.tracks.is_empty() {
+            return chunk;
+        }
+        let take_run = |(&source, track): (&TrackSource, &mut SecondaryTrack)| {
+            Some((source, track.take_run(span?, cut.is_keyframe)?))
+        };
+        let runs: BTreeMap<TrackSource, Run> =
+            self.tracks.iter_mut().filter_map(take_run).collect();
+        let is_sync = |member: &Member| match member {
+            Member::Main => cut.is_keyframe,
+            Member::Secondary(source) => runs.get(source).is_some_and(|run| run.samples[0].is_sync),
+            Member::Audio => true,
+        };
+        // The manifest changes at a keyframe of all its renditions, so it lists only those that have one.
+        let time_ms = cut.media_time.as_millis() as u64;
+        let is_overdue = time_ms >= self.last_keyframe_ms + RETRY_INTERVAL_MS;
+        let is_blocking = |member: &Member| {
+            !is_sync(member)
+                && matches!(member, Member::Secondary(source) if self.tracks[source].ignored_until_ms <= time_ms)
+        };
+        let blocking_member = self
+            .members
+            .iter()
+            .map(|(member, _)| *member)
+            .find(is_blocking);
+        let has_same_format = self.members.contains(&(Member::Main, chunk.init.clone()));
+        let is_keyframe =
+            cut.is_keyframe && (blocking_member.is_none() || is_overdue || !has_same_format);
+        if is_keyframe {
+            let mut omitted = runs
+                .keys()
+                .filter(|&&source| !is_sync(&Member::Secondary(source)));
+            if let Some(source) = omitted.next().filter(|_| is_overdue) {
+                warnings.add_warning(TransmuxWarning::UnalignedKeyframes(source.describe_track()));
+            }
+            self.last_keyframe_ms = time_ms;
+            self.build_manifest(&cut, is_sync);
+        }
+        if self.members.is_empty() {
+            return chunk;
+        }
+        let main_data = std::mem::take(&mut chunk.data);
+        chunk.renditions = (self.members.iter())
+            .map(|(member, _)| RenditionChunk {
+                data: match member {
+                    Member::Main => main_data.clone(),
+                    Member::Secondary(source) => encode_runs(runs.get(source)),
+                    Member::Audio => encode_runs(None),
+                },
+                is_keyframe: is_sync(member),
+            })
+            .collect();
+        MediaChunk {
+            init: self.init.clone(),
+            is_keyframe,
+            ..chunk
+        }
+    }
+
+    fn build_manifest(&mut self, cut: &Cut, is_included: impl Fn(&Member) -> bool) {
+        let secondaries = self
+            .tracks
+            .iter()
+            .map(|(&source, track)| (Member::Secondary(source), track.format.as_ref()));
+        let has_both_kinds = cut.video_format.is_some() && cut.audio_format.is_some();
+        let mut formats: Vec<_> = [(Member::Main, cut.video_format.as_ref())]
+            .into_iter()
+            .chain(secondaries)
+            .chain(has_both_kinds.then_some((Member::Audio, None)))
+            .filter(|(member, _)| is_included(member))
+            .map(|(member, format)| {
+                (
+                    member,
+                    format,
+                    format
+                        .and_then(|format| format.resolution)
+                        .unwrap_or_default(),
+                )
+            })
+            .collect();
+        formats.sort_by_key(|&(_, _, (width, height))| {
+            std::cmp::Reverse(u32::from(width) * u32::from(height))
+        });
+        let mut manifest = Manifest {
+            renditions: Vec::new(),
+        };
+        self.members.clear();
+        for (index, (member, format, (width, height))) in formats.into_iter().enumerate() {
+            let mut name = if height == 0 {
+                "audio".into()
+            } else {
+                format!("{height}p")
+            };
+            if manifest.find_index(&name).is_some() {
+                name = format!("{name}-{}", index + 1);
+            }
+            let init = encode_formats(format, cut.audio_format.as_ref());
+            self.members.push((member, init.clone()));
+            manifest.renditions.push(Rendition {
+                name,
+                width,
+                height,
+                init,
+            });
+        }
+        self.init = manifest.to_init();
+    }
+}
+
+impl TrackSource {
+    fn describe_track(self) -> String {
+        match self {
+            Self::Encoder(track_id) => format!("video track {track_id}"),
+            Self::Transcoder(height) => format!("the {height}p rendition"),
+        }
+    }
+}
+
+/// The order times of a cut's first and last picture, and of its end.
+#[derive(Clone, Copy)]
+struct Span {
+    first_ms: u64,
+    last_ms: u64,
+    end_ms: u64,
+    is_still: bool,
+}
+
+impl Span {
+    fn new(run: &Run, delay_ms: i32) -> Self {
+        let last = &run.samples[run.samples.len() - 1];
+        let [first_ms, end_ms] =
+            [run.start, run.get_end()].map(|time| time.saturating_add_signed(delay_ms.into()));
+        Self {
+            first_ms,
+            last_ms: end_ms.saturating_sub(last.duration.into()),
+            end_ms,
+            is_still: last.is_still,
+        }
+    }
+}
+
+impl SecondaryTrack {
+    fn push_picture(&mut self, picture: Picture, time_ms: u64, offset_ms: i32) {
+        self.pending_size += size_of::<PendingPicture>() + picture.data.len();
+        if self.pending_size > MAX_PENDING_SIZE {
+            (self.pending, self.pending_size, self.format) = Default::default();
+            return;
+        }
+        if let Some(newest) = self
+            .pending
+            .back_mut()
+            .filter(|_| picture.kind == PictureKind::Continuation)
+        {
+            newest.sample.append_data(&picture.data);
+            self.pending_size -= size_of::<PendingPicture>();
+            return;
+        }
+        let is_bidirectional = picture.kind
+            == PictureKind::Dependent {
+                is_bidirectional: true,
+            };
+        let (decode_time, composition_offset) =
+            self.clock.assign_time(time_ms, offset_ms, is_bidirectional);
+        let format = match picture.kind {
+            PictureKind::Sync(format) => Some(format),
+            _ => None,
+        };
+        if format.is_some() {
+            self.delay_ms = composition_offset;
+        }
+        if let Some(previous) = self.pending.back_mut() {
+            previous.sample.duration = (decode_time - previous.decode_time)
+                .try_into()
+                .unwrap_or(u32::MAX);
+        }
+        let sample = Sample {
+            data: picture.data.into(),
+            duration: self.clock.get_frame_duration() as u32,
+            composition_offset,
+            is_sync: format.is_some(),
+            is_still: false,
+        };
+        let order_time_ms = *self
+            .progress_ms
+            .insert(decode_time.saturating_add_signed(self.delay_ms.into()));
+        self.pending.push_back(PendingPicture {
+            sample,
+            decode_time,
+            order_time_ms,
+            format,
+        });
+    }
+
+    fn is_awaited(&self, span: Span) -> bool {
+        self.ignored_until_ms <= span.first_ms
+            && self
+                .progress_ms
+                .is_none_or(|time_ms| time_ms + MARGIN_MS < span.last_ms)
+    }
+
+    /// Removes the pictures up to the end of `span`. If a keyframe lies inside it, the run stops there,
+    /// so that viewers can switch to the track at the next cut.
+    fn take_run(&mut self, span: Span, is_main_keyframe: bool) -> Option<Run> {
+        let due_count = self
+            .pending
+            .partition_point(|picture| picture.order_time_ms + MARGIN_MS < span.end_ms);
+        let is_shared_keyframe = |picture: &PendingPicture| {
+            picture.sample.is_sync && picture.order_time_ms.abs_diff(span.first_ms) <= MARGIN_MS
+        };
+        // At a shared keyframe, the pictures that an earlier run left behind are dropped.
+        let first_index = self
+            .pending
+            .range(..due_count)
+            .position(is_shared_keyframe)
+            .filter(|_| is_main_keyframe)
+            .unwrap_or(0);
+        let is_switch_point = |&index: &usize| {
+            self.pending[index].sample.is_sync
+                && self.pending[index].order_time_ms > span.first_ms + MARGIN_MS
+        };
+        let count = (first_index + 1..due_count)
+            .rfind(is_switch_point)
+            .unwrap_or(due_count);
+        let mut pictures: Vec<_> = self.pending.drain(..count).collect();
+        self.pending_size -= pictures
+            .iter()
+            .map(|picture| size_of::<PendingPicture>() + picture.sample.data.len())
+            .sum::<usize>();
+        let first = pictures.get_mut(first_index)?;
+        let start = first.decode_time;
+        self.format = first.format.take().or(self.format.take());
+        self.format.as_ref()?;
+        let last = pictures.last_mut()?;
+        if self.pending.is_empty() {
+            let remainder_ms = span
+                .end_ms
+                .saturating_sub(last.order_time_ms)
+                .min(u32::MAX.into()) as u32;
+            (last.sample.duration, last.sample.is_still) =
+                (last.sample.duration.max(remainder_ms), span.is_still);
+        }
+        let samples = pictures
+            .drain(first_index..)
+            .map(|picture| picture.sample)
+            .collect();
+        Some(Run {
+            track_id: VIDEO_TRACK_ID,
+            start,
+            samples,
+        })
+    }
+}

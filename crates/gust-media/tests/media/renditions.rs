@@ -1,0 +1,164 @@
+//! Several video tracks, from the encoder or from a local ffmpeg.
+
+use gust_log::Manifest;
+use gust_media::PlayedPart;
+use gust_media::transmux::{MediaChunk, Tag, TagKind};
+
+use crate::rtmp::{STREAM_KEY, Server};
+use crate::support::*;
+
+/// Returns the tags of the default clip, with the video of each of `options` as a further track.
+fn create_multitrack(options: &[&str]) -> Vec<Tag> {
+    let mut tags = read_tags(&encode_clip(""));
+    for (track_id, options) in (1..).zip(options) {
+        tags.extend(
+            read_tags(&encode_clip(options))
+                .into_iter()
+                .filter(|tag| tag.kind == TagKind::Video)
+                .map(|tag| {
+                    let header = [
+                        0x86 | (tag.body[0] & 0x70),
+                        tag.body[1],
+                        b'a',
+                        b'v',
+                        b'c',
+                        b'1',
+                        track_id,
+                    ];
+                    let body = [
+                        &header[..],
+                        &tag.body[if tag.body[1] == 1 { 2 } else { 5 }..],
+                    ]
+                    .concat();
+                    Tag {
+                        body: body.into(),
+                        ..tag
+                    }
+                }),
+        );
+    }
+    tags.sort_by_key(|tag| tag.timestamp_ms);
+    tags
+}
+
+fn list_names(chunk: &MediaChunk) -> Vec<String> {
+    let manifest = Manifest::from_init(&chunk.init).unwrap().unwrap();
+    manifest
+        .renditions
+        .into_iter()
+        .map(|rendition| rendition.name)
+        .collect()
+}
+
+/// Returns the file of a viewer that prefers `get_name(index)` at each chunk, and switches when it can.
+fn play_renditions(chunks: &[MediaChunk], get_name: impl Fn(usize) -> &'static str) -> Vec<u8> {
+    let mut name = get_name(0);
+    let parts = chunks.iter().enumerate().map(|(chunk_index, chunk)| {
+        let manifest = Manifest::from_init(&chunk.init).unwrap().unwrap();
+        assert_eq!(
+            chunk.is_keyframe,
+            chunk
+                .renditions
+                .iter()
+                .all(|rendition| rendition.is_keyframe)
+        );
+        if chunk.renditions[manifest.find_index(get_name(chunk_index)).unwrap()].is_keyframe {
+            name = get_name(chunk_index);
+        }
+        let index = manifest.find_index(name).unwrap();
+        PlayedPart {
+            payload: chunk.renditions[index].data.clone(),
+            is_keyframe: chunk.renditions[index].is_keyframe,
+            needs_init: true,
+            init: Some(manifest.renditions[index].init.clone()),
+            ..PlayedPart::default()
+        }
+    });
+    let (file, result) = write_file(&parts.collect::<Vec<_>>());
+    assert_eq!(result, Ok(()));
+    file
+}
+
+/// Asserts that a viewer who alternates between two renditions misses no sound, and no picture time.
+fn assert_seamless_switches(chunks: &[MediaChunk], names: [&'static str; 2], expected: &Frames) {
+    let file = play_renditions(chunks, |index| names[index / 7 % 2]);
+    let [video, audio] = decode_timed_frames("-i -", &file);
+    assert!(audio.iter().map(|(_, hash)| hash).eq(&expected.audio));
+    assert!(
+        video.is_sorted_by(|first, second| (0..=110).contains(&(second.0 - first.0))),
+        "{video:?}"
+    );
+    assert!(video.iter().any(|(_, hash)| !expected.video.contains(hash)));
+}
+
+#[test]
+fn each_video_track_of_the_encoder_becomes_a_rendition() {
+    let options = ["-s 80x46", "-s 320x180", "-s 80x46 -r 15 -g 15 -bf 1"];
+    let (chunks, warnings) = transmux_with_warnings(create_multitrack(&options));
+    assert_eq!(warnings, "");
+    assert_eq!(
+        list_names(&chunks[0]),
+        ["180p", "90p", "46p", "46p-4", "audio"]
+    );
+    assert_eq!(chunks.iter().filter(|chunk| chunk.is_keyframe).count(), 4);
+    for (name, options) in [
+        ("90p", ""),
+        ("46p", options[0]),
+        ("180p", options[1]),
+        ("46p-4", options[2]),
+        ("audio", "-vn"),
+    ] {
+        let frames = decode_frames(&play_renditions(&chunks, |_| name));
+        assert_eq!(frames, decode_frames(&encode_clip(options)), "{name}");
+    }
+    assert_seamless_switches(&chunks, ["90p", "180p"], &decode_frames(&encode_clip("")));
+}
+
+#[test]
+fn a_track_that_cannot_be_used_is_named_and_the_others_continue() {
+    for (options, expected) in [
+        ("-t 1", "video track 1 is late or has stopped"),
+        ("-g 999 -t 30", "video track 1 has no keyframes at those"),
+    ] {
+        let mut tags = create_multitrack(&[&format!("-s 80x46 {options}")]);
+        tags.retain(|tag| tag.body[0] & 0x8f == 0x86);
+        tags.splice(..0, read_tags(&encode_clip("-t 30")));
+        tags.sort_by_key(|tag| tag.timestamp_ms);
+        let (chunks, warnings) = transmux_with_warnings(tags);
+        assert!(warnings.contains(expected), "{warnings}");
+        assert_eq!(list_names(chunks.last().unwrap()), ["90p", "audio"]);
+        assert_eq!(
+            decode_frames(&play_renditions(&chunks, |_| "90p"))
+                .video
+                .len(),
+            900
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn ffmpeg_adds_renditions_with_frequent_keyframes() {
+    for options in ["-g 60", "-g 50 -r 24 -bf 0 -output_ts_offset 5000"] {
+        let mut server = Server::start_transcoding(vec![36, 90, 60]).await;
+        let clip = encode_clip(options);
+        server.publish_clip(clip.clone(), "", STREAM_KEY);
+        let (chunks, expected) = (server.receive_stream().await.unwrap(), decode_frames(&clip));
+        assert_eq!(list_names(&chunks[0]), ["90p", "60p", "36p", "audio"]);
+        assert_eq!(chunks.iter().filter(|chunk| chunk.is_keyframe).count(), 2);
+        assert!(
+            chunks
+                .windows(3)
+                .all(|chunks| chunks.iter().any(|chunk| chunk.renditions[2].is_keyframe))
+        );
+        assert_eq!(
+            decode_frames(&play_renditions(&chunks, |_| "90p")),
+            expected
+        );
+        let lowest = decode_frames(&play_renditions(&chunks, |_| "36p"));
+        assert_eq!(
+            (lowest.video.len(), &lowest.audio),
+            (expected.video.len(), &expected.audio)
+        );
+        assert_seamless_switches(&chunks, ["90p", "36p"], &expected);
+    }
+}
