@@ -1,9 +1,12 @@
-var x=class{#e=.35;#n;#t=1;get targetSeconds(){return this.#e}handleUnderrun(){this.#e=Math.min(this.#e*1.6,2.5)}handleSeek(){this.#n=void 0}updateRate(e,t){let n=Math.exp(-t/120);this.#e=Math.max(this.#e*n,.35);let s=1-Math.exp(-t/.5);this.#n??=e,this.#n+=s*(e-this.#n);let r=this.#n/this.#e-1;return r>1?this.#t=1.3:r>.3?this.#t=1.1:r<-.3?this.#t=.9:Math.sign(r)!==Math.sign(this.#t-1)&&(this.#t=1),this.#t}};var D=window.ManagedMediaSource??window.MediaSource,b=class{#e;#n;#t;#i=new AbortController;#r=[];#o=[];#s;#d;#c=!1;#h=!1;static isSupported(e){return D?.isTypeSupported(e)??!1}constructor(e,t,n){this.#e=e,this.#s=t,this.#t=n,this.#n=new D;let s={once:!0,signal:this.#i.signal};this.#n.addEventListener("sourceopen",()=>this.#f(),s),e.disableRemotePlayback=!0,e.src=URL.createObjectURL(this.#n)}isCompatible(e){let t=n=>n.replace(/\.[\w.]+/g,"");return t(e)===t(this.#s)}get isStarted(){return this.#h}startAt(e){this.#h=!0,this.#e.currentTime=e,this.#u()}appendFragment(e){e.init&&((e.hasNewInit||!this.#c)&&this.#r.push(e.init),this.#c=!0,this.#o.push(e.startSeconds+2)),this.#r.push(e.data),this.#u()}endStream(){this.#r.push("end"),this.#u()}detach(){this.#i.abort(),URL.revokeObjectURL(this.#e.src),this.#e.removeAttribute("src"),this.#e.load()}#f(){this.#d=this.#n.addSourceBuffer(this.#s),this.#n.setLiveSeekableRange(0,1e9),this.#d.timestampOffset=2;let e={signal:this.#i.signal};this.#d.addEventListener("updateend",()=>this.#u(),e),this.#e.addEventListener("error",()=>this.#l(this.#e.error?.message),e),this.#u()}#u(){let e=this.#d;if(!(!this.#h||!e||e.updating))try{if(this.#a(e))return;let t=this.#r.shift();t instanceof Uint8Array?e.appendBuffer(t):t&&this.#n.readyState==="open"&&this.#n.endOfStream()}catch(t){this.#l(t)}}#l(e){console.warn("gust-player: cannot play media:",e),this.#t()}#a(e){let[,t]=this.#o;return t===void 0||t>this.#e.currentTime-10||e.buffered.length===0?!1:(this.#o.shift(),e.remove(0,t),e.updating)}};var Y=1,J=100,Q=3e3,Z=.15,ee=.5,te=12,k=class{isFollowingEdge=!0;#e;#n;#t=new x;#i=new AbortController;#r=0;#o;#s=[];#d=!1;#c=!0;#h=!1;#f;#u=0;#l=0;#a=0;constructor(e,t){this.#e=e,this.#n=t;let n=(s,r)=>e.addEventListener(s,r,{signal:this.#i.signal});n("pause",()=>this.#d||=!e.ended&&!this.#b),n("play",()=>this.#d=!1),n("playing",()=>this.#h=!0),n("waiting",()=>{this.#h&&!e.seeking&&this.#t.handleUnderrun()}),n("seeked",()=>{this.#a=(performance.now()-this.#l)/1e3}),this.#_()}get isPaused(){return this.#d}get hasMedia(){return this.#o!==void 0}get isAudioOnly(){return this.hasMedia&&!this.#c}get isBufferFull(){return(this.#s.at(-1)?.endSeconds??0)-this.#e.currentTime>te}get targetBufferSeconds(){return this.#t.targetSeconds}get#b(){return document.hidden&&this.#e.muted}pushFragment(e){return b.isSupported(e.mimeType)?(this.#o?.isCompatible(e.mimeType)===!1&&this.discardMedia(),!this.#o&&!e.init||(this.#o??=new b(this.#e,e.mimeType,()=>this.discardMedia()),this.#c=e.mimeType.startsWith("video/"),this.#s.push({startSeconds:e.startSeconds+2,endSeconds:e.endSeconds+2,captureTimeMs:e.captureTimeMs,hasVideo:e.hasVideo}),e.backlogMs<=J?this.#f=void 0:this.#f??=performance.now()+Q,this.#o.appendFragment(e)),!0):!1}endStream(){this.#o?.endStream()}discardMedia(){this.#o?.detach(),this.#o=void 0,this.#s=[],this.#h=!1}close(){this.discardMedia(),this.#i.abort(),this.#e.cancelVideoFrameCallback(this.#r)}setPaused(e){this.#d=e,e?this.#e.pause():this.updatePosition()}updatePosition(){let e=this.#e,t=performance.now(),n=(t-this.#u)/1e3;this.#u=t;let r=(this.#s.find(({endSeconds:o})=>o>e.currentTime)?.hasVideo??this.#c)&&!document.hidden;this.#h&&!r&&!e.seeking&&this.#m(e.currentTime),!(t<(this.#f??0)&&!this.isBufferFull)&&(this.#o?.isStarted===!1&&this.#w(this.#o),!(e.buffered.length===0||this.#d)&&(this.isFollowingEdge?e.seeking||this.#y(n):e.playbackRate=1,this.#v(),e.paused&&!e.ended&&this.#p()))}#w(e){let t=this.#s[0]?.startSeconds??0,s=(this.#s.at(-1)?.endSeconds??0)-this.#t.targetSeconds,r=this.isFollowingEdge&&s>t;this.#l=performance.now(),this.#t.handleSeek(),e.startAt(r?s+Z:t)}async#p(){try{await this.#e.play()}catch(e){if(!(e instanceof DOMException&&e.name==="NotAllowedError"))return;this.#d=this.#e.muted,this.#e.muted=!0,this.#d||await this.#p()}}#y(e){let{buffered:t,currentTime:n}=this.#e,s=this.#s.at(-1)?.endSeconds??0,r=Math.min(t.end(t.length-1),s)-n,o=r-this.#t.targetSeconds,d=Y+this.#a;o>d?(this.#h&&this.#n.handleSkip(o),this.#g(n+o)):this.#e.playbackRate=this.#t.updateRate(r,e)}#v(){let{buffered:e,currentTime:t,readyState:n}=this.#e;if(!(n>=HTMLMediaElement.HAVE_FUTURE_DATA))for(let s=0;s<e.length;s++){if(e.start(s)>t)return this.#g(e.start(s)+.001);if(e.end(s)>t+ee)return}}#g(e){this.#l=performance.now(),this.#t.handleSeek(),this.#e.currentTime=e}#_(){this.#r=this.#e.requestVideoFrameCallback((e,{mediaTime:t})=>{this.#_(),this.#m(t)})}#m(e){let t=this.#s;for(;t[1]&&t[1].startSeconds<=e;)t.shift();t[0]&&this.#n.handleDisplayed(t[0].captureTimeMs)}};var g=class{__destroy_into_raw(){let e=this.__wbg_ptr;return this.__wbg_ptr=0,B.unregister(this),e}free(){let e=this.__destroy_into_raw();a.__wbg_browserviewer_free(e,0)}get channel(){let e,t;try{let n=a.browserviewer_channel(this.__wbg_ptr);return e=n[0],t=n[1],h(n[0],n[1])}finally{a.__wbindgen_free(e,t,1)}}handleClose(e,t){a.browserviewer_handleClose(this.__wbg_ptr,e,t)}handleDisplayed(e){a.browserviewer_handleDisplayed(this.__wbg_ptr,e)}handleMessage(e,t){let n=+e,s=V(t,a.__wbindgen_malloc),r=c;a.browserviewer_handleMessage(this.__wbg_ptr,n,s,r)}handleOpen(e){a.browserviewer_handleOpen(this.__wbg_ptr,e)}handleTimeout(){a.browserviewer_handleTimeout(this.__wbg_ptr)}get lagMs(){let e=a.browserviewer_lagMs(this.__wbg_ptr);return e[0]===0?void 0:e[1]}get link(){let e,t;try{let n=a.browserviewer_link(this.__wbg_ptr);return e=n[0],t=n[1],h(n[0],n[1])}finally{a.__wbindgen_free(e,t,1)}}constructor(e,t,n,s){let r,o,d,l,u,_,m,M;try{r=E(e,a.__wbindgen_malloc,a.__wbindgen_realloc),o=c,d=S(t)?0:E(t,a.__wbindgen_malloc,a.__wbindgen_realloc),l=c,u=V(n,a.__wbindgen_malloc),_=c,m=se(s,a.__wbindgen_malloc),M=c}catch(q){throw m&&(a.__externref_drop_slice(m,M),a.__wbindgen_free(m,M*4,4)),u&&a.__wbindgen_free(u,_*1,1),d&&a.__wbindgen_free(d,l*1,1),r&&a.__wbindgen_free(r,o*1,1),q}let L=a.browserviewer_new(r,o,d,l,u,_,m,M);if(L[2])throw A(L[1]);return this.__wbg_ptr=L[0],B.register(this,this.__wbg_ptr,this),this}pollOutput(){let e=a.browserviewer_pollOutput(this.__wbg_ptr);if(e[2])throw A(e[1]);return A(e[0])}setPaused(e){a.browserviewer_setPaused(this.__wbg_ptr,e)}get state(){let e,t;try{let n=a.browserviewer_state(this.__wbg_ptr);return e=n[0],t=n[1],h(n[0],n[1])}finally{a.__wbindgen_free(e,t,1)}}watchChannel(e,t){let n=+(S(t)?0:t),s=E(e,a.__wbindgen_malloc,a.__wbindgen_realloc),r=c,o=a.browserviewer_watchChannel(this.__wbg_ptr,s,r,!S(t),n);if(o[1])throw A(o[0])}};Symbol.dispose&&(g.prototype[Symbol.dispose]=g.prototype.free);function ne(){return{__proto__:null,"./gust_wasm_bg.js":{__proto__:null,__wbg_Error_02b8ce375795f720:function(e,t){return Error(h(e,t))},__wbg___wbindgen_string_get_034cf9622094c65b:function(e,t){let n=t,s=typeof n=="string"?n:void 0;var r=S(s)?0:E(s,a.__wbindgen_malloc,a.__wbindgen_realloc),o=c;y().setInt32((e>>>0)+4,o,!0),y().setInt32((e>>>0)+0,r,!0)},__wbg___wbindgen_throw_5fdf39e2e70b75b3:function(e,t){throw new Error(h(e,t))},__wbg_from_f741e2e8467abdf2:function(e){return Array.from(e)},__wbg_getItem_e15c103b651f1f5e:function(){return U(function(e,t,n){let s=localStorage.getItem(h(t,n));var r=S(s)?0:E(s,a.__wbindgen_malloc,a.__wbindgen_realloc),o=c;y().setInt32((e>>>0)+4,o,!0),y().setInt32((e>>>0)+0,r,!0)},arguments)},__wbg_new_5171a2fe04949f0c:function(e){return new Uint8Array(e)},__wbg_new_5c129466051b228f:function(){return new Object},__wbg_now_5a390635c5c484ff:function(){return Date.now()},__wbg_now_ccb2f681344673ca:function(){return performance.now()},__wbg_setItem_8da249210a7adbd2:function(){return U(function(e,t,n,s){localStorage.setItem(h(e,t),h(n,s))},arguments)},__wbg_set_e4b9a833d288759a:function(e,t,n){e[t]=n},__wbindgen_generic_0000000000000001:function(e){return e},__wbindgen_generic_0000000000000002:function(e,t){return ie(e,t)},__wbindgen_generic_0000000000000003:function(e,t){return h(e,t)},__wbindgen_generic_0000000000000004:function(e){return BigInt.asUintN(64,e)},__wbindgen_init_externref_table:function(){let e=a.__wbindgen_externrefs;e.set(0,void 0),e.set(1024,void 0),e.set(1025,null),e.set(1026,!0),e.set(1027,!1)}}}}var B=typeof FinalizationRegistry>"u"?{register:()=>{},unregister:()=>{}}:new FinalizationRegistry(i=>a.__wbg_browserviewer_free(i,1));function H(i){let e=a.__externref_table_alloc();return a.__wbindgen_externrefs.set(e,i),e}function ie(i,e){return i=i>>>0,p().subarray(i/1,i/1+e)}var f=null;function y(){return(f===null||f.buffer.detached===!0||f.buffer.detached===void 0&&f.buffer!==a.memory.buffer)&&(f=new DataView(a.memory.buffer)),f}function h(i,e){if(i=i>>>0,e<=12){let t=p(),n=i+e,s="",r=i;for(;r+4<=n;r+=4){let o=t[r],d=t[r+1],l=t[r+2],u=t[r+3];if((o|d|l|u)>127)break;s+=String.fromCharCode(o,d,l,u)}for(;r<n&&!(t[r]>127);r++)s+=String.fromCharCode(t[r]);if(r===n)return s}return oe(p().subarray(i,i+e))}var v=null;function p(){return(v===null||v.byteLength===0)&&(v=new Uint8Array(a.memory.buffer)),v}function U(i,e){try{return i.apply(this,e)}catch(t){let n=H(t);return a.__wbindgen_exn_store(n),null}}function S(i){return i==null}function V(i,e){let t=e(i.length*1,1)>>>0;return p().set(i,t/1),c=i.length,t}function se(i,e){let t=e(i.length*4,4)>>>0;for(let n=0;n<i.length;n++){let s=H(i[n]);y().setUint32(t+4*n,s,!0)}return c=i.length,t}function E(i,e,t){if(t===void 0){let d=T.encode(i),l=e(d.length,1)>>>0;return p().subarray(l,l+d.length).set(d),c=d.length,l}let n=i.length,s=e(n,1)>>>0,r=p(),o=0;for(;o<n;o++){let d=i.charCodeAt(o);if(d>127)break;r[s+o]=d}if(o!==n){o!==0&&(i=i.slice(o)),s=t(s,n,n=o+i.length*3,1)>>>0;let d=p().subarray(s+o,s+n),l=T.encodeInto(i,d);o+=l.written,s=t(s,n,o,1)>>>0}return c=o,s}function A(i){let e=a.__wbindgen_externrefs.get(i);return a.__externref_table_dealloc(i),e}var C=new TextDecoder("utf-8",{ignoreBOM:!0});C.decode();var re=2146435072,N=0;function oe(i){return N+=i.length,N>=re&&(C=new TextDecoder("utf-8",{ignoreBOM:!0}),C.decode(),N=i.length),C.decode(i)}var T=new TextEncoder;"encodeInto"in T||(T.encodeInto=function(i,e){let t=T.encode(i);return e.set(t),{read:i.length,written:t.length}});var c=0,ae,de,a;function le(i,e){return de=i,a=i.exports,ae=e,f=null,v=null,a.__wbindgen_start(),a}async function ce(i,e){if(typeof Response=="function"&&i instanceof Response){if(!i.ok)throw new Error(`failed to fetch Wasm: ${i.status} ${i.statusText} fetching '${i.url}'`);if(typeof WebAssembly.instantiateStreaming=="function")try{return await WebAssembly.instantiateStreaming(i,e)}catch(s){if(t(i.type)&&i.headers.get("Content-Type")!=="application/wasm")console.warn("`WebAssembly.instantiateStreaming` failed because your server does not serve Wasm with `application/wasm` MIME type. Falling back to `WebAssembly.instantiate` which is slower. Original error:\n",s);else throw s}let n=await i.arrayBuffer();return await WebAssembly.instantiate(n,e)}else{let n=await WebAssembly.instantiate(i,e);return n instanceof WebAssembly.Instance?{instance:n,module:i}:n}function t(n){switch(n){case"basic":case"cors":case"default":return!0}return!1}}var w;async function W(i){return a!==void 0?a:(w===void 0&&(w=he(i),w.catch(()=>{w=void 0})),w)}async function he(i){i!==void 0&&(Object.getPrototypeOf(i)===Object.prototype?{module_or_path:i}=i:console.warn("using deprecated parameters for the initialization function; pass a single object instead")),i===void 0&&(i=new URL("gust_wasm_bg.wasm",import.meta.url));let e=ne();(typeof i=="string"||typeof Request=="function"&&i instanceof Request||typeof URL=="function"&&i instanceof URL)&&(i=fetch(i));let{instance:t,module:n}=await ce(await i,e);return le(t,n)}var ue=1<<20,j;function G(){return j??=W({module_or_path:new URL("gust-player.wasm",import.meta.url)}),j}var O=class{#e;#n;#t=new Map;#i=!1;constructor(e,t){let n=crypto.getRandomValues(new Uint8Array(32));this.#e=new g(e.link,e.onlyRelay,n,e.seedLists),this.#n=t}get status(){return this.#e}updateViewer(e){e?.(this.#e),this.#e.handleTimeout();for(let t;!this.#i&&(t=this.#e.pollOutput());)t.kind==="connect"?this.#r(t.connection,t.url,t.protocol):t.kind==="send"?this.#o(t.connection,t.frame):t.kind==="close"?this.#s(t.connection):this.#n(t)}close(){this.#i=!0;for(let e of this.#t.keys())this.#s(e)}#r(e,t,n){let s;try{s=new WebSocket(t,n)}catch{this.#e.handleClose(e,!1);return}let r={socket:s,pendingFrames:[]};this.#t.set(e,r),s.binaryType="arraybuffer",s.onopen=()=>{r.pendingFrames?.forEach(o=>s.send(o)),r.pendingFrames=void 0,this.updateViewer(o=>o.handleOpen(e))},s.onmessage=({data:o})=>{let d=o instanceof ArrayBuffer?new Uint8Array(o):new Uint8Array;this.updateViewer(l=>l.handleMessage(e,d.subarray(0,ue)))},s.onclose=()=>{this.#t.delete(e),this.updateViewer(o=>o.handleClose(e,!r.pendingFrames))}}#o(e,t){let n=this.#t.get(e);n?.pendingFrames?n.pendingFrames.push(t):n?.socket.send(t)}#s(e){let t=this.#t.get(e)?.socket;t&&(this.#t.delete(e),t.onopen=t.onmessage=t.onclose=null,t.close())}};var fe=7200,R=class{#e;#n;#t;#i;#r={};#o=!1;#s="";constructor(e,t,n){this.#e=e,this.#n=n,this.#t=new O(t,s=>this.#h(s)),this.#i=new k(e,{handleDisplayed:s=>this.#u(s),handleSkip:s=>this.#l(Math.round(s),"late")})}get link(){return this.#t.status.link}updateStatus(){let e=this.#i;this.#t.updateViewer(r=>{this.#o!==e.isBufferFull&&(this.#o=e.isBufferFull,r.setPaused(this.#o))}),e.updatePosition();let{state:t,channel:n,lagMs:s}=this.#t.status;return t==="ended"&&this.#s!==t&&e.endStream(),this.#s=t,{...this.#r,state:this.#c(t),channel:n,delayMs:s,hasMedia:e.hasMedia,isAudioOnly:e.isAudioOnly,isRewound:!e.isFollowingEdge,targetBufferSeconds:e.targetBufferSeconds}}togglePause(){this.#i.setPaused(!this.#i.isPaused)}seekTo(e){let{timeline:t}=this.#r;t&&(t.current=e??t.last),this.#d(this.#t.status.channel,e),this.#i.setPaused(!1)}close(){this.#i.close(),this.#t.close()}#d(e,t){this.#i.discardMedia(),this.#i.isFollowingEdge=t===void 0,this.#s="",this.#t.updateViewer(n=>n.watchChannel(e,t))}#c(e){if(e==="revoked"||e==="compromised")return e;if(this.#i.isPaused)return"paused";let t=!this.#e.ended&&this.#e.readyState>=HTMLMediaElement.HAVE_FUTURE_DATA;return!this.#i.isFollowingEdge&&t?"rewind":e}#h(e){let t=this.#r;switch(e.kind){case"fragment":{let n=e.fragment.firstSequence;t.timeline??={first:n,current:n,last:n};let s=this.#i.pushFragment(e.fragment);t.warning=s?void 0:`this browser cannot decode ${e.fragment.mimeType}`;return}case"gap":return this.#l(e.seconds,e.reason);case"flush":return this.#i.discardMedia();case"conflict":t.proof=new Blob([e.proof],{type:"application/octet-stream"});return;case"rejected":t.rejectedCount=(t.rejectedCount??0)+1;return;case"raid":return this.#f(e.channel);case"warning":t.warning=e.message;return}}#f(e){this.#i.isFollowingEdge&&(this.#r={},this.#d(e),this.#n.handleNotice("Raid: you are now watching a different streamer"),this.#n.handleRaid())}#u(e){this.#t.updateViewer(s=>s.handleDisplayed(e));let{timeline:t}=this.#r;if(!t)return;let n=this.#s==="ended"?0:this.#t.status.lagMs??0;t.current=Math.floor(e/1e3),t.last=Math.max(t.last,Math.floor((e+n)/1e3)),t.first=Math.max(t.first,t.last-fe),this.#i.isFollowingEdge&&(t.current=t.last)}#l(e,t){this.#r.gapCount=(this.#r.gapCount??0)+1;let n={late:"skipped to return to live",restart:"between two broadcasts",revoked:"signed by a revoked key"};this.#n.handleNotice(`Gap: ${e} s ${n[t]??"missing"}`)}};async function z(i){let e=new URLSearchParams(i.split("?").slice(1).join("?")).getAll("seed"),t=new Set([new URL("seeds.txt",import.meta.url).href,...e.filter(r=>/^https?:/i.test(r)).slice(0,8)]),n=new AbortController;return setTimeout(()=>n.abort(),1500),(await Promise.allSettled([...t].map(async r=>{let o=await fetch(r,{signal:n.signal,credentials:"omit"});if(!o.ok)return"";let d=await o.text();return setTimeout(()=>n.abort(),250),d.slice(0,1048576)}))).flatMap(r=>r.status==="fulfilled"?[r.value]:[])}var $=`:host {
+var $=window.ManagedMediaSource??window.MediaSource,_=class{#e;#t;#n;#o=new AbortController;#i=[];#s=[];#r;#d;#l=!1;#h=!1;static isSupported(e){return $?.isTypeSupported(e)??!1}constructor(e,t,n){this.#e=e,this.#r=t,this.#n=n,this.#t=new $;let r={once:!0,signal:this.#o.signal};this.#t.addEventListener("sourceopen",()=>this.#c(),r),e.disableRemotePlayback=!0,e.src=URL.createObjectURL(this.#t)}isCompatible(e){let t=n=>`${n.split("/")[0]} ${n.includes(",")}`;return t(e)===t(this.#r)}get isStarted(){return this.#h}startAt(e){this.#h=!0,this.#e.currentTime=e,this.#u()}appendFragment(e){e.init&&(e.hasNewInit&&this.#l&&this.#i.push({mimeType:e.mimeType}),(e.hasNewInit||!this.#l)&&this.#i.push(e.init),this.#l=!0,this.#s.push(e.startSeconds+2)),this.#i.push(e.data),this.#u()}endStream(){this.#i.push("end"),this.#u()}detach(){this.#o.abort(),URL.revokeObjectURL(this.#e.src),this.#e.removeAttribute("src"),this.#e.load()}#c(){this.#d=this.#t.addSourceBuffer(this.#r),this.#t.setLiveSeekableRange(0,1e9),this.#d.timestampOffset=2;let e={signal:this.#o.signal};this.#d.addEventListener("updateend",()=>this.#u(),e),this.#e.addEventListener("error",()=>this.#g(this.#e.error?.message),e),this.#u()}#u(){let e=this.#d;if(!(!this.#h||!e||e.updating))try{if(this.#p(e))return;for(;!e.updating&&this.#i.length>0;){let t=this.#i.shift();t instanceof Uint8Array?e.appendBuffer(t):t!=="end"?e.changeType(t.mimeType):this.#t.readyState==="open"&&this.#t.endOfStream()}}catch(t){this.#g(t)}}#g(e){console.warn("gust-player: cannot play media:",e),this.#n()}#p(e){let[,t]=this.#s;return t===void 0||t>this.#e.currentTime-10||e.buffered.length===0?!1:(this.#s.shift(),e.remove(0,t),e.updating)}};var C=class{#e=.35;#t;#n=1;get targetSeconds(){return this.#e}handleUnderrun(){this.#e=Math.min(this.#e*1.6,2.5)}handleSeek(){this.#t=void 0}updateRate(e,t){let n=Math.exp(-t/120);this.#e=Math.max(this.#e*n,.35);let r=1-Math.exp(-t/.5);this.#t??=e,this.#t+=r*(e-this.#t);let s=this.#t/this.#e-1;return s>1?this.#n=1.3:s>.3?this.#n=1.1:s<-.3?this.#n=.9:Math.sign(s)!==Math.sign(this.#n-1)&&(this.#n=1),this.#n}};var ue=1,fe=100,pe=3e3,me=.15,X=.5,ge=12,q=1500,R=class{isFollowingEdge=!0;#e;#t;#n=new C;#o=new AbortController;#i=0;#s;#r=[];#d={seconds:0,timeMs:-1/0};#l=!1;#h=!0;#c=!1;#u;#g=0;#p;#m=0;#b=0;constructor(e,t){this.#e=e,this.#t=t;let n=(r,s)=>e.addEventListener(r,s,{signal:this.#o.signal});n("pause",()=>this.#l||=!e.ended&&!this.#y),n("play",()=>this.#l=!1),n("playing",()=>this.#c=!0),n("waiting",()=>{this.#c&&!e.seeking&&this.#n.handleUnderrun()}),n("seeked",()=>{this.#b=(performance.now()-this.#m)/1e3}),this.#a()}get isPaused(){return this.#l}get hasPlayed(){return this.#c}get isAdvancing(){let e=performance.now()-this.#d.timeMs<q;return this.#c&&e&&!this.#e.ended}get isAudioOnly(){return this.#c&&!this.#h}get isBufferFull(){let e=this.#r.at(-1)?.endSeconds??0;return!!this.#s?.isStarted&&e-this.#e.currentTime>ge}get targetBufferSeconds(){return this.#n.targetSeconds}get#y(){return document.hidden&&this.#e.muted}pushFragment(e){if(this.#s?.isCompatible(e.mimeType)===!1&&this.discardMedia(),!this.#s&&!e.init)return;this.#s??=new _(this.#e,e.mimeType,()=>this.discardMedia()),this.#h=e.mimeType.startsWith("video/");let t={...e};t.data=t.init=void 0,t.startSeconds+=2,t.endSeconds+=2,this.#r.push(t),e.backlogMs<=fe||!this.isFollowingEdge?this.#u=void 0:this.#u??=performance.now()+pe,this.#s.appendFragment(e)}endStream(){this.#s?.endStream()}discardMedia(){this.#s?.detach(),this.#s=void 0,this.#r=[],this.#c=!1}close(){this.discardMedia(),this.#o.abort(),this.#e.cancelVideoFrameCallback(this.#i)}setPaused(e){this.#l=e,e&&this.#e.pause()}updatePosition(){let e=this.#e,t=performance.now(),n=(t-this.#g)/1e3;this.#g=t,e.currentTime!==this.#d.seconds&&(this.#d={seconds:e.currentTime,timeMs:t});let s=(this.#r.find(({endSeconds:o})=>o>e.currentTime)?.hasVideo??this.#h)&&!document.hidden;this.#c&&!s&&!e.seeking&&this.#T(e.currentTime),!(t<(this.#u??0)&&!this.isBufferFull)&&(this.#s?.isStarted===!1&&this.#_(this.#s),!(e.buffered.length===0||this.#l)&&(this.isFollowingEdge?e.seeking||this.#S(n):e.playbackRate=1,this.#v(),e.paused&&!e.ended&&this.#w()))}#_(e){for(;this.#r[1]?.isPreroll;)this.#r.shift();let[t]=this.#r;t?.isPreroll&&(t.gap=void 0);let n=t?.startSeconds??0,s=(this.#r.at(-1)?.endSeconds??0)-this.#n.targetSeconds,o=this.isFollowingEdge&&s>n;this.#m=performance.now(),this.#n.handleSeek(),e.startAt(o?s+me:n)}async#w(){try{await this.#e.play()}catch(e){if(!(e instanceof DOMException&&e.name==="NotAllowedError"))return;this.#l=this.#e.muted,this.#e.muted=!0,this.#l||await this.#w()}}#S(e){let{buffered:t,currentTime:n}=this.#e,r=this.#r.at(-1)?.endSeconds??0,s=Math.min(t.end(t.length-1),r)-n,o=s-this.#n.targetSeconds,d=ue+this.#b;o>d?(this.#c&&this.#t.handleGap({seconds:o,reason:"late"}),this.#f(n+o)):this.#e.playbackRate=this.#n.updateRate(s,e)}#v(){let{buffered:e,currentTime:t,readyState:n}=this.#e,r=this.#p;if(this.#p=void 0,!(n>=HTMLMediaElement.HAVE_FUTURE_DATA))for(let s=0;s<e.length;s++){if(e.start(s)>t)return this.#f(e.start(s)+.001);if(!(e.end(s)<=t+X)){this.#p=r??performance.now(),performance.now()-this.#p>q&&!this.#e.seeking&&this.#f(t+X/2);return}}}#f(e){this.#m=performance.now(),this.#n.handleSeek(),this.#e.currentTime=e}#a(){this.#i=this.#e.requestVideoFrameCallback((e,{mediaTime:t})=>{this.#a(),this.#T(t)})}#T(e){let t=this.#r;for(;t[0]&&(t[0].gap&&this.#t.handleGap(t[0].gap),t[0].gap=void 0,!(!t[1]||t[1].startSeconds>e));)t.shift();t[0]&&this.#t.handleDisplayed(t[0].captureTimeMs)}};var S=class{__destroy_into_raw(){let e=this.__wbg_ptr;return this.__wbg_ptr=0,Y.unregister(this),e}free(){let e=this.__destroy_into_raw();a.__wbg_browserviewer_free(e,0)}getStatus(){let e=a.browserviewer_getStatus(this.__wbg_ptr);if(e[2])throw h(e[1]);return h(e[0])}handleClose(e,t){a.browserviewer_handleClose(this.__wbg_ptr,e,t)}handleDisplayed(e){a.browserviewer_handleDisplayed(this.__wbg_ptr,e)}handleMessage(e,t){let n=+e,r=B(t,a.__wbindgen_malloc),s=c;a.browserviewer_handleMessage(this.__wbg_ptr,n,r,s)}handleOpen(e){a.browserviewer_handleOpen(this.__wbg_ptr,e)}handleTimeout(){a.browserviewer_handleTimeout(this.__wbg_ptr)}get link(){let e,t;try{let n=a.browserviewer_link(this.__wbg_ptr);return e=n[0],t=n[1],b(n[0],n[1])}finally{a.__wbindgen_free(e,t,1)}}constructor(e,t,n,r){let s,o,d,l,u,T,y,g;try{s=p(e,a.__wbindgen_malloc,a.__wbindgen_realloc),o=c,d=D(t)?0:p(t,a.__wbindgen_malloc,a.__wbindgen_realloc),l=c,u=B(n,a.__wbindgen_malloc),T=c,y=_e(r,a.__wbindgen_malloc),g=c}catch(he){throw y&&(a.__externref_drop_slice(y,g),a.__wbindgen_free(y,g*4,4)),u&&a.__wbindgen_free(u,T*1,1),d&&a.__wbindgen_free(d,l*1,1),s&&a.__wbindgen_free(s,o*1,1),he}let E=a.browserviewer_new(s,o,d,l,u,T,y,g);if(E[2])throw h(E[1]);return this.__wbg_ptr=E[0],Y.register(this,this.__wbg_ptr,this),this}pollOutput(){let e=a.browserviewer_pollOutput(this.__wbg_ptr);if(e[2])throw h(e[1]);return h(e[0])}removeAudio(){a.browserviewer_removeAudio(this.__wbg_ptr)}seekTo(e,t){let n=a.browserviewer_seekTo(this.__wbg_ptr,e,t);if(n[1])throw h(n[0])}selectRendition(e){let t=p(e,a.__wbindgen_malloc,a.__wbindgen_realloc),n=c;a.browserviewer_selectRendition(this.__wbg_ptr,t,n)}setPaused(e){a.browserviewer_setPaused(this.__wbg_ptr,e)}watchChannel(e){let t=p(e,a.__wbindgen_malloc,a.__wbindgen_realloc),n=c,r=a.browserviewer_watchChannel(this.__wbg_ptr,t,n);if(r[1])throw h(r[0])}};Symbol.dispose&&(S.prototype[Symbol.dispose]=S.prototype.free);function Z(i){let e,t;try{let s=p(i,a.__wbindgen_malloc,a.__wbindgen_realloc),o=c,d=a.normalizeLink(s,o);var n=d[0],r=d[1];if(d[3])throw n=0,r=0,h(d[2]);return e=n,t=r,b(n,r)}finally{a.__wbindgen_free(e,t,1)}}function Q(i){let e=B(i,a.__wbindgen_malloc),t=c,n=a.verifyFile(e,t);if(n[2])throw h(n[1]);return h(n[0])}function be(){return{__proto__:null,"./gust_wasm_bg.js":{__proto__:null,__wbg_Error_02b8ce375795f720:function(e,t){return Error(b(e,t))},__wbg_String_8564e559799eccda:function(e,t){let n=String(t),r=p(n,a.__wbindgen_malloc,a.__wbindgen_realloc),s=c;f().setInt32((e>>>0)+4,s,!0),f().setInt32((e>>>0)+0,r,!0)},__wbg___wbindgen_string_get_034cf9622094c65b:function(e,t){let n=t,r=typeof n=="string"?n:void 0;var s=D(r)?0:p(r,a.__wbindgen_malloc,a.__wbindgen_realloc),o=c;f().setInt32((e>>>0)+4,o,!0),f().setInt32((e>>>0)+0,s,!0)},__wbg___wbindgen_throw_5fdf39e2e70b75b3:function(e,t){throw new Error(b(e,t))},__wbg_from_f741e2e8467abdf2:function(e){return Array.from(e)},__wbg_getItem_e15c103b651f1f5e:function(){return J(function(e,t,n){let r=localStorage.getItem(b(t,n));var s=D(r)?0:p(r,a.__wbindgen_malloc,a.__wbindgen_realloc),o=c;f().setInt32((e>>>0)+4,o,!0),f().setInt32((e>>>0)+0,s,!0)},arguments)},__wbg_new_5171a2fe04949f0c:function(e){return new Uint8Array(e)},__wbg_new_5c129466051b228f:function(){return new Object},__wbg_new_60348465cee0d6ac:function(){return new Array},__wbg_now_5a390635c5c484ff:function(){return Date.now()},__wbg_now_ccb2f681344673ca:function(){return performance.now()},__wbg_setItem_8da249210a7adbd2:function(){return J(function(e,t,n,r){localStorage.setItem(b(e,t),b(n,r))},arguments)},__wbg_set_8d34fee8070a4c9f:function(e,t,n){e[t>>>0]=n},__wbg_set_e4b9a833d288759a:function(e,t,n){e[t]=n},__wbg_static_accessor_USER_AGENT_8c03a355ce4aebd0:function(e){let t=navigator.userAgent,n=p(t,a.__wbindgen_malloc,a.__wbindgen_realloc),r=c;f().setInt32((e>>>0)+4,r,!0),f().setInt32((e>>>0)+0,n,!0)},__wbindgen_generic_0000000000000001:function(e){return e},__wbindgen_generic_0000000000000002:function(e,t){return ye(e,t)},__wbindgen_generic_0000000000000003:function(e,t){return b(e,t)},__wbindgen_generic_0000000000000004:function(e){return BigInt.asUintN(64,e)},__wbindgen_init_externref_table:function(){let e=a.__wbindgen_externrefs;e.set(0,void 0),e.set(1024,void 0),e.set(1025,null),e.set(1026,!0),e.set(1027,!1)}}}}var Y=typeof FinalizationRegistry>"u"?{register:()=>{},unregister:()=>{}}:new FinalizationRegistry(i=>a.__wbg_browserviewer_free(i,1));function ee(i){let e=a.__externref_table_alloc();return a.__wbindgen_externrefs.set(e,i),e}function ye(i,e){return i=i>>>0,v().subarray(i/1,i/1+e)}var w=null;function f(){return(w===null||w.buffer.detached===!0||w.buffer.detached===void 0&&w.buffer!==a.memory.buffer)&&(w=new DataView(a.memory.buffer)),w}function b(i,e){if(i=i>>>0,e<=12){let t=v(),n=i+e,r="",s=i;for(;s+4<=n;s+=4){let o=t[s],d=t[s+1],l=t[s+2],u=t[s+3];if((o|d|l|u)>127)break;r+=String.fromCharCode(o,d,l,u)}for(;s<n&&!(t[s]>127);s++)r+=String.fromCharCode(t[s]);if(s===n)return r}return ve(v().subarray(i,i+e))}var x=null;function v(){return(x===null||x.byteLength===0)&&(x=new Uint8Array(a.memory.buffer)),x}function J(i,e){try{return i.apply(this,e)}catch(t){let n=ee(t);return a.__wbindgen_exn_store(n),null}}function D(i){return i==null}function B(i,e){let t=e(i.length*1,1)>>>0;return v().set(i,t/1),c=i.length,t}function _e(i,e){let t=e(i.length*4,4)>>>0;for(let n=0;n<i.length;n++){let r=ee(i[n]);f().setUint32(t+4*n,r,!0)}return c=i.length,t}function p(i,e,t){if(t===void 0){let d=M.encode(i),l=e(d.length,1)>>>0;return v().subarray(l,l+d.length).set(d),c=d.length,l}let n=i.length,r=e(n,1)>>>0,s=v(),o=0;for(;o<n;o++){let d=i.charCodeAt(o);if(d>127)break;s[r+o]=d}if(o!==n){o!==0&&(i=i.slice(o)),r=t(r,n,n=o+i.length*3,1)>>>0;let d=v().subarray(r+o,r+n),l=M.encodeInto(i,d);o+=l.written,r=t(r,n,o,1)>>>0}return c=o,r}function h(i){let e=a.__wbindgen_externrefs.get(i);return a.__externref_table_dealloc(i),e}var L=new TextDecoder("utf-8",{ignoreBOM:!0});L.decode();var we=2146435072,I=0;function ve(i){return I+=i.length,I>=we&&(L=new TextDecoder("utf-8",{ignoreBOM:!0}),L.decode(),I=i.length),L.decode(i)}var M=new TextEncoder;"encodeInto"in M||(M.encodeInto=function(i,e){let t=M.encode(i);return e.set(t),{read:i.length,written:t.length}});var c=0,Se,Te,a;function Ee(i,e){return Te=i,a=i.exports,Se=e,w=null,x=null,a.__wbindgen_start(),a}async function ke(i,e){if(typeof Response=="function"&&i instanceof Response){if(!i.ok)throw new Error(`failed to fetch Wasm: ${i.status} ${i.statusText} fetching '${i.url}'`);if(typeof WebAssembly.instantiateStreaming=="function")try{return await WebAssembly.instantiateStreaming(i,e)}catch(r){if(t(i.type)&&i.headers.get("Content-Type")!=="application/wasm")console.warn("`WebAssembly.instantiateStreaming` failed because your server does not serve Wasm with `application/wasm` MIME type. Falling back to `WebAssembly.instantiate` which is slower. Original error:\n",r);else throw r}let n=await i.arrayBuffer();return await WebAssembly.instantiate(n,e)}else{let n=await WebAssembly.instantiate(i,e);return n instanceof WebAssembly.Instance?{instance:n,module:i}:n}function t(n){switch(n){case"basic":case"cors":case"default":return!0}return!1}}var k;async function te(i){return a!==void 0?a:(k===void 0&&(k=xe(i),k.catch(()=>{k=void 0})),k)}async function xe(i){i!==void 0&&(Object.getPrototypeOf(i)===Object.prototype?{module_or_path:i}=i:console.warn("using deprecated parameters for the initialization function; pass a single object instead")),i===void 0&&(i=new URL("gust_wasm_bg.wasm",import.meta.url));let e=be();(typeof i=="string"||typeof Request=="function"&&i instanceof Request||typeof URL=="function"&&i instanceof URL)&&(i=fetch(i));let{instance:t,module:n}=await ke(await i,e);return Ee(t,n)}var m=class extends Error{constructor(t,n){super(n instanceof Error?n.message:String(n));this.reason=t}reason};var Ae=1<<20,U;function V(){return U??=Pe().catch(i=>{throw U=void 0,new m("load_failed",i)}),U}async function Pe(){let i=await fetch(new URL("gust-player.wasm",import.meta.url));if(!i.ok)throw new Error(`gust-player.wasm has HTTP status ${i.status}`);let e=i.body.pipeThrough(new DecompressionStream("gzip")),t={"Content-Type":"application/wasm"};return te({module_or_path:new Response(e,{headers:t})})}function ne(i){return H("invalid_link",()=>Z(i))}function ie(i){return H("invalid_file",()=>Q(i))}function H(i,e){try{return e()}catch(t){throw new m(i,t)}}var O=class{#e;#t;#n=new Map;#o=!1;constructor(e,t){let n=crypto.getRandomValues(new Uint8Array(32));this.#e=H("invalid_link",()=>new S(e.link,e.onlyRelay,n,e.seedLists)),this.#t=t}get link(){return this.#e.link}getStatus(){return this.#e.getStatus()}updateViewer(e){e?.(this.#e),this.#e.handleTimeout();for(let t;!this.#o&&(t=this.#e.pollOutput());)t.kind==="connect"?this.#i(t.connection,t.url,t.protocol):t.kind==="send"?this.#s(t.connection,t.frame):t.kind==="close"?this.#r(t.connection):this.#t(t)}close(){this.#o=!0;for(let e of this.#n.keys())this.#r(e)}#i(e,t,n){let r;try{r=new WebSocket(t,n)}catch{this.#e.handleClose(e,!1);return}let s={socket:r,pendingFrames:[]};this.#n.set(e,s),r.binaryType="arraybuffer",r.onopen=()=>{s.pendingFrames?.forEach(o=>r.send(o)),s.pendingFrames=void 0,this.updateViewer(o=>o.handleOpen(e))},r.onmessage=({data:o})=>{let d=o instanceof ArrayBuffer?new Uint8Array(o):new Uint8Array;this.updateViewer(l=>l.handleMessage(e,d.subarray(0,Ae)))},r.onclose=()=>{this.#n.delete(e),this.updateViewer(o=>o.handleClose(e,!s.pendingFrames))}}#s(e,t){let n=this.#n.get(e);n?.pendingFrames?n.pendingFrames.push(t):n?.socket.send(t)}#r(e){let t=this.#n.get(e)?.socket;t&&(this.#n.delete(e),t.onopen=t.onmessage=t.onclose=null,t.close())}};var Ce={idle:["Idle","No channel is selected."],starting:["Starting"],live:["Verified live"],rewind:["Verified replay"],file:["Verified recording"],paused:["Paused"],stalled:["Stalled","No verified video is arriving. Playback resumes automatically."],ended:["Ended","The streamer ended this broadcast."],revoked:["Key revoked","The streamer revoked the key that signed this video. Playback resumes with a new key."],compromised:["Compromised","Two conflicting streams were signed with this channel's keys. Nothing plays until the streamer revokes them."],error:["Cannot play","The player failed."]},Re={not_live_yet:["Not live yet","Playback starts when the streamer goes live."],streamer_offline:["Streamer offline","The stream stopped without being ended. Playback resumes if it returns."],encoder_stopped:["No video","The streamer is connected, but their encoder is sending nothing."],retired:["Channel retired","The streamer closed this channel permanently."],not_admitted:["Channel not admitted","This network does not carry the channel. Check the link."],relays_busy:["Relays busy","The relays are full. The player keeps trying."],unreachable:["No connection","No relay is reachable. Check your connection, and that the link is complete."],slow_connection:["Connection too slow","The stream needs more bandwidth than your connection delivers."],delayed:["Stalled","The video is arriving too late to be proven live."],awaiting_keyframe:["Waiting for a picture","Playback starts at the stream's next keyframe."],wrong_clock:["Wrong clock","This device's clock differs from the network's. Correct it to watch."],not_video:["Not browser video","This channel carries a byte stream, not video from an encoder. Play it with gust watch."],unsupported_codec:["Cannot play","This browser cannot decode the video. Try another browser."],invalid_link:["Invalid link","The link is incomplete or mistyped. Copy all of it again."],invalid_file:["Not verified","This file could not be proven authentic."],load_failed:["Cannot play","The player could not be downloaded. Check your connection."]},Le={late:"skipped to return to live",encoder:"while the encoder was disconnected",restart:"between two broadcasts",revoked:"signed by a revoked key"};function G({state:i,reason:e}){return(e&&Re[e])??Ce[i]}function se(i,e){return`Gap: ${i<1?"under 1":Math.round(i)} s ${Le[e]??"missing"}`}function re({state:i,delayMs:e}){return e===void 0?"":i==="live"?`${(e/1e3).toFixed(1)} s delay`:i==="rewind"?`${W(e/1e3)} behind`:""}function W(i){let e=Math.floor(i),[t,n]=[Math.floor(e/3600),Math.floor(e/60)%60],r=s=>String(s).padStart(2,"0");return`${t?`${t}:${r(n)}`:n}:${r(e%60)}`}var oe=3,Oe=2e3,Fe=5e3,A=class{#e;#t;#n;#o={startMs:performance.now()};#i={};#s;#r;#d;#l="auto";#h=!1;#c=!1;constructor(e,t,n){this.#e=n,this.#t=new O(t,r=>this.#w(r)),this.#n=new R(e,{handleDisplayed:r=>{this.#r=r/1e3,this.#t.updateViewer(s=>s.handleDisplayed(r))},handleGap:({seconds:r,reason:s})=>this.#v(r,s)})}get link(){return this.#t.link}updateStatus(){let e=this.#n;this.#_(),this.#t.updateViewer(s=>{this.#h!==e.isBufferFull&&(this.#h=e.isBufferFull,s.setPaused(this.#h))});let t=this.#t.getStatus();t.state==="ended"&&!this.#c&&e.endStream(),this.#c=t.state==="ended",(!t.isSeeking||this.#c)&&e.updatePosition();let[n,r]=this.#u(t);return n==="ended"&&t.range?.hasEnded&&this.#p(void 0),{...this.#i,state:n,reason:r,warning:r==="unsupported_codec"?this.#s:void 0,channel:t.channel,name:t.name,title:t.title,renditions:t.renditions,rendition:t.rendition,selectedRendition:this.#l,delayMs:t.range?.hasEnded?void 0:t.lagMs,hasMedia:e.hasPlayed,isAudioOnly:e.isAudioOnly,isPaused:n==="paused",isRewound:this.#o.target!==void 0&&!t.range?.hasEnded,targetBufferSeconds:e.targetBufferSeconds,timeline:this.#g(t)}}setPaused(e){this.#n.setPaused(e),this.#_()}seekTo(e=1/0){let t=this.#t.getStatus(),n=this.#g(t),r=n!==void 0&&e<n.current,s=r||t.range?.hasEnded?0:oe;if(!n||e>=n.last-s)return this.#m(t.channel);let o=Math.min(n.current-(this.#r??1/0),oe);this.#b(Math.floor(Math.max(e-Math.max(o,0),n.first)),r)}replay(){let{range:e}=this.#t.getStatus();e&&this.#b(e.broadcastStart,!1)}selectRendition(e){this.#l=e,this.#t.updateViewer(t=>t.selectRendition(e))}answerRaid(e){let t=this.#i.raidChannel;this.#i.raidChannel=void 0,!(!t||!e)&&(this.#i={},this.#s=void 0,this.#m(t),this.#e.handleNotice("Raid: you are now watching a different streamer"),this.#e.handleRaid())}close(){this.#n.close(),this.#t.close()}#u({state:e,reason:t}){if(t==="retired")return["revoked",t];for(let o of["compromised","revoked"])if(e===o||t===o&&!this.#n.hasPlayed)return[o];if(this.#s)return["error","unsupported_codec"];if(t==="not_video")return["error",t];if(this.#n.isPaused)return["paused"];let n=this.#o.target!==void 0;if(n&&this.#n.isAdvancing)return["rewind"];if(!n&&e==="live")return["live"];let r=performance.now()-this.#o.startMs<Fe;return n&&r&&!this.#n.hasPlayed?["starting"]:e==="ended"||t==="ended"&&!n?["ended"]:t!==void 0&&!["paused","ended","revoked"].includes(t)?["stalled",t]:[e==="starting"&&!n?"starting":"stalled"]}#g({range:e}){if(!e)return;let{first:t,last:n}=e,s=this.#o.target===void 0&&!this.#n.isPaused?n:this.#r??this.#o.target??n;return{first:t,last:n,current:Math.min(Math.max(s,t),n)}}#p(e){this.#o={target:e,startMs:performance.now()},this.#n.isFollowingEdge=e===void 0}#m(e){this.#y(void 0),this.#t.updateViewer(t=>t.watchChannel(e))}#b(e,t){this.#y(e),this.#t.updateViewer(n=>n.seekTo(e,t))}#y(e){this.#p(e),this.#r=this.#d=void 0,this.#c=!1,this.#n.discardMedia(),this.#n.setPaused(!1)}#_(){if(this.#n.isPaused)return void(this.#d??=performance.now());let e=performance.now()-(this.#d??1/0);this.#d=void 0,!(e<Oe||this.#o.target!==void 0)&&(this.#n.hasPlayed&&this.#v(e/1e3,"late"),this.#m(this.#t.getStatus().channel))}#w(e){switch(e.kind){case"fragment":return this.#S(e.fragment);case"flush":return this.#n.discardMedia();case"conflict":this.#i.proof=new Blob([e.proof],{type:"application/octet-stream"});return;case"rejected":this.#i.rejectedCount=(this.#i.rejectedCount??0)+1;return;case"raid":this.#i.raidChannel=e.channel,this.#o.target===void 0&&!this.#n.isPaused&&this.answerRaid(!0);return}}#S(e){let{mimeType:t}=e;if(this.#s=void 0,_.isSupported(t))return this.#n.pushFragment(e);if(_.isSupported(t.replace(/,[^"]*/,"")))e.init&&(this.#e.handleNotice("This browser cannot decode the stream's sound"),this.#t.updateViewer(n=>n.removeAudio()));else{this.#s=t;let{renditions:n,rendition:r}=this.#t.getStatus(),s=n[n.indexOf(r??"")+1];s&&s!=="audio"&&this.selectRendition(s)}}#v(e,t){this.#i.gapCount=(this.#i.gapCount??0)+1,this.#e.handleNotice(se(e,t))}};var Ne=512<<20,P=class{#e;#t;static async readFile(e){if(e.size>Ne)throw new m("invalid_file","it exceeds 512 MiB; check it with `gust verify`");return new Uint8Array(await e.arrayBuffer())}constructor(e,t){let{channel:n,firstSequence:r,omissionCount:s,movie:o}=ie(t),d=`Recorded ${new Date(r*1e3).toLocaleString()}. Later revocations are not checked`;this.#t={channel:n,title:d,gapCount:s},this.#e=e,e.src=URL.createObjectURL(new Blob([o],{type:"video/mp4"})),e.playbackRate=1,this.setPaused(!1)}updateStatus(){let{currentTime:e,duration:t,error:n,paused:r,readyState:s,videoWidth:o}=this.#e;return n?{...this.#t,state:"error",reason:"unsupported_codec",warning:n.message}:{...this.#t,state:"file",isPaused:r,hasMedia:s>0,isAudioOnly:s>0&&o===0,timeline:t?{first:0,current:e,last:t}:void 0}}setPaused(e){e?this.#e.pause():this.#e.play().catch(()=>{})}seekTo(e=this.#e.duration||0){this.#e.currentTime=e}replay(){this.seekTo(0),this.setPaused(!1)}close(){URL.revokeObjectURL(this.#e.src),this.#e.removeAttribute("src"),this.#e.load()}};async function ae(i){let e=new URLSearchParams(i.split("?").slice(1).join("?")).getAll("seed"),t=new Set([new URL("seeds.txt",import.meta.url).href,...e.filter(s=>/^https?:/i.test(s)).slice(0,8)]),n=new AbortController;return setTimeout(()=>n.abort(),1500),(await Promise.allSettled([...t].map(async s=>{let o=await fetch(s,{signal:n.signal,credentials:"omit"});if(!o.ok)return"";let d=await o.text();return setTimeout(()=>n.abort(),250),d.slice(0,1048576)}))).flatMap(s=>s.status==="fulfilled"?[s.value]:[])}var de=`:host {
   --tone: #a3b0c2;
   --muted: #94a1b3;
   container-type: inline-size;
-  display: flex;
-  flex-direction: column;
+  /* The width in a flex row or table, where a size container would otherwise have none. */
+  contain-intrinsic-inline-size: 640px;
+  display: grid;
+  grid-template: minmax(0, 1fr) / minmax(0, 1fr);
+  max-width: 100%;
   overflow: hidden;
   border-radius: 14px;
   background: #141a23;
@@ -17,7 +20,7 @@ var x=class{#e=.35;#n;#t=1;get targetSeconds(){return this.#e}handleUnderrun(){t
 :host([state="live"]) {
   --tone: #4ade9b;
 }
-:host([state="rewind"]) {
+:host(:is([state="rewind"], [state="file"])) {
   --tone: #74b9ff;
 }
 :host([state="stalled"]) {
@@ -31,7 +34,7 @@ var x=class{#e=.35;#n;#t=1;get targetSeconds(){return this.#e}handleUnderrun(){t
 :host([hidden]),
 [aria-pressed="true"] .off,
 [aria-pressed="false"] .on,
-:host(:not([state="live"], [state="rewind"])) #check-mark,
+:host(:not([state="live"], [state="rewind"], [state="file"])) #check-mark,
 :host(:not([state="revoked"], [state="compromised"])) #overlay-icon {
   display: none !important;
 }
@@ -47,19 +50,35 @@ svg {
   stroke-linejoin: round;
 }
 
+#frame {
+  position: relative;
+  display: flex;
+  flex-direction: column;
+  outline: none;
+}
 #stage {
   position: relative;
-  display: grid;
+  flex: 1 1 auto;
   width: 100%;
+  min-height: 0;
   aspect-ratio: 16 / 9;
   background: #000;
 }
 :host(:fullscreen) {
   border-radius: 0;
 }
-:host(:fullscreen) #stage {
-  flex: 1;
-  aspect-ratio: auto;
+:host(:fullscreen) #bars {
+  position: absolute;
+  z-index: 2;
+  inset: auto 0 0;
+  background: #141a23e6;
+  transition: opacity 0.3s;
+}
+:host(:fullscreen) .inactive {
+  cursor: none;
+}
+:host(:fullscreen) .inactive #bars {
+  opacity: 0;
 }
 #video {
   position: absolute;
@@ -67,12 +86,14 @@ svg {
   height: 100%;
 }
 #overlay {
-  z-index: 1;
+  position: absolute;
+  inset: 0;
   display: grid;
-  place-content: center;
+  place-content: safe center;
   justify-items: center;
-  gap: 10px;
-  padding: 16px;
+  gap: 8px;
+  padding: 12px;
+  overflow: auto;
   background: #080b10d0;
   text-align: center;
 }
@@ -86,28 +107,42 @@ svg {
   color: var(--tone);
   font-size: clamp(17px, 2.8cqw, 28px);
 }
-#overlay-detail {
+#overlay p {
   max-width: 52ch;
   margin: 0;
   overflow-wrap: anywhere;
   font-size: clamp(13px, 1.6cqw, 16px);
 }
-#notice {
+#overlay #overlay-cause {
+  color: var(--muted);
+  font-size: 12px;
+}
+#notice,
+#raid {
   position: absolute;
-  z-index: 1;
   margin: 12px;
   padding: 6px 12px;
   border-radius: 8px;
-  background: #141a23e6;
+  background: #141a23f0;
   color: #fbc450;
   overflow-wrap: anywhere;
+}
+#raid {
+  bottom: 0;
+  display: flex;
+  align-items: center;
+  gap: 8px;
+}
+:host(:fullscreen) #raid {
+  top: 44px;
+  bottom: auto;
 }
 
 #controls {
   display: flex;
   align-items: center;
   gap: 2px;
-  padding: 4px 8px;
+  padding: 0 8px;
 }
 button {
   display: grid;
@@ -129,8 +164,8 @@ button:disabled {
   opacity: 0.4;
   cursor: default;
 }
-#live,
-#proof {
+.action,
+.action:hover {
   height: auto;
   padding: 7px 12px;
   border-radius: 8px;
@@ -138,6 +173,21 @@ button:disabled {
   color: #141a23;
   font-weight: 600;
   text-decoration: none;
+}
+#time {
+  margin-right: 8px;
+  color: var(--muted);
+  font-variant-numeric: tabular-nums;
+  white-space: nowrap;
+}
+#quality {
+  height: 32px;
+  margin-left: 4px;
+  border: 0;
+  border-radius: 8px;
+  background: #232b38;
+  color: inherit;
+  font: inherit;
 }
 #timeline {
   flex: 1;
@@ -153,13 +203,13 @@ button:disabled {
 
 #footer {
   display: flex;
-  flex-wrap: wrap;
   align-items: center;
-  gap: 12px;
-  padding: 14px 18px;
+  gap: 10px;
+  padding: 8px 12px;
   border-top: 1px solid #ffffff12;
 }
 #identicon {
+  flex: none;
   width: 25px;
   height: 25px;
   border: 7px solid transparent;
@@ -168,23 +218,33 @@ button:disabled {
   image-rendering: pixelated;
 }
 #identity {
-  display: grid;
-  flex: 1 1 200px;
-  color: var(--muted);
-  font-size: 12px;
+  flex: 1;
+  min-width: 0;
+}
+#claims {
+  overflow: hidden;
+  text-overflow: ellipsis;
+  white-space: nowrap;
+}
+#name {
+  margin-right: 8px;
+  font-weight: 600;
 }
 #channel {
-  color: #e9eef5;
+  display: block;
+  color: var(--muted);
   font:
-    13px/1.4 ui-monospace,
+    12px/1.3 ui-monospace,
     monospace;
   overflow-wrap: anywhere;
   user-select: all;
 }
 #gaps {
+  flex: none;
   color: var(--muted);
 }
 #badge {
+  flex: none;
   display: flex;
   align-items: center;
   gap: 7px;
@@ -200,74 +260,102 @@ button:disabled {
   font-variant-numeric: tabular-nums;
 }
 
-@container (width < 560px) {
+@container (width < 700px) {
+  #volume {
+    width: 56px;
+  }
+  #channel {
+    font-size: 11px;
+  }
+}
+@container (width < 520px) {
   #controls {
     flex-wrap: wrap;
   }
   #timeline {
     order: -1;
-    flex-basis: 100%;
-    height: 28px;
+    flex-basis: 90%;
+    height: 24px;
+  }
+  #time {
+    margin-right: auto;
   }
   #mute {
     margin-left: auto;
   }
-  #volume {
+  #volume,
+  #delay,
+  #identicon {
     display: none;
   }
-  #badge {
-    flex: 1;
-    justify-content: center;
-  }
 }
-`;var X=`<div id="stage">
-  <video id="video" playsinline></video>
-  <div id="overlay">
-    <svg id="overlay-icon" viewBox="0 0 24 24" aria-hidden="true">
-      <path d="M12 3l8 3v6c0 4.5-3.2 8-8 9.5C7.2 20 4 16.5 4 12V6zM12 8v5M12 16.3v.2" />
-    </svg>
-    <h2 id="overlay-title"></h2>
-    <p id="overlay-detail"></p>
-    <a id="proof" download="conflict.gust" hidden>Download the proof</a>
+`;var le=`<div id="frame" tabindex="0" role="group" aria-label="Video player">
+  <div id="stage">
+    <video id="video" playsinline></video>
+    <div id="overlay">
+      <svg id="overlay-icon" viewBox="0 0 24 24" aria-hidden="true">
+        <path d="M12 3l8 3v6c0 4.5-3.2 8-8 9.5C7.2 20 4 16.5 4 12V6zM12 8v5M12 16.3v.2" />
+      </svg>
+      <h2 id="overlay-title"></h2>
+      <p id="overlay-detail"></p>
+      <p id="overlay-cause"></p>
+      <button id="replay" class="action" hidden>Replay</button>
+      <button id="retry" class="action" hidden>Try again</button>
+      <a id="proof" class="action" download="conflict.gust" hidden>Download the proof</a>
+    </div>
+    <p id="notice" role="status" hidden></p>
+    <div id="raid" role="alert" hidden>
+      <p>The streamer sent viewers to <code id="raid-channel"></code></p>
+      <button id="raid-accept" class="action">Go there</button>
+      <button id="raid-decline">Stay</button>
+    </div>
   </div>
-  <p id="notice" role="status" hidden></p>
-</div>
-<div id="controls">
-  <button id="pause" aria-label="Pause">
-    <svg viewBox="0 0 24 24">
-      <path class="off" d="M8 5v14M16 5v14" stroke-width="3.5" />
-      <path class="on" d="M7 5v14l12-7z" fill="currentColor" />
-    </svg>
-  </button>
-  <button id="rewind" aria-label="Rewind 10 seconds" title="Rewind 10 seconds">
-    <svg viewBox="0 0 24 24"><path d="M4 4v5h5M4.5 9A8 8 0 1 1 4.3 14.5" /></svg>
-  </button>
-  <input id="timeline" type="range" min="-1" max="0" value="0" aria-label="Playback position" />
-  <button id="live" hidden>Back to live</button>
-  <button id="mute" aria-label="Mute">
-    <svg viewBox="0 0 24 24">
-      <path d="M3 9.5v5h3.5L11 19V5L6.5 9.5z" fill="currentColor" />
-      <path class="off" d="M15 9a4.5 4.5 0 0 1 0 6M18 6a8.5 8.5 0 0 1 0 12" />
-      <path class="on" d="M15.5 9.5l5 5m0-5l-5 5" />
-    </svg>
-  </button>
-  <input id="volume" type="range" min="0" max="1" step="0.05" value="1" aria-label="Volume" />
-  <button id="fullscreen" aria-label="Full screen">
-    <svg viewBox="0 0 24 24"><path d="M4 9V4h5M15 4h5v5M20 15v5h-5M9 20H4v-5" /></svg>
-  </button>
-</div>
-<!-- The status stays outside the picture, where a stream cannot imitate it. -->
-<div id="footer">
-  <canvas id="identicon" width="5" height="5" aria-hidden="true"></canvas>
-  <div id="identity"><span>Streamer identity</span><code id="channel"></code></div>
-  <span id="gaps" hidden></span>
-  <div id="badge">
-    <svg viewBox="0 0 24 24" aria-hidden="true">
-      <path d="M12 3l8 3v6c0 4.5-3.2 8-8 9.5C7.2 20 4 16.5 4 12V6z" />
-      <path id="check-mark" d="M8.5 12l2.5 2.5 4.5-5" />
-    </svg>
-    <span id="label" role="status"></span>
-    <span id="delay"></span>
+  <div id="bars">
+    <div id="controls">
+      <button id="pause" aria-label="Pause" title="Play or pause (K)">
+        <svg viewBox="0 0 24 24">
+          <path class="off" d="M8 5v14M16 5v14" stroke-width="3.5" />
+          <path class="on" d="M7 5v14l12-7z" fill="currentColor" />
+        </svg>
+      </button>
+      <button id="rewind" aria-label="Rewind 10 seconds" title="Rewind 10 seconds (Left)">
+        <svg viewBox="0 0 24 24"><path d="M4 4v5h5M4.5 9A8 8 0 1 1 4.3 14.5" /></svg>
+      </button>
+      <input id="timeline" type="range" min="0" max="0" step="any" aria-label="Playback position" />
+      <span id="time"></span>
+      <button id="live" class="action" hidden>Back to live</button>
+      <select id="quality" aria-label="Quality" hidden></select>
+      <button id="mute" aria-label="Mute" title="Mute (M)">
+        <svg viewBox="0 0 24 24">
+          <path d="M3 9.5v5h3.5L11 19V5L6.5 9.5z" fill="currentColor" />
+          <path class="off" d="M15 9a4.5 4.5 0 0 1 0 6M18 6a8.5 8.5 0 0 1 0 12" />
+          <path class="on" d="M15.5 9.5l5 5m0-5l-5 5" />
+        </svg>
+      </button>
+      <input id="volume" type="range" min="0" max="1" step="0.05" value="1" aria-label="Volume" />
+      <button id="fullscreen" aria-label="Full screen" title="Full screen (F)">
+        <svg viewBox="0 0 24 24"><path d="M4 9V4h5M15 4h5v5M20 15v5h-5M9 20H4v-5" /></svg>
+      </button>
+    </div>
+    <!-- The status stays outside the picture, where a stream cannot imitate it. -->
+    <div id="footer">
+      <canvas id="identicon" width="5" height="5" aria-hidden="true"></canvas>
+      <div id="identity">
+        <div id="claims" title="The streamer's own claim. Only the ID below identifies them">
+          <bdi id="name"></bdi><bdi id="title"></bdi>
+        </div>
+        <code id="channel" title="Streamer identity"></code>
+      </div>
+      <span id="gaps" hidden></span>
+      <div id="badge">
+        <svg viewBox="0 0 24 24" aria-hidden="true">
+          <path d="M12 3l8 3v6c0 4.5-3.2 8-8 9.5C7.2 20 4 16.5 4 12V6z" />
+          <path id="check-mark" d="M8.5 12l2.5 2.5 4.5-5" />
+        </svg>
+        <span id="label" role="status"></span>
+        <span id="delay"></span>
+      </div>
+    </div>
   </div>
 </div>
-`;var _e=5e3,me=10,be=3,we=1e3,K={starting:{label:"Starting"},live:{label:"Verified live"},rewind:{label:"Verified replay"},paused:{label:"Paused",detail:"Press play to watch."},stalled:{label:"Stalled",detail:"No provably live video is arriving. The streamer may be offline. Playback resumes automatically."},ended:{label:"Ended",detail:"The streamer ended this broadcast."},revoked:{label:"Key revoked",detail:"The streamer revoked the key that signed this video. Playback resumes with a new key."},compromised:{label:"Compromised",detail:"Two conflicting streams were signed with this channel's keys. Nothing plays until the streamer revokes them."},error:{label:"Cannot play",detail:""}},P=class{video;#e;#n;#t;#i;#r=!1;#o=0;#s;constructor(e,t){this.#e=e,this.#n=e.attachShadow({mode:"open"}),this.#n.innerHTML=X;let n=new CSSStyleSheet;n.replaceSync($),this.#n.adoptedStyleSheets=[n],this.video=this.#a("video"),this.#t=this.#a("timeline"),this.#d(t)}renderStatus(e){let t=this.#i;this.#i=e;let{state:n,gapCount:s=0}=e;n!==t?.state&&this.#e.setAttribute("state",n),e.channel!==t?.channel&&this.#f(e.channel??""),e.proof!==t?.proof&&this.#u(e.proof),this.#l("label",K[n].label),this.#l("gaps",s===0?"":s===1?"1 gap":`${s} gaps`),this.#c(e),this.#h(e),(n!==t?.state||performance.now()-this.#o>we)&&(this.#o=performance.now(),this.#l("delay",ye(e)))}showNotice(e){this.#l("notice",e),clearTimeout(this.#s),this.#s=window.setTimeout(()=>this.#l("notice",""),_e)}#d(e){let t=this.#t,n=this.#a("volume");this.#a("pause").onclick=()=>e.togglePause(),this.#a("overlay").onclick=()=>{this.#i?.state==="paused"&&e.togglePause()},this.#a("live").onclick=()=>e.seekTo(),this.#a("rewind").onclick=()=>e.seekTo(Math.max(t.valueAsNumber-me,Number(t.min))),t.oninput=()=>this.#r=!0,t.onblur=()=>this.#r=!1,t.onchange=()=>{this.#r=!1;let s=t.valueAsNumber>Number(t.max)-be;e.seekTo(s?void 0:t.valueAsNumber)},this.#a("mute").onclick=()=>this.video.muted=!this.video.muted,n.oninput=()=>Object.assign(this.video,{volume:n.valueAsNumber,muted:!1}),this.#a("fullscreen").hidden=!document.fullscreenEnabled,this.#a("fullscreen").onclick=()=>document.fullscreenElement?document.exitFullscreen():this.#e.requestFullscreen()}#c({state:e,warning:t,hasMedia:n,isAudioOnly:s,proof:r}){let{label:o,detail:d}=K[e],l=d===void 0&&n===!0;this.#a("overlay").hidden=l&&!s,this.#l("overlay-title",l?"Audio only":o);let _=t&&(e==="starting"||e==="stalled"||e==="error")?ve(t):d;this.#l("overlay-detail",l?"":_??"Waiting for verified video."),this.#a("proof").hidden=e!=="compromised"||!r}#h({state:e,timeline:t,isRewound:n}){this.#a("pause").ariaPressed=String(e==="paused"),this.#a("mute").ariaPressed=String(this.video.muted),this.#a("live").hidden=!n,this.#a("rewind").disabled=this.#t.disabled=!t,t&&!this.#r&&Object.assign(this.#t,{min:t.first,max:t.last,value:t.current})}#f(e){this.#l("channel",e);let t=this.#a("identicon").getContext("2d"),n=s=>e.charCodeAt(e.length-1-s);t.clearRect(0,0,5,5),t.fillStyle=`hsl(${n(15)*n(16)} 75% 68%)`;for(let s=0;s<15;s++){if(n(s)%2!==1)continue;let[r,o]=[s%3,Math.floor(s/3)];t.fillRect(r,o,1,1),t.fillRect(4-r,o,1,1)}}#u(e){let t=this.#a("proof");URL.revokeObjectURL(t.href),t.href=e?URL.createObjectURL(e):""}#l(e,t){let n=this.#a(e);n.textContent!==t&&(n.textContent=t),n.hidden=t===""}#a(e){return this.#n.getElementById(e)}};function ye({state:i,delayMs:e}){if(e===void 0)return"";if(i==="live")return`${(e/1e3).toFixed(1)} s delay`;if(i!=="rewind")return"";let t=Math.round(e/1e3);return`${Math.floor(t/60)}:${String(t%60).padStart(2,"0")} behind`}function ve(i){return`${i.charAt(0).toUpperCase()}${i.slice(1)}.`}var Se=40,F=class extends HTMLElement{static observedAttributes=["src","only-relay"];#e=new P(this,{togglePause:()=>this.#n?.togglePause(),seekTo:e=>this.#n?.seekTo(e)});#n;#t={state:"starting"};#i=new AbortController;get status(){return this.#t}get currentSrc(){return this.#n?.link??""}connectedCallback(){this.#r()}disconnectedCallback(){this.#d()}attributeChangedCallback(){this.#r()}async#r(){this.#d();let e=this.getAttribute("src");if(!e||!this.isConnected)return;let{signal:t}=this.#i=new AbortController;this.#c({state:"starting"});try{let n=this.getAttribute("only-relay"),[s]=await Promise.all([n?[]:z(e),G()]);t.aborted||this.#o({link:e,onlyRelay:n,seedLists:s},t)}catch(n){t.aborted||this.#s(n)}}#o(e,t){let n=new R(this.#e.video,e,{handleNotice:o=>this.#e.showNotice(o),handleRaid:()=>this.dispatchEvent(new Event("raid"))});this.#n=n;let s=()=>{try{this.#c(n.updateStatus())}catch(o){this.#s(o)}},r=setInterval(s,Se);t.addEventListener("abort",()=>clearInterval(r)),document.addEventListener("visibilitychange",s,{signal:t}),s()}#s(e){this.#d(),this.#c({state:"error",warning:e instanceof Error?e.message:String(e)})}#d(){this.#i.abort(),this.#n?.close(),this.#n=void 0}#c(e){let t=e.state!==this.#t.state;this.#t=e,this.#e.renderStatus(e),t&&this.dispatchEvent(new Event("statechange"))}};customElements.define("gust-player",F);export{F as GustPlayerElement};
+`;var ce="gust.1/sound",F=class{#e;constructor(e){this.#e=e;try{let t=JSON.parse(localStorage.getItem(ce));Object.assign(e,{volume:t.volume,muted:t.muted})}catch{}}get level(){return this.#e.muted?0:this.#e.volume}setLevel(e){e>0&&(this.#e.volume=Math.min(e,1)),this.setMuted(e<=0)}setMuted(e){this.#e.muted=e;try{localStorage.setItem(ce,JSON.stringify({volume:this.#e.volume,muted:e}))}catch{}}};var Be=5e3,j=10,Ue=1e3,Ve=3e3,N=class{video;sound;#e;#t;#n;#o;#i={state:"idle"};#s=!1;#r=-1/0;#d=0;#l;constructor(e,t){this.#e=e,this.#n=t,this.#t=e.attachShadow({mode:"open",delegatesFocus:!0}),this.#t.innerHTML=le;let n=new CSSStyleSheet;n.replaceSync(de),this.#t.adoptedStyleSheets=[n],this.video=this.#a("video"),this.sound=new F(this.video),this.#o=this.#a("timeline"),this.#h()}renderStatus(e){let t=this.#i;this.#i=e;let{state:n,gapCount:r=0}=e;n!==this.#e.getAttribute("state")&&this.#e.setAttribute("state",n),e.channel!==t.channel&&this.#S(e.channel??""),e.proof!==t.proof&&this.#v(e.proof),this.#f("channel",e.channel??""),this.#f("name",e.name??""),this.#f("title",e.title??""),this.#f("label",G(e)[0]),this.#f("gaps",r===0?"":r===1?"1 gap":`${r} gaps`),this.#f("raid-channel",e.raidChannel??""),this.#a("raid").hidden=!e.raidChannel,this.#b(e),this.#y(e),this.#_(e),this.#w(e,t);let s=performance.now();(n!==t.state||s-this.#r>Ue)&&(this.#r=s,this.#f("delay",re(e)));let d=["live","rewind","file"].includes(n)&&!e.isPaused&&s-this.#d>Ve;this.#a("frame").classList.toggle("inactive",d)}showNotice(e){this.#f("notice",e),clearTimeout(this.#l),this.#l=window.setTimeout(()=>this.#f("notice",""),Be)}#h(){let e=this.#n,t={pause:()=>this.#u(),video:()=>this.#u(),overlay:()=>this.#i.isPaused&&this.#u(),rewind:()=>this.#m(-j),live:()=>e.seekTo(),replay:()=>e.replay(),retry:()=>e.reload(),"raid-accept":()=>e.answerRaid(!0),"raid-decline":()=>e.answerRaid(!1),mute:()=>this.#g(),fullscreen:()=>this.#p()};for(let[d,l]of Object.entries(t))this.#a(d).addEventListener("click",l);this.video.ondblclick=()=>this.#p(),this.#a("fullscreen").hidden=!document.fullscreenEnabled;let n=this.#o;n.oninput=()=>this.#s=!0,n.onchange=()=>{this.#s=!1,e.seekTo((this.#i.timeline?.first??0)+n.valueAsNumber)};for(let d of["pointerup","pointercancel","blur"])n.addEventListener(d,()=>setTimeout(()=>this.#s=!1));let r=this.#a("volume");r.oninput=()=>this.sound.setLevel(r.valueAsNumber);let s=this.#a("quality");s.onchange=()=>e.selectRendition(s.value);let o=this.#a("frame");o.onkeydown=d=>this.#c(d);for(let d of["pointermove","pointerdown","keydown"])o.addEventListener(d,()=>this.#d=performance.now())}#c(e){let t=e.target,n=t.id==="quality"||e.key===" "&&t.localName==="button"||e.key.length>1&&t.id==="volume",s={" ":()=>this.#u(),k:()=>this.#u(),m:()=>this.#g(),f:()=>this.#p(),arrowleft:()=>this.#m(-j),arrowright:()=>this.#m(j),home:()=>this.#m(-1/0),end:()=>this.#n.seekTo()}[e.key.toLowerCase()];!s||n||e.ctrlKey||e.metaKey||e.altKey||(e.preventDefault(),s())}#u(){this.#i.state==="ended"?this.#n.replay():this.#n.setPaused(!this.#i.isPaused)}#g(){this.sound.setMuted(this.sound.level>0)}#p(){document.fullscreenElement?document.exitFullscreen():document.fullscreenEnabled&&this.#e.requestFullscreen()}#m(e){let{timeline:t}=this.#i;!t||e>0&&t.current>=t.last||this.#n.seekTo(Math.max(t.current+e,t.first))}#b(e){let{state:t,reason:n,warning:r,hasMedia:s,isAudioOnly:o,proof:d,timeline:l}=e,[u,T]=G(e),y=e.isPaused?"Press play to watch.":"Waiting for verified video.",g=T??(s?void 0:y);this.#a("overlay").hidden=g===void 0&&!o,this.#f("overlay-title",g===void 0?"Audio only":u),this.#f("overlay-detail",g??""),this.#f("overlay-cause",r??""),this.#a("proof").hidden=t!=="compromised"||!d;let E=t==="ended"||n==="streamer_offline";this.#a("replay").hidden=!E||!l,this.#a("retry").hidden=n!=="load_failed"&&(t!=="error"||!!n)}#y({state:e,isPaused:t,isRewound:n}){this.#a("pause").ariaPressed=String(t===!0||e==="ended"),this.#a("mute").ariaPressed=String(this.sound.level===0),this.#a("volume").valueAsNumber=this.sound.level,this.#a("live").hidden=!n}#_({timeline:e}){let t=this.#o;this.#a("rewind").disabled=t.disabled=!e;let{first:n,current:r,last:s}=e??{first:0,current:0,last:0};this.#s||Object.assign(t,{max:s-n,value:r-n});let[o,d]=[t.valueAsNumber,s-n].map(W);this.#f("time",e?`${o} / ${d}`:""),t.ariaValueText=`${o} of ${d}`}#w({renditions:e=[],rendition:t,selectedRendition:n="auto"},r){let s=this.#a("quality");s.hidden=e.length===0,e.join()!==(r.renditions??[]).join()&&s.replaceChildren(...["auto",...e].map(l=>new Option(l,l))),s.value!==n&&e.length>0&&(s.value=n);let o=s.value==="auto"&&t?`Auto (${t})`:"Auto",[d]=s.options;d&&d.text!==o&&(d.text=o)}#S(e){let t=this.#a("identicon").getContext("2d"),n=r=>e.charCodeAt(e.length-1-r);t.clearRect(0,0,5,5),t.fillStyle=`hsl(${n(15)*n(16)} 75% 68%)`;for(let r=0;r<15;r++){if(n(r)%2!==1)continue;let[s,o]=[r%3,Math.floor(r/3)];t.fillRect(s,o,1,1),t.fillRect(4-s,o,1,1)}}#v(e){let t=this.#a("proof");URL.revokeObjectURL(t.href),t.href=e?URL.createObjectURL(e):""}#f(e,t){let n=this.#a(e);n.textContent!==t&&(n.textContent=t),n.hidden=t===""}#a(e){return this.#t.getElementById(e)}};var He=40,z=class extends HTMLElement{static observedAttributes=["src","only-relay"];#e=new N(this,{setPaused:e=>e?this.pause():this.play(),seekTo:e=>this.seekTo(e),replay:()=>this.#d(e=>e.replay()),reload:()=>this.load(),answerRaid:e=>this.#i?.answerRaid(e),selectRendition:e=>this.selectRendition(e)});#t;#n={state:"idle"};#o=new AbortController;get status(){return this.#n}get src(){return this.getAttribute("src")??""}set src(e){this.setAttribute("src",e)}get currentSrc(){return this.#i?.link??""}get muted(){return this.#e.video.muted}set muted(e){this.#e.video.muted=e}get volume(){return this.#e.video.volume}set volume(e){this.#e.video.volume=e}get#i(){return this.#t instanceof A?this.#t:void 0}play(){this.#d(e=>e.setPaused(!1))}pause(){this.#d(e=>e.setPaused(!0))}seekTo(e){this.#d(t=>t.seekTo(e))}selectRendition(e){this.#d(()=>this.#i?.selectRendition(e))}load(){let e=this.src;e&&this.isConnected?this.#r(()=>this.#s(e)):this.#h({state:"idle"})}openFile(e){return this.#r(async()=>{let[t]=await Promise.all([P.readFile(e),V()]);return()=>new P(this.#e.video,t)})}connectedCallback(){for(let e of["src","muted","volume"]){let t=Object.getOwnPropertyDescriptor(this,e);t&&Reflect.deleteProperty(this,e)&&Reflect.set(this,e,t.value)}this.load()}disconnectedCallback(){this.load()}attributeChangedCallback(){this.load()}async#s(e){let t=this.getAttribute("only-relay"),n=V().then(()=>ne(e)),r=e.startsWith("gust://")?Promise.resolve(e):n,[s,o]=await Promise.all([n,t?[]:r.then(ae)]);return()=>new A(this.#e.video,{link:s,onlyRelay:t,seedLists:o},{handleNotice:d=>this.#e.showNotice(d),handleRaid:()=>this.dispatchEvent(new Event("raid"))})}async#r(e){this.#h({state:"starting"});let{signal:t}=this.#o=new AbortController;try{let s=await e();if(t.aborted)return;this.#t=s()}catch(s){t.aborted||this.#l(s);return}let n=()=>this.#d(),r=setInterval(n,He);t.addEventListener("abort",()=>clearInterval(r)),document.addEventListener("visibilitychange",n,{signal:t}),n()}#d(e){try{if(!this.#t)return;e?.(this.#t),this.#c(this.#t.updateStatus())}catch(t){this.#l(t)}}#l(e){this.#h({state:"error",reason:e instanceof m?e.reason:void 0,warning:e instanceof Error?e.message:String(e)})}#h(e){this.#o.abort(),this.#t?.close(),this.#t=void 0,this.#c(e)}#c(e){let t=e.state!==this.#n.state||e.reason!==this.#n.reason;this.#n=e,this.#e.renderStatus(e),t&&this.dispatchEvent(new Event("statechange"))}};customElements.define("gust-player",z);export{z as GustPlayerElement};

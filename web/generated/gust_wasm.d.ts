@@ -3,7 +3,34 @@
 /**
  * A network command or a playback event.
  */
-export type Output = { kind: "connect"; connection: number; url: string; protocol: string } | { kind: "send"; connection: number; frame: Uint8Array<ArrayBuffer> } | { kind: "close"; connection: number } | { kind: "fragment"; fragment: Fragment } | { kind: "gap"; seconds: number; reason: string } | { kind: "flush" } | { kind: "conflict"; proof: Uint8Array<ArrayBuffer> } | { kind: "rejected"; reason: string } | { kind: "raid"; channel: string } | { kind: "warning"; message: string };
+export type Output = { kind: "connect"; connection: number; url: string; protocol: string } | { kind: "send"; connection: number; frame: Uint8Array<ArrayBuffer> } | { kind: "close"; connection: number } | { kind: "fragment"; fragment: Fragment } | { kind: "flush" } | { kind: "conflict"; proof: Uint8Array<ArrayBuffer> } | { kind: "rejected"; reason: string } | { kind: "raid"; channel: string };
+
+/**
+ * A recording or clip whose signatures are valid.
+ */
+export interface VerifiedFile {
+    channel: string;
+    firstSequence: number;
+    /**
+     * Ranges between broadcasts that the file declares it omits.
+     */
+    omissionCount: number;
+    /**
+     * Its video, as an unfragmented MP4 file.
+     */
+    movie: Uint8Array<ArrayBuffer>;
+}
+
+/**
+ * An interruption of the video.
+ */
+export interface Gap {
+    seconds: number;
+    /**
+     * As in event files, or `encoder` if the streamer's encoder reconnected.
+     */
+    reason: string;
+}
 
 /**
  * One `moof` and `mdat`, on a timeline without holes.
@@ -31,9 +58,63 @@ export interface Fragment {
      */
     backlogMs: number;
     /**
-     * The first sequence of the fragment's broadcast.
+     * The fragment starts at or before the target of a seek.
      */
-    firstSequence: number;
+    isPreroll: boolean;
+    /**
+     * What is missing before the fragment.
+     */
+    gap: Gap | undefined;
+}
+
+/**
+ * The sequences that can be played. A sequence is about a Unix second.
+ */
+export interface Range {
+    first: number;
+    last: number;
+    /**
+     * The first sequence of the newest broadcast.
+     */
+    broadcastStart: number;
+    hasEnded: boolean;
+}
+
+/**
+ * The state of a session.
+ */
+export interface SessionStatus {
+    /**
+     * Named as in event files.
+     */
+    state: string;
+    /**
+     * Why no live video plays: named as in event files, or `not_video`.
+     */
+    reason: string | undefined;
+    /**
+     * The `did:key` of the channel.
+     */
+    channel: string;
+    /**
+     * The streamer's signed claims.
+     */
+    name: string | undefined;
+    title: string | undefined;
+    /**
+     * The age of the frame on display.
+     */
+    lagMs: number | undefined;
+    range: Range | undefined;
+    /**
+     * The names of the stream's qualities, highest first, and the one that was delivered last.
+     */
+    renditions: string[];
+    rendition: string | undefined;
+    /**
+     * The target of a seek has not arrived.
+     */
+    isSeeking: boolean;
 }
 
 
@@ -43,6 +124,10 @@ export interface Fragment {
 export class BrowserViewer {
     free(): void;
     [Symbol.dispose](): void;
+    /**
+     * Returns the state of the session.
+     */
+    getStatus(): SessionStatus;
     /**
      * Reports that a WebSocket closed or failed to open.
      */
@@ -73,57 +158,70 @@ export class BrowserViewer {
      */
     pollOutput(): Output | undefined;
     /**
+     * Omits the audio from the next keyframe on.
+     */
+    removeAudio(): void;
+    /**
+     * Plays from `sequence`. In an outage, it moves to the video before it if `is_backward`.
+     */
+    seekTo(sequence: number, is_backward: boolean): void;
+    /**
+     * Selects a quality by name, or `auto`.
+     */
+    selectRendition(name: string): void;
+    /**
      * Stops or resumes the output of fragments. Revocations keep arriving.
      */
     setPaused(is_paused: boolean): void;
     /**
-     * Switches to `channel` at `sequence`, or live. Connections and revocations are kept.
+     * Switches to the live edge of `channel`. Connections and revocations are kept.
      */
-    watchChannel(channel: string, sequence?: number | null): void;
-    /**
-     * The `did:key` of the current channel.
-     */
-    readonly channel: string;
-    /**
-     * The age of the frame on display.
-     */
-    readonly lagMs: number | undefined;
+    watchChannel(channel: string): void;
     /**
      * The share link of the current channel.
      */
     readonly link: string;
-    /**
-     * The viewer state, named as in event files.
-     */
-    readonly state: string;
 }
+
+/**
+ * Returns the `gust://` form of a share link in any form.
+ */
+export function normalizeLink(text: string): string;
+
+/**
+ * Verifies `file` against the channel that it names, and the revocations that this browser knows.
+ */
+export function verifyFile(file: Uint8Array | number[]): VerifiedFile;
 
 export type InitInput = RequestInfo | URL | Response | BufferSource | WebAssembly.Module;
 
 export interface InitOutput {
     readonly memory: WebAssembly.Memory;
     readonly __wbg_browserviewer_free: (a: number, b: number) => void;
-    readonly browserviewer_channel: (a: number) => [number, number];
+    readonly browserviewer_getStatus: (a: number) => [number, number, number];
     readonly browserviewer_handleClose: (a: number, b: number, c: number) => void;
     readonly browserviewer_handleDisplayed: (a: number, b: number) => void;
     readonly browserviewer_handleMessage: (a: number, b: number, c: number, d: number) => void;
     readonly browserviewer_handleOpen: (a: number, b: number) => void;
     readonly browserviewer_handleTimeout: (a: number) => void;
-    readonly browserviewer_lagMs: (a: number) => [number, number];
     readonly browserviewer_link: (a: number) => [number, number];
     readonly browserviewer_new: (a: number, b: number, c: number, d: number, e: number, f: number, g: number, h: number) => [number, number, number];
     readonly browserviewer_pollOutput: (a: number) => [number, number, number];
+    readonly browserviewer_removeAudio: (a: number) => void;
+    readonly browserviewer_seekTo: (a: number, b: number, c: number) => [number, number];
+    readonly browserviewer_selectRendition: (a: number, b: number, c: number) => void;
     readonly browserviewer_setPaused: (a: number, b: number) => void;
-    readonly browserviewer_state: (a: number) => [number, number];
-    readonly browserviewer_watchChannel: (a: number, b: number, c: number, d: number, e: number) => [number, number];
+    readonly browserviewer_watchChannel: (a: number, b: number, c: number) => [number, number];
+    readonly normalizeLink: (a: number, b: number) => [number, number, number, number];
+    readonly verifyFile: (a: number, b: number) => [number, number, number];
     readonly __wbindgen_malloc: (a: number, b: number) => number;
     readonly __wbindgen_realloc: (a: number, b: number, c: number, d: number) => number;
     readonly __wbindgen_free: (a: number, b: number, c: number) => void;
     readonly __wbindgen_exn_store: (a: number) => void;
     readonly __externref_table_alloc: () => number;
     readonly __wbindgen_externrefs: WebAssembly.Table;
-    readonly __externref_drop_slice: (a: number, b: number) => void;
     readonly __externref_table_dealloc: (a: number) => void;
+    readonly __externref_drop_slice: (a: number, b: number) => void;
     readonly __wbindgen_start: () => void;
 }
 

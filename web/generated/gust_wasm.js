@@ -15,20 +15,15 @@ export class BrowserViewer {
         wasm.__wbg_browserviewer_free(ptr, 0);
     }
     /**
-     * The `did:key` of the current channel.
-     * @returns {string}
+     * Returns the state of the session.
+     * @returns {SessionStatus}
      */
-    get channel() {
-        let deferred1_0;
-        let deferred1_1;
-        try {
-            const ret = wasm.browserviewer_channel(this.__wbg_ptr);
-            deferred1_0 = ret[0];
-            deferred1_1 = ret[1];
-            return getStringFromWasm0(ret[0], ret[1]);
-        } finally {
-            wasm.__wbindgen_free(deferred1_0, deferred1_1, 1);
+    getStatus() {
+        const ret = wasm.browserviewer_getStatus(this.__wbg_ptr);
+        if (ret[2]) {
+            throw takeFromExternrefTable0(ret[1]);
         }
+        return takeFromExternrefTable0(ret[0]);
     }
     /**
      * Reports that a WebSocket closed or failed to open.
@@ -68,14 +63,6 @@ export class BrowserViewer {
      */
     handleTimeout() {
         wasm.browserviewer_handleTimeout(this.__wbg_ptr);
-    }
-    /**
-     * The age of the frame on display.
-     * @returns {number | undefined}
-     */
-    get lagMs() {
-        const ret = wasm.browserviewer_lagMs(this.__wbg_ptr);
-        return ret[0] === 0 ? undefined : ret[1];
     }
     /**
      * The share link of the current channel.
@@ -139,6 +126,32 @@ export class BrowserViewer {
         return takeFromExternrefTable0(ret[0]);
     }
     /**
+     * Omits the audio from the next keyframe on.
+     */
+    removeAudio() {
+        wasm.browserviewer_removeAudio(this.__wbg_ptr);
+    }
+    /**
+     * Plays from `sequence`. In an outage, it moves to the video before it if `is_backward`.
+     * @param {number} sequence
+     * @param {boolean} is_backward
+     */
+    seekTo(sequence, is_backward) {
+        const ret = wasm.browserviewer_seekTo(this.__wbg_ptr, sequence, is_backward);
+        if (ret[1]) {
+            throw takeFromExternrefTable0(ret[0]);
+        }
+    }
+    /**
+     * Selects a quality by name, or `auto`.
+     * @param {string} name
+     */
+    selectRendition(name) {
+        const ptr0 = passStringToWasm0(name, wasm.__wbindgen_malloc, wasm.__wbindgen_realloc);
+        const len0 = WASM_VECTOR_LEN;
+        wasm.browserviewer_selectRendition(this.__wbg_ptr, ptr0, len0);
+    }
+    /**
      * Stops or resumes the output of fragments. Revocations keep arriving.
      * @param {boolean} is_paused
      */
@@ -146,43 +159,73 @@ export class BrowserViewer {
         wasm.browserviewer_setPaused(this.__wbg_ptr, is_paused);
     }
     /**
-     * The viewer state, named as in event files.
-     * @returns {string}
-     */
-    get state() {
-        let deferred1_0;
-        let deferred1_1;
-        try {
-            const ret = wasm.browserviewer_state(this.__wbg_ptr);
-            deferred1_0 = ret[0];
-            deferred1_1 = ret[1];
-            return getStringFromWasm0(ret[0], ret[1]);
-        } finally {
-            wasm.__wbindgen_free(deferred1_0, deferred1_1, 1);
-        }
-    }
-    /**
-     * Switches to `channel` at `sequence`, or live. Connections and revocations are kept.
+     * Switches to the live edge of `channel`. Connections and revocations are kept.
      * @param {string} channel
-     * @param {number | null} [sequence]
      */
-    watchChannel(channel, sequence) {
-        const val2 = +(isLikeNone(sequence) ? 0 : sequence);
+    watchChannel(channel) {
         const ptr0 = passStringToWasm0(channel, wasm.__wbindgen_malloc, wasm.__wbindgen_realloc);
         const len0 = WASM_VECTOR_LEN;
-        const ret = wasm.browserviewer_watchChannel(this.__wbg_ptr, ptr0, len0, !isLikeNone(sequence), val2);
+        const ret = wasm.browserviewer_watchChannel(this.__wbg_ptr, ptr0, len0);
         if (ret[1]) {
             throw takeFromExternrefTable0(ret[0]);
         }
     }
 }
 if (Symbol.dispose) BrowserViewer.prototype[Symbol.dispose] = BrowserViewer.prototype.free;
+
+/**
+ * Returns the `gust://` form of a share link in any form.
+ * @param {string} text
+ * @returns {string}
+ */
+export function normalizeLink(text) {
+    let deferred3_0;
+    let deferred3_1;
+    try {
+        const ptr0 = passStringToWasm0(text, wasm.__wbindgen_malloc, wasm.__wbindgen_realloc);
+        const len0 = WASM_VECTOR_LEN;
+        const ret = wasm.normalizeLink(ptr0, len0);
+        var ptr2 = ret[0];
+        var len2 = ret[1];
+        if (ret[3]) {
+            ptr2 = 0; len2 = 0;
+            throw takeFromExternrefTable0(ret[2]);
+        }
+        deferred3_0 = ptr2;
+        deferred3_1 = len2;
+        return getStringFromWasm0(ptr2, len2);
+    } finally {
+        wasm.__wbindgen_free(deferred3_0, deferred3_1, 1);
+    }
+}
+
+/**
+ * Verifies `file` against the channel that it names, and the revocations that this browser knows.
+ * @param {Uint8Array | number[]} file
+ * @returns {VerifiedFile}
+ */
+export function verifyFile(file) {
+    const ptr0 = passArray8ToWasm0(file, wasm.__wbindgen_malloc);
+    const len0 = WASM_VECTOR_LEN;
+    const ret = wasm.verifyFile(ptr0, len0);
+    if (ret[2]) {
+        throw takeFromExternrefTable0(ret[1]);
+    }
+    return takeFromExternrefTable0(ret[0]);
+}
 function __wbg_get_imports() {
     const import0 = {
         __proto__: null,
         __wbg_Error_02b8ce375795f720: function(arg0, arg1) {
             const ret = Error(getStringFromWasm0(arg0, arg1));
             return ret;
+        },
+        __wbg_String_8564e559799eccda: function(arg0, arg1) {
+            const ret = String(arg1);
+            const ptr1 = passStringToWasm0(ret, wasm.__wbindgen_malloc, wasm.__wbindgen_realloc);
+            const len1 = WASM_VECTOR_LEN;
+            getDataViewMemory0().setInt32((arg0 >>> 0) + 4 * 1, len1, true);
+            getDataViewMemory0().setInt32((arg0 >>> 0) + 4 * 0, ptr1, true);
         },
         __wbg___wbindgen_string_get_034cf9622094c65b: function(arg0, arg1) {
             const obj = arg1;
@@ -214,6 +257,10 @@ function __wbg_get_imports() {
             const ret = new Object();
             return ret;
         },
+        __wbg_new_60348465cee0d6ac: function() {
+            const ret = new Array();
+            return ret;
+        },
         __wbg_now_5a390635c5c484ff: function() {
             const ret = Date.now();
             return ret;
@@ -225,8 +272,18 @@ function __wbg_get_imports() {
         __wbg_setItem_8da249210a7adbd2: function() { return handleError(function (arg0, arg1, arg2, arg3) {
             localStorage.setItem(getStringFromWasm0(arg0, arg1), getStringFromWasm0(arg2, arg3));
         }, arguments); },
+        __wbg_set_8d34fee8070a4c9f: function(arg0, arg1, arg2) {
+            arg0[arg1 >>> 0] = arg2;
+        },
         __wbg_set_e4b9a833d288759a: function(arg0, arg1, arg2) {
             arg0[arg1] = arg2;
+        },
+        __wbg_static_accessor_USER_AGENT_8c03a355ce4aebd0: function(arg0) {
+            const ret = navigator.userAgent;
+            const ptr1 = passStringToWasm0(ret, wasm.__wbindgen_malloc, wasm.__wbindgen_realloc);
+            const len1 = WASM_VECTOR_LEN;
+            getDataViewMemory0().setInt32((arg0 >>> 0) + 4 * 1, len1, true);
+            getDataViewMemory0().setInt32((arg0 >>> 0) + 4 * 0, ptr1, true);
         },
         __wbindgen_generic_0000000000000001: function(arg0) {
             // Cast intrinsic for `F64 -> Externref`.

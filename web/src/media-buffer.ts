@@ -20,7 +20,7 @@ export class MediaBuffer {
   readonly #source: MediaSource;
   readonly #handleError: () => void;
   readonly #listeners = new AbortController();
-  readonly #queue: (Uint8Array<ArrayBuffer> | "end")[] = [];
+  readonly #queue: (Uint8Array<ArrayBuffer> | { mimeType: string } | "end")[] = [];
   readonly #keyframeTimes: number[] = [];
   readonly #mimeType: string;
   #sourceBuffer: SourceBuffer | undefined;
@@ -44,10 +44,10 @@ export class MediaBuffer {
     video.src = URL.createObjectURL(this.#source);
   }
 
-  /** A SourceBuffer accepts a new profile or resolution, but not a different set of tracks. */
+  /** A SourceBuffer accepts a new codec or resolution, but not a different set of tracks. */
   isCompatible(mimeType: string): boolean {
-    const removeProfiles = (type: string) => type.replace(/\.[\w.]+/g, "");
-    return removeProfiles(mimeType) === removeProfiles(this.#mimeType);
+    const removeCodecs = (type: string) => `${type.split("/")[0]} ${type.includes(",")}`;
+    return removeCodecs(mimeType) === removeCodecs(this.#mimeType);
   }
 
   get isStarted(): boolean {
@@ -63,6 +63,7 @@ export class MediaBuffer {
 
   appendFragment(fragment: Fragment): void {
     if (fragment.init) {
+      if (fragment.hasNewInit && this.#hasInit) this.#queue.push({ mimeType: fragment.mimeType });
       if (fragment.hasNewInit || !this.#hasInit) this.#queue.push(fragment.init);
       this.#hasInit = true;
       this.#keyframeTimes.push(fragment.startSeconds + TIME_OFFSET_SECONDS);
@@ -105,9 +106,12 @@ export class MediaBuffer {
     if (!this.#isStarted || !buffer || buffer.updating) return;
     try {
       if (this.#evictPlayedMedia(buffer)) return;
-      const item = this.#queue.shift();
-      if (item instanceof Uint8Array) buffer.appendBuffer(item);
-      else if (item && this.#source.readyState === "open") this.#source.endOfStream();
+      while (!buffer.updating && this.#queue.length > 0) {
+        const item = this.#queue.shift()!;
+        if (item instanceof Uint8Array) buffer.appendBuffer(item);
+        else if (item !== "end") buffer.changeType(item.mimeType);
+        else if (this.#source.readyState === "open") this.#source.endOfStream();
+      }
     } catch (error) {
       this.#reportError(error);
     }

@@ -1,6 +1,6 @@
 import { LatencyController } from "./latency-controller";
 import { MediaBuffer, TIME_OFFSET_SECONDS } from "./media-buffer";
-import type { Fragment } from "./session";
+import type { Fragment, Gap } from "./session";
 
 /** Excess buffer above which a seek is better than faster playback, in seconds. */
 const SEEK_THRESHOLD_SECONDS = 1;
@@ -16,11 +16,16 @@ const RANGE_END_MARGIN_SECONDS = 0.5;
 /** Bounds read-ahead while paused or rewound. At 50 Mbit/s it still fits a browser's quota. */
 const MAX_BUFFER_SECONDS = 12;
 
+/** A picture that has not advanced for this long is frozen. */
+const FREEZE_TIMEOUT_MS = 1500;
+
+type FragmentTimes = Omit<Fragment, "data" | "init">;
+
 export interface PlaybackListener {
   /** A frame with this capture time on the publisher's clock is on screen. */
   handleDisplayed(captureTimeMs: number): void;
-  /** Playback jumped over buffered media to return to the live edge. */
-  handleSkip(seconds: number): void;
+  /** Playback passed a gap, or jumped over buffered media to return to the live edge. */
+  handleGap(gap: Gap): void;
 }
 
 /** Plays verified fragments in a video element, near the live edge or from a rewind position. */
@@ -34,13 +39,15 @@ export class Playback {
   readonly #listeners = new AbortController();
   #frameCallback = 0;
   #buffer: MediaBuffer | undefined;
-  #captureTimes: Pick<Fragment, "startSeconds" | "endSeconds" | "captureTimeMs" | "hasVideo">[] =
-    [];
+  #captureTimes: FragmentTimes[] = [];
+  #lastPosition = { seconds: 0, timeMs: -Infinity };
   #isPaused = false;
   #hasVideo = true;
   #hasPlayed = false;
   #backlogDeadlineMs: number | undefined;
   #lastUpdateMs = 0;
+  /** Since when playback has waited although media is buffered. */
+  #blockedSinceMs: number | undefined;
   #seekStartMs = 0;
   #seekDurationSeconds = 0;
 
@@ -68,18 +75,23 @@ export class Playback {
     return this.#isPaused;
   }
 
-  get hasMedia(): boolean {
-    return this.#buffer !== undefined;
+  get hasPlayed(): boolean {
+    return this.#hasPlayed;
+  }
+
+  get isAdvancing(): boolean {
+    const isRecent = performance.now() - this.#lastPosition.timeMs < FREEZE_TIMEOUT_MS;
+    return this.#hasPlayed && isRecent && !this.#video.ended;
   }
 
   get isAudioOnly(): boolean {
-    return this.hasMedia && !this.#hasVideo;
+    return this.#hasPlayed && !this.#hasVideo;
   }
 
   /** No more fragments should be pushed until the playhead advances. */
   get isBufferFull(): boolean {
     const endSeconds = this.#captureTimes.at(-1)?.endSeconds ?? 0;
-    return endSeconds - this.#video.currentTime > MAX_BUFFER_SECONDS;
+    return !!this.#buffer?.isStarted && endSeconds - this.#video.currentTime > MAX_BUFFER_SECONDS;
   }
 
   get targetBufferSeconds(): number {
@@ -90,24 +102,22 @@ export class Playback {
     return document.hidden && this.#video.muted;
   }
 
-  /** Returns false if the browser cannot decode the fragment. */
-  pushFragment(fragment: Fragment): boolean {
-    if (!MediaBuffer.isSupported(fragment.mimeType)) return false;
+  /** The type of `fragment` must be supported. */
+  pushFragment(fragment: Fragment): void {
     if (this.#buffer?.isCompatible(fragment.mimeType) === false) this.discardMedia();
-    if (!this.#buffer && !fragment.init) return true;
+    if (!this.#buffer && !fragment.init) return;
     // After a decode error, playback restarts at the next keyframe.
     this.#buffer ??= new MediaBuffer(this.#video, fragment.mimeType, () => this.discardMedia());
     this.#hasVideo = fragment.mimeType.startsWith("video/");
-    this.#captureTimes.push({
-      startSeconds: fragment.startSeconds + TIME_OFFSET_SECONDS,
-      endSeconds: fragment.endSeconds + TIME_OFFSET_SECONDS,
-      captureTimeMs: fragment.captureTimeMs,
-      hasVideo: fragment.hasVideo,
-    });
-    if (fragment.backlogMs <= BACKLOG_THRESHOLD_MS) this.#backlogDeadlineMs = undefined;
+    const times: FragmentTimes & Partial<Fragment> = { ...fragment };
+    times.data = times.init = undefined;
+    times.startSeconds += TIME_OFFSET_SECONDS;
+    times.endSeconds += TIME_OFFSET_SECONDS;
+    this.#captureTimes.push(times);
+    if (fragment.backlogMs <= BACKLOG_THRESHOLD_MS || !this.isFollowingEdge)
+      this.#backlogDeadlineMs = undefined;
     else this.#backlogDeadlineMs ??= performance.now() + BACKLOG_TIMEOUT_MS;
     this.#buffer.appendFragment(fragment);
-    return true;
   }
 
   endStream(): void {
@@ -131,7 +141,6 @@ export class Playback {
   setPaused(isPaused: boolean): void {
     this.#isPaused = isPaused;
     if (isPaused) this.#video.pause();
-    else this.updatePosition();
   }
 
   /** Steers the playhead. Call it several times per fragment. */
@@ -140,6 +149,8 @@ export class Playback {
     const now = performance.now();
     const elapsedSeconds = (now - this.#lastUpdateMs) / 1000;
     this.#lastUpdateMs = now;
+    if (video.currentTime !== this.#lastPosition.seconds)
+      this.#lastPosition = { seconds: video.currentTime, timeMs: now };
     // Under a still picture, only the audio advances.
     const current = this.#captureTimes.find(({ endSeconds }) => endSeconds > video.currentTime);
     const isPresentingFrames = (current?.hasVideo ?? this.#hasVideo) && !document.hidden;
@@ -156,7 +167,11 @@ export class Playback {
   }
 
   #startBuffer(buffer: MediaBuffer): void {
-    const firstSeconds = this.#captureTimes[0]?.startSeconds ?? 0;
+    // A seek starts with the last fragment up to its target, and has passed no gap.
+    while (this.#captureTimes[1]?.isPreroll) this.#captureTimes.shift();
+    const [first] = this.#captureTimes;
+    if (first?.isPreroll) first.gap = undefined;
+    const firstSeconds = first?.startSeconds ?? 0;
     const endSeconds = this.#captureTimes.at(-1)?.endSeconds ?? 0;
     const edgeSeconds = endSeconds - this.#latency.targetSeconds;
     const isSkipping = this.isFollowingEdge && edgeSeconds > firstSeconds;
@@ -188,7 +203,7 @@ export class Playback {
     const threshold = SEEK_THRESHOLD_SECONDS + this.#seekDurationSeconds;
 
     if (excessSeconds > threshold) {
-      if (this.#hasPlayed) this.#listener.handleSkip(excessSeconds);
+      if (this.#hasPlayed) this.#listener.handleGap({ seconds: excessSeconds, reason: "late" });
       this.#seekTo(currentTime + excessSeconds);
     } else {
       this.#video.playbackRate = this.#latency.updateRate(bufferedSeconds, elapsedSeconds);
@@ -198,10 +213,17 @@ export class Playback {
   /** Browsers wait forever at a hole between buffered ranges. */
   #skipHole(): void {
     const { buffered, currentTime, readyState } = this.#video;
+    const blockedSinceMs = this.#blockedSinceMs;
+    this.#blockedSinceMs = undefined;
     if (readyState >= HTMLMediaElement.HAVE_FUTURE_DATA) return;
     for (let index = 0; index < buffered.length; index++) {
       if (buffered.start(index) > currentTime) return this.#seekTo(buffered.start(index) + 0.001);
-      if (buffered.end(index) > currentTime + RANGE_END_MARGIN_SECONDS) return;
+      if (buffered.end(index) <= currentTime + RANGE_END_MARGIN_SECONDS) continue;
+      // The audio may have played across a hole at which the video waits.
+      this.#blockedSinceMs = blockedSinceMs ?? performance.now();
+      if (performance.now() - this.#blockedSinceMs > FREEZE_TIMEOUT_MS && !this.#video.seeking)
+        this.#seekTo(currentTime + RANGE_END_MARGIN_SECONDS / 2);
+      return;
     }
   }
 
@@ -221,7 +243,12 @@ export class Playback {
 
   #reportDisplayed(mediaSeconds: number): void {
     const times = this.#captureTimes;
-    while (times[1] && times[1].startSeconds <= mediaSeconds) times.shift();
+    while (times[0]) {
+      if (times[0].gap) this.#listener.handleGap(times[0].gap);
+      times[0].gap = undefined;
+      if (!times[1] || times[1].startSeconds > mediaSeconds) break;
+      times.shift();
+    }
     // Only the capture time of a fragment's oldest frame is signed, so the lag is an upper bound.
     if (times[0]) this.#listener.handleDisplayed(times[0].captureTimeMs);
   }

@@ -1,6 +1,8 @@
-import { Player, type PlayerStatus } from "./player";
+import { ChannelPlayer } from "./channel-player";
+import { FilePlayer } from "./file-player";
 import { downloadSeedLists } from "./seeds";
-import { loadVerifier, type SessionTarget } from "./session";
+import { loadVerifier, normalizeLink } from "./session";
+import { type Player, PlayerError, type PlayerStatus } from "./status";
 import { View } from "./view";
 
 /** Resolution of the viewer's timers and of playback steering. */
@@ -15,11 +17,15 @@ export class GustPlayerElement extends HTMLElement {
   static readonly observedAttributes = ["src", "only-relay"];
 
   readonly #view = new View(this, {
-    togglePause: () => this.#player?.togglePause(),
-    seekTo: (sequence) => this.#player?.seekTo(sequence),
+    setPaused: (isPaused) => (isPaused ? this.pause() : this.play()),
+    seekTo: (seconds) => this.seekTo(seconds),
+    replay: () => this.#control((player) => player.replay()),
+    reload: () => this.load(),
+    answerRaid: (isAccepted) => this.#channelPlayer?.answerRaid(isAccepted),
+    selectRendition: (name) => this.selectRendition(name),
   });
   #player: Player | undefined;
-  #status: PlayerStatus = { state: "starting" };
+  #status: PlayerStatus = { state: "idle" };
   /** Cancels the loading, the timer and the listeners of the current player. */
   #lifetime = new AbortController();
 
@@ -27,54 +33,123 @@ export class GustPlayerElement extends HTMLElement {
     return this.#status;
   }
 
+  get src(): string {
+    return this.getAttribute("src") ?? "";
+  }
+
+  set src(link: string) {
+    this.setAttribute("src", link);
+  }
+
   /** The share link of the channel that is playing. It differs from `src` after a raid. */
   get currentSrc(): string {
-    return this.#player?.link ?? "";
+    return this.#channelPlayer?.link ?? "";
+  }
+
+  get muted(): boolean {
+    return this.#view.video.muted;
+  }
+
+  set muted(muted: boolean) {
+    this.#view.video.muted = muted;
+  }
+
+  get volume(): number {
+    return this.#view.video.volume;
+  }
+
+  set volume(volume: number) {
+    this.#view.video.volume = volume;
+  }
+
+  get #channelPlayer(): ChannelPlayer | undefined {
+    return this.#player instanceof ChannelPlayer ? this.#player : undefined;
+  }
+
+  play(): void {
+    this.#control((player) => player.setPaused(false));
+  }
+
+  pause(): void {
+    this.#control((player) => player.setPaused(true));
+  }
+
+  /** Moves to `seconds` on `status.timeline`, or to the live edge. */
+  seekTo(seconds?: number): void {
+    this.#control((player) => player.seekTo(seconds));
+  }
+
+  /** Selects one of `status.renditions`, or `auto`. */
+  selectRendition(name: string): void {
+    this.#control(() => this.#channelPlayer?.selectRendition(name));
+  }
+
+  /** Starts `src` again. */
+  load(): void {
+    const link = this.src;
+    if (link && this.isConnected) void this.#startPlayer(() => this.#loadChannel(link));
+    else this.#stopPlayer({ state: "idle" });
+  }
+
+  /** Verifies and plays a recording or an exported clip, until `src` is set. */
+  openFile(file: Blob): Promise<void> {
+    return this.#startPlayer(async () => {
+      const [content] = await Promise.all([FilePlayer.readFile(file), loadVerifier()]);
+      return () => new FilePlayer(this.#view.video, content);
+    });
   }
 
   connectedCallback(): void {
-    void this.#restartPlayer();
+    // A property that was set before this element was defined hides its accessor.
+    for (const name of ["src", "muted", "volume"] as const) {
+      const descriptor = Object.getOwnPropertyDescriptor(this, name);
+      if (descriptor && Reflect.deleteProperty(this, name))
+        Reflect.set(this, name, descriptor.value);
+    }
+    this.load();
   }
 
   disconnectedCallback(): void {
-    this.#stopPlayer();
+    this.load();
   }
 
   attributeChangedCallback(): void {
-    void this.#restartPlayer();
+    this.load();
   }
 
-  async #restartPlayer(): Promise<void> {
-    this.#stopPlayer();
-    const link = this.getAttribute("src");
-    if (!link || !this.isConnected) return;
+  async #loadChannel(text: string): Promise<() => Player> {
+    const onlyRelay = this.getAttribute("only-relay");
+    const normalized = loadVerifier().then(() => normalizeLink(text));
+    // The seeds of a plain link download together with the verifier.
+    const seedLink = text.startsWith("gust://") ? Promise.resolve(text) : normalized;
+    const [link, seedLists] = await Promise.all([
+      normalized,
+      onlyRelay ? [] : seedLink.then(downloadSeedLists),
+    ]);
+    return () =>
+      new ChannelPlayer(
+        this.#view.video,
+        { link, onlyRelay, seedLists },
+        {
+          handleNotice: (notice) => this.#view.showNotice(notice),
+          handleRaid: () => this.dispatchEvent(new Event("raid")),
+        },
+      );
+  }
+
+  /** `loadPlayer` resolves to a constructor, which runs unless the source has changed meanwhile. */
+  async #startPlayer(loadPlayer: () => Promise<() => Player>): Promise<void> {
+    this.#stopPlayer({ state: "starting" });
     const { signal } = (this.#lifetime = new AbortController());
-    this.#setStatus({ state: "starting" });
     try {
-      const onlyRelay = this.getAttribute("only-relay");
-      const [seedLists] = await Promise.all([
-        onlyRelay ? [] : downloadSeedLists(link),
-        loadVerifier(),
-      ]);
-      if (!signal.aborted) this.#startPlayer({ link, onlyRelay, seedLists }, signal);
+      const createPlayer = await loadPlayer();
+      if (signal.aborted) return;
+      this.#player = createPlayer();
     } catch (error) {
       if (!signal.aborted) this.#handleFailure(error);
+      return;
     }
-  }
-
-  #startPlayer(target: SessionTarget, signal: AbortSignal): void {
-    const player = new Player(this.#view.video, target, {
-      handleNotice: (text) => this.#view.showNotice(text),
-      handleRaid: () => this.dispatchEvent(new Event("raid")),
-    });
-    this.#player = player;
-    const updateStatus = () => {
-      try {
-        this.#setStatus(player.updateStatus());
-      } catch (error) {
-        this.#handleFailure(error);
-      }
-    };
+    const updateStatus = () => this.#control();
     const timer = setInterval(updateStatus, UPDATE_INTERVAL_MS);
     signal.addEventListener("abort", () => clearInterval(timer));
     // A tab that was hidden must not be painted with the state that it had before.
@@ -82,23 +157,35 @@ export class GustPlayerElement extends HTMLElement {
     updateStatus();
   }
 
+  /** Applies `action` to the player, and shows its status. */
+  #control(action?: (player: Player) => void): void {
+    try {
+      if (!this.#player) return;
+      action?.(this.#player);
+      this.#setStatus(this.#player.updateStatus());
+    } catch (error) {
+      this.#handleFailure(error);
+    }
+  }
+
   /** A failed verifier must not leave its last state on display. */
   #handleFailure(error: unknown): void {
-    this.#stopPlayer();
-    this.#setStatus({
+    this.#stopPlayer({
       state: "error",
+      reason: error instanceof PlayerError ? error.reason : undefined,
       warning: error instanceof Error ? error.message : String(error),
     });
   }
 
-  #stopPlayer(): void {
+  #stopPlayer(status: PlayerStatus): void {
     this.#lifetime.abort();
     this.#player?.close();
     this.#player = undefined;
+    this.#setStatus(status);
   }
 
   #setStatus(status: PlayerStatus): void {
-    const hasChanged = status.state !== this.#status.state;
+    const hasChanged = status.state !== this.#status.state || status.reason !== this.#status.reason;
     this.#status = status;
     this.#view.renderStatus(status);
     if (hasChanged) this.dispatchEvent(new Event("statechange"));

@@ -1,6 +1,8 @@
-import initializeWasm, { BrowserViewer, type Output } from "../generated/gust_wasm";
+import initializeWasm, * as wasm from "../generated/gust_wasm";
+import { BrowserViewer, type Output, type SessionStatus } from "../generated/gust_wasm";
+import { PlayerError, type Reason } from "./status";
 
-export type { Fragment } from "../generated/gust_wasm";
+export type { Fragment, Gap, SessionStatus } from "../generated/gust_wasm";
 export type SessionEvent = Exclude<Output, { kind: "connect" | "send" | "close" }>;
 
 interface Connection {
@@ -21,10 +23,38 @@ const MAX_MESSAGE_SIZE = 1 << 20;
 
 let wasmLoad: Promise<unknown> | undefined;
 
-/** Loads the verifier from the directory of this script. */
+/** Loads the verifier from the directory of this script. After a failure, the next call retries. */
 export function loadVerifier(): Promise<unknown> {
-  wasmLoad ??= initializeWasm({ module_or_path: new URL("gust-player.wasm", import.meta.url) });
+  wasmLoad ??= downloadVerifier().catch((error) => {
+    wasmLoad = undefined;
+    throw new PlayerError("load_failed", error);
+  });
   return wasmLoad;
+}
+
+/** The file is stored with gzip, so that it is small whatever the web server does. */
+async function downloadVerifier(): Promise<unknown> {
+  const response = await fetch(new URL("gust-player.wasm", import.meta.url));
+  if (!response.ok) throw new Error(`gust-player.wasm has HTTP status ${response.status}`);
+  const module = response.body!.pipeThrough(new DecompressionStream("gzip"));
+  const headers = { "Content-Type": "application/wasm" };
+  return initializeWasm({ module_or_path: new Response(module, { headers }) });
+}
+
+export function normalizeLink(text: string): string {
+  return attributeErrors("invalid_link", () => wasm.normalizeLink(text));
+}
+
+export function verifyFile(content: Uint8Array): wasm.VerifiedFile {
+  return attributeErrors("invalid_file", () => wasm.verifyFile(content));
+}
+
+function attributeErrors<Value>(reason: Reason, getValue: () => Value): Value {
+  try {
+    return getValue();
+  } catch (error) {
+    throw new PlayerError(reason, error);
+  }
 }
 
 /** Connects the sans-IO viewer to WebSockets. `loadVerifier` must have resolved. */
@@ -36,12 +66,19 @@ export class Session {
 
   constructor(target: SessionTarget, handleEvent: (event: SessionEvent) => void) {
     const seed = crypto.getRandomValues(new Uint8Array(32));
-    this.#viewer = new BrowserViewer(target.link, target.onlyRelay, seed, target.seedLists);
+    this.#viewer = attributeErrors(
+      "invalid_link",
+      () => new BrowserViewer(target.link, target.onlyRelay, seed, target.seedLists),
+    );
     this.#handleEvent = handleEvent;
   }
 
-  get status(): Pick<BrowserViewer, "state" | "lagMs" | "channel" | "link"> {
-    return this.#viewer;
+  get link(): string {
+    return this.#viewer.link;
+  }
+
+  getStatus(): SessionStatus {
+    return this.#viewer.getStatus();
   }
 
   /**

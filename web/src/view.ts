@@ -1,85 +1,80 @@
-import type { PlayerState, PlayerStatus } from "./player";
 import styles from "./player.css";
 import template from "./player.html";
+import { Sound } from "./sound";
+import type { PlayerStatus } from "./status";
+import { describeDelay, describeStatus, formatDuration } from "./texts";
 
 const NOTICE_DURATION_MS = 5000;
-const REWIND_STEP_SECONDS = 10;
-/** A position this close to the end of the timeline means live. */
-const LIVE_MARGIN_SECONDS = 3;
+const SEEK_STEP_SECONDS = 10;
 /** The delay changes with every frame, which would be unreadable. */
 const DELAY_REFRESH_INTERVAL_MS = 1000;
-
-/** A state with a `detail` covers the picture. */
-const STATE_TEXTS: Record<PlayerState, { label: string; detail?: string }> = {
-  starting: { label: "Starting" },
-  live: { label: "Verified live" },
-  rewind: { label: "Verified replay" },
-  paused: { label: "Paused", detail: "Press play to watch." },
-  stalled: {
-    label: "Stalled",
-    detail:
-      "No provably live video is arriving. The streamer may be offline. Playback resumes automatically.",
-  },
-  ended: { label: "Ended", detail: "The streamer ended this broadcast." },
-  revoked: {
-    label: "Key revoked",
-    detail: "The streamer revoked the key that signed this video. Playback resumes with a new key.",
-  },
-  compromised: {
-    label: "Compromised",
-    detail:
-      "Two conflicting streams were signed with this channel's keys. Nothing plays until the streamer revokes them.",
-  },
-  error: { label: "Cannot play", detail: "" },
-};
+/** In full screen, the bars hide after this long without input. */
+const INACTIVITY_TIMEOUT_MS = 3000;
 
 export interface ViewListener {
-  togglePause(): void;
-  /** Seeks to `sequence`, or to the live edge. */
-  seekTo(sequence?: number): void;
+  setPaused(isPaused: boolean): void;
+  /** Seeks to `seconds` on the timeline, or to its end. */
+  seekTo(seconds?: number): void;
+  replay(): void;
+  reload(): void;
+  answerRaid(isAccepted: boolean): void;
+  selectRendition(name: string): void;
 }
 
 /** The shadow DOM of `<gust-player>`. Text from links and relays is set only as `textContent`. */
 export class View {
   readonly video: HTMLVideoElement;
+  readonly sound: Sound;
   readonly #host: HTMLElement;
   readonly #root: ShadowRoot;
-  readonly #timeline: HTMLInputElement;
-  #status: PlayerStatus | undefined;
+  readonly #listener: ViewListener;
+  readonly #slider: HTMLInputElement;
+  #status: PlayerStatus = { state: "idle" };
   #isScrubbing = false;
-  #delayRenderedAtMs = 0;
+  #delayRenderedAtMs = -Infinity;
+  #lastInputMs = 0;
   #noticeTimer: number | undefined;
 
   constructor(host: HTMLElement, listener: ViewListener) {
     this.#host = host;
-    this.#root = host.attachShadow({ mode: "open" });
+    this.#listener = listener;
+    this.#root = host.attachShadow({ mode: "open", delegatesFocus: true });
     this.#root.innerHTML = template;
     const styleSheet = new CSSStyleSheet();
     styleSheet.replaceSync(styles);
     this.#root.adoptedStyleSheets = [styleSheet];
     this.video = this.#getElement("video");
-    this.#timeline = this.#getElement("timeline");
-    this.#bindControls(listener);
+    this.sound = new Sound(this.video);
+    this.#slider = this.#getElement("timeline");
+    this.#bindControls();
   }
 
   renderStatus(status: PlayerStatus): void {
     const previous = this.#status;
     this.#status = status;
     const { state, gapCount = 0 } = status;
-    if (state !== previous?.state) this.#host.setAttribute("state", state);
-    if (status.channel !== previous?.channel) this.#renderIdentity(status.channel ?? "");
-    if (status.proof !== previous?.proof) this.#renderProof(status.proof);
-    this.#setText("label", STATE_TEXTS[state].label);
+    if (state !== this.#host.getAttribute("state")) this.#host.setAttribute("state", state);
+    if (status.channel !== previous.channel) this.#renderIdenticon(status.channel ?? "");
+    if (status.proof !== previous.proof) this.#renderProof(status.proof);
+    this.#setText("channel", status.channel ?? "");
+    this.#setText("name", status.name ?? "");
+    this.#setText("title", status.title ?? "");
+    this.#setText("label", describeStatus(status)[0]);
     this.#setText("gaps", gapCount === 0 ? "" : gapCount === 1 ? "1 gap" : `${gapCount} gaps`);
+    this.#setText("raid-channel", status.raidChannel ?? "");
+    this.#getElement("raid").hidden = !status.raidChannel;
     this.#renderOverlay(status);
     this.#renderControls(status);
-    if (
-      state !== previous?.state ||
-      performance.now() - this.#delayRenderedAtMs > DELAY_REFRESH_INTERVAL_MS
-    ) {
-      this.#delayRenderedAtMs = performance.now();
-      this.#setText("delay", formatDelay(status));
+    this.#renderTimeline(status);
+    this.#renderRenditions(status, previous);
+    const now = performance.now();
+    if (state !== previous.state || now - this.#delayRenderedAtMs > DELAY_REFRESH_INTERVAL_MS) {
+      this.#delayRenderedAtMs = now;
+      this.#setText("delay", describeDelay(status));
     }
+    const isPlaying = ["live", "rewind", "file"].includes(state) && !status.isPaused;
+    const isInactive = isPlaying && now - this.#lastInputMs > INACTIVITY_TIMEOUT_MS;
+    this.#getElement("frame").classList.toggle("inactive", isInactive);
   }
 
   showNotice(text: string): void {
@@ -88,60 +83,137 @@ export class View {
     this.#noticeTimer = window.setTimeout(() => this.#setText("notice", ""), NOTICE_DURATION_MS);
   }
 
-  #bindControls(listener: ViewListener): void {
-    const timeline = this.#timeline;
-    const volume = this.#getElement<HTMLInputElement>("volume");
-    this.#getElement("pause").onclick = () => listener.togglePause();
-    this.#getElement("overlay").onclick = () => {
-      if (this.#status?.state === "paused") listener.togglePause();
+  #bindControls(): void {
+    const listener = this.#listener;
+    const clickHandlers: Record<string, () => void> = {
+      pause: () => this.#togglePause(),
+      video: () => this.#togglePause(),
+      overlay: () => this.#status.isPaused && this.#togglePause(),
+      rewind: () => this.#seekBy(-SEEK_STEP_SECONDS),
+      live: () => listener.seekTo(),
+      replay: () => listener.replay(),
+      retry: () => listener.reload(),
+      "raid-accept": () => listener.answerRaid(true),
+      "raid-decline": () => listener.answerRaid(false),
+      mute: () => this.#toggleMute(),
+      fullscreen: () => this.#toggleFullscreen(),
     };
-    this.#getElement("live").onclick = () => listener.seekTo();
-    this.#getElement("rewind").onclick = () =>
-      listener.seekTo(Math.max(timeline.valueAsNumber - REWIND_STEP_SECONDS, Number(timeline.min)));
-    timeline.oninput = () => (this.#isScrubbing = true);
-    timeline.onblur = () => (this.#isScrubbing = false);
-    timeline.onchange = () => {
-      this.#isScrubbing = false;
-      const isLive = timeline.valueAsNumber > Number(timeline.max) - LIVE_MARGIN_SECONDS;
-      listener.seekTo(isLive ? undefined : timeline.valueAsNumber);
-    };
-    this.#getElement("mute").onclick = () => (this.video.muted = !this.video.muted);
-    volume.oninput = () =>
-      Object.assign(this.video, { volume: volume.valueAsNumber, muted: false });
+    for (const [id, handler] of Object.entries(clickHandlers))
+      this.#getElement(id).addEventListener("click", handler);
+    this.video.ondblclick = () => this.#toggleFullscreen();
     // An iPhone offers full screen only for a bare video, which would hide the verification state.
     this.#getElement("fullscreen").hidden = !document.fullscreenEnabled;
-    this.#getElement("fullscreen").onclick = () =>
-      document.fullscreenElement ? document.exitFullscreen() : this.#host.requestFullscreen();
+
+    const slider = this.#slider;
+    slider.oninput = () => (this.#isScrubbing = true);
+    slider.onchange = () => {
+      this.#isScrubbing = false;
+      listener.seekTo((this.#status.timeline?.first ?? 0) + slider.valueAsNumber);
+    };
+    // A drag that is cancelled, or ends where it began, fires no change event.
+    for (const type of ["pointerup", "pointercancel", "blur"])
+      slider.addEventListener(type, () => setTimeout(() => (this.#isScrubbing = false)));
+    const volume = this.#getElement<HTMLInputElement>("volume");
+    volume.oninput = () => this.sound.setLevel(volume.valueAsNumber);
+    const quality = this.#getElement<HTMLSelectElement>("quality");
+    quality.onchange = () => listener.selectRendition(quality.value);
+
+    const frame = this.#getElement("frame");
+    frame.onkeydown = (event) => this.#handleKey(event);
+    for (const type of ["pointermove", "pointerdown", "keydown"])
+      frame.addEventListener(type, () => (this.#lastInputMs = performance.now()));
   }
 
-  #renderOverlay({ state, warning, hasMedia, isAudioOnly, proof }: PlayerStatus): void {
-    const { label, detail } = STATE_TEXTS[state];
-    const isPlaying = detail === undefined && hasMedia === true;
-    this.#getElement("overlay").hidden = isPlaying && !isAudioOnly;
-    this.#setText("overlay-title", isPlaying ? "Audio only" : label);
-    const isUnexplained = state === "starting" || state === "stalled" || state === "error";
-    const text = warning && isUnexplained ? formatSentence(warning) : detail;
-    this.#setText("overlay-detail", isPlaying ? "" : (text ?? "Waiting for verified video."));
+  #handleKey(event: KeyboardEvent): void {
+    const target = event.target as HTMLElement;
+    const isNative =
+      target.id === "quality" ||
+      (event.key === " " && target.localName === "button") ||
+      (event.key.length > 1 && target.id === "volume");
+    const handlers: Record<string, () => void> = {
+      " ": () => this.#togglePause(),
+      k: () => this.#togglePause(),
+      m: () => this.#toggleMute(),
+      f: () => this.#toggleFullscreen(),
+      arrowleft: () => this.#seekBy(-SEEK_STEP_SECONDS),
+      arrowright: () => this.#seekBy(SEEK_STEP_SECONDS),
+      home: () => this.#seekBy(-Infinity),
+      end: () => this.#listener.seekTo(),
+    };
+    const handler = handlers[event.key.toLowerCase()];
+    if (!handler || isNative || event.ctrlKey || event.metaKey || event.altKey) return;
+    event.preventDefault();
+    handler();
+  }
+
+  #togglePause(): void {
+    if (this.#status.state === "ended") this.#listener.replay();
+    else this.#listener.setPaused(!this.#status.isPaused);
+  }
+
+  #toggleMute(): void {
+    this.sound.setMuted(this.sound.level > 0);
+  }
+
+  #toggleFullscreen(): void {
+    if (document.fullscreenElement) void document.exitFullscreen();
+    else if (document.fullscreenEnabled) void this.#host.requestFullscreen();
+  }
+
+  #seekBy(seconds: number): void {
+    const { timeline } = this.#status;
+    if (!timeline || (seconds > 0 && timeline.current >= timeline.last)) return;
+    this.#listener.seekTo(Math.max(timeline.current + seconds, timeline.first));
+  }
+
+  #renderOverlay(status: PlayerStatus): void {
+    const { state, reason, warning, hasMedia, isAudioOnly, proof, timeline } = status;
+    const [label, explanation] = describeStatus(status);
+    const placeholder = status.isPaused ? "Press play to watch." : "Waiting for verified video.";
+    const detail = explanation ?? (hasMedia ? undefined : placeholder);
+    this.#getElement("overlay").hidden = detail === undefined && !isAudioOnly;
+    this.#setText("overlay-title", detail === undefined ? "Audio only" : label);
+    this.#setText("overlay-detail", detail ?? "");
+    this.#setText("overlay-cause", warning ?? "");
     this.#getElement("proof").hidden = state !== "compromised" || !proof;
+    const isOver = state === "ended" || reason === "streamer_offline";
+    this.#getElement("replay").hidden = !isOver || !timeline;
+    this.#getElement("retry").hidden = reason !== "load_failed" && (state !== "error" || !!reason);
   }
 
-  #renderControls({ state, timeline, isRewound }: PlayerStatus): void {
-    this.#getElement("pause").ariaPressed = String(state === "paused");
-    this.#getElement("mute").ariaPressed = String(this.video.muted);
+  #renderControls({ state, isPaused, isRewound }: PlayerStatus): void {
+    this.#getElement("pause").ariaPressed = String(isPaused === true || state === "ended");
+    this.#getElement("mute").ariaPressed = String(this.sound.level === 0);
+    this.#getElement<HTMLInputElement>("volume").valueAsNumber = this.sound.level;
     this.#getElement("live").hidden = !isRewound;
-    this.#getElement<HTMLButtonElement>("rewind").disabled = this.#timeline.disabled = !timeline;
-    if (timeline && !this.#isScrubbing) {
-      Object.assign(this.#timeline, {
-        min: timeline.first,
-        max: timeline.last,
-        value: timeline.current,
-      });
-    }
+  }
+
+  #renderTimeline({ timeline }: PlayerStatus): void {
+    const slider = this.#slider;
+    this.#getElement<HTMLButtonElement>("rewind").disabled = slider.disabled = !timeline;
+    const { first, current, last } = timeline ?? { first: 0, current: 0, last: 0 };
+    if (!this.#isScrubbing) Object.assign(slider, { max: last - first, value: current - first });
+    const [position, duration] = [slider.valueAsNumber, last - first].map(formatDuration);
+    this.#setText("time", timeline ? `${position} / ${duration}` : "");
+    slider.ariaValueText = `${position} of ${duration}`;
+  }
+
+  #renderRenditions(
+    { renditions = [], rendition, selectedRendition = "auto" }: PlayerStatus,
+    previous: PlayerStatus,
+  ): void {
+    const menu = this.#getElement<HTMLSelectElement>("quality");
+    menu.hidden = renditions.length === 0;
+    if (renditions.join() !== (previous.renditions ?? []).join())
+      menu.replaceChildren(...["auto", ...renditions].map((name) => new Option(name, name)));
+    if (menu.value !== selectedRendition && renditions.length > 0) menu.value = selectedRendition;
+    const label = menu.value === "auto" && rendition ? `Auto (${rendition})` : "Auto";
+    const [automatic] = menu.options;
+    if (automatic && automatic.text !== label) automatic.text = label;
   }
 
   /** The identicon helps to notice a change of channel. Only the full ID identifies a streamer. */
-  #renderIdentity(channel: string): void {
-    this.#setText("channel", channel);
+  #renderIdenticon(channel: string): void {
     const context = this.#getElement<HTMLCanvasElement>("identicon").getContext("2d")!;
     const readCode = (index: number) => channel.charCodeAt(channel.length - 1 - index);
     context.clearRect(0, 0, 5, 5);
@@ -170,16 +242,4 @@ export class View {
   #getElement<Type extends HTMLElement>(id: string): Type {
     return this.#root.getElementById(id) as Type;
   }
-}
-
-function formatDelay({ state, delayMs }: PlayerStatus): string {
-  if (delayMs === undefined) return "";
-  if (state === "live") return `${(delayMs / 1000).toFixed(1)} s delay`;
-  if (state !== "rewind") return "";
-  const seconds = Math.round(delayMs / 1000);
-  return `${Math.floor(seconds / 60)}:${String(seconds % 60).padStart(2, "0")} behind`;
-}
-
-function formatSentence(text: string): string {
-  return `${text.charAt(0).toUpperCase()}${text.slice(1)}.`;
 }

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { setTimeout as sleep } from "node:timers/promises";
 import { FRAME_RATE } from "./support/cluster";
-import { describeSuite, testPlayer } from "./support/fixture";
+import { describeSuite, testInBothBrowsers, testPlayer } from "./support/fixture";
 import { waitUntil } from "./support/wait";
 
 /** Each stream must stay live from its first picture to the frame with this index. */
@@ -9,19 +9,26 @@ const LAST_FRAME_INDEX = 15 * FRAME_RATE;
 /** Stops ffmpeg from holding one track back while it waits for the other. */
 const NO_INTERLEAVING = "-max_interleave_delta 100000";
 
-const CONTINUOUS_STREAMS = {
-  "audio that stops": "-af atrim=end=5",
-  "audio that pauses": "-af aselect='not(between(t,4,11))'",
-  "audio that starts late": "-af asetpts=PTS+8/TB",
-  "a still picture": "-vf select='not(between(t,5,13))' -vsync vfr -tune zerolatency -bf 0",
-  "a short still picture with B-frames": "-vf select='not(between(t,5,8))' -vsync vfr",
-  "a still picture without audio": "-vf select='not(between(t,5,7))' -vsync vfr -an -g 999",
-  "AAC with a program config element": "-af aformat=channel_layouts=5.1(side)",
-};
+const SHORT_STILL = "-vf select='not(between(t,5,7))' -vsync vfr";
+/** Firefox stops at a still picture with audio, and after one with B-frames until the next keyframe. */
+const CONTINUOUS_STREAMS = [
+  [testInBothBrowsers, "audio that stops", "-af atrim=end=5"],
+  [testInBothBrowsers, "audio that pauses", "-af aselect='not(between(t,4,11))'"],
+  [testInBothBrowsers, "audio that starts late", "-af asetpts=PTS+8/TB"],
+  [
+    testInBothBrowsers,
+    "AAC with a program config element",
+    "-af aformat=channel_layouts=5.1(side)",
+  ],
+  [testInBothBrowsers, "a still picture without audio", `${SHORT_STILL} -an -g 999 -bf 0`],
+  [testPlayer, "a still picture with B-frames and no audio", `${SHORT_STILL} -an -g 999`],
+  [testPlayer, "a short still picture with B-frames", SHORT_STILL],
+  [testPlayer, "a long still picture", "-vf select='not(between(t,5,13))' -vsync vfr -bf 0"],
+] as const;
 
 describeSuite("encoders", () => {
-  for (const [name, options] of Object.entries(CONTINUOUS_STREAMS))
-    testPlayer(`stays live through ${name}`, async ({ cluster, player, openLink }) => {
+  for (const [defineTest, name, options] of CONTINUOUS_STREAMS)
+    defineTest(`stays live through ${name}`, async ({ cluster, player, openLink }) => {
       await cluster.generateIdentity();
       const clip = await cluster.encodeClip({ seconds: 25, options });
       const { link, rtmpUrl } = await cluster.startPublisher();

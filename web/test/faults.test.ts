@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { setTimeout as sleep } from "node:timers/promises";
-import type { PlayerState } from "../src/player";
+import type { PlayerState } from "../src/status";
 import { FRAME_RATE } from "./support/cluster";
 import { describeSuite, type Fixture, testPlayer } from "./support/fixture";
 import { DelayProxy } from "./support/proxy";

@@ -1,33 +1,9 @@
 import assert from "node:assert/strict";
-import { once } from "node:events";
-import { readFile, rm } from "node:fs/promises";
-import { createServer } from "node:http";
-import type { AddressInfo } from "node:net";
+import { rm } from "node:fs/promises";
 import path from "node:path";
 import { describeSuite, testPlayer } from "./support/fixture";
+import { serveDirectory } from "./support/site";
 import { waitUntil } from "./support/wait";
-
-const CONTENT_TYPES: Record<string, string> = {
-  ".css": "text/css",
-  ".html": "text/html",
-  ".js": "text/javascript",
-  ".svg": "image/svg+xml",
-  ".wasm": "application/wasm",
-};
-
-/** Serves `directory` as a static web server does. A missing file is empty. */
-async function serveDirectory(directory: string): Promise<string> {
-  const server = createServer((request, response) => {
-    const name = path.basename(request.url!) || "index.html";
-    response.setHeader("Content-Type", CONTENT_TYPES[path.extname(name)] ?? "text/plain");
-    readFile(path.join(directory, name)).then(
-      (content) => response.end(content),
-      () => response.end(),
-    );
-  });
-  await once(server.listen(0, "127.0.0.1").unref(), "listening");
-  return `http://127.0.0.1:${(server.address() as AddressInfo).port}/`;
-}
 
 describeSuite("first contact", () => {
   testPlayer(

@@ -1,11 +1,11 @@
 import assert from "node:assert/strict";
 import { setTimeout as sleep } from "node:timers/promises";
 import { FRAME_RATE } from "./support/cluster";
-import { describeSuite, testPlayer } from "./support/fixture";
+import { describeSuite, testInBothBrowsers, testPlayer } from "./support/fixture";
 import { waitUntil } from "./support/wait";
 
 describeSuite("playback", () => {
-  testPlayer(
+  testInBothBrowsers(
     "shows the identity, plays to the signed end and loads only its own files",
     async ({ cluster, player, openLink }) => {
       const origins = new Set<string>();
@@ -19,9 +19,11 @@ describeSuite("playback", () => {
       await publisher.waitForLog(/encoder disconnected/);
       await publisher.stop("SIGINT");
       await player.waitForState("ended");
+      // Firefox does not report every frame that it presents.
+      const lastIndex = 10 * FRAME_RATE - (player.isChromium ? 1 : 4);
       await waitUntil(
         "the last frame",
-        async () => (await player.readLastFrame())?.index === 10 * FRAME_RATE - 1,
+        async () => (await player.readLastFrame())!.index >= lastIndex,
       );
       await player.assertFramesInOrder();
       assert.deepEqual([...origins], [new URL(player.page.url()).origin]);
@@ -88,7 +90,7 @@ describeSuite("playback", () => {
     },
   );
 
-  testPlayer(
+  testInBothBrowsers(
     "rewinds through the archive and returns to live",
     async ({ cluster, player, openLink }) => {
       await openLink((await cluster.startBroadcast()).link);
@@ -96,7 +98,7 @@ describeSuite("playback", () => {
       await player.page.getByLabel("Rewind 10 seconds").click();
       const rewound = await player.waitForFrames({ state: "rewind", count: 1 });
       assert.ok(
-        rewound.index < live.index - 6 * FRAME_RATE,
+        rewound.index < live.index - 9 * FRAME_RATE,
         `rewound from ${live.index} to ${rewound.index}`,
       );
       const later = await player.waitForFrames({ state: "rewind", count: 4 * FRAME_RATE });
@@ -116,13 +118,20 @@ describeSuite("playback", () => {
       await player.page.click("#pause");
       await sleep(seconds * 1000);
       assert.equal((await player.readStatus()).state, "paused");
+      assert.ok(await player.page.locator("#overlay").isHidden());
+      const { gapCount = 0 } = await player.readStatus();
       await player.page.click("#pause");
       const after = await player.waitForFrames();
+      assert.equal((await player.readStatus()).gapCount, gapCount + 1);
+      const notice = /^Gap: (\d+) s skipped/.exec(await player.page.innerText("#notice"));
+      assert.ok(Math.abs(Number(notice?.[1]) - seconds) <= 1, notice?.[0] ?? "no notice");
       assert.ok(
         after.index > before.index + (seconds - 2) * FRAME_RATE,
         `${before.index} to ${after.index}`,
       );
     }
+    const { states } = await player.readRecording();
+    assert.ok(!states.some(({ state }) => state === "stalled"));
   });
 
   testPlayer(
@@ -157,6 +166,14 @@ describeSuite("playback", () => {
     },
   );
 
+  testPlayer("shows the signed name and title as text", async ({ cluster, player, openLink }) => {
+    await cluster.generateIdentity();
+    const options = "--identity identity.key --name <b>Gunnvor</b> --title <img/src=x>";
+    await openLink((await cluster.startPublisher(options)).link);
+    await player.page.getByText("<b>Gunnvor</b>").waitFor();
+    assert.equal(await player.page.textContent("#title"), "<img/src=x>");
+  });
+
   testPlayer("follows a raid", async ({ cluster, player, openLink }) => {
     const target = await cluster.generateIdentity("target.key");
     const { rtmpUrl } = await cluster.startPublisher("--identity target.key");
@@ -169,17 +186,17 @@ describeSuite("playback", () => {
     assert.ok(player.page.url().includes(`#gust://${target}`));
   });
 
-  testPlayer(
-    "shows the cause of an invalid link as text",
-    async ({ cluster, player, openLink }) => {
-      await cluster.generateIdentity();
-      await openLink((await cluster.startPublisher()).link);
-      await player.page.evaluate(() => (location.hash += "&relay=<b>invalid</b>"));
-      await player.waitForState("error");
-      assert.match(
-        await player.page.innerText("#overlay-detail"),
-        /relay address "<b>invalid<\/b>"/,
-      );
-    },
-  );
+  testPlayer("offers a raid to a viewer who has paused", async ({ cluster, player, openLink }) => {
+    const target = await cluster.generateIdentity("target.key");
+    const { rtmpUrl } = await cluster.startPublisher("--identity target.key");
+    cluster.startEncoder(await cluster.encodeClip({ clipId: 2 }), rtmpUrl);
+    await openLink((await cluster.startBroadcast()).link);
+    await player.waitForFrames();
+    await player.page.keyboard.press("k");
+    await cluster.runCommand(`gust raid ${target} --network network.toml --identity identity.key`);
+    await player.page.locator("#raid").waitFor();
+    assert.notEqual(await player.page.textContent("#channel"), target);
+    await player.page.getByText("Go there").click();
+    await player.waitForFrames({ clipId: 2 });
+  });
 });

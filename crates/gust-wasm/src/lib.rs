@@ -1,21 +1,26 @@
 //! [`gust_viewer::Viewer`] for browsers. `web/src/session.ts` does its I/O.
 
+mod file;
+mod media;
 mod output;
 mod peer_cache;
 mod record_store;
+mod seek;
 
 use std::collections::VecDeque;
 
-use gust_log::{ChannelId, ControlRecord, Rejection, VerifiedPart};
-use gust_media::{FragmentAssembler, PlayedPart, PlayerAdapter};
-use gust_viewer::{Playback, StartAt, Viewer, ViewerConfig, ViewerEvent};
+use gust_log::{ChannelId, ControlRecord, Rejection};
+use gust_media::PlayedPart;
+use gust_viewer::{Play, Playback, StartAt, Viewer, ViewerConfig, ViewerEvent};
 use gust_wire::{
-    CloseReason, Command, ConnectionId, FrameError, Input, Instant, KnownPeers, Message, Node, Now,
-    PROTOCOL_NAME, ShareLink, Transport, decode_frame, encode_frame, parse_seed_list,
+    CloseReason, Command, ConnectionId, FrameError, Input, Instant, KnownPeers, LinkError, Message,
+    Node, Now, PROTOCOL_NAME, ShareLink, Transport, decode_frame, encode_frame, parse_seed_list,
 };
 use wasm_bindgen::prelude::*;
 
-use output::{Fragment, Output};
+use media::MediaStream;
+use output::{Output, Range, SessionStatus};
+use seek::{Seek, SeekStep};
 
 #[wasm_bindgen]
 extern "C" {
@@ -25,14 +30,29 @@ extern "C" {
     fn get_unix_ms() -> f64;
 }
 
+/// Returns the `gust://` form of a share link in any form.
+#[wasm_bindgen(js_name = normalizeLink)]
+pub fn normalize_link(text: &str) -> Result<String, JsError> {
+    match text.parse::<ShareLink>() {
+        Ok(link) => Ok(link.to_string()),
+        // The usual message advises on shell quoting.
+        Err(LinkError::MissingParameter(_)) => Err(JsError::new("the end of the link is missing")),
+        Err(error) => Err(error.into()),
+    }
+}
+
 /// A verifying viewer. After each call, call `pollOutput` until it returns `undefined`.
 #[wasm_bindgen]
 pub struct BrowserViewer {
     link: ShareLink,
     viewer: Viewer,
-    assembler: FragmentAssembler,
-    adapter: PlayerAdapter,
-    head_capture_time_ms: u64,
+    media: MediaStream,
+    seek: Option<Seek>,
+    /// The viewer forgets the range for a round trip at each seek.
+    range: Option<Range>,
+    rendition: Option<String>,
+    is_video: bool,
+    is_audio_removed: bool,
     outputs: VecDeque<Output>,
 }
 
@@ -77,24 +97,45 @@ impl BrowserViewer {
         Ok(Self {
             link,
             viewer,
-            assembler: FragmentAssembler::default(),
-            adapter: PlayerAdapter::for_browser(),
-            head_capture_time_ms: 0,
+            media: MediaStream::new(),
+            seek: None,
+            range: None,
+            rendition: None,
+            is_video: true,
+            is_audio_removed: false,
             outputs: VecDeque::new(),
         })
     }
 
-    /// Switches to `channel` at `sequence`, or live. Connections and revocations are kept.
+    /// Switches to the live edge of `channel`. Connections and revocations are kept.
     #[wasm_bindgen(js_name = watchChannel)]
-    pub fn watch_channel(&mut self, channel: &str, sequence: Option<f64>) -> Result<(), JsError> {
-        self.link.channel = channel.parse()?;
-        // Undelivered media of the previous session must not play in this one.
-        while self.viewer.poll_event().is_some() {}
-        self.outputs
-            .retain(|output| !matches!(output, Output::Fragment { .. }));
-        self.reset_media();
-        let start = sequence.map_or(StartAt::Live, |sequence| StartAt::Sequence(sequence as u64));
-        Ok(start_session(&mut self.viewer, self.link.channel, start)?)
+    pub fn watch_channel(&mut self, channel: &str) -> Result<(), JsError> {
+        let channel = channel.parse()?;
+        if std::mem::replace(&mut self.link.channel, channel) != channel {
+            (self.range, self.is_video, self.is_audio_removed) = (None, true, false);
+        }
+        self.seek = None;
+        Ok(self.restart_session(StartAt::Live)?)
+    }
+
+    /// Plays from `sequence`. In an outage, it moves to the video before it if `is_backward`.
+    #[wasm_bindgen(js_name = seekTo)]
+    pub fn seek_to(&mut self, sequence: f64, is_backward: bool) -> Result<(), JsError> {
+        let lower_bound = self.range.filter(|_| is_backward).map(|range| range.first);
+        self.seek = Some(Seek::new(sequence as u64, lower_bound));
+        Ok(self.restart_session(StartAt::Sequence(sequence as u64))?)
+    }
+
+    /// Selects a quality by name, or `auto`.
+    #[wasm_bindgen(js_name = selectRendition)]
+    pub fn select_rendition(&mut self, name: &str) {
+        self.viewer.set_rendition(read_clocks(), name.into());
+    }
+
+    /// Omits the audio from the next keyframe on.
+    #[wasm_bindgen(js_name = removeAudio)]
+    pub fn remove_audio(&mut self) {
+        self.is_audio_removed = true;
     }
 
     /// Reports that a WebSocket opened.
@@ -176,37 +217,52 @@ impl BrowserViewer {
 
     /// Returns the next command or event.
     #[wasm_bindgen(js_name = pollOutput, unchecked_return_type = "Output | undefined")]
-    pub fn poll_output(&mut self) -> Result<JsValue, serde_wasm_bindgen::Error> {
+    pub fn poll_output(&mut self) -> Result<JsValue, JsError> {
         while self.outputs.is_empty() {
             if let Some(event) = self.viewer.poll_event() {
-                self.convert_event(event);
+                self.convert_event(event)?;
             } else if let Some(command) = self.viewer.poll_command() {
                 self.convert_command(command);
             } else {
                 break;
             }
         }
-        serde_wasm_bindgen::to_value(&self.outputs.pop_front())
+        Ok(serde_wasm_bindgen::to_value(&self.outputs.pop_front())?)
     }
 
-    /// The viewer state, named as in event files.
-    #[wasm_bindgen(getter)]
-    pub fn state(&self) -> String {
-        self.viewer.state().as_str().into()
-    }
-
-    /// The age of the frame on display.
-    #[wasm_bindgen(getter, js_name = lagMs)]
-    pub fn lag_ms(&self) -> Option<f64> {
-        self.viewer
-            .lag_ms(read_clocks())
-            .map(|lag_ms| lag_ms as f64)
-    }
-
-    /// The `did:key` of the current channel.
-    #[wasm_bindgen(getter)]
-    pub fn channel(&self) -> String {
-        self.link.channel.to_string()
+    /// Returns the state of the session.
+    #[wasm_bindgen(js_name = getStatus, unchecked_return_type = "SessionStatus")]
+    pub fn get_status(&mut self) -> Result<JsValue, serde_wasm_bindgen::Error> {
+        let range = self.viewer.available_range().map(|range| Range {
+            first: range.first_sequence,
+            last: range.last_sequence,
+            broadcast_start: range.broadcast_sequence.max(range.first_sequence),
+            has_ended: range.has_ended,
+        });
+        self.range = range.or(self.range);
+        let reason = self.viewer.stall_reason().map(|reason| reason.as_str());
+        let renditions = self
+            .viewer
+            .manifest()
+            .into_iter()
+            .flat_map(|manifest| &manifest.renditions);
+        let profile = self.viewer.profile();
+        serde_wasm_bindgen::to_value(&SessionStatus {
+            state: self.viewer.state().as_str(),
+            reason: if self.is_video {
+                reason
+            } else {
+                Some("not_video")
+            },
+            channel: self.link.channel.to_string(),
+            name: profile.name().map(Into::into),
+            title: profile.title().map(Into::into),
+            lag_ms: self.viewer.lag_ms(read_clocks()),
+            range: self.range,
+            renditions: renditions.map(|rendition| rendition.name.clone()).collect(),
+            rendition: self.rendition.clone(),
+            is_seeking: self.seek.is_some(),
+        })
     }
 
     /// The share link of the current channel.
@@ -217,10 +273,14 @@ impl BrowserViewer {
 }
 
 impl BrowserViewer {
-    fn reset_media(&mut self) {
-        self.assembler = FragmentAssembler::default();
-        self.adapter = PlayerAdapter::for_browser();
-        self.head_capture_time_ms = 0;
+    fn restart_session(&mut self, start: StartAt) -> Result<(), Rejection> {
+        // Undelivered media of the previous session must not play in this one.
+        while self.viewer.poll_event().is_some() {}
+        self.outputs
+            .retain(|output| !matches!(output, Output::Fragment { .. }));
+        self.outputs.push_back(Output::Flush);
+        self.media = MediaStream::new();
+        start_session(&mut self.viewer, self.link.channel, start)
     }
 
     fn convert_command(&mut self, command: Command) {
@@ -259,73 +319,68 @@ impl BrowserViewer {
             }));
     }
 
-    fn convert_event(&mut self, event: ViewerEvent) {
-        let output = match event {
-            ViewerEvent::Play(play) => match self.assemble_part(&play.part) {
-                Ok(()) => return,
-                Err(error) => Output::Warning {
-                    message: format!("the stream is not playable video ({error})"),
-                },
-            },
-            ViewerEvent::Gap(gap) => {
-                self.assembler.handle_gap();
-                let seconds = gap.last.sequence.saturating_sub(gap.first.sequence).max(1);
-                Output::Gap {
-                    seconds,
-                    reason: gap.reason.as_str(),
-                }
-            }
+    fn convert_event(&mut self, event: ViewerEvent) -> Result<(), Rejection> {
+        match event {
+            ViewerEvent::Play(play) => self.handle_play(&play)?,
+            ViewerEvent::Gap(gap) => self.media.handle_gap(gap.reason.as_str()),
             ViewerEvent::Flush => {
-                self.reset_media();
-                Output::Flush
+                self.media.flush_media();
+                self.outputs.push_back(Output::Flush);
             }
             ViewerEvent::Revocation(record) => {
-                return record_store::save_record(self.link.channel, &record);
+                record_store::save_record(self.link.channel, &record)
             }
             ViewerEvent::Conflict(proof) => {
                 let file = proof.to_file_bytes();
                 record_store::save_record(self.link.channel, &ControlRecord::Conflict(proof));
-                Output::Conflict { proof: file.into() }
+                self.outputs
+                    .push_back(Output::Conflict { proof: file.into() });
             }
-            ViewerEvent::Rejected { reason, .. } => Output::Rejected {
+            ViewerEvent::Rejected { reason, .. } => self.outputs.push_back(Output::Rejected {
                 reason: reason.to_string(),
-            },
-            ViewerEvent::Raid { target } => Output::Raid {
+            }),
+            ViewerEvent::Raid { target } => self.outputs.push_back(Output::Raid {
                 channel: target.to_string(),
-            },
-            ViewerEvent::Warning(warning) => Output::Warning {
-                message: warning.to_string(),
-            },
+            }),
             ViewerEvent::Header(header) if header.length > 0 => {
-                self.head_capture_time_ms = self.head_capture_time_ms.max(header.capture_time_ms);
-                return;
+                self.media.handle_header(header.capture_time_ms)
             }
             // The player polls the state.
-            _ => return,
-        };
-        self.outputs.push_back(output);
+            _ => {}
+        }
+        Ok(())
     }
 
-    fn assemble_part(&mut self, part: &VerifiedPart) -> Result<(), gust_media::Mp4Error> {
-        for fragment in self.assembler.push_part(PlayedPart::from(part))? {
-            let Some(fragment) = self.adapter.adapt_fragment(fragment) else {
-                continue;
-            };
-            let fragment = Fragment {
-                data: fragment.encode_boxes(),
-                has_video: fragment.has_video(),
-                init: fragment.is_keyframe.then(|| fragment.init.data.clone()),
-                has_new_init: fragment.has_new_init,
-                mime_type: fragment.init.mime_type.clone(),
-                start_seconds: fragment.time.start.as_secs_f64(),
-                end_seconds: fragment.time.end.as_secs_f64(),
-                capture_time_ms: part.header.capture_time_ms as f64,
-                backlog_ms: self
-                    .head_capture_time_ms
-                    .saturating_sub(part.header.capture_time_ms),
-                first_sequence: part.header.broadcast.first_sequence,
-            };
-            self.outputs.push_back(Output::Fragment { fragment });
+    fn handle_play(&mut self, play: &Play) -> Result<(), Rejection> {
+        let (header, part) = (&play.part.header, PlayedPart::from(play));
+        self.rendition = play
+            .rendition
+            .as_ref()
+            .map(|played| played.get_description().name.clone());
+        let has_media = !part.payload.is_empty();
+        match self
+            .seek
+            .as_mut()
+            .map(|seek| seek.handle_part(header, has_media))
+        {
+            Some(SeekStep::Restart(sequence)) => {
+                return self.restart_session(StartAt::Sequence(sequence));
+            }
+            Some(SeekStep::Done) => self.seek = None,
+            Some(SeekStep::Preroll) | None => {}
+        }
+        match self
+            .media
+            .push_part(part, header.capture_time_ms, self.is_audio_removed)
+        {
+            Ok(fragments) => {
+                for mut fragment in fragments {
+                    fragment.is_preroll = self.seek.is_some();
+                    self.is_video = true;
+                    self.outputs.push_back(Output::Fragment { fragment });
+                }
+            }
+            Err(_) => self.is_video = false,
         }
         Ok(())
     }

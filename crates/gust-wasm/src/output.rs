@@ -24,8 +24,6 @@ pub enum Output {
     Close { connection: u32 },
     /// Play this verified fragment after the previous one.
     Fragment { fragment: Fragment },
-    /// About this many seconds of the stream are missing before the next fragment.
-    Gap { seconds: u64, reason: &'static str },
     /// Show no further frame of the fragments so far.
     Flush,
     /// The content of a conflict proof file, for `gust verify`.
@@ -37,8 +35,6 @@ pub enum Output {
     Rejected { reason: String },
     /// The streamer sends viewers to this channel.
     Raid { channel: String },
-    /// Why nothing plays.
-    Warning { message: String },
 }
 
 /// One `moof` and `mdat`, on a timeline without holes.
@@ -60,6 +56,63 @@ pub struct Fragment {
     pub capture_time_ms: f64,
     /// Capture time from this fragment to the newest media that a verified header announces.
     pub backlog_ms: u64,
-    /// The first sequence of the fragment's broadcast.
+    /// The fragment starts at or before the target of a seek.
+    pub is_preroll: bool,
+    /// What is missing before the fragment.
+    pub gap: Option<Gap>,
+}
+
+/// An interruption of the video.
+#[derive(Debug, Serialize, Tsify)]
+pub struct Gap {
+    pub seconds: f64,
+    /// As in event files, or `encoder` if the streamer's encoder reconnected.
+    pub reason: &'static str,
+}
+
+/// The state of a session.
+#[derive(Debug, Serialize, Tsify)]
+#[serde(rename_all = "camelCase")]
+pub struct SessionStatus {
+    /// Named as in event files.
+    pub state: &'static str,
+    /// Why no live video plays: named as in event files, or `not_video`.
+    pub reason: Option<&'static str>,
+    /// The `did:key` of the channel.
+    pub channel: String,
+    /// The streamer's signed claims.
+    pub name: Option<String>,
+    pub title: Option<String>,
+    /// The age of the frame on display.
+    pub lag_ms: Option<u64>,
+    pub range: Option<Range>,
+    /// The names of the stream's qualities, highest first, and the one that was delivered last.
+    pub renditions: Vec<String>,
+    pub rendition: Option<String>,
+    /// The target of a seek has not arrived.
+    pub is_seeking: bool,
+}
+
+/// The sequences that can be played. A sequence is about a Unix second.
+#[derive(Debug, Clone, Copy, Serialize, Tsify)]
+#[serde(rename_all = "camelCase")]
+pub struct Range {
+    pub first: u64,
+    pub last: u64,
+    /// The first sequence of the newest broadcast.
+    pub broadcast_start: u64,
+    pub has_ended: bool,
+}
+
+/// A recording or clip whose signatures are valid.
+#[derive(Debug, Serialize, Tsify)]
+#[serde(rename_all = "camelCase")]
+pub struct VerifiedFile {
+    pub channel: String,
     pub first_sequence: u64,
+    /// Ranges between broadcasts that the file declares it omits.
+    pub omission_count: usize,
+    /// Its video, as an unfragmented MP4 file.
+    #[tsify(type = "Uint8Array<ArrayBuffer>")]
+    pub movie: Bytes,
 }

@@ -102,6 +102,22 @@ export class Cluster {
     return (await promisify(execFile)(program!, argumentList, options)).stdout.trim();
   }
 
+  /** Replaces a relay's process with one that runs its configuration file as it is now. */
+  async restartRelay(relay: RelayEntry): Promise<void> {
+    await this.killRelay(relay);
+    relay.pid = this.spawnProcess(`gust relay run --config ${relay.config}`).child.pid!;
+  }
+
+  async killRelay({ pid, admin_address }: RelayEntry): Promise<void> {
+    const isDown = () =>
+      fetch(`http://${admin_address}/healthz`).then(
+        () => false,
+        () => true,
+      );
+    if (!(await isDown())) process.kill(pid, "SIGKILL");
+    await waitUntil("relay exit", isDown);
+  }
+
   async generateIdentity(file = "identity.key"): Promise<string> {
     return this.runCommand(`gust key generate --output ${file}`);
   }

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { availableParallelism } from "node:os";
 import { describe, test } from "node:test";
 import { Cluster } from "./cluster";
-import { launchBrowser, PlayerPage } from "./player-page";
+import { type BrowserName, launchBrowser, PlayerPage } from "./player-page";
 
 export interface Fixture {
   cluster: Cluster;
@@ -20,11 +20,23 @@ export function describeSuite(name: string, defineTests: () => void): void {
   void describe(name, { concurrency }, defineTests);
 }
 
+export function testInBothBrowsers(
+  name: string,
+  runTest: (fixture: Fixture) => Promise<void>,
+): void {
+  testPlayer(name, runTest);
+  testPlayer(name, runTest, "firefox");
+}
+
 /** Defines a test with its own cluster and browser. A failure prints their logs. */
-export function testPlayer(name: string, runTest: (fixture: Fixture) => Promise<void>): void {
-  test(name, { timeout: 180_000 }, async (context) => {
+export function testPlayer(
+  name: string,
+  runTest: (fixture: Fixture) => Promise<void>,
+  browserName: BrowserName = "chromium",
+): void {
+  test(`${name} (${browserName})`, { timeout: 180_000 }, async (context) => {
     const cluster = new Cluster();
-    const browser = await launchBrowser();
+    const browser = await launchBrowser(browserName);
     context.after(() => Promise.all([browser.close(), cluster.stop()]));
     const player = await PlayerPage.create(browser);
     const openLink = async (link: string, options?: string) => {
@@ -39,6 +51,18 @@ export function testPlayer(name: string, runTest: (fixture: Fixture) => Promise<
       const details = await Promise.allSettled([
         player.readStatus(),
         player.readLastFrame(),
+        player.page
+          .locator("video")
+          .first()
+          .evaluate(({ currentTime, buffered, readyState, seeking }: HTMLVideoElement) => ({
+            currentTime,
+            readyState,
+            seeking,
+            buffered: Array.from(buffered as never, (_, index) => [
+              buffered.start(index),
+              buffered.end(index),
+            ]),
+          })),
         states,
       ]);
       console.error(`${cluster.formatLogs()}\n${JSON.stringify(details)}`, player.errors);

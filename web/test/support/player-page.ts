@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { type Browser, chromium, type Page } from "playwright-core";
-import type { PlayerState, PlayerStatus } from "../../src/player";
+import { type Browser, chromium, firefox, type Page } from "playwright-core";
+import type { PlayerState, PlayerStatus, Reason } from "../../src/status";
 import { BARCODE, FRAME_RATE } from "./cluster";
 import { waitUntil } from "./wait";
 
@@ -24,10 +24,15 @@ declare global {
   }
 }
 
-export function launchBrowser(): Promise<Browser> {
-  const executablePath =
-    process.env.CHROMIUM ?? execFileSync("which", ["chromium"]).toString().trim();
-  return chromium.launch({ executablePath, args: ["--disable-gpu"] });
+export type BrowserName = "chromium" | "firefox";
+
+export function launchBrowser(name: BrowserName = "chromium"): Promise<Browser> {
+  const findProgram = (program: string) =>
+    process.env[name.toUpperCase()] ?? execFileSync("which", [program]).toString().trim();
+  if (name === "chromium")
+    return chromium.launch({ executablePath: findProgram("chromium"), args: ["--disable-gpu"] });
+  // This channel drives an unmodified Firefox through WebDriver BiDi.
+  return firefox.launch({ channel: "moz-firefox", executablePath: findProgram("firefox-esr") });
 }
 
 /** The player in a browser tab, with a record of every frame and state that it showed. */
@@ -35,13 +40,24 @@ export class PlayerPage {
   readonly errors: Error[] = [];
 
   private constructor(readonly page: Page) {
-    page.on("pageerror", (error) => this.errors.push(error));
+    // Firefox reports a WebSocket that is closed while it connects as an error of the page.
+    page.on(
+      "pageerror",
+      (error) =>
+        /connection to (the server at )?wss?:/.test(
+          `${error.name}:${error.message}${error.stack}`,
+        ) || this.errors.push(error),
+    );
   }
 
   static async create(browser: Browser): Promise<PlayerPage> {
-    const page = await browser.newPage();
+    const page = await browser.newPage({ ignoreHTTPSErrors: true });
     await page.addInitScript(installRecorder, BARCODE);
     return new PlayerPage(page);
+  }
+
+  get isChromium(): boolean {
+    return this.page.context().browser()!.browserType().name() === "chromium";
   }
 
   readRecording(): Promise<Window["recording"]> {
@@ -62,6 +78,11 @@ export class PlayerPage {
       async () => (await this.readStatus()).state === state,
       timeoutMs,
     );
+  }
+
+  async waitForReason(reason: Reason, label: string): Promise<void> {
+    await waitUntil(`reason ${reason}`, async () => (await this.readStatus()).reason === reason);
+    assert.equal(await this.page.textContent("#overlay-title"), label);
   }
 
   /** Waits for `count` further frames of `clipId` in `state`, and returns the last one. */
@@ -101,8 +122,9 @@ function installRecorder({ bitCount, indexBitCount }: typeof BARCODE): void {
   window.recording = { frames: [], states: [], underrunTimes: [] };
   void new Promise((resolve) => addEventListener("DOMContentLoaded", resolve)).then(async () => {
     const { frames, states, underrunTimes } = window.recording;
-    const player = document.querySelector("gust-player")!;
-    const video = player.shadowRoot!.querySelector("video")!;
+    const player = document.querySelector("gust-player");
+    if (!player?.shadowRoot) return;
+    const video = player.shadowRoot.querySelector("video")!;
     player.addEventListener("statechange", () =>
       states.push({ state: player.getAttribute("state"), unixMs: Date.now() }),
     );
@@ -110,7 +132,7 @@ function installRecorder({ bitCount, indexBitCount }: typeof BARCODE): void {
       "waiting",
       () => frames.length > 1 && !video.seeking && underrunTimes.push(Date.now()),
     );
-    const context = new OffscreenCanvas(bitCount, 1).getContext("2d", {
+    const context = new OffscreenCanvas(640, 2).getContext("2d", {
       willReadFrequently: true,
     })!;
     context.imageSmoothingEnabled = false;
@@ -119,10 +141,13 @@ function installRecorder({ bitCount, indexBitCount }: typeof BARCODE): void {
       // The player's own callback may reveal this frame. Animation callbacks follow in the same paint.
       await new Promise(requestAnimationFrame);
       if (video.videoWidth === 0 || !video.checkVisibility({ visibilityProperty: true })) continue;
-      context.drawImage(video, 0, 4, video.videoWidth, 8, 0, 0, bitCount, 1);
-      const { data } = context.getImageData(0, 0, bitCount, 1);
+      // The second row lies inside the barcode in every rendition.
+      const width = Math.min(video.videoWidth, 640);
+      context.drawImage(video, 0, 0, width, video.videoHeight);
+      const { data } = context.getImageData(0, 1, width, 1);
       let code = 0;
-      for (let bit = 0; bit < bitCount; bit++) code |= Number(data[4 * bit]! > 127) << bit;
+      for (let bit = 0; bit < bitCount; bit++)
+        code |= Number(data[4 * Math.floor(((bit + 0.5) * width) / bitCount)]! > 127) << bit;
       frames.push({
         clipId: code >> indexBitCount,
         index: code % 2 ** indexBitCount,

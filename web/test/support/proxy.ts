@@ -1,6 +1,24 @@
 import { once } from "node:events";
-import { type AddressInfo, connect, createServer, type Server } from "node:net";
+import { type AddressInfo, connect, createServer, type Server, type Socket } from "node:net";
 import { setTimeout as sleep } from "node:timers/promises";
+
+/** A bottleneck that several proxies can share. Its connections take turns, a packet at a time. */
+export class SharedLink {
+  bitsPerSecond = Infinity;
+  #idleAtMs = 0;
+
+  async transmit(data: Buffer, socket: Socket): Promise<void> {
+    const packetSize = Math.max(this.bitsPerSecond / 8 / 200, 1500);
+    for (let offset = 0; offset < data.length; offset += packetSize) {
+      const packet = data.subarray(offset, offset + packetSize);
+      // The allowance keeps the rate although timers fire late.
+      this.#idleAtMs = Math.max(this.#idleAtMs, performance.now() - 10);
+      this.#idleAtMs += (packet.length * 8000) / this.bitsPerSecond;
+      if (this.#idleAtMs > performance.now()) await sleep(this.#idleAtMs - performance.now());
+      socket.write(packet);
+    }
+  }
+}
 
 /** A loopback TCP proxy that delays what the server sends. It ends with its connections. */
 export class DelayProxy {
@@ -9,7 +27,10 @@ export class DelayProxy {
   readonly #target: URL;
   readonly #server: Server;
 
-  constructor(targetUrl: string) {
+  constructor(
+    targetUrl: string,
+    readonly link = new SharedLink(),
+  ) {
     this.#target = new URL(targetUrl);
     this.#server = createServer({ noDelay: true }, (client) => {
       const server = connect({
@@ -20,7 +41,13 @@ export class DelayProxy {
       let delivery: Promise<unknown> = Promise.resolve();
       client.on("data", (data: Buffer) => this.handleClientData?.(data)).pipe(server);
       server.on("data", (data) => {
-        delivery = Promise.all([delivery, sleep(this.getDelayMs())]).then(() => client.write(data));
+        delivery = Promise.all([delivery, sleep(this.getDelayMs())]).then(() =>
+          link.transmit(data, client),
+        );
+        // A slow link pushes back on the server.
+        if (link.bitsPerSecond === Infinity) return;
+        server.pause();
+        void delivery.then(() => server.resume());
       });
       for (const event of ["error", "close"]) {
         client.on(event, () => server.destroy());

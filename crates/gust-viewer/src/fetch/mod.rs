@@ -25,6 +25,6 @@ pub use node::Fetcher;
 pub use range::RangeFetcher;
 pub use recording::{
     RecordingContents, RecordingError, RecordingReader, RecordingWriter, TrustError,
-    append_statements,
+    append_statements, read_claimed_channel,
 };
 pub use types::{FetchConfig, FetchItem, FetchMode, FetchedSegment, MissingRange, MissingReason};

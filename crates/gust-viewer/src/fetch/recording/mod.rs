@@ -294,6 +294,18 @@ pub fn append_statements(
     Ok(())
 }
 
+/// Returns the channel that the first part of a recording names, without verifying it.
+pub fn read_claimed_channel(input: impl Read) -> Result<ChannelId, RecordingError> {
+    let mut reader = RecordingReader::new(input, ChannelId([0; 32]))?;
+    loop {
+        let offset = reader.offset;
+        let to_error = |reason| RecordingError::InvalidEntry { offset, reason };
+        if let Entry::Part(part) = reader.read_entry()?.map_err(to_error)? {
+            return Ok(part.header.channel);
+        }
+    }
+}
+
 /// Returns whether the backlink of `next` names a part that the recording omits.
 fn skips_parts(previous: Option<&SignedHeader>, next: &SignedHeader) -> bool {
     match previous {

@@ -1,0 +1,96 @@
+//! Turns the parts that a session plays into fragments for Media Source Extensions.
+
+use gust_media::{FragmentAssembler, Mp4Error, PlayedPart, PlayerAdapter};
+
+use wasm_bindgen::prelude::wasm_bindgen;
+
+use crate::output::{Fragment, Gap};
+
+#[wasm_bindgen]
+extern "C" {
+    #[wasm_bindgen(thread_local_v2, js_namespace = navigator, js_name = userAgent)]
+    static USER_AGENT: String;
+}
+
+pub struct MediaStream {
+    assembler: FragmentAssembler,
+    adapter: PlayerAdapter,
+    /// The newest media that a verified header announces.
+    head_capture_time_ms: u64,
+    /// The capture time at which the last fragment ended.
+    end_capture_time_ms: Option<u64>,
+    /// Why parts are missing since that fragment.
+    gap_reason: Option<&'static str>,
+}
+
+impl MediaStream {
+    pub fn new() -> Self {
+        Self {
+            assembler: FragmentAssembler::default(),
+            adapter: PlayerAdapter::for_browser(USER_AGENT.with(|agent| agent.contains("Chrome/"))),
+            head_capture_time_ms: 0,
+            end_capture_time_ms: None,
+            gap_reason: None,
+        }
+    }
+
+    /// Restarts the timeline. The next fragment still reports what is missing before it.
+    pub fn flush_media(&mut self) {
+        *self = Self {
+            end_capture_time_ms: self.end_capture_time_ms,
+            gap_reason: self.gap_reason,
+            ..Self::new()
+        };
+    }
+
+    pub fn handle_header(&mut self, capture_time_ms: u64) {
+        self.head_capture_time_ms = self.head_capture_time_ms.max(capture_time_ms);
+    }
+
+    pub fn handle_gap(&mut self, reason: &'static str) {
+        self.assembler.handle_gap();
+        self.gap_reason.get_or_insert(reason);
+    }
+
+    pub fn push_part(
+        &mut self,
+        part: PlayedPart,
+        capture_time_ms: u64,
+        is_audio_removed: bool,
+    ) -> Result<Vec<Fragment>, Mp4Error> {
+        self.adapter.set_audio_removed(is_audio_removed);
+        let mut fragments = Vec::new();
+        for fragment in self.assembler.push_part(part)? {
+            let Some(fragment) = self.adapter.adapt_fragment(fragment) else {
+                continue;
+            };
+            // One interruption is one gap, however many ranges the viewer declares for it.
+            let reason = self
+                .gap_reason
+                .take()
+                .or(fragment.is_discontinuity.then_some("encoder"));
+            let gap = reason
+                .zip(self.end_capture_time_ms)
+                .map(|(reason, end_ms)| Gap {
+                    reason,
+                    seconds: capture_time_ms.saturating_sub(end_ms) as f64 / 1000.0,
+                });
+            let duration_ms = (fragment.time.end - fragment.time.start).as_millis() as u64;
+            self.end_capture_time_ms = Some(capture_time_ms.saturating_add(duration_ms));
+            fragments.push(Fragment {
+                data: fragment.encode_boxes(),
+                init: fragment.is_keyframe.then(|| fragment.init.data.clone()),
+                has_new_init: fragment.has_new_init,
+                has_video: fragment.has_video(),
+                mime_type: fragment.init.mime_type.clone(),
+                start_seconds: fragment.time.start.as_secs_f64(),
+                end_seconds: fragment.time.end.as_secs_f64(),
+                capture_time_ms: capture_time_ms as f64,
+                backlog_ms: self.head_capture_time_ms.saturating_sub(capture_time_ms),
+                is_preroll: false,
+                gap,
+            });
+        }
+        Ok(fragments)
+    }
+}

@@ -1,0 +1,93 @@
+// The sentences of the user interface.
+
+import type { PlayerState, PlayerStatus, Reason } from "./status";
+
+/** A label for the badge and, if the picture is covered, an explanation. */
+type Text = [label: string, detail?: string];
+
+const STATE_TEXTS: Record<PlayerState, Text> = {
+  idle: ["Idle", "No channel is selected."],
+  starting: ["Starting"],
+  live: ["Verified live"],
+  rewind: ["Verified replay"],
+  file: ["Verified recording"],
+  paused: ["Paused"],
+  stalled: ["Stalled", "No verified video is arriving. Playback resumes automatically."],
+  ended: ["Ended", "The streamer ended this broadcast."],
+  revoked: [
+    "Key revoked",
+    "The streamer revoked the key that signed this video. Playback resumes with a new key.",
+  ],
+  compromised: [
+    "Compromised",
+    "Two conflicting streams were signed with this channel's keys. Nothing plays until the streamer revokes them.",
+  ],
+  error: ["Cannot play", "The player failed."],
+};
+
+const REASON_TEXTS: Record<Reason, Text> = {
+  not_live_yet: ["Not live yet", "Playback starts when the streamer goes live."],
+  streamer_offline: [
+    "Streamer offline",
+    "The stream stopped without being ended. Playback resumes if it returns.",
+  ],
+  encoder_stopped: ["No video", "The streamer is connected, but their encoder is sending nothing."],
+  retired: ["Channel retired", "The streamer closed this channel permanently."],
+  not_admitted: [
+    "Channel not admitted",
+    "This network does not carry the channel. Check the link.",
+  ],
+  relays_busy: ["Relays busy", "The relays are full. The player keeps trying."],
+  unreachable: [
+    "No connection",
+    "No relay is reachable. Check your connection, and that the link is complete.",
+  ],
+  slow_connection: [
+    "Connection too slow",
+    "The stream needs more bandwidth than your connection delivers.",
+  ],
+  delayed: ["Stalled", "The video is arriving too late to be proven live."],
+  awaiting_keyframe: ["Waiting for a picture", "Playback starts at the stream's next keyframe."],
+  wrong_clock: [
+    "Wrong clock",
+    "This device's clock differs from the network's. Correct it to watch.",
+  ],
+  not_video: [
+    "Not browser video",
+    "This channel carries a byte stream, not video from an encoder. Play it with gust watch.",
+  ],
+  unsupported_codec: ["Cannot play", "This browser cannot decode the video. Try another browser."],
+  invalid_link: ["Invalid link", "The link is incomplete or mistyped. Copy all of it again."],
+  invalid_file: ["Not verified", "This file could not be proven authentic."],
+  load_failed: ["Cannot play", "The player could not be downloaded. Check your connection."],
+};
+
+const GAP_TEXTS: Record<string, string> = {
+  late: "skipped to return to live",
+  encoder: "while the encoder was disconnected",
+  restart: "between two broadcasts",
+  revoked: "signed by a revoked key",
+};
+
+export function describeStatus({ state, reason }: PlayerStatus): Text {
+  return (reason && REASON_TEXTS[reason]) ?? STATE_TEXTS[state];
+}
+
+export function describeGap(seconds: number, reason: string): string {
+  const duration = seconds < 1 ? "under 1" : Math.round(seconds);
+  return `Gap: ${duration} s ${GAP_TEXTS[reason] ?? "missing"}`;
+}
+
+export function describeDelay({ state, delayMs }: PlayerStatus): string {
+  if (delayMs === undefined) return "";
+  if (state === "live") return `${(delayMs / 1000).toFixed(1)} s delay`;
+  return state === "rewind" ? `${formatDuration(delayMs / 1000)} behind` : "";
+}
+
+/** Returns `m:ss` or `h:mm:ss`. */
+export function formatDuration(seconds: number): string {
+  const total = Math.floor(seconds);
+  const [hours, minutes] = [Math.floor(total / 3600), Math.floor(total / 60) % 60];
+  const pad = (value: number) => String(value).padStart(2, "0");
+  return `${hours ? `${hours}:${pad(minutes)}` : minutes}:${pad(total % 60)}`;
+}

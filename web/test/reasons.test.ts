@@ -1,0 +1,100 @@
+import assert from "node:assert/strict";
+import { describeSuite, testInBothBrowsers, testPlayer } from "./support/fixture";
+import { DelayProxy } from "./support/proxy";
+
+describeSuite("reasons for no video", () => {
+  testInBothBrowsers("follows a channel from its creation to its retirement", async (fixture) => {
+    const { cluster, player, openLink } = fixture;
+    const channel = await cluster.generateIdentity();
+    const clip = await cluster.encodeClip();
+    await openLink(channel, "--network network.toml");
+    await player.waitForReason("not_live_yet", "Not live yet");
+    const { publisher, rtmpUrl } = await cluster.startPublisher();
+    await player.waitForReason("encoder_stopped", "No video");
+    cluster.startEncoder(clip, rtmpUrl);
+    await player.waitForFrames();
+    await publisher.stop("SIGKILL");
+    await player.waitForReason("streamer_offline", "Streamer offline");
+    const revocation = "gust key revoke --identity identity.key --network network.toml";
+    await cluster.runCommand(revocation);
+    await player.page.reload();
+    await player.waitForState("revoked");
+    await cluster.runCommand(`${revocation} --retire-channel`);
+    await player.waitForReason("retired", "Channel retired");
+  });
+
+  testPlayer("clears the error when the relays return", async ({ cluster, player, openLink }) => {
+    await openLink(await cluster.generateIdentity(), "--network network.toml");
+    await player.waitForReason("not_live_yet", "Not live yet");
+    for (const relay of cluster.relays) await cluster.killRelay(relay);
+    await player.waitForReason("unreachable", "No connection");
+    for (const relay of cluster.relays) await cluster.restartRelay(relay);
+    await player.waitForReason("not_live_yet", "Not live yet");
+  });
+
+  testPlayer("names a connection that is too slow", async ({ cluster, player, openLink }) => {
+    const options = "-b:v 3M -maxrate 3M -bufsize 3M -x264-params nal-hrd=cbr";
+    const { link } = await cluster.startBroadcast({ options });
+    const proxy = new DelayProxy(cluster.relays[0]!.browser_url);
+    proxy.link.bitsPerSecond = 1e6;
+    await openLink(link, `--only-relay ${await proxy.listen()}`);
+    await player.waitForReason("slow_connection", "Connection too slow");
+  });
+
+  testPlayer("names a denied channel", async ({ cluster, player, openLink }) => {
+    const channel = await cluster.generateIdentity();
+    await cluster.runCommand(
+      `gust network deny ${channel} --authority cluster-authority.key --network network.toml`,
+    );
+    await openLink(channel, "--network network.toml");
+    await player.waitForReason("not_admitted", "Channel not admitted");
+  });
+
+  testPlayer("names a wrong clock", async ({ cluster, player, openLink }) => {
+    await player.page.addInitScript(
+      `{ const { now } = Date; Date.now = () => now() + 86_400_000; }`,
+    );
+    await openLink((await cluster.startBroadcast()).link);
+    await player.waitForReason("wrong_clock", "Wrong clock");
+  });
+
+  testPlayer("names a stream that is not video", async ({ cluster, player, openLink }) => {
+    const channel = await cluster.generateIdentity();
+    cluster.spawnProcess(
+      "gust publish --network network.toml --identity identity.key --state-directory state --synthetic",
+    );
+    await openLink(channel, "--network network.toml");
+    await player.waitForReason("not_video", "Not browser video");
+  });
+
+  testPlayer("plays video whose sound it cannot decode, and names such video", async (fixture) => {
+    const { cluster, player, openLink } = fixture;
+    await openLink((await cluster.startBroadcast({ options: "-profile:a aac_main" })).link);
+    await player.page.getByText("cannot decode the stream's sound").waitFor();
+    await player.waitForFrames();
+    await player.page.evaluate("MediaSource.isTypeSupported = () => false");
+    await player.waitForReason("unsupported_codec", "Cannot play");
+  });
+
+  testInBothBrowsers("lets the user correct a bad link", async ({ cluster, player, openLink }) => {
+    const { link } = await cluster.startBroadcast();
+    await openLink(link);
+    const submitLink = async (text: string) => {
+      await player.page.fill("[name=link]", text);
+      await player.page.click("form button");
+    };
+    await player.page.evaluate(() => (location.hash += "&relay=<b>invalid</b>"));
+    await player.waitForReason("invalid_link", "Invalid link");
+    assert.match(await player.page.innerText("#overlay-cause"), /"<b>invalid<\/b>"/);
+    for (const text of [link.slice(0, 40), link.split("?")[0]!, "hello"]) {
+      await submitLink(text);
+      await player.waitForReason("invalid_link", "Invalid link");
+      assert.doesNotMatch(await player.page.innerText("#overlay"), /shell/);
+    }
+    for (const text of [`'${link}'`, encodeURIComponent(link), `https://example.org/#${link}`]) {
+      await submitLink(text);
+      await player.waitForFrames();
+      await player.page.evaluate(() => (location.hash = ""));
+    }
+  });
+});

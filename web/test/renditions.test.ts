@@ -1,0 +1,61 @@
+import assert from "node:assert/strict";
+import { setTimeout as sleep } from "node:timers/promises";
+import { FRAME_RATE } from "./support/cluster";
+import { describeSuite, type Fixture, testInBothBrowsers, testPlayer } from "./support/fixture";
+import { DelayProxy } from "./support/proxy";
+import { waitUntil } from "./support/wait";
+
+describeSuite("renditions", () => {
+  testInBothBrowsers("switches from the quality menu without a gap", async (fixture) => {
+    const { player, openLink } = fixture;
+    await openLink(await startRenditions(fixture));
+    await player.waitForFrames();
+    const startMs = Date.now();
+    for (const [name, width] of [
+      ["90p", 160],
+      ["360p", 640],
+      ["180p", 320],
+    ] as const) {
+      await player.page.selectOption("#quality", name);
+      await waitForWidth(fixture, width);
+      await player.waitForFrames();
+    }
+    const { states } = await player.readRecording();
+    assert.ok(states.every(({ unixMs }) => unixMs < startMs));
+    // Without a sound device, Firefox plays no stream that has only audio.
+    if (!player.isChromium) return;
+    await player.page.selectOption("#quality", "audio");
+    await player.page.getByText("Audio only").waitFor();
+    await player.page.selectOption("#quality", "auto");
+    await player.waitForFrames();
+  });
+
+  testPlayer("follows a link that slows down and recovers", async (fixture) => {
+    const { cluster, player, openLink } = fixture;
+    const proxy = new DelayProxy(cluster.relays[0]!.browser_url);
+    await openLink(await startRenditions(fixture), `--only-relay ${await proxy.listen()}`);
+    await waitForWidth(fixture, 640);
+    proxy.link.bitsPerSecond = 1e6;
+    await waitUntil("a lower quality", async () => (await player.readLastFrame())!.width < 640);
+    await sleep(3000);
+    assert.ok((await player.waitForFrames({ count: 5 * FRAME_RATE })).width < 640);
+    proxy.link.bitsPerSecond = Infinity;
+    await waitForWidth(fixture, 640);
+  });
+});
+
+/** Streams 360p at 3 Mbit/s with two transcoded renditions, and returns the link. */
+async function startRenditions({ cluster }: Fixture): Promise<string> {
+  await cluster.generateIdentity();
+  const options = "-b:v 3M -maxrate 3M -bufsize 1M -x264-params nal-hrd=cbr";
+  const clip = await cluster.encodeClip({ size: [640, 360], seconds: 70, options });
+  const { link, rtmpUrl } = await cluster.startPublisher(
+    "--identity identity.key --renditions 180p,90p",
+  );
+  cluster.startEncoder(clip, rtmpUrl);
+  return link;
+}
+
+async function waitForWidth({ player }: Fixture, width: number): Promise<void> {
+  await waitUntil(`width ${width}`, async () => (await player.readLastFrame())?.width === width);
+}

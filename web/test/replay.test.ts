@@ -1,0 +1,137 @@
+import assert from "node:assert/strict";
+import { readFileSync, writeFileSync } from "node:fs";
+import path from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { type Broadcast, FRAME_RATE } from "./support/cluster";
+import { describeSuite, type Fixture, testInBothBrowsers, testPlayer } from "./support/fixture";
+import { serveDirectory } from "./support/site";
+import { waitUntil } from "./support/wait";
+
+const SHOW_SECONDS = 6;
+
+describeSuite("replay", () => {
+  testInBothBrowsers("opens an ended show with its timeline and a replay", async (fixture) => {
+    await fixture.openLink((await broadcastShow(fixture)).link);
+    await assertReplay(fixture);
+  });
+
+  testPlayer("plays and replays over https and wss", async (fixture) => {
+    const { cluster, player } = fixture;
+    await cluster.runCommand(`openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes
+      -subj /CN=127.0.0.1 -keyout key.pem -out cert.pem`);
+    const [cert, key] = ["cert.pem", "key.pem"].map((name) => path.join(cluster.directory, name));
+    for (const relay of cluster.relays) {
+      const settings = `[browser]\nurl = "${relay.browser_url.replace("ws:", "wss:")}"
+        certificate_chain = "${cert}"\nprivate_key = "${key}"`;
+      const config = path.resolve(cluster.directory, relay.config);
+      writeFileSync(config, readFileSync(config, "utf8").replace(/^\[browser\]/m, settings));
+      await cluster.restartRelay(relay);
+    }
+    const network = path.join(cluster.directory, "network.toml");
+    writeFileSync(network, readFileSync(network, "utf8").replaceAll("ws://", "wss://"));
+    const schemes = new Set<string>();
+    player.page.on("websocket", (socket) =>
+      socket.once("framereceived", () => schemes.add(new URL(socket.url()).protocol)),
+    );
+    const { link, publisher } = await cluster.startBroadcast();
+    await cluster.runCommand("gust player export --network network.toml --output site");
+    const tls = { cert: readFileSync(cert!), key: readFileSync(key!) };
+    const site = await serveDirectory(path.join(cluster.directory, "site"), tls);
+    await player.page.goto(`${site}#${link}`);
+    await player.waitForFrames({ count: SHOW_SECONDS * FRAME_RATE });
+    await publisher.stop("SIGINT");
+    await player.waitForState("ended");
+    await player.page.reload();
+    await assertReplay(fixture);
+    assert.deepEqual([...schemes], ["wss:"]);
+  });
+
+  for (const fault of ["encoder", "publisher"])
+    testInBothBrowsers(`rewinds across an outage of the ${fault}`, async (fixture) => {
+      const { cluster, player, openLink } = fixture;
+      const secondClip = await cluster.encodeClip({ clipId: 2 });
+      const broadcast = await cluster.startBroadcast({ seconds: SHOW_SECONDS, options: "-g 250" });
+      await broadcast.encoder.exited;
+      if (fault === "publisher") await broadcast.publisher.stop("SIGINT");
+      await sleep(15_000);
+      const { rtmpUrl } = fault === "publisher" ? await cluster.startPublisher() : broadcast;
+      cluster.startEncoder(secondClip, rtmpUrl);
+      await openLink(broadcast.link);
+      await player.waitForFrames({ clipId: 2 });
+      await player.page.getByLabel("Rewind 10 seconds").click();
+      await player.waitForFrames({ clipId: 1, state: "rewind" });
+      const { gapCount = 0 } = await player.readStatus();
+      await player.waitForFrames({ clipId: 2, state: "rewind", count: 1 });
+      await player.page.getByText(/^Gap: 1\d s/).waitFor();
+      await player.page.getByText(`${gapCount + 1} gap`).waitFor();
+    });
+
+  testPlayer(
+    "rewinds 10 s between distant keyframes, and stalls with the encoder",
+    async (fixture) => {
+      const { cluster, player, openLink } = fixture;
+      const { link, encoder } = await cluster.startBroadcast({ options: "-g 250" });
+      await openLink(link);
+      const live = await player.waitForFrames({ count: 13 * FRAME_RATE });
+      await player.page.locator("#timeline").press("ArrowLeft");
+      const rewound = await player.waitForFrames({ state: "rewind", count: 1 });
+      const seconds = (live.index - rewound.index) / FRAME_RATE;
+      assert.ok(seconds > 9 && seconds < 13, `rewound ${seconds} s`);
+      const position = await player.page.getAttribute("#timeline", "aria-valuetext");
+      assert.match(position!, /^0:\d\d of 0:\d\d$/);
+      await encoder.stop("SIGKILL");
+      await player.waitForState("stalled");
+    },
+  );
+
+  testInBothBrowsers("verifies a recording and an exported clip", async (fixture) => {
+    const { cluster, player, openLink } = fixture;
+    const { link } = await broadcastShow(fixture);
+    await openLink(link);
+    await player.waitForState("ended");
+    const { first, last } = (await player.readStatus()).timeline!;
+    await cluster.runCommand(`gust fetch ${link} --from ${first} --to ${last} --output show.gust`);
+    await cluster.runCommand(`gust export show.gust --channel ${link} --output show.mp4`);
+    await player.page.evaluate(() => (location.hash = ""));
+    for (const name of ["show.gust", "show.mp4"]) {
+      const file = path.join(cluster.directory, name);
+      await player.page.setInputFiles("[name=file]", file);
+      await player.waitForState("file");
+      await player.page.evaluate(() =>
+        Object.assign(document.querySelector("gust-player")!, { muted: true }).play(),
+      );
+      await player.waitForFrames({ state: "file" });
+      assert.ok(link.includes((await player.page.textContent("#channel"))!));
+      const content = readFileSync(file);
+      content[content.length >> 1]! ^= 1;
+      writeFileSync(`${file}.altered`, content);
+      await player.page.setInputFiles("[name=file]", `${file}.altered`);
+      await player.waitForReason("invalid_file", "Not verified");
+      await player.assertNoPicture();
+    }
+  });
+});
+
+async function broadcastShow({ cluster }: Fixture): Promise<Broadcast> {
+  const broadcast = await cluster.startBroadcast({ seconds: SHOW_SECONDS });
+  await broadcast.publisher.waitForLog(/encoder disconnected/);
+  await broadcast.publisher.stop("SIGINT");
+  return broadcast;
+}
+
+async function assertReplay({ player }: Fixture): Promise<void> {
+  await player.waitForState("ended");
+  const { first, last } = (await player.readStatus()).timeline!;
+  assert.ok(last - first >= SHOW_SECONDS - 1);
+  await player.page.getByRole("button", { name: "Replay" }).click();
+  assert.ok((await player.waitForFrames({ state: "rewind", count: 1 })).index < FRAME_RATE);
+  assert.ok(await player.page.locator("#live").isHidden());
+  await player.waitForState("ended");
+  assert.ok((await player.readLastFrame())!.index >= (SHOW_SECONDS - 0.5) * FRAME_RATE);
+  await player.page.evaluate(
+    (end) => document.querySelector("gust-player")!.seekTo(end + 60),
+    last,
+  );
+  await waitUntil("the end", async () => (await player.readStatus()).state === "ended");
+  assert.deepEqual((await player.readStatus()).timeline, { first, current: last, last });
+}
