@@ -15,8 +15,10 @@ pub(super) const MIN_CARRIER_VIEWER_COUNT: usize = 6;
 /// Subscribers of a channel above which a relay takes only its share of those that it introduces.
 const CROWD_SIZE: usize = 50;
 /// The least load up to which a viewer that asks five relays at once, and loses little by a
-/// referral, is admitted. It is also the limit for every new viewer once the peers are full too.
+/// referral, is admitted. It is also the limit for a failover while demand is far above the capacity.
 const UNREFERRED_VIEWER_PERCENT: u64 = 90;
+/// The limit for a new viewer then.
+const OVERLOAD_PERCENT: u64 = 86;
 /// The load up to which a viewer that has no source is admitted: a standby, or one that insists.
 const FAILOVER_PERCENT: u64 = 99;
 /// The same for relays, each of which stands for many viewers. Their parts go first at a peak.
@@ -118,11 +120,9 @@ pub(super) fn has_room_for_failover(scope: &Scope, feed: Option<&Feed>, peer: Pe
     let rate = get_rate(scope, feed, peer);
     let is_known =
         feed.is_some_and(|feed| feed.is_requester(peer.connection)) || is_sampled(scope, peer);
-    if is_demand_excessive(scope) {
-        scope
-            .load
-            .has_room(rate, UNREFERRED_VIEWER_PERCENT.midpoint(NEW_VIEWER_PERCENT))
-    } else if is_known && !scope.subscribers.is_surging() {
+    if scope.load.is_demand_excessive() {
+        scope.load.has_room(rate, UNREFERRED_VIEWER_PERCENT)
+    } else if is_known && !scope.peer_loads.is_network_overloaded(scope.now) {
         scope.load.has_lasting_room(rate, FAILOVER_PERCENT)
     } else {
         scope.load.has_room(rate, FAILOVER_PERCENT)
@@ -195,8 +195,11 @@ fn has_room_for_viewer(scope: &Scope, feed: Option<&Feed>, peer: Peer, is_insist
     if compute_home_surplus(scope, feed, home_percent) > 0 {
         return false;
     }
-    let percent = if is_demand_excessive(scope) {
-        UNREFERRED_VIEWER_PERCENT
+    // A viewer for which the channel must first be fetched costs the network two streams.
+    let is_wasteful =
+        !feed.is_some_and(Feed::is_fetching) && scope.peer_loads.is_network_overloaded(scope.now);
+    let percent = if is_wasteful || scope.load.is_demand_excessive() {
+        OVERLOAD_PERCENT
     } else if is_insisting && is_sampled(scope, peer) {
         return has_room_for_failover(scope, feed, peer);
     } else if is_insisting || scope.placement.is_home() {
@@ -226,12 +229,6 @@ fn has_room_for_child(
     let percent = CHILD_PERCENT / if scope.placement.is_home() { 4 } else { 1 };
     (previous_mode > SubscriptionMode::Control || fits_within(count, percent))
         && (mode < SubscriptionMode::Push || fits_within(push_count, CHILD_PERCENT / 2))
-}
-
-/// Returns whether viewers will stay waiting, and so take any room that a queue makes others give up.
-fn is_demand_excessive(scope: &Scope) -> bool {
-    scope.peer_loads.is_network_overloaded(scope.now)
-        || scope.peer_loads.is_network_full() && scope.subscribers.is_surging()
 }
 
 fn get_rate(scope: &Scope, feed: Option<&Feed>, peer: Peer) -> u64 {

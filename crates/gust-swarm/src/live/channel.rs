@@ -1,6 +1,6 @@
 //! Answers the requests for one channel, and starts and drops its feed.
 
-use gust_log::{ControlRecord, Position, RenditionSet};
+use gust_log::{ControlRecord, HOME_COUNT, Position, RenditionSet};
 use gust_wire::{
     ConnectionId, ControlMessage, IngestMessage, LiveMessage, Priority, ReferralReason, Start,
     Subscription, SubscriptionMode,
@@ -104,6 +104,10 @@ impl Channel {
             mode,
             is_sampled: previous.map_or(is_random_arrival, |previous| previous.is_sampled),
             is_browser,
+            is_home: peer.relay.is_some_and(|relay| {
+                scope.rank_relays(HOME_COUNT);
+                scope.is_home(relay)
+            }),
             start: match subscription.start {
                 Start::Position(position) => position,
                 Start::Keyframe => Position::default(),
@@ -243,6 +247,7 @@ impl Channel {
                 .get(connection)
                 .is_some_and(|subscriber| subscriber.is_sampled),
             is_browser,
+            is_home: false,
             start: Position::default(),
             renditions,
         };
@@ -254,6 +259,7 @@ impl Channel {
             (self.feed.as_deref(), Vec::new(), get_retry_after_ms(reason));
         if is_viewer && scope.context.control.is_admitted(channel) {
             if is_full {
+                scope.load.record_refusal();
                 relays = self.balancer.choose_alternatives(scope, feed);
             }
             if is_full

@@ -41,7 +41,7 @@ pub(super) struct Usage {
     /// The rate at which parts enter the cache.
     pub fetched_bytes_per_second: u64,
     pub feed_count: usize,
-    /// Feeds of a broadcast that has not ended.
+    /// Feeds of a broadcast that is running or has only just ended.
     pub active_feed_count: usize,
     /// New feeds that have received nothing yet.
     pub starting_feed_count: usize,
@@ -63,6 +63,8 @@ pub(super) struct Load {
     burst_bytes: u64,
     /// Bytes of headers and parts that were received in about the last second.
     received_bytes: u64,
+    /// Viewers refused in about the last second, in thousandths.
+    refusal_permille: u64,
     cpu: CpuLoad,
 }
 
@@ -121,13 +123,27 @@ impl Load {
         self.burst_bytes += byte_count;
     }
 
+    pub fn record_refusal(&mut self) {
+        self.refusal_permille += 1000;
+    }
+
+    /// Returns whether so many viewers wait that they would take any room that a queue makes another
+    /// give up. Headroom then costs no viewer its place in the audience.
+    pub fn is_demand_excessive(&self) -> bool {
+        self.refusal_permille / 1000 > (self.total.viewer_count / 2).max(MIN_COUNT / 2) as u64
+    }
+
     pub fn record_received(&mut self, byte_count: u64) {
         self.received_bytes += byte_count;
     }
 
     pub fn decay_counters(&mut self, elapsed: Duration) {
-        for bytes in [&mut self.burst_bytes, &mut self.received_bytes] {
-            *bytes = *bytes * 1000u64.saturating_sub(elapsed.as_millis() as u64) / 1000;
+        for count in [
+            &mut self.burst_bytes,
+            &mut self.received_bytes,
+            &mut self.refusal_permille,
+        ] {
+            *count = *count * 1000u64.saturating_sub(elapsed.as_millis() as u64) / 1000;
         }
     }
 
@@ -171,13 +187,21 @@ impl Load {
             .unwrap_or(0);
         // On average a home sends the other homes as much as it receives.
         let egress = self.estimate_egress_peak() + rate * total.starting_feed_count as u64;
+        let min_count = match is_home {
+            true if self.cpu.extrapolate_percent(total.count_active_work())
+                < NEW_CHANNEL_PERCENT =>
+            {
+                MIN_COUNT
+            }
+            true => MIN_COUNT / 4,
+            false => 2,
+        };
         let egress_limit = if total.child_count > total.viewer_count {
             CHANNEL_BANDWIDTH_PERCENT
         } else {
             100
         };
-        (feed_count < if is_home { MIN_COUNT } else { 2 }
-            || self.cpu.extrapolate_percent(work) <= cpu_limit)
+        (feed_count < min_count || self.cpu.extrapolate_percent(work) <= cpu_limit)
             && total.fetched_bytes_per_second + rate
                 <= self.get_capacity_share(CHANNEL_BANDWIDTH_PERCENT + extra_percent)
             && !self.is_downlink_saturated()
@@ -196,8 +220,8 @@ impl Load {
         let excess = ingress.max(egress).saturating_sub(limit);
         let by_bandwidth = (feed_count as u64 * excess).div_ceil(ingress.max(1)) as usize;
         // A saturated CPU or downlink does not show by how much it is exceeded.
-        let by_cpu =
-            feed_count.saturating_sub(MIN_COUNT).div_ceil(4) * usize::from(self.cpu.is_saturated());
+        let by_cpu = feed_count.saturating_sub(MIN_COUNT / 4).div_ceil(5)
+            * usize::from(self.cpu.is_saturated());
         let is_downlink_scarce = self.is_downlink_saturated()
             && ingress > self.get_capacity_share(CHANNEL_BANDWIDTH_PERCENT * 3 / 4);
         by_bandwidth

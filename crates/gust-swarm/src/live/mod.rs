@@ -9,6 +9,7 @@ mod channel;
 mod cpu_load;
 mod deferred;
 mod feed;
+mod header_batch;
 mod load;
 mod peer_loads;
 mod placement;
@@ -149,7 +150,7 @@ impl Live {
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        self.table.get_first_timer().map(|(deadline, _)| deadline)
+        self.table.poll_timeout()
     }
 
     pub fn handle_timeout(&mut self, context: &mut Context) {

@@ -21,8 +21,6 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(5);
 const SIGNIFICANT_PERCENT: u8 = 3;
 /// A peer counts as delivering for this long after its last prompt announcement.
 const SERVICE_LIFETIME: Duration = Duration::from_millis(1200);
-/// Above this mean load the peers count as full.
-const FULL_PERCENT: u64 = 90;
 const OVERLOAD_DURATION: Duration = Duration::from_secs(3);
 /// A relay sheds viewers once it has used its peers' mean headroom divided by this.
 const SHED_MARGIN_DIVISOR: u64 = 4;
@@ -104,7 +102,7 @@ impl PeerLoads {
         self.level_percent = weighted_sum
             .checked_div(capacity)
             .unwrap_or(MAX_SHED_PERCENT);
-        self.full_since = (capacity > 0 && self.level_percent > FULL_PERCENT)
+        self.full_since = (capacity > 0 && self.level_percent >= NEW_VIEWER_PERCENT)
             .then(|| self.full_since.unwrap_or(now));
     }
 
@@ -112,11 +110,6 @@ impl PeerLoads {
     pub fn is_network_overloaded(&self, now: Instant) -> bool {
         self.full_since
             .is_some_and(|since| now - since >= OVERLOAD_DURATION)
-    }
-
-    /// Returns whether the peers have no room for new viewers.
-    pub fn is_network_full(&self) -> bool {
-        self.full_since.is_some()
     }
 
     /// Returns whether the peers have too little room to take this relay's viewers.

@@ -3,6 +3,7 @@
 use gust_log::{Advertisement, ChannelId, HOME_COUNT, RelayId, TierShape};
 use gust_wire::{ConnectionId, Instant, Message};
 
+use super::header_batch::HeaderBatch;
 use super::load::Load;
 use super::peer_loads::PeerLoads;
 use super::placement::Placement;
@@ -14,6 +15,7 @@ pub(super) struct Scope<'a> {
     pub now: Instant,
     pub channel: ChannelId,
     pub context: &'a mut Context,
+    pub header_batch: &'a mut HeaderBatch,
     pub load: &'a mut Load,
     pub peer_loads: &'a mut PeerLoads,
     pub placement: &'a mut Placement,

@@ -105,7 +105,7 @@ fn drop_newest_feeds(context: &mut Context, table: &mut ChannelTable, count: usi
         return;
     }
     let roots = table.iter_carried().filter(|(_, entry, feed)| {
-        entry.usage.viewer_count == 0
+        !entry.subscribers.has_viewer_demand()
             && (entry.placement.is_home() || feed.iter_publishers().next().is_some())
     });
     let ages = roots.map(|(id, _, feed)| (context.now.instant - feed.created_at(), id));

@@ -46,6 +46,8 @@ pub(super) struct Subscriber {
     /// The viewer chose this relay at random. One that was referred says nothing about the audience.
     pub is_sampled: bool,
     pub is_browser: bool,
+    /// It is one of the channel's homes.
+    pub is_home: bool,
     /// The lowest position that the subscription covers, or the default.
     pub start: Position,
     pub renditions: RenditionSet,
@@ -56,7 +58,7 @@ pub(super) struct Subscriber {
 pub(super) enum Group {
     PushRelays,
     StandbyRelays,
-    /// Relays that ask for headers only if the channel enters the swarm here.
+    /// Other homes, and relays that ask for headers only if the channel enters the swarm here.
     PassiveRelays,
     StandbyViewers,
     PushViewers,
@@ -101,8 +103,8 @@ impl Subscriber {
         match (self.mode, self.role) {
             (SubscriptionMode::Control, _) => None,
             (SubscriptionMode::Headers, Role::Viewer) => Some(Group::StandbyViewers),
-            (SubscriptionMode::Headers, Role::Child) => Some(Group::StandbyRelays),
-            (SubscriptionMode::Headers, Role::Passive) => Some(Group::PassiveRelays),
+            (SubscriptionMode::Headers, Role::Child) if !self.is_home => Some(Group::StandbyRelays),
+            (SubscriptionMode::Headers, _) => Some(Group::PassiveRelays),
             (SubscriptionMode::Push, Role::Viewer) => Some(Group::PushViewers),
             (SubscriptionMode::Push, _) => Some(Group::PushRelays),
         }

@@ -8,6 +8,7 @@ use rustc_hash::FxHashMap;
 
 use super::channel::Channel;
 use super::feed::Feed;
+use super::header_batch::HeaderBatch;
 use super::load::{Load, Usage};
 use super::peer_loads::PeerLoads;
 use super::placement::Placement;
@@ -23,6 +24,7 @@ pub(super) struct ChannelTable {
     entries: FxHashMap<ChannelId, Entry>,
     /// One for each feed.
     timers: BTreeSet<(Instant, ChannelId)>,
+    header_batch: HeaderBatch,
     pub load: Load,
     pub peer_loads: PeerLoads,
 }
@@ -42,6 +44,7 @@ impl ChannelTable {
         Self {
             entries: FxHashMap::default(),
             timers: BTreeSet::new(),
+            header_batch: HeaderBatch::default(),
             load,
             peer_loads: PeerLoads::default(),
         }
@@ -70,8 +73,12 @@ impl ChannelTable {
         self.entries.len() < MAX_CHANNEL_COUNT || self.entries.contains_key(&id)
     }
 
-    pub fn get_first_timer(&self) -> Option<(Instant, ChannelId)> {
-        self.timers.first().copied()
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        let timer_at = self.timers.first().map(|&(deadline, _)| deadline);
+        timer_at
+            .into_iter()
+            .chain(self.header_batch.poll_timeout())
+            .min()
     }
 
     /// Runs `update` on a channel, then brings the load, the timers and the table up to date.
@@ -86,6 +93,7 @@ impl ChannelTable {
             now,
             channel: id,
             context,
+            header_batch: &mut self.header_batch,
             load: &mut self.load,
             peer_loads: &mut self.peer_loads,
             placement: &mut entry.placement,
@@ -127,7 +135,9 @@ impl ChannelTable {
 
     /// Runs the timers of the channels that are due.
     pub fn handle_timeout(&mut self, context: &mut Context) {
-        while let Some((deadline, id)) = self.get_first_timer()
+        self.header_batch
+            .handle_timeout(context.now.instant, &mut context.outbox);
+        while let Some(&(deadline, id)) = self.timers.first()
             && deadline <= context.now.instant
         {
             self.timers.pop_first();

@@ -94,7 +94,14 @@ impl Fanout {
         }
     }
 
-    pub fn announce_header(&mut self, scope: &mut Scope, header: &SignedHeader, is_root: bool) {
+    /// Announces `header`. If `is_first` the publisher has sent its part here, and the other homes need it.
+    pub fn announce_header(
+        &mut self,
+        scope: &mut Scope,
+        header: &SignedHeader,
+        is_root: bool,
+        is_first: bool,
+    ) {
         if self.announced >= Some(header.position) {
             return;
         }
@@ -110,11 +117,17 @@ impl Fanout {
         for (group, _) in groups.into_iter().filter(|&(_, is_announced)| is_announced) {
             for renditions in scope.subscribers.list_selections(group) {
                 let connections = scope.subscribers.get_connections(group, renditions);
-                scope.context.outbox.broadcast(
-                    connections,
-                    LiveMessage::Header(header.clone()),
-                    Priority::Relay,
-                );
+                if group == Group::PassiveRelays && !is_first {
+                    scope
+                        .header_batch
+                        .push_header(scope.now, connections, header.clone());
+                } else {
+                    scope.context.outbox.broadcast(
+                        connections,
+                        LiveMessage::Header(header.clone()),
+                        Priority::Relay,
+                    );
+                }
             }
         }
     }

@@ -225,7 +225,8 @@ impl Feed {
     /// Returns what the feed takes of the relay's resources, its subscribers aside.
     pub fn measure_usage(&self) -> Usage {
         let is_starting = self.review_at - self.created_at < START_DURATION;
-        let is_active = self.head().is_some_and(|head| !head.flags.is_end);
+        let is_active =
+            self.head().is_some_and(|head| !head.flags.is_end) || self.window.payload_bytes() > 0;
         let is_fetched = is_starting || self.is_fetching() && self.window.payload_bytes() > 0;
         Usage {
             cache_bytes: self.window.payload_bytes(),
@@ -567,7 +568,7 @@ impl Feed {
         self.record_ingest(scope, sender, index, Some(false));
         if !self.is_fetching() && !self.is_skipped(scope, &header) {
             let is_root = self.is_root(scope);
-            self.fanout.announce_header(scope, &header, is_root);
+            self.fanout.announce_header(scope, &header, is_root, false);
         }
         self.evict_slots(scope);
         self.fetch_missing_parts(scope);
@@ -607,7 +608,7 @@ impl Feed {
         if let Insertion::New(previous) = insertion {
             scope.context.stats.parts_total += 1;
             scope.context.stats.payload_bytes_total += u64::from(length);
-            self.forward_part(scope, &header, previous);
+            self.forward_part(scope, sender, &header, previous);
             self.record_ingest(scope, sender, index, (!was_requested).then_some(true));
             self.store_part(scope, &part);
         } else {
@@ -698,6 +699,7 @@ impl Feed {
     fn forward_part(
         &mut self,
         scope: &mut Scope,
+        sender: ConnectionId,
         header: &SignedHeader,
         previous: Option<RenditionSet>,
     ) {
@@ -714,7 +716,8 @@ impl Feed {
             is_pushed,
         );
         if is_pushed {
-            self.fanout.announce_header(scope, header, is_root);
+            self.fanout
+                .announce_header(scope, header, is_root, self.publishers.contains(sender));
         } else {
             scope.context.stats.expired_total += 1;
         }

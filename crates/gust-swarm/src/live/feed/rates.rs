@@ -8,8 +8,6 @@ use super::window::Window;
 const DEFAULT_BYTES_PER_SECOND: u64 = 250_000;
 /// Limit on the headroom for peaks, and its value for a new feed. Queues absorb the rest.
 const MAX_DEVIATION_PERMILLE: u64 = 220;
-/// After this many samples the estimate falls by at most 1% a second.
-const SETTLING_SAMPLE_COUNT: u8 = 10;
 /// The recent rate covers the usual keyframe interval.
 const RECENT_SPAN_MS: u64 = 2000;
 
@@ -18,7 +16,7 @@ pub(in crate::live) struct Rates {
     total: u64,
     /// A slowly falling maximum of the excess of the recent rate, in thousandths.
     deviation_permille: u64,
-    sample_count: u8,
+
     /// Empty for a stream with one rendition.
     renditions: Vec<u64>,
 }
@@ -27,7 +25,7 @@ impl Rates {
     pub const ASSUMED: Self = Self {
         total: DEFAULT_BYTES_PER_SECOND,
         deviation_permille: MAX_DEVIATION_PERMILLE,
-        sample_count: 0,
+
         renditions: Vec::new(),
     };
 
@@ -74,10 +72,7 @@ impl Rates {
         let Some((total, head)) = measure(RenditionSet::ALL).zip(window.head()) else {
             return;
         };
-        // Otherwise admission would fill the relay whenever the estimate dips.
-        let is_settled = self.sample_count >= SETTLING_SAMPLE_COUNT;
-        self.total = total.max(self.total * 199 / 200 * u64::from(is_settled));
-        self.sample_count = self.sample_count.saturating_add(1);
+        self.total = total;
         let recent_rate = window
             .measure_rate(RenditionSet::ALL, RECENT_SPAN_MS)
             .unwrap_or(total);
