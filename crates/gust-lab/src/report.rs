@@ -12,8 +12,17 @@ use crate::workload::{Party, Plan};
 
 /// Checks the `history` that `backend` recorded for `plan`. `clock_uncertainty` is the
 /// disagreement between the clocks of the hosts, and 0 on one machine.
-pub fn check_run(plan: &Plan, backend: &str, clock_uncertainty: Time, history: History) -> Report {
+pub fn check_run(
+    plan: &Plan,
+    backend: &str,
+    clock_uncertainty: Time,
+    mut history: History,
+) -> Report {
     let scenario = &plan.scenario;
+    if scenario.wide_storage == Some(false) {
+        let text = "The scenario turns wide storage off, which the product has on.".into();
+        history.record(0, gust_check::Record::Note { text });
+    }
     let relays = plan.relays.iter().map(|relay| RelayInfo {
         site: relay.site,
         domain: relay.domain.clone(),

@@ -112,11 +112,18 @@ pub(crate) fn record_ranking(scanned_count: usize, shortlisted_count: usize) {
     });
 }
 
-/// Makes [`Signed::sign`] on this thread skip Ed25519, for simulations that never encode records.
-/// Such a record and its clones verify for the signing key alone. Its signature bytes are
-/// invalid, so a decoded copy is rejected.
+/// Makes [`Signed::sign`] on this thread skip Ed25519, for simulations. Such a record verifies for
+/// the signing key alone. A decoded copy does so only on a thread that has called this function.
 pub fn elide_signing_on_this_thread() {
     IS_SIGNING_ELIDED.set(true);
+}
+
+/// Returns bytes that name the signer and the record. They are no valid Ed25519 signature.
+pub(crate) fn compute_elided_signature(signer: crate::PublicKey, hash: &Hash) -> [u8; 64] {
+    let mut signature = [0; 64];
+    signature[..32].copy_from_slice(&signer.0);
+    signature[32..].copy_from_slice(&hash.0);
+    signature
 }
 
 pub(crate) fn is_signing_elided() -> bool {

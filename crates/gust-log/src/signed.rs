@@ -65,7 +65,8 @@ impl<T: Record> Signed<T> {
         crate::fixtures::record_signing();
         #[cfg(feature = "fixtures")]
         if crate::fixtures::is_signing_elided() {
-            let record = Self::new(content, fields, [0xff; 64], hash);
+            let signature = crate::fixtures::compute_elided_signature(key.public_key(), &hash);
+            let record = Self::new(content, fields, signature, hash);
             record.0.verified_signer.get_or_init(|| key.public_key());
             return record;
         }
@@ -116,6 +117,14 @@ impl<T> Signed<T> {
             self.mark_simulated_copy();
         }
         if self.0.verified_signer.get() != Some(&signer) {
+            #[cfg(feature = "fixtures")]
+            if crate::fixtures::is_signing_elided()
+                && self.0.signature
+                    == crate::fixtures::compute_elided_signature(signer, &self.0.hash)
+            {
+                self.0.verified_signer.get_or_init(|| signer);
+                return Ok(());
+            }
             signer.verify_hash(&self.0.hash, &self.0.signature)?;
             self.0.verified_signer.get_or_init(|| signer);
         }

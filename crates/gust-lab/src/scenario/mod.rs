@@ -51,8 +51,9 @@ pub struct Scenario {
     pub retention_s: f64,
     #[serde(default = "get_default::<600, _>")]
     pub key_lifetime_s: f64,
-    #[serde(default)]
-    pub wide_storage: bool,
+    /// `None` is on, as in the product, unless the simulator cannot hold the shards.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub wide_storage: Option<bool>,
     #[serde(default)]
     pub clock_error_ms: f64,
     pub late_audit_age_s: Option<f64>,

@@ -22,6 +22,8 @@ const REFUSAL_COST: f32 = 60.0;
 const SENT_BYTE_COST: f32 = 0.000_27;
 /// Copying, opening and hashing a received byte.
 const RECEIVED_BYTE_COST: f32 = 0.000_8;
+/// Erasure coding and hashing a byte of a shard before it is sent. This one is an estimate.
+const CODED_BYTE_COST: f32 = 0.000_8;
 const DISK_REQUEST_COST: f32 = 60.0;
 /// One group fsync, with the thread switches around it.
 const DISK_BATCH_COST: f32 = 400.0;
@@ -126,6 +128,10 @@ impl Cpu {
             now,
             write_cost + ENCODING_COST + length as f32 * SENT_BYTE_COST,
         );
+    }
+
+    pub fn charge_coding(&mut self, now: Time, length: u32) {
+        self.charge_node(now, length as f32 * CODED_BYTE_COST);
     }
 
     pub fn charge_input(&mut self, now: Time) {

@@ -249,6 +249,9 @@ impl Transport {
         let is_own_write = connection.begin_write(scheduler.now, frame.length);
         self.cpu
             .charge_frame(scheduler.now, frame.length, is_own_write);
+        if matches!(frame.content.0, Message::Shard(_)) {
+            self.cpu.charge_coding(scheduler.now, frame.length);
+        }
         if priority == Priority::Viewer {
             connection.record_media_write(scheduler.now);
         }
