@@ -207,8 +207,14 @@ impl StatementSet {
             return Ok(false);
         }
         statement.verify(channel)?;
-        self.statements.insert(statement.key(), statement.clone());
-        Ok(true)
+        Ok(self.insert_verified(statement))
+    }
+
+    /// Adds a statement that the caller has verified, and returns whether it is new.
+    pub fn insert_verified(&mut self, statement: &Statement) -> bool {
+        self.statements
+            .insert(statement.key(), statement.clone())
+            .is_none()
     }
 
     /// Adds the statements of `other`, a set of the same channel.

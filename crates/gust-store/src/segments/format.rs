@@ -1,7 +1,9 @@
 //! Encoding of segment, index and statement files, and the clock file. Integers are little-endian.
 
-use bytes::{Buf, BufMut};
-use gust_log::{ChannelId, Hash, Part};
+use std::io;
+
+use bytes::{Buf, BufMut, Bytes};
+use gust_log::{ChannelId, Hash, Part, Statement};
 use gust_swarm::archive::{Location, StoredSegment};
 use gust_wire::SegmentId;
 use serde::de::DeserializeOwned;
@@ -135,9 +137,29 @@ pub(super) fn decode_index(bytes: &[u8]) -> Option<Vec<RecordHeader>> {
         .collect()
 }
 
-/// Returns the entries of a file of signed records, up to the first torn one. Their signatures
-/// serve as checksums.
-pub(super) fn decode_entries<T: DeserializeOwned>(bytes: &[u8]) -> Vec<T> {
+pub(super) fn encode_statement(statement: &Statement, clock_seconds: u64) -> io::Result<Vec<u8>> {
+    let entry = postcard::to_vec(&(clock_seconds, statement)).map_err(io::Error::other)?;
+    postcard::to_vec(&Bytes::from(append_checksum(entry))).map_err(io::Error::other)
+}
+
+/// Returns the intact statements, each with the retention clock at its write. Verifying their
+/// signatures again would add 45 ms to a start for each channel.
+pub(super) fn decode_statements(bytes: &[u8]) -> Vec<(u64, Statement)> {
+    let decode_entry = |entry: Bytes| postcard::from_bytes_exact(strip_checksum(&entry)?).ok();
+    decode_entries(bytes)
+        .into_iter()
+        .filter_map(decode_entry)
+        .collect()
+}
+
+/// Returns the seals in an endorsement file of version 0.4.0. Their signatures serve as checksums.
+pub(super) fn decode_endorsements(bytes: &[u8]) -> impl Iterator<Item = Statement> {
+    let seals = decode_entries(bytes).into_iter().map(Statement::Seal);
+    seals.filter(|seal| seal.verify(seal.channel()).is_ok())
+}
+
+/// Returns the entries before the first torn one.
+fn decode_entries<T: DeserializeOwned>(bytes: &[u8]) -> Vec<T> {
     let mut bytes = bytes
         .strip_prefix(&*encode_file_header())
         .unwrap_or_default();

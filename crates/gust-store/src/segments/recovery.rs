@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read};
 
-use gust_log::Statement;
 use gust_swarm::archive::Recovered;
 
 use super::SegmentStoreError;
@@ -51,12 +50,10 @@ pub(super) fn recover_store(
             summary.clock_seconds = summary.clock_seconds.max(clock_seconds);
             recovered.shards.push((shard, location));
         }
-        for seal in format::decode_entries(&seals) {
-            recovered.statements.push((file, Statement::Seal(seal)));
-        }
-        for (clock_seconds, statement) in format::decode_entries::<(u64, Statement)>(&statements) {
-            // The time has no checksum, and a corrupt one must not advance the retention clock.
-            let clock_seconds = clock_seconds.min(recovered.clock_seconds);
+        recovered
+            .statements
+            .extend(format::decode_endorsements(&seals).map(|seal| (file, seal)));
+        for (clock_seconds, statement) in format::decode_statements(&statements) {
             summary.clock_seconds = summary.clock_seconds.max(clock_seconds);
             recovered.statements.push((file, statement));
         }

@@ -224,7 +224,7 @@ impl Writer {
     }
 
     fn append_statement(&mut self, statement: &Statement, clock_seconds: u64) -> io::Result<()> {
-        let bytes = postcard::to_vec(&(clock_seconds, statement)).map_err(io::Error::other)?;
+        let bytes = format::encode_statement(statement, clock_seconds)?;
         let active = self.take_file((FILE_HEADER_LENGTH + bytes.len()) as u64)?;
         let active = self.active_file.insert(active);
         active.clock_seconds = clock_seconds;

@@ -403,6 +403,19 @@ fn statements_survive_a_power_loss_and_expire_with_their_segment() {
     let torn_path = directory.path().join("segments/0000000002.statements");
     let torn_file = File::options().write(true).open(torn_path).unwrap();
     torn_file.set_len(100).unwrap();
+    let corrupt_directory = disk.copy_durable_state();
+    let path = corrupt_directory
+        .path()
+        .join("segments/0000000001.statements");
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[100] ^= 1;
+    fs::write(path, bytes).unwrap();
+    assert_eq!(
+        TestStore::open(corrupt_directory.path())
+            .recovered
+            .statements,
+        [(2, statement.clone())]
+    );
     let store = TestStore::open(directory.path());
     assert_eq!(store.recovered.statements, [(1, statement)]);
     store.store.submit(expire(11));

@@ -7,13 +7,12 @@ use gust_log::{ChannelId, Continuity, MAX_PARTS_PER_SEGMENT, Part};
 use gust_wire::Instant;
 
 use super::disk::measure_part;
+use super::settings::MAX_BUFFERED_BYTES;
 
 /// A segment with no new part for this long was cut short, and is stored as far as it goes.
 const CUT_SHORT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Its parts stay this long, in case the publisher was only paused.
 pub(super) const DISCARD_TIMEOUT: Duration = Duration::from_secs(15);
-/// Two seconds of 500 typical channels.
-const MAX_BUFFERED_BYTES: u64 = 256 << 20;
 /// Twice the sequences that an honest publisher starts within [`DISCARD_TIMEOUT`].
 const MAX_SEQUENCES_PER_CHANNEL: usize = 32;
 /// Both branches of a fork.

@@ -15,12 +15,10 @@ use super::disk::{
 use super::disk_queue::{DiskClass, DiskQueue};
 use super::index::{Entry, Index, has_variant_capacity};
 use super::reads::{PendingRead, ReadPurpose, Reads};
-use super::settings::ArchiveSettings;
+use super::settings::{ArchiveSettings, MAX_BUFFERED_BYTES};
 use super::statements::{self, Statements};
 use crate::recent_set::RecentSet;
 
-/// Bytes that may wait for the disk: 4 s of 250 typical channels. Backlogs and repair get half.
-const MAX_QUEUED_BYTES: u64 = 256 << 20;
 /// A segment is promised to be saved within this time. An older upload belongs to a backlog.
 const CURRENT_SEGMENT_SECONDS: u64 = 10;
 /// How long the archive refuses repair after a failed write.
@@ -154,7 +152,7 @@ impl Catalog {
 
     /// Returns false while the disk is full, failing or too far behind.
     pub fn accepts_repair(&self, now: Instant) -> bool {
-        now >= self.repair_at && self.queued_bytes < MAX_QUEUED_BYTES / 2
+        now >= self.repair_at && self.queued_bytes < MAX_BUFFERED_BYTES / 2
     }
 
     /// Returns the lowest sequence within retention, by the wall clock.
@@ -234,12 +232,16 @@ impl Catalog {
         let has_capacity = iter_variants().any(|held| held == id)
             || has_variant_capacity(id, origin == Origin::Repair, iter_variants());
         let (class, limit, accepted_at) = match origin {
-            Origin::Live => (DiskClass::Current, MAX_QUEUED_BYTES, self.retry_at),
+            Origin::Live => (DiskClass::Current, MAX_BUFFERED_BYTES, self.retry_at),
             Origin::Upload(_) if !is_backlog(now, id.sequence) => {
-                (DiskClass::Current, MAX_QUEUED_BYTES, self.retry_at)
+                (DiskClass::Current, MAX_BUFFERED_BYTES, self.retry_at)
             }
-            Origin::Upload(_) => (DiskClass::Background, MAX_QUEUED_BYTES / 2, self.retry_at),
-            Origin::Repair => (DiskClass::Background, MAX_QUEUED_BYTES / 2, self.repair_at),
+            Origin::Upload(_) => (DiskClass::Background, MAX_BUFFERED_BYTES / 2, self.retry_at),
+            Origin::Repair => (
+                DiskClass::Background,
+                MAX_BUFFERED_BYTES / 2,
+                self.repair_at,
+            ),
         };
         let (sequence, origins) = (id.sequence, vec![origin]);
         if !has_capacity || self.queued_bytes >= limit || now.instant < accepted_at {

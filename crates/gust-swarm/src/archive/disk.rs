@@ -112,7 +112,7 @@ pub struct StoredSegment {
 pub struct Recovered {
     /// The segments, oldest write first.
     pub segments: Vec<StoredSegment>,
-    /// The unverified statements, each with the number of its file, oldest write first.
+    /// The intact statements, each with the number of its file, oldest write first.
     pub statements: Vec<(u32, Statement)>,
     /// The shards, oldest write first.
     pub shards: Vec<(ShardSummary, Location)>,

@@ -8,6 +8,7 @@ use std::time::Duration;
 use gust_log::{Advertisement, ChannelId, RelayId};
 use gust_wire::{Instant, MAX_LISTING_POINTERS};
 
+use super::settings::ROUND_INTERVAL;
 use crate::ChannelPolicy;
 use crate::control::{ControlPlane, Roster};
 
@@ -17,7 +18,7 @@ pub(super) const SHORT_ORDER_LENGTH: usize = 10;
 /// does not hold, so that nobody can fill every disk with valid segments.
 pub(super) const MAX_ORDER_LENGTH: usize = 60;
 /// A pointer survives two missed replication rounds.
-const POINTER_LIFETIME: Duration = Duration::from_secs(35);
+const POINTER_LIFETIME: Duration = Duration::from_secs(ROUND_INTERVAL.as_secs() * 7 / 2);
 /// Channels with a cached order, or with pointers: 160 times a relay's usual share.
 const MAX_CHANNELS: usize = 4096;
 

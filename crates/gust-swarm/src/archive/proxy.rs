@@ -14,15 +14,12 @@ use gust_wire::{
 };
 
 use super::environment::{ArchiveEvent, Environment};
+use super::settings::MAX_BUFFERED_BYTES;
 
 /// The 20 ranks of a wide search, and the pointers of one listing.
 const MAX_TUNNELS_PER_CLIENT: usize = 36;
-/// Each tunnel is an outbound connection.
+/// Each tunnel is an outbound connection. No more are opened in a second either.
 const MAX_TUNNELS: usize = 256;
-/// Tunnels opened a second, which bounds the handshakes that clients can cause.
-const DIAL_RATE: u64 = 256;
-/// Unacknowledged bytes over all tunnels above which the client with the most is disconnected.
-const MAX_UNACKNOWLEDGED_BYTES: u64 = 128 << 20;
 /// A tunnel whose client sends nothing for this long is closed.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 /// A tunnel whose holder owes a listing and sends nothing for this long is closed, just before the
@@ -69,7 +66,7 @@ impl Default for Proxy {
             tunnels: BTreeMap::new(),
             keys: BTreeMap::new(),
             unacknowledged_bytes: 0,
-            dial_budget: TokenBucket::new(DIAL_RATE, DIAL_RATE),
+            dial_budget: TokenBucket::new(MAX_TUNNELS as u64, MAX_TUNNELS as u64),
         }
     }
 }
@@ -248,7 +245,7 @@ impl Proxy {
         tunnel.forwarded_bytes += length;
         self.unacknowledged_bytes += length;
         environment.outbox.send(client, message, priority);
-        if self.unacknowledged_bytes > MAX_UNACKNOWLEDGED_BYTES
+        if self.unacknowledged_bytes > MAX_BUFFERED_BYTES / 2
             && let Some((&key, _)) = self
                 .tunnels
                 .iter()

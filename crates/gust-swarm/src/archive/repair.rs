@@ -17,7 +17,7 @@ use super::inventory::{
     compare_inventory, compute_audit_hash, get_last_sequence, includes_sequence, is_well_formed,
 };
 use super::reads::ReadPurpose;
-use super::settings::TICK_INTERVAL;
+use super::settings::{REPLICA_TIMEOUT, TICK_INTERVAL};
 use crate::WorkClass;
 
 /// Downloads in progress: the default rate with typical segments at a round trip of 300 ms.
@@ -34,8 +34,6 @@ const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(4);
 const MIN_DOWNLOAD_BYTES_PER_SECOND: u64 = 125_000;
 /// For this long after a failed download, a relay's downloads do not exclude other sources.
 const SUSPICION_DURATION: Duration = Duration::from_secs(120);
-/// Time allowed for a test download. Its failure adds a copy, so mere overload must not cause it.
-const TEST_TIMEOUT: Duration = Duration::from_secs(8);
 
 #[derive(Debug)]
 pub(super) struct Repairs {
@@ -338,7 +336,7 @@ impl Repairs {
     pub fn handle_busy(&mut self, now: Instant, connection: ConnectionId) {
         for download in self.downloads.values_mut() {
             if download.connection == connection && !download.is_test {
-                let deadline = now.min(download.started_at + TEST_TIMEOUT) + DOWNLOAD_TIMEOUT;
+                let deadline = now.min(download.started_at + REPLICA_TIMEOUT) + DOWNLOAD_TIMEOUT;
                 download.deadline = download.deadline.max(deadline);
             }
         }
@@ -399,7 +397,7 @@ impl Repairs {
             verifier: ChannelVerifier::new(channel).with_network(environment.control.network_id()),
             segment: SegmentDownload::new(id),
             started_at: now,
-            deadline: now + TEST_TIMEOUT,
+            deadline: now + REPLICA_TIMEOUT,
             is_test: true,
         };
         self.start_download(environment.outbox, download);

@@ -4,7 +4,6 @@
 //! Every holder runs its own rounds and believes no other, so one honest holder is enough.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use gust_log::{
     Advertisement, ChannelId, HOME_COUNT, Hash, Part, RelayId, SAVED_DOMAIN_COUNT, count_domains,
@@ -20,13 +19,9 @@ use super::inventory::{compute_audit_hash, select_offered, summarize_inventory};
 use super::placement::{MAX_ORDER_LENGTH, SHORT_ORDER_LENGTH};
 use super::reads::ReadPurpose;
 use super::repair::{Repairs, SEGMENT_OPERATION_COUNT};
+use super::settings::{REPLICA_TIMEOUT, ROUND_INTERVAL};
 use crate::WorkClass;
 
-/// Leaves time for two rounds within the 30 s after which further holders may fail.
-const ROUND_INTERVAL: Duration = Duration::from_secs(10);
-/// A relay that has not answered an offer in this time is passed over. A shorter timeout would
-/// mistake overload for loss, and add repair traffic to the overload.
-const OFFER_TIMEOUT: Duration = Duration::from_secs(8);
 /// Consecutive passed audits after which a relay that failed one counts as a copy again.
 const PROBATION_AUDIT_COUNT: u8 = 3;
 /// Copies that count although they failed a test download. The other three outlast two crashes, and
@@ -347,7 +342,7 @@ impl Replication {
                 connection,
                 ArchiveMessage::Offer(Box::new(round.offer.clone())),
             );
-            let deadline = environment.now.instant + OFFER_TIMEOUT;
+            let deadline = environment.now.instant + REPLICA_TIMEOUT;
             round.outcomes.push((
                 relay.id(),
                 Outcome::Pending {
@@ -408,7 +403,7 @@ impl Round {
                 continue;
             };
             if is_late {
-                *deadline = now + OFFER_TIMEOUT;
+                *deadline = now + REPLICA_TIMEOUT;
             } else if links.detect_failure(now, *relay, *connection, *deadline) {
                 *outcome = Outcome::Skipped;
                 has_changed = true;

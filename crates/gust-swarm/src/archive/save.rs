@@ -13,10 +13,9 @@ use super::assembly::{Assembler, DISCARD_TIMEOUT, is_linked};
 use super::catalog::{Origin, is_backlog};
 use super::disk::measure_part;
 use super::environment::Environment;
+use super::settings::MAX_BUFFERED_BYTES;
 use crate::WorkClass;
 
-/// Bytes in unfinished `Store` uploads, over all connections.
-const MAX_UPLOAD_BYTES: u64 = 128 << 20;
 /// Beyond the budget, all backlogs together get one operation in this time: two typical segments a second.
 const PAUSE_PER_OPERATION: Duration = Duration::from_millis(50);
 const MAX_PAUSE: Duration = Duration::from_secs(30);
@@ -132,7 +131,7 @@ impl Saves {
                 updated_at: now.instant,
             });
         let is_acceptable = upload.parts.len() == usize::from(position.part)
-            && self.upload_bytes < MAX_UPLOAD_BYTES
+            && self.upload_bytes < MAX_BUFFERED_BYTES / 2
             && position.sequence <= now.unix_ms / 1000 + CLOCK_TOLERANCE_SECONDS
             && (!is_final || is_authorized(environment, &part.header))
             && environment.is_storage_candidate(channel);

@@ -10,15 +10,13 @@ use gust_wire::{ArchiveMessage, ConnectionId, Instant, MAX_PENDING_GETS, Priorit
 use super::disk_queue::DiskClass;
 use super::environment::{ArchiveEvent, Environment};
 use super::reads::ReadPurpose;
+use super::settings::MAX_BUFFERED_BYTES;
 use super::shards::SegmentRequest;
 
 /// The largest window of a connection: 640 Mbit/s at a round trip of 100 ms. It starts at an eighth.
 const MAX_WINDOW_BYTES: u64 = 8 << 20;
 /// A window shrinks if a segment takes this long, and a reader that waits this long is sent `Busy`.
 const TARGET_DELAY: Duration = Duration::from_secs(1);
-/// Unacknowledged bytes over all connections above which every request waits. Above a quarter of
-/// it each gets one segment at a time, so that slow readers cannot exclude the others.
-const MAX_UNACKNOWLEDGED_BYTES: u64 = 256 << 20;
 /// A reader that acknowledges no segment for this long is disconnected.
 const READER_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -232,7 +230,7 @@ impl Readers {
     fn resume_starved(&mut self, environment: &mut Environment) {
         while let Some(connection) = self
             .starved
-            .pop_front_if(|_| self.unacknowledged_bytes < MAX_UNACKNOWLEDGED_BYTES)
+            .pop_front_if(|_| self.unacknowledged_bytes < MAX_BUFFERED_BYTES)
         {
             if let Some(reader) = self.connections.get_mut(&connection) {
                 reader.is_starved = false;
@@ -261,10 +259,11 @@ impl Readers {
             return;
         };
         loop {
+            // Above a quarter of the limit each reader gets one segment, so slow ones cannot exclude the others.
             let is_open = match reader.transfers.is_empty() {
-                true => self.unacknowledged_bytes < MAX_UNACKNOWLEDGED_BYTES,
+                true => self.unacknowledged_bytes < MAX_BUFFERED_BYTES,
                 false => {
-                    self.unacknowledged_bytes < MAX_UNACKNOWLEDGED_BYTES / 4
+                    self.unacknowledged_bytes < MAX_BUFFERED_BYTES / 4
                         && reader.measure_transfers() < reader.window_bytes
                 }
             };

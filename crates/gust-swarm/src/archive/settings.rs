@@ -6,6 +6,13 @@ use gust_log::SecretKey;
 
 /// Resolution of the archive's timeouts, and of repair pacing.
 pub(super) const TICK_INTERVAL: Duration = Duration::from_millis(500);
+/// Limit on each kind of buffered media: four seconds of 250 typical channels.
+pub(super) const MAX_BUFFERED_BYTES: u64 = 256 << 20;
+/// The interval between repair rounds. It leaves time for two within the 30 s after which further holders may fail.
+pub(super) const ROUND_INTERVAL: Duration = Duration::from_secs(10);
+/// A relay that has not answered an offer or a test in this time is passed over. A shorter timeout
+/// would mistake overload for loss, and add repair traffic to the overload.
+pub(super) const REPLICA_TIMEOUT: Duration = Duration::from_secs(8);
 /// The promised two hours.
 pub const DEFAULT_RETENTION: Duration = Duration::from_secs(7200);
 /// 100 Mbit/s: a fifth of a typical relay's link, and twice the rate at which it stores live data.

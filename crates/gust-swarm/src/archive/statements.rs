@@ -36,7 +36,7 @@ pub(super) struct PendingWrite {
 }
 
 impl Statements {
-    /// Creates the state from a store's unverified statements.
+    /// Creates the state from a store's statements.
     pub fn new(recovered: Vec<(u32, Statement)>) -> Self {
         let mut statements = Self::default();
         for (file, statement) in recovered {
@@ -157,14 +157,8 @@ impl Statements {
     }
 
     fn insert_durable(&mut self, file: u32, statement: Statement) {
-        let channel = statement.channel();
-        if self
-            .channels
-            .entry(channel)
-            .or_default()
-            .insert(channel, &statement)
-            == Ok(true)
-        {
+        let set = self.channels.entry(statement.channel()).or_default();
+        if set.insert_verified(&statement) {
             self.files.push_back((file, statement));
         }
     }
