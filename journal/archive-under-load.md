@@ -72,5 +72,5 @@ A short rewind takes 100 ms longer. The fetch of the same range does not, so the
 
 ## Size
 
-The fetcher's constants fell from 39 to 21. Its lines rose from 3,245 to about 3,800, and the archive's from 3,575 to about 4,600 with as many constants as before.
+The fetcher's constants fell from 39 to 22, and the archive's from 55 to 49. The fetcher's lines rose from 3,245 to about 3,800, and the archive's from 3,575 to about 4,600.
 Statements, the disk queue, announcements and the accessors of private state outweigh the deleted rules. The aim of fewer lines was missed.

@@ -20,6 +20,8 @@ use super::types::{FetchConfig, FetchMode};
 const PLAYBACK_PART_INTERVAL: Duration = Duration::from_millis(100);
 /// Parts that repeats may waste at once. Each needed part then allows a sixteenth of another.
 const MAX_WASTED_PARTS: i32 = 16;
+/// A repeat must save this much time. Smaller differences between estimates are scheduling noise.
+const MIN_REPEAT_GAIN: Duration = Duration::from_millis(10);
 /// From this rate of needed parts, the client's own link may be what delays a download: 1 Mbit/s.
 const SATURATION_BYTES_PER_SECOND: u32 = 125_000;
 /// Downloads that together deliver a second of media in this time outpace the stream.
@@ -132,7 +134,9 @@ impl Downloads {
             .map(|(index, (pipeline, _))| (pipeline.estimate_delay(now, id), index))
             .filter(|&(delay, _)| {
                 urgency == Urgency::LastChance
-                    || pending_delay.is_none_or(|pending| delay * required_gain < pending)
+                    || pending_delay.is_none_or(|pending| {
+                        (delay * required_gain).max(delay + MIN_REPEAT_GAIN) < pending
+                    })
             })
             .collect();
         let holder_count = self.pipelines.len() as u64;
