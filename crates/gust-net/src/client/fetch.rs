@@ -123,6 +123,11 @@ impl Fetch {
             .is_busy(self.driver.now().instant)
     }
 
+    /// Returns whether the unreachable relays could together have saved a segment.
+    pub fn may_be_partitioned(&self) -> bool {
+        self.driver.node().fetcher.may_be_partitioned()
+    }
+
     /// Returns the latest connection failure, which may explain an unreachable range.
     pub fn last_failure(&self) -> Option<&ConnectionFailure> {
         self.driver.last_failure()

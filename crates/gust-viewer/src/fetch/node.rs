@@ -47,6 +47,11 @@ impl Fetcher {
         self.range.is_busy(now)
     }
 
+    /// See [`RangeFetcher::may_be_partitioned`].
+    pub fn may_be_partitioned(&self) -> bool {
+        self.range.may_be_partitioned()
+    }
+
     /// See [`RangeFetcher::control`].
     pub fn control(&self) -> &ChannelControl {
         self.range.control()

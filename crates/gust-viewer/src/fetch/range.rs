@@ -70,6 +70,11 @@ impl RangeFetcher {
         self.search.count_busy(now - 2 * RESPONSE_TIMEOUT) > 0
     }
 
+    /// Returns whether the unreachable relays could together have saved a segment.
+    pub fn may_be_partitioned(&self) -> bool {
+        self.search.may_be_partitioned()
+    }
+
     /// Returns the revocation floor and conflict proof that the relays reported.
     pub fn control(&self) -> &ChannelControl {
         self.search.control()

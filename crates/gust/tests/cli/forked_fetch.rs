@@ -4,10 +4,12 @@ use std::fs;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use gust_log::fixtures::{create_session_key, create_stream, derive_key};
-use gust_log::{Part, SessionKey, Statement};
+use gust_log::{ControlRecord, Part, Revocation, SessionKey, Signed, Statement};
 use gust_net::Driver;
+use gust_net::client::submit_record;
+use gust_net::files::TomlFile;
 use gust_viewer::fetch::RecordingReader;
-use gust_wire::{ArchiveMessage, Command, Input, Instant, Message, Node, Now, Outbox};
+use gust_wire::{ArchiveMessage, Command, Input, Instant, Message, Network, Node, Now, Outbox};
 
 use crate::harness::{Cluster, TIMEOUT, assert_failure, assert_success, run_fetch};
 
@@ -186,4 +188,39 @@ fn existing_output_directory_is_filled_and_not_replaced() {
     assert_success(fork.run_fetch(&["--all-branches"]));
     assert_eq!(fs::metadata(&output_directory).unwrap().ino(), inode);
     assert_eq!(fs::read_dir(&output_directory).unwrap().count(), 2);
+}
+
+#[test]
+fn revoked_segments_do_not_hide_that_the_streamers_own_may_be_unreachable() {
+    let cluster = Cluster::start(5, 5);
+    let sequence = UNIX_EPOCH.elapsed().unwrap().as_secs() - 100;
+    let parts = create_stream(&create_key(2, sequence), sequence..=sequence, 0);
+    store_parts(&cluster, 5, &parts);
+    store_parts(
+        &cluster,
+        5,
+        &create_stream(&create_key(1, sequence), sequence + 1..=sequence + 2, 1),
+    );
+    let (channel, floor) = (parts[0].header.channel, 2);
+    let revocation = Signed::sign(Revocation { channel, floor }, &derive_key("channel", 0));
+    submit_revocation(&cluster, ControlRecord::Revocation(revocation));
+    let fetch_range = || {
+        run_fetch(
+            &cluster,
+            &channel.to_string(),
+            &(sequence..=sequence + 2),
+            &[],
+        )
+    };
+    assert_failure(fetch_range(), 0, "revoked key");
+    (0..3).for_each(|index| cluster.kill_relay(index));
+    assert_failure(fetch_range(), 1, "unreachable");
+}
+
+#[tokio::main]
+async fn submit_revocation(cluster: &Cluster, record: ControlRecord) {
+    let network = Network::read_file(&cluster.path("network.toml")).unwrap();
+    submit_record(&network, record, Default::default(), drop)
+        .await
+        .unwrap();
 }

@@ -81,6 +81,7 @@ pub async fn run_fetch(args: FetchArgs) -> anyhow::Result<()> {
     }
     let writer = writer.await?.with_context(describe_failure)?;
     summary.check_not_empty()?;
+    summary.check_end(&fetch)?;
     writer
         .finish(fetch.control().to_records())
         .and_then(|_| output.commit())

@@ -183,6 +183,24 @@ impl Summary {
         }
     }
 
+    /// Fails if only a revoked key's segments follow an unfinished broadcast, while the streamer's own
+    /// may be on unreachable relays.
+    pub fn check_end(&self, fetch: &Fetch) -> anyhow::Result<()> {
+        if let Some(last) = self.last_header.as_ref().filter(|last| !last.flags.is_end)
+            && let Some(range) = self.omitted.iter().find(|range| {
+                range.reason == MissingReason::Revoked
+                    && range.first_sequence > last.position.sequence
+            })
+            && fetch.may_be_partitioned()
+        {
+            bail!(MissingRange {
+                reason: MissingReason::Unreachable,
+                ..*range
+            });
+        }
+        Ok(())
+    }
+
     pub fn check_not_empty(&self) -> anyhow::Result<()> {
         let message = join_ranges(&self.omitted);
         if self.segment_count == 0 && self.omits_revoked() {
