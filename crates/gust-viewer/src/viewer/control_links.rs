@@ -12,7 +12,7 @@ use gust_wire::{
 
 use super::introduction::Introduction;
 use super::link::{AddressKey, Link};
-use super::pool::{Pool, REDIAL_DELAY};
+use super::pool::{Pool, REDIAL_DELAY, REJECTION_BACKOFF};
 use crate::ViewerConfig;
 
 /// An idle link is pinged with every third checkpoint. The two in between reveal a restarted relay.
@@ -172,6 +172,7 @@ impl Pool {
     pub fn maintain_links(&mut self, now: Now, is_awaiting_record: bool, is_starved: bool) {
         self.close_overdue_links(now.instant);
         self.advance_introduction(now.instant);
+        self.close_introducers(now.instant);
         let is_urgent = is_starved || is_awaiting_record;
         let urgent_since = self.control_links.urgent_since.or(Some(now.instant));
         self.control_links.urgent_since = urgent_since.filter(|_| is_urgent);
@@ -278,7 +279,9 @@ impl Pool {
             .filter_map(|relay| Contact::from_advertisement(relay, self.config.transport));
         let is_lasting =
             (self.control_links.urgent_since).is_some_and(|since| now - since >= RECONNECT_PERIOD);
-        let introducers = self.control_links.introducers.iter().filter(|_| is_lasting);
+        // A crowd that is only starved must not return to the few relays that introduced it.
+        let is_cut_off = is_lasting && self.is_isolated(now);
+        let introducers = self.control_links.introducers.iter().filter(|_| is_cut_off);
         let mut contacts: Vec<Contact> = Vec::new();
         for contact in bootstrap.cloned().chain(relays).chain(introducers.cloned()) {
             let address = AddressKey::new(&contact.address);
@@ -416,6 +419,26 @@ impl Pool {
         self.control_links.introduction = Some(introduction);
     }
 
+    /// Leaves the introducers that supply no media, once most of the sample answers. A starved viewer
+    /// does so too, since their overload may be what starves it.
+    fn close_introducers(&mut self, now: Instant) {
+        let is_replacement = |link: &Link| {
+            link.is_bootstrap && link.subscription.has_answered() && link.is_responsive(now)
+        };
+        if self.count_links(is_replacement) * 2 <= self.control_link_target() {
+            return;
+        }
+        let is_needless = |link: &Link| {
+            link.has_introduced
+                && link.subscription.has_answered()
+                && !link.is_known()
+                && !link.is_carrying()
+        };
+        while let Some(index) = self.links.iter().position(is_needless) {
+            self.close_link(now, index, REJECTION_BACKOFF);
+        }
+    }
+
     /// Connects to the first of the new bootstrap relays. A later honest answer displaces colluders.
     fn dial_sample(&mut self, now: Instant) {
         let target = self.control_link_target();
@@ -456,6 +479,7 @@ impl Pool {
                 &self.config.authorities,
                 &mut self.rng,
             )?;
+            self.links[index].has_introduced = true;
             // A session may end before the move.
             if introduction.is_complete() {
                 self.control_links.unsaved_sample = Some(introduction.to_sample());

@@ -33,6 +33,8 @@ pub(super) struct Link {
     pub has_switched: bool,
     /// The user supplied this relay.
     pub is_bootstrap: bool,
+    /// The relay has answered the lookup of the viewer's own sample.
+    pub has_introduced: bool,
     /// The relay has delivered a part that was needed: in any session, and in the current one.
     pub has_served: bool,
     pub has_delivered: bool,
@@ -71,6 +73,7 @@ impl Link {
             origin,
             has_switched: false,
             is_bootstrap: false,
+            has_introduced: false,
             has_served: false,
             has_delivered: false,
             subscription: SubscriptionState::default(),
