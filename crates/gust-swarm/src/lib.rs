@@ -7,12 +7,17 @@ pub mod archive;
 pub mod control;
 
 mod budget;
+mod context;
 mod dial_budget;
 mod links;
 mod live;
 mod recent_set;
 mod relay;
+mod settings;
+mod stats;
 mod witness;
 
 pub use budget::{Budgets, WorkClass};
-pub use relay::{ChannelPolicy, ChannelStats, Relay, RelayEvent, RelaySettings, RelayStats};
+pub use relay::{Relay, RelayEvent};
+pub use settings::{ChannelPolicy, RelaySettings};
+pub use stats::{ChannelStats, RelayStats};

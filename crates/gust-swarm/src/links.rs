@@ -66,6 +66,8 @@ struct Suspicion {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum LinkFailure {
     Unreachable,
+    /// The relay refused the handshake, and asked for this delay.
+    Busy(Duration),
     Misbehaviour,
 }
 
@@ -278,6 +280,10 @@ impl Links {
         self.dial_budget.end_dial(link.relay);
         let (interval, memory) = match failure {
             LinkFailure::Unreachable => (REDIAL_INTERVAL, FAILURE_MEMORY),
+            LinkFailure::Busy(delay) => (
+                now - link.heard_at + delay.min(FAILURE_MEMORY),
+                FAILURE_MEMORY,
+            ),
             LinkFailure::Misbehaviour => (MISBEHAVIOUR_REDIAL_INTERVAL, MISBEHAVIOUR_MEMORY),
         };
         let suspicion = Suspicion {

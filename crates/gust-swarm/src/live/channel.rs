@@ -106,7 +106,7 @@ impl Channel {
             is_browser,
             is_home: peer.relay.is_some_and(|relay| {
                 scope.rank_relays(HOME_COUNT);
-                scope.is_home(relay)
+                scope.placement.is_home() && scope.is_home(relay)
             }),
             start: match subscription.start {
                 Start::Position(position) => position,

@@ -30,8 +30,8 @@ use gust_wire::{
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use crate::context::Context;
 use crate::links::LinkFailure;
-use crate::relay::Context;
 use crate::{ChannelStats, RelayStats};
 use admission::try_start_feed;
 use channel::refuse_publisher;

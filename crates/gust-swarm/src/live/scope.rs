@@ -8,8 +8,8 @@ use super::load::Load;
 use super::peer_loads::PeerLoads;
 use super::placement::Placement;
 use super::subscribers::Subscribers;
+use crate::context::Context;
 use crate::control::Roster;
-use crate::relay::Context;
 
 pub(super) struct Scope<'a> {
     pub now: Instant,

@@ -9,7 +9,7 @@ use super::admission::UPGRADE_PERCENT;
 use super::load::NEW_VIEWER_PERCENT;
 use super::subscribers::Group;
 use super::table::ChannelTable;
-use crate::relay::Context;
+use crate::context::Context;
 
 /// Period of shedding. Most viewers have moved within two periods.
 const SHED_INTERVAL: Duration = Duration::from_secs(1);

@@ -46,7 +46,7 @@ pub(super) struct Subscriber {
     /// The viewer chose this relay at random. One that was referred says nothing about the audience.
     pub is_sampled: bool,
     pub is_browser: bool,
-    /// It is one of the channel's homes.
+    /// It and this relay are both homes of the channel.
     pub is_home: bool,
     /// The lowest position that the subscription covers, or the default.
     pub start: Position,

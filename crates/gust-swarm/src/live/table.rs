@@ -14,7 +14,7 @@ use super::peer_loads::PeerLoads;
 use super::placement::Placement;
 use super::scope::Scope;
 use super::subscribers::Subscribers;
-use crate::relay::Context;
+use crate::context::Context;
 
 /// Twice the target network's total.
 const MAX_CHANNEL_COUNT: usize = 65_536;

@@ -1,9 +1,6 @@
 //! The relay: sessions, and the routing of input to the state machines that it composes.
 
-mod context;
 mod sessions;
-mod settings;
-mod stats;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -15,14 +12,14 @@ use gust_wire::{
 };
 
 use crate::archive::{ArchiveEvent, ArchiveStats, DiskRequest, DiskResponse, Recovered};
+use crate::context::Context;
 use crate::control::{ControlEvent, RecordSet};
 use crate::links::LinkFailure;
 use crate::live::{Live, Peer};
 use crate::witness::{Witness, WitnessEvent};
-pub(crate) use context::Context;
+use crate::{ChannelStats, RelaySettings, RelayStats};
+
 use sessions::Sessions;
-pub use settings::{ChannelPolicy, RelaySettings};
-pub use stats::{ChannelStats, RelayStats};
 
 /// Period of link probes, idle checks and retries.
 const TICK_INTERVAL: Duration = Duration::from_millis(250);
@@ -380,6 +377,10 @@ impl Relay {
                 context.stats.count_rejection(reason);
                 self.remove_connection(connection, LinkFailure::Misbehaviour);
             }
+            Some(Input::Closed {
+                connection,
+                reason: CloseReason::Busy { retry_after },
+            }) => self.remove_connection(connection, LinkFailure::Busy(retry_after)),
             Some(Input::Closed { connection, .. }) => {
                 self.remove_connection(connection, LinkFailure::Unreachable)
             }

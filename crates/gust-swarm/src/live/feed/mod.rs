@@ -2,8 +2,10 @@
 
 mod challenges;
 mod fanout;
+mod fetcher;
 mod health;
 mod publishers;
+mod raids;
 mod rates;
 mod topology;
 mod upstreams;
@@ -17,8 +19,8 @@ use gust_log::{
     Position, RaidNotice, Rejection, RelayId, RenditionSet, SignedHeader, VerifiedHeader,
     VerifiedPart,
 };
-use gust_wire::schedule::{Arrival, Demand, Want};
-use gust_wire::{ConnectionId, IngestMessage, Instant, LiveMessage, Priority, Start};
+use gust_wire::schedule::Arrival;
+use gust_wire::{ConnectionId, IngestMessage, Instant, LiveMessage, Start};
 
 use super::load::Usage;
 use super::scope::Scope;
@@ -26,37 +28,26 @@ use super::subscribers::{Group, Peer};
 use crate::Budgets;
 use challenges::Challenges;
 use fanout::Fanout;
+use fetcher::{EXCHANGE_TIMEOUT, Fetcher, LINGER_DURATION, Sources};
 use health::Health;
 use publishers::Publishers;
+use raids::Raids;
 pub(super) use rates::Rates;
 use topology::{FeedStatus, Topology};
 use upstreams::Upstreams;
-use window::{Insertion, Lookup, REQUEST_LIFETIME, Window};
+use window::{Insertion, Lookup, Window};
 
 /// Period of eviction, rate measurement and the review of upstreams. All feeds share its phase, so
 /// the relay wakes once for them.
 const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
-/// A feed outlives its last subscriber by this long, to bridge a viewer's change of mode or relay.
-/// So does a rendition, and payloads outlive the last request by half as long.
-const LINGER_DURATION: Duration = Duration::from_secs(2);
 /// Time for a publisher to start and for its rate to be measured.
 const START_DURATION: Duration = Duration::from_secs(3);
-/// Time for a part to reach the push home and be announced, after the publisher's header. Each rank
-/// waits a sixth longer, so that one copy usually serves all homes.
-const PUBLISHER_DELAY: Duration = Duration::from_millis(300);
-/// Time after which a home asks the publisher, however many other homes announce the part. A source
-/// that is sending a backlog gets up to three times as long.
-const EXCHANGE_TIMEOUT: Duration = Duration::from_millis(700);
 /// Segments by which a recovering relay may trail the newest keyframe before it skips there.
 const MAX_BACKLOG_SEQUENCES: u64 = 2;
 /// Segments that a publisher needs to notice a missing receipt and dial a substitute.
 const TAKEOVER_SEGMENT_COUNT: u64 = 3;
 /// Consecutive requests to the publisher after which a home looks for the substitute that is pushed to.
 const MAX_HOME_REQUEST_COUNT: u8 = 3;
-/// A raid notice further than this from the head is a replay.
-const MAX_NOTICE_DISTANCE: u64 = 10;
-/// How long a raid's target is carried for viewers that have not arrived.
-const WARM_DURATION: Duration = Duration::from_secs(8);
 
 #[derive(Debug)]
 pub(super) struct Feed {
@@ -69,28 +60,17 @@ pub(super) struct Feed {
     publishers: Publishers,
     challenges: Challenges,
     fanout: Fanout,
+    fetcher: Fetcher,
+    raids: Raids,
     /// The revocation floor that the state above reflects.
     floor: u64,
-    /// Sequence of the newest forwarded raid notice.
-    raid_sequence: Option<u64>,
-    /// Viewers that a raid notice announced, and when they should have arrived.
-    expected_viewers: Option<(usize, Instant)>,
-    /// Since when payloads are fetched. Without it, the feed only passes headers on.
-    fetching_since: Option<Instant>,
-    /// When an upstream last delivered a missing part.
-    delivered_at: Instant,
     /// Earlier parts were skipped after an outage.
     push_start: Position,
     /// When a part last arrived long after its header.
     delayed_at: Instant,
-    /// When a missing part is next due.
-    fetch_deadline: Option<Instant>,
     created_at: Instant,
     review_at: Instant,
-    /// When the feed, its payloads and all its renditions were last needed.
     needed_at: Instant,
-    payloads_needed_at: Instant,
-    renditions_needed_at: Instant,
 }
 
 impl Feed {
@@ -105,19 +85,14 @@ impl Feed {
             publishers: Publishers::default(),
             challenges: Challenges::default(),
             fanout: Fanout::default(),
+            fetcher: Fetcher::default(),
+            raids: Raids::default(),
             floor,
-            raid_sequence: None,
-            expected_viewers: None,
-            fetching_since: None,
-            delivered_at: Instant::default(),
             push_start: Position::default(),
             delayed_at: Instant::default(),
-            fetch_deadline: None,
             created_at: now,
             review_at: get_next_review_time(now),
             needed_at: now,
-            payloads_needed_at: now,
-            renditions_needed_at: Instant::default(),
         }
     }
 
@@ -143,11 +118,11 @@ impl Feed {
     }
 
     pub fn is_fetching(&self) -> bool {
-        self.fetching_since.is_some()
+        self.fetcher.is_fetching()
     }
 
     pub fn is_expecting_viewers(&self) -> bool {
-        self.expected_viewers.is_some()
+        self.raids.expected_viewer_count().is_some()
     }
 
     /// Returns whether a request of `connection` has lately been admitted.
@@ -246,7 +221,7 @@ impl Feed {
                 .max(self.topology.get_next_attempt_time())
         });
         let deadlines = [
-            self.fetch_deadline,
+            self.fetcher.poll_timeout(),
             search_deadline,
             self.challenges.poll_timeout(),
         ];
@@ -261,8 +236,7 @@ impl Feed {
         let now = scope.now;
         if now >= self.review_at {
             self.review_at = get_next_review_time(now);
-            self.expected_viewers
-                .take_if(|(_, deadline)| now >= *deadline);
+            self.raids.remove_expired(now);
             self.rates.measure_window(&self.window);
             self.evict_slots(scope);
             if self.is_needed(scope) {
@@ -404,12 +378,8 @@ impl Feed {
 
     /// Starts or prolongs the fetching of payloads, from `start` if it is given.
     pub fn fetch_payloads(&mut self, scope: &mut Scope, start: Option<Position>) {
-        self.payloads_needed_at = scope.now;
         self.update_renditions(scope);
-        if self.fetching_since.is_none() {
-            self.fetching_since = Some(scope.now);
-            self.window.skip_held_headers();
-        }
+        self.fetcher.start_fetching(scope.now, &mut self.window);
         if let Some(start) = start {
             self.window.request_start(start);
         }
@@ -427,16 +397,15 @@ impl Feed {
         } else {
             scope.subscribers.unite_selections().unwrap_or(current)
         };
-        let is_lingering =
-            scope.now - self.renditions_needed_at < LINGER_DURATION && self.topology.is_started();
-        let renditions = if is_lingering {
-            current.union(used)
-        } else {
-            used
-        };
-        if renditions == used {
-            self.renditions_needed_at = scope.now;
-        }
+        let renditions = self.fetcher.add_lingering_renditions(
+            scope.now,
+            if self.topology.is_started() {
+                current
+            } else {
+                used
+            },
+            used,
+        );
         if renditions != current {
             self.window.set_renditions(renditions);
             self.upstreams.select_renditions(scope, renditions);
@@ -482,13 +451,14 @@ impl Feed {
     /// Unsubscribes, and empties the window, whose head would be stale for the next subscriber.
     pub fn leave_swarm(&mut self, scope: &mut Scope) {
         if self.is_attached() {
-            (self.window, self.fanout, self.fetching_since) = Default::default();
+            (self.window, self.fanout, self.fetcher) = Default::default();
         }
         for connection in Vec::from_iter(self.upstreams.iter().map(|upstream| upstream.connection))
         {
             self.upstreams.remove(scope, connection);
         }
-        (self.topology, self.upstreams, self.fetch_deadline) = Default::default();
+        (self.topology, self.upstreams) = Default::default();
+        self.fetcher.clear_deadline();
         self.window.set_renditions(RenditionSet::ALL);
     }
 
@@ -499,7 +469,8 @@ impl Feed {
             self.window.remove_revoked(floor);
             self.publishers.remove_revoked(floor);
             self.health.reset(scope.now);
-            (self.raid_sequence, self.push_start) = (None, Position::default());
+            self.raids.forget_notice();
+            self.push_start = Position::default();
             self.fanout
                 .reset_announced(self.latest().map(|latest| latest.position));
             self.upstreams.reset_positions(self.get_status(scope).head);
@@ -512,37 +483,13 @@ impl Feed {
         scope: &mut Scope,
         notice: Delegated<RaidNotice>,
     ) -> Result<bool, Rejection> {
-        if Some(notice.sequence) <= self.raid_sequence {
-            return Ok(false);
-        }
-        notice.verify(scope.channel)?;
-        notice
-            .delegation
-            .check_network(scope.context.control.network_id())?;
-        if notice.serial() < self.floor {
-            return Err(Rejection::Revoked);
-        }
-        if self.head().is_none_or(|head| {
-            head.position.sequence.abs_diff(notice.sequence) > MAX_NOTICE_DISTANCE
-        }) {
-            return Err(Rejection::Replayed);
-        }
-        self.raid_sequence = Some(notice.sequence);
-        let connections = scope
-            .subscribers
-            .iter()
-            .map(|(connection, _)| connection)
-            .collect();
-        scope
-            .context
-            .outbox
-            .broadcast(connections, LiveMessage::Raid(notice), Priority::Control);
-        Ok(true)
+        self.raids
+            .forward_notice(scope, notice, self.window.head().map(|head| head.position))
     }
 
     /// Starts fetching the channel for `viewer_count` viewers that are on their way.
     pub fn expect_viewers(&mut self, scope: &mut Scope, viewer_count: usize) {
-        self.expected_viewers = Some((viewer_count, scope.now + WARM_DURATION));
+        self.raids.expect_viewers(scope.now, viewer_count);
         self.fetch_payloads(scope, self.head().and_then(|head| head.keyframe));
         self.attach_upstreams(scope);
     }
@@ -625,11 +572,15 @@ impl Feed {
                 next_position: header.next_position(),
                 announced_at,
                 length,
-                duration: self.compute_duration(length),
+                duration: self
+                    .rates
+                    .compute_duration(self.window.renditions(), length),
                 is_new,
             };
             self.upstreams.record_part(scope, sender, &arrival);
-            self.delivered_at = if is_new { scope.now } else { self.delivered_at };
+            if is_new {
+                self.fetcher.record_delivery(scope.now);
+            }
         }
         self.evict_slots(scope);
         self.fetch_missing_parts(scope);
@@ -786,100 +737,20 @@ impl Feed {
         self.send_challenges(scope);
     }
 
-    /// Assigns every missing part to an upstream, or to the publisher if none supplies it in time.
     fn fetch_missing_parts(&mut self, scope: &mut Scope) {
-        (self.fetch_deadline, self.health.awaited_since) = (None, None);
-        let Some(fetching_since) = self.fetching_since else {
-            return;
+        let needs_source = self.can_choose_source(scope);
+        let sources = Sources {
+            upstreams: &mut self.upstreams,
+            publishers: &mut self.publishers,
+            needs_source,
         };
-        if scope.context.budgets.is_retry_exhausted(scope.now) {
-            // The relay gives up what no player needs. The archive repairs itself.
-            self.window.skip_before(
-                self.window
-                    .keyframe()
-                    .max(self.window.resume_position())
-                    .unwrap_or_default(),
-            );
-        }
-        let (mut wants, mut previous_index) = (Vec::new(), None);
-        for index in self.window.find_unsettled() {
-            let Some(positions) = self.window.find_missing(index) else {
-                continue;
-            };
-            self.request_from_publisher(scope, index, positions.clone());
-            let slot = self.window.slot(index);
-            let first = self.upstreams.get_oldest_position().max(*positions.start());
-            let Some(announced_at) = slot.offered_at.filter(|_| first <= *positions.end()) else {
-                continue;
-            };
-            if slot.part().is_none() && !self.has_publisher() {
-                let busy_until = self.delivered_at.min(announced_at + EXCHANGE_TIMEOUT * 2);
-                self.health
-                    .awaited_since
-                    .get_or_insert(announced_at.max(fetching_since).max(busy_until));
-            }
-            let length = slot.header().measure_payload(self.window.renditions());
-            wants.push(Want {
-                positions: first..=*positions.end(),
-                announced_at,
-                length,
-                duration: self.compute_duration(length),
-                is_adjacent: previous_index.is_some_and(|previous| previous + 1 == index),
-            });
-            previous_index = Some(index).filter(|_| slot.part().is_none());
-        }
-        if wants.is_empty() && self.upstreams.source().is_none() && !self.can_choose_source(scope) {
-            return self.upstreams.cancel_assignments(scope);
-        }
-        let announced_at = wants.first().map_or(scope.now, |want| want.announced_at);
-        let demand = Demand {
-            wants: &wants,
-            frontier: self.window.resume_position(),
-            edge: self.head().map(|head| head.next_position()),
-            excused_until: scope.context.budgets.extend_deadline(announced_at),
-        };
-        let deadline = self.upstreams.assign_parts(scope, &demand);
-        self.fetch_deadline = self.fetch_deadline.into_iter().chain(deadline).min();
-    }
-
-    fn request_from_publisher(
-        &mut self,
-        scope: &mut Scope,
-        index: usize,
-        positions: RangeInclusive<Position>,
-    ) {
-        let slot = self.window.slot(index);
-        // The publisher offers old segments to the archive by itself.
-        let supplier = self
-            .publishers
-            .find_supplier(*positions.end())
-            .filter(|_| !self.is_skipped(scope, slot.header()));
-        let Some((connection, is_pushing)) = supplier else {
-            return;
-        };
-        let rank = scope.placement.own_rank().min(HOME_COUNT) as u32;
-        let deadline = match (slot.requested_at, slot.offered_at) {
-            (Some(requested_at), _) => requested_at + REQUEST_LIFETIME,
-            (None, Some(_)) => (self.delivered_at + PUBLISHER_DELAY).clamp(
-                slot.seen_at + EXCHANGE_TIMEOUT,
-                slot.seen_at + EXCHANGE_TIMEOUT * 3,
-            ),
-            (None, None) if is_pushing => slot.seen_at,
-            (None, None) => slot.seen_at + PUBLISHER_DELAY + PUBLISHER_DELAY * rank / 6,
-        };
-        let mut deadline = scope.context.budgets.extend_deadline(deadline);
-        if deadline <= scope.now {
-            deadline = scope.now + REQUEST_LIFETIME;
-            self.window.record_request(scope.now, index);
-            self.publishers.request_parts(scope, connection, positions);
-            // A failed source may now take the part from this relay, and would send it back.
-            if self.window.slot(index).offered_at.is_none()
-                && scope.now - self.delivered_at >= PUBLISHER_DELAY
-            {
-                self.upstreams.cancel_assignments(scope);
-            }
-        }
-        self.fetch_deadline = Some(self.fetch_deadline.unwrap_or(deadline).min(deadline));
+        self.health.awaited_since = self.fetcher.fetch_missing_parts(
+            scope,
+            &mut self.window,
+            &self.rates,
+            &self.health,
+            sources,
+        );
     }
 
     /// Most standbys never become a source, so headers alone are fetched for them.
@@ -889,10 +760,7 @@ impl Feed {
             + scope.subscribers.group_size(Group::PushRelays);
         if push_count > 0 || self.is_root(scope) || self.is_expecting_viewers() {
             self.fetch_payloads(scope, None);
-        } else if scope.now - self.payloads_needed_at >= LINGER_DURATION / 2
-            && !self.fanout.has_waiting_requests()
-        {
-            self.fetching_since = None;
+        } else if !self.fanout.has_waiting_requests() && self.fetcher.stop_if_unneeded(scope.now) {
             self.upstreams.cancel_assignments(scope);
         }
     }
@@ -949,18 +817,13 @@ impl Feed {
         self.rates.get_rate(self.window.renditions())
     }
 
-    /// Returns how long `length` bytes last at the fetched rate.
-    fn compute_duration(&self, length: u32) -> Duration {
-        Duration::from_millis((u64::from(length) * 1000 / self.get_fetched_rate().max(1)).min(1000))
-    }
-
     fn get_status(&self, scope: &Scope) -> FeedStatus {
         FeedStatus {
             is_root: self.is_root(scope),
             has_ended: self.latest().is_some_and(|latest| latest.flags.is_end),
             head: self.head().map(|head| head.position).unwrap_or_default(),
             bytes_per_second: self.get_fetched_rate(),
-            expected_viewer_count: self.expected_viewers.map_or(0, |(count, _)| count),
+            expected_viewer_count: self.raids.expected_viewer_count().unwrap_or(0),
         }
     }
 }

@@ -1,5 +1,7 @@
 //! The measured media rate of a channel and of each of its renditions.
 
+use std::time::Duration;
+
 use gust_log::{MAX_RENDITION_COUNT, RenditionSet};
 
 use super::window::Window;
@@ -39,6 +41,13 @@ impl Rates {
             .filter(|&(index, _)| renditions.contains(index))
             .map(|(_, rate)| rate)
             .sum()
+    }
+
+    /// Returns how long `length` bytes of `renditions` last.
+    pub fn compute_duration(&self, renditions: RenditionSet, length: u32) -> Duration {
+        Duration::from_millis(
+            (u64::from(length) * 1000 / self.get_rate(renditions).max(1)).min(1000),
+        )
     }
 
     /// Returns by how much subscribers that take `rate` together exceed it at a peak.

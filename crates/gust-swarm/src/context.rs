@@ -3,12 +3,12 @@
 use gust_log::{Advertisement, ChannelId, ConflictProof, ControlRecord, Rejection, SignedHeader};
 use gust_wire::{ConnectionId, ControlMessage, Input, Now, Outbox};
 
-use super::{ChannelPolicy, RelaySettings, RelayStats};
 use crate::Budgets;
 use crate::archive::{Archive, ArchiveContext, ArchiveSettings, Recovered};
 use crate::control::{ControlConfig, ControlPlane, RecordSet};
 use crate::links::Links;
 use crate::witness::Environment;
+use crate::{ChannelPolicy, RelaySettings, RelayStats};
 
 #[derive(Debug)]
 pub(crate) struct Context {
@@ -77,7 +77,7 @@ impl Context {
         }
     }
 
-    /// See [`super::Relay::apply_settings`].
+    /// See [`crate::Relay::apply_settings`].
     pub fn apply_settings(&mut self, settings: RelaySettings) {
         let config = ControlConfig {
             key: settings.key,
