@@ -59,6 +59,8 @@ pub(crate) struct Discovery {
     search_started_at: Option<Instant>,
     initial_search_age: Duration,
     has_busy_relay: bool,
+    /// Rounds in a row that looked for more relays, as in a partition. Each doubles the interval.
+    extension_count: u32,
     rng: Rng,
 }
 
@@ -79,6 +81,7 @@ impl Discovery {
             search_started_at: None,
             initial_search_age: Duration::ZERO,
             has_busy_relay: false,
+            extension_count: 0,
             rng,
         }
     }
@@ -154,7 +157,7 @@ impl Discovery {
                 compute_search_width(age),
                 (age / 4).clamp(MIN_SEARCH_INTERVAL, MAX_SEARCH_INTERVAL),
             ),
-            (true, true) => (2, MAX_SEARCH_INTERVAL),
+            (true, true) => (2, MAX_SEARCH_INTERVAL * (1 << self.extension_count.min(3))),
             (true, false) => (1, REFRESH_INTERVAL),
         };
         if self
@@ -166,6 +169,8 @@ impl Discovery {
         {
             return;
         }
+        self.extension_count =
+            (self.extension_count + 1) * u32::from(needs_relays && self.is_complete());
         self.last_round_at = Some(now);
         self.next_records_at = now + MAX_SEARCH_INTERVAL;
         let is_exhausted = needs_relays && !self.directory.order().is_empty();
