@@ -149,7 +149,7 @@ impl ReplicationQueue {
 
     /// Returns whether live parts are late, so that other traffic should yield.
     pub fn is_behind(&self, now: Instant) -> bool {
-        let is_late = |entry: &Entry| !entry.is_held() && now - entry.signed_at >= MAX_DELAY;
+        let is_late = |entry: &Entry| !entry.is_held() && now - entry.signed_at >= WINDOW_DURATION;
         self.upload_time >= SIGNIFICANT_DELAY || self.has_gap || self.entries.iter().any(is_late)
     }
 
