@@ -83,7 +83,7 @@ impl Liveness {
             events.push(ViewerEvent::State(state));
         }
         let is_live = state == ViewerState::Live;
-        timeline.set_live(now.instant, is_live, is_fetching);
+        timeline.set_live(is_live, is_fetching);
         if proven_lag_ms.is_some() || !is_live {
             self.handover = None;
         }

@@ -60,8 +60,6 @@ pub(super) struct Timeline {
     margin_ms: u16,
     /// The session's state is `Live`.
     is_live: bool,
-    /// When it last was not, after it had been.
-    stalled_at: Option<Instant>,
     playback: Playback,
     started_at: Instant,
     /// When a part was last released, or late ones were skipped.
@@ -119,7 +117,6 @@ impl Timeline {
             renditions: Box::new(Renditions::new(config.resolve_rendition())),
             margin_ms: 0,
             is_live: false,
-            stalled_at: None,
         }
     }
 
@@ -198,10 +195,7 @@ impl Timeline {
     }
 
     /// Records whether the session is `Live`, which ends a rewind unless it `is_fetching`.
-    pub fn set_live(&mut self, now: Instant, is_live: bool, is_fetching: bool) {
-        if !is_live && (self.is_live || self.stalled_at.is_some()) {
-            self.stalled_at = Some(now);
-        }
+    pub fn set_live(&mut self, is_live: bool, is_fetching: bool) {
         self.is_live = is_live;
         if is_live {
             self.is_rewinding &= is_fetching;
@@ -241,14 +235,10 @@ impl Timeline {
         let skipped_from = self.uncovered.filter(|&first| first < header.position);
         let queueing_ms = self.display.get_queueing_ms(now.instant, &header);
         let lag_ms = self.get_time_ms(now, &header) - header.capture_time_ms as i64;
-        // The picture has just been frozen, so this is the time to drop the delay.
-        let is_recovering = self
-            .stalled_at
-            .is_some_and(|time| now.instant - time < HOLE_TIMEOUT);
         let is_buffer_stale = !self.is_rewinding
             && header.flags.is_keyframe
             && queueing_ms >= MIN_SKIP_GAIN_MS
-            && (is_recovering || !self.can_stay_live(lag_ms + queueing_ms));
+            && !self.can_stay_live(lag_ms + queueing_ms);
         if is_buffer_stale || skipped_from.is_some() || header.is_broadcast_start() {
             self.restart_display(events);
         }
