@@ -11,7 +11,7 @@ use gust_wire::{
 };
 
 use super::introduction::Introduction;
-use super::link::{AddressKey, Link};
+use super::link::{AddressKey, Link, REPLY_TIMEOUT};
 use super::pool::{Pool, REDIAL_DELAY, REJECTION_BACKOFF};
 use crate::ViewerConfig;
 
@@ -331,7 +331,7 @@ impl Pool {
         if now < self.control_links.next_discovery_at {
             return;
         }
-        self.control_links.discovery = None;
+        let unanswered = self.control_links.discovery.take();
         let is_responsive = |link: &Link| link.is_responsive(now);
         let has_bootstrap = self.count_links(|link| link.is_bootstrap && is_responsive(link)) > 0;
         let is_askable = |link: &Link| {
@@ -346,6 +346,7 @@ impl Pool {
         let Some((_, link)) = self.filter_links(is_askable).nth(choice) else {
             return;
         };
+        let is_repeat = unanswered.is_some_and(|(asked, _)| asked == link.connection);
         // One relay supplies few entries if others can be asked, since it may name only colluders.
         let count = if askable_count > 2 {
             3
@@ -365,7 +366,8 @@ impl Pool {
         self.control_links.discovery = Some((connection, count));
         self.control_links.next_discovery_at = now
             + DISCOVERY_INTERVAL
-                * (askable_count as u32).max(1 << self.control_links.discovery_doublings);
+                * (askable_count as u32).max(1 << self.control_links.discovery_doublings)
+            + REPLY_TIMEOUT / 2 * u32::from(is_repeat);
     }
 
     /// Sends the lookup to the link at `index`, if it is an introducer.

@@ -114,6 +114,8 @@ pub struct Scheduler {
     saturated_at: Instant,
     /// How many parts in a row have, as of then.
     prompt_count: u8,
+    /// The interval between the last two parts of such a run: the link's time for one part.
+    transfer_time: Duration,
     /// Until when duplicates are expected, because they were in flight at a cancellation.
     draining_until: Instant,
     trial_count: u8,
@@ -133,6 +135,8 @@ struct Assignment {
     /// When the peer last sent one of them that was missing.
     progressed_at: Option<Instant>,
     is_overdue: bool,
+    /// A push's held parts before this position have been withdrawn.
+    trimmed_until: Position,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -294,6 +298,7 @@ impl Scheduler {
             .for_each(|peer| peer.reset_head(highest));
         for assignment in &mut self.assignments {
             (assignment.first, assignment.is_overdue) = (assignment.first.min(highest), false);
+            assignment.trimmed_until = Position::default();
         }
     }
 
@@ -330,6 +335,9 @@ impl Scheduler {
                 let is_run = std::mem::replace(&mut self.saturated_at, now) == previous_at;
                 self.prompt_count =
                     (self.prompt_count * u8::from(is_run) + 1).min(FULL_LINK_PART_COUNT);
+                if self.prompt_count == FULL_LINK_PART_COUNT {
+                    self.transfer_time = now - previous_at;
+                }
             }
         }
         let Some(index) = index else {
@@ -346,6 +354,7 @@ impl Scheduler {
             return self.cancel_assignments(now, |other| is_lost && other.connection == connection);
         }
         // One part that is long overdue may be a trickle. Only a second shows that the peer has resumed.
+        let (is_first, last) = (assignment.progressed_at.is_none(), assignment.last);
         let resumed_after = (assignment.progressed_at.replace(now)).max(Some(arrival.announced_at));
         if assignment.is_overdue && resumed_after < Some(now - MAX_CREDIT * 2) {
             return;
@@ -356,8 +365,14 @@ impl Scheduler {
                 .iter_pushes()
                 .map(|push| (push.connection, push.start..push.first)))
             .find(|(other, passed)| *other != connection && passed.contains(&position));
-            if let Some(peer) = skipping.and_then(|(other, _)| self.find_peer_mut(other)) {
-                peer.record_miss(now);
+            if let Some((other, _)) = skipping {
+                if is_first {
+                    self.actions
+                        .push_back((other, Action::Cancel(position..=last)));
+                }
+                if let Some(peer) = self.find_peer_mut(other) {
+                    peer.record_miss(now);
+                }
             }
             return self.cancel_assignments(now, |other| {
                 other.kind == Kind::Request
@@ -412,6 +427,7 @@ impl Scheduler {
             .iter_mut()
             .for_each(|peer| peer.forget_old_misses(now));
         self.end_finished_assignments(now, demand);
+        self.trim_push(demand);
         self.mark_overdue_assignments(now, demand);
         self.assign_pushes(now, demand, &is_idle, budget);
         let reorder_deadline = self.assign_requests(now, demand, &is_idle, budget);
@@ -444,6 +460,24 @@ impl Scheduler {
         });
     }
 
+    /// Withdraws from the winner of a race the later parts that the losers delivered.
+    fn trim_push(&mut self, demand: &Demand) -> Option<()> {
+        let frontier = demand
+            .frontier
+            .filter(|_| self.iter_pushes().count() == 1)?;
+        let push = (self.assignments.iter_mut())
+            .find(|push| push.kind == Kind::Push && push.progressed_at.is_some())?;
+        let hole = (demand.wants.iter()).rfind(|want| !demand.is_beyond_frontier(want));
+        let first = hole.map_or(push.first, |want| get_next(*want.positions.end()));
+        let first = first.max(push.first).max(push.trimmed_until);
+        if first < frontier {
+            push.trimmed_until = frontier;
+            let action = Action::Cancel(first..=get_previous(frontier));
+            self.actions.push_back((push.connection, action));
+        }
+        Some(())
+    }
+
     /// Judges each assignment by the first want that it covers. Returns the earliest future deadline.
     fn mark_overdue_assignments(&mut self, now: Instant, demand: &Demand) -> Option<Instant> {
         self.paced_at = self.paced_at.max(demand.wants.first()?.announced_at);
@@ -464,8 +498,9 @@ impl Scheduler {
 
     fn get_deadline(&self, assignment: &Assignment, peer: &Peer, want: &Want) -> Instant {
         let round_trip = peer.estimate().round_trip();
-        let response_time =
-            peer.estimate_response_time(want.length) + SLACK.max(round_trip * 2 / 3);
+        let response_time = peer.estimate_response_time(want.length)
+            + self.transfer_time
+            + SLACK.max(round_trip * 2 / 3);
         let deadline =
             (want.announced_at + peer.get_push_timeout()).max(assignment.asked_at + response_time);
         let transfer_time = get_transfer_limit(want.duration);
@@ -667,16 +702,16 @@ impl Scheduler {
     }
 
     fn cancel_assignments(&mut self, now: Instant, is_cancelled: impl Fn(&Assignment) -> bool) {
-        for assignment in self
-            .assignments
+        let cancelled: Vec<_> = (self.assignments)
             .extract_if(.., |assignment| is_cancelled(assignment))
-        {
-            let Assignment {
-                connection,
-                first,
-                last,
-                ..
-            } = assignment;
+            .collect();
+        for assignment in cancelled {
+            let (connection, last) = (assignment.connection, assignment.last);
+            // A peer sends the parts that it skipped once it holds them.
+            let first = match self.is_assigned(connection) {
+                true => assignment.first,
+                false => assignment.first.min(assignment.start),
+            };
             if assignment.kind != Kind::Request {
                 self.actions.push_back((connection, Action::StopPush));
             }
@@ -721,6 +756,7 @@ impl Assignment {
             asked_at: now,
             progressed_at: None,
             is_overdue: false,
+            trimmed_until: Position::default(),
         }
     }
 
@@ -749,6 +785,14 @@ fn get_previous(position: Position) -> Position {
     match position.part.checked_sub(1) {
         Some(part) => Position::new(position.sequence, part),
         None => Position::new(position.sequence.saturating_sub(1), u16::MAX),
+    }
+}
+
+/// Returns the lowest position above `position`.
+fn get_next(position: Position) -> Position {
+    match position.part.checked_add(1) {
+        Some(part) => Position::new(position.sequence, part),
+        None => Position::new(position.sequence.saturating_add(1), 0),
     }
 }
 

@@ -11,6 +11,8 @@ struct Receiver {
     now: Instant,
     announced_at: Instant,
     missing: Vec<u16>,
+    /// The part after the highest held one, if that is not the first missing one.
+    frontier: Option<u16>,
 }
 
 fn get_position(part: u16) -> Position {
@@ -27,6 +29,7 @@ impl Receiver {
             now,
             announced_at: now,
             missing: vec![0],
+            frontier: None,
         };
         for connection in [SOURCE, STANDBY] {
             let estimate = PeerEstimate::new(Duration::from_millis(20));
@@ -70,7 +73,7 @@ impl Receiver {
             .collect();
         let demand = Demand {
             wants: &wants,
-            frontier: self.missing.first().copied().map(get_position),
+            frontier: (self.frontier.or(self.missing.first().copied())).map(get_position),
             edge: self.missing.last().map(|part| get_position(part + 1)),
             excused_until: Instant::default(),
         };
@@ -93,7 +96,7 @@ fn list_stop_actions(connection: ConnectionId, part: u16) -> [(ConnectionId, Act
 
 #[test]
 fn overdue_push_is_hedged_and_the_loser_is_cancelled() {
-    for (winner, loser) in [(SOURCE, STANDBY), (STANDBY, SOURCE)] {
+    for (winner, loser, start) in [(SOURCE, STANDBY, 1), (STANDBY, SOURCE, 0)] {
         let mut receiver = Receiver::new(1);
         assert_eq!(receiver.run_for(100), []);
         assert_eq!(
@@ -101,7 +104,7 @@ fn overdue_push_is_hedged_and_the_loser_is_cancelled() {
             [(STANDBY, Action::Push(Some(get_position(1))))]
         );
         receiver.receive_part(winner, 1);
-        assert_eq!(receiver.run_for(10), list_stop_actions(loser, 1));
+        assert_eq!(receiver.run_for(10), list_stop_actions(loser, start));
         assert_eq!(receiver.scheduler.source().unwrap().connection(), winner);
     }
 }
@@ -138,4 +141,13 @@ fn empty_budget_allows_no_hedge() {
     while receiver.budget.try_acquire(receiver.now) {}
     assert_eq!(receiver.run_for(900), []);
     assert_eq!(receiver.run_for(200).len(), 1);
+}
+
+#[test]
+fn held_parts_are_withdrawn_from_the_push_once() {
+    let mut receiver = Receiver::new(9);
+    receiver.receive_part(SOURCE, 1);
+    (receiver.missing, receiver.frontier) = (vec![2, 3, 8, 9], Some(8));
+    let held = get_position(4)..=get_position(7);
+    assert_eq!(receiver.run_for(50), [(SOURCE, Action::Cancel(held))]);
 }
