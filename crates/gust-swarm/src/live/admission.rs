@@ -70,11 +70,16 @@ pub(super) fn check_subscription(
         return Err(ReferralReason::NotCarried);
     }
     let rate = get_rate(scope, feed, peer);
+    // A child displaces viewers, which in an overload find no other relay.
+    let has_room_for_relay = match scope.load.is_demand_excessive() {
+        true => scope.load.has_room(rate, NEW_VIEWER_PERCENT),
+        false => scope.load.has_lasting_room(rate, RELAY_PERCENT),
+    };
     let has_capacity = match peer.relay {
         // Saving depends on the links between homes.
         Some(relay) if scope.is_home(relay) => true,
         Some(relay) => {
-            scope.load.has_lasting_room(rate, RELAY_PERCENT)
+            has_room_for_relay
                 && (scope.is_within(relay, scope.tier_shape().get_ranks(1).end)
                     || has_room_for_child(scope, rate, mode, previous_mode))
         }
@@ -85,7 +90,8 @@ pub(super) fn check_subscription(
         None if is_new_viewer => has_room_for_viewer(scope, feed, peer, is_insisting),
         None => has_room_for_failover(scope, feed, peer),
     };
-    let is_admitted = has_capacity && try_start_feed(scope, feed, true);
+    let is_admitted =
+        has_capacity && has_room_for_unknown_rate(scope, feed) && try_start_feed(scope, feed, true);
     is_admitted.then_some(()).ok_or(ReferralReason::Full)
 }
 
@@ -118,6 +124,9 @@ pub(super) fn try_start_feed(
 /// mass failover fill the others. So does a relay that has admitted its first request.
 pub(super) fn has_room_for_failover(scope: &Scope, feed: Option<&Feed>, peer: Peer) -> bool {
     let rate = get_rate(scope, feed, peer);
+    if !has_room_for_unknown_rate(scope, feed) {
+        return false;
+    }
     let is_known =
         feed.is_some_and(|feed| feed.is_requester(peer.connection)) || is_sampled(scope, peer);
     if scope.load.is_demand_excessive() {
@@ -212,6 +221,21 @@ fn has_room_for_viewer(scope: &Scope, feed: Option<&Feed>, peer: Peer, is_insist
         get_rate(scope, feed, peer) + scope.load.get_reserve() / 3,
         percent,
     )
+}
+
+/// A relay that joins a swarm assumes a rate until it has measured one. It leaves room for three
+/// times as much, since nobody that it has admitted is dropped.
+fn has_room_for_unknown_rate(scope: &Scope, feed: Option<&Feed>) -> bool {
+    let count = scope.subscribers.group_size(Group::PushViewers)
+        + scope.subscribers.group_size(Group::PushRelays);
+    let rates = get_rates(feed);
+    rates.is_measured()
+        || scope.placement.is_home()
+        || count == 0
+        || scope.load.has_room(
+            rates.get_rate(RenditionSet::ALL) * (2 * count as u64 + 3),
+            100,
+        )
 }
 
 /// Bounds the fan-out, whatever the children estimate the audience to be.

@@ -615,6 +615,9 @@ impl Feed {
                 .record_head(scope.context.now, previous_head.as_ref(), header);
             self.skip_to_edge(scope);
         }
+        if !self.rates.is_measured() {
+            self.rates.measure_window(&self.window);
+        }
         if self.upstreams.find(sender).is_some() {
             let offered_at = self.window.record_offer(scope.now, index);
             self.upstreams

@@ -16,6 +16,7 @@ const RECENT_SPAN_MS: u64 = 2000;
 #[derive(Debug)]
 pub(in crate::live) struct Rates {
     total: u64,
+    is_measured: bool,
     /// A slowly falling maximum of the excess of the recent rate, in thousandths.
     deviation_permille: u64,
 
@@ -26,6 +27,7 @@ pub(in crate::live) struct Rates {
 impl Rates {
     pub const ASSUMED: Self = Self {
         total: DEFAULT_BYTES_PER_SECOND,
+        is_measured: false,
         deviation_permille: MAX_DEVIATION_PERMILLE,
 
         renditions: Vec::new(),
@@ -69,6 +71,10 @@ impl Rates {
         index.unwrap_or(self.renditions.len().saturating_sub(1))
     }
 
+    pub fn is_measured(&self) -> bool {
+        self.is_measured
+    }
+
     /// A channel counts with at least three quarters of its recent rate, so that a rise takes effect
     /// at once and ordinary variation does not.
     pub(super) fn measure_window(&mut self, window: &Window) {
@@ -81,7 +87,7 @@ impl Rates {
         let Some((total, head)) = measure(RenditionSet::ALL).zip(window.head()) else {
             return;
         };
-        self.total = total;
+        (self.total, self.is_measured) = (total, true);
         let recent_rate = window
             .measure_rate(RenditionSet::ALL, RECENT_SPAN_MS)
             .unwrap_or(total);
