@@ -238,7 +238,7 @@ impl Spreading {
             }
         }
         if let Some((_, relay)) = home {
-            pending.next_attempt_at = now;
+            pending.next_attempt_at = now + ANSWER_TIMEOUT / 6;
             if pending.iter_missing(&self.unavailable).count() <= MAX_MISSING_SHARD_COUNT {
                 self.spreader = Some(relay);
             }

@@ -152,8 +152,16 @@ impl Entry {
         {
             return;
         }
+        // The substitutes that were dialled during an outage are about to be dropped again.
+        let is_for_all = self.part.header.flags.is_last || !homes.is_recovering(now);
+        let mut ranks: SmallVec<[_; 16]> = homes.iter_responsive(now).map(Home::rank).collect();
+        ranks.sort_unstable();
+        let surplus_rank = ranks.get(HOME_COUNT).filter(|_| !is_for_all);
         for home in homes.iter_accepted_mut() {
-            if home.is_responsive(now) && self.find_transfer(home.connection).is_none() {
+            if home.is_responsive(now)
+                && surplus_rank.is_none_or(|&rank| home.rank() < rank)
+                && self.find_transfer(home.connection).is_none()
+            {
                 if !self.is_held_by(home.connection) {
                     home.await_answer(now);
                 }

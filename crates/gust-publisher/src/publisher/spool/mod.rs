@@ -36,7 +36,7 @@ const MAX_SAVED_AGE: Duration = Duration::from_secs(600);
 #[derive(Debug)]
 struct Segment {
     content: SpooledSegment,
-    /// When its first part was signed, or `None` if an earlier run signed it.
+    /// When its first part was signed, or `None` if the homes cannot have followed it live.
     opened_at: Option<Instant>,
     /// When its receipts are overdue, or `None` while parts are added.
     due_at: Option<Instant>,
@@ -399,6 +399,10 @@ impl Spool {
 
     /// Offers the segments before `sequence` at once, since live delivery has skipped them.
     pub fn mark_skipped(&mut self, now: Instant, sequence: u64) {
+        // Most homes return too late for the first live segment.
+        if let Some(segment) = self.segments.get_mut(&sequence) {
+            segment.opened_at = None;
+        }
         for (_, segment) in self
             .segments
             .range_mut(..sequence)
