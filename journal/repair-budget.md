@@ -1,5 +1,7 @@
 # The repair budget after an outage
 
+The repair budget and the backoff were removed in `daf29d3`: see [relay-scheduler.md](relay-scheduler.md).
+
 **Problem.** On 26 machines, a pinned viewer stalled 16 s after every relay had restarted
 ([audit.md](audit.md), finding 43). For 12 s its relay passed on about 70% of the parts, the share that one
 malicious home delivered, although two honest homes had them all. The viewer took the rest from the archive,

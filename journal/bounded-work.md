@@ -1,0 +1,79 @@
+# Bounded work in a relay
+
+**Problem.** A network that was healthy at 60 to 80% of its CPU never recovered after all its relays had paused for
+10 s. Each reaction to a failure was cheap for one relay, and their sum exceeded the spare capacity of all.
+
+## The loops
+
+Found by counting messages and subscriptions on real processes (500 viewers, 40 channels), for one relay of 0.4.0:
+
+| | Before the pause | After it |
+|---|---|---|
+| Channels carried | 6 | 34 |
+| Upstream subscriptions | 24 | 588 |
+| Messages received a second | 327 | 6,161 |
+
+| Loop | Fix |
+|---|---|
+| A late relay saw its own delay as its upstreams' silence, and subscribed to more | While late, it extends its timeouts by up to 3 s |
+| Every channel searched by itself, so the cost grew with channels times relays | One retry budget pays for all redials, subscriptions, hedges and repeats |
+| Viewers scattered, and each relay started to carry every channel that one of them insisted on | A new channel is granted from spare capacity. Subscribers and links are kept through the outage |
+| Each added upstream sent every header, and each copy cost a signature check | A header is looked up by hash first. A possible substitute home announces only if it has the publisher |
+| Old parts from honest peers counted as replays, and cost those peers their links | An expired part is dropped before verification, and counts against nobody |
+| Unanswered challenges were repeated to more upstreams | Repeats back off |
+| The backlog of the pause was forwarded in order, behind which the live edge waited | The relay resumes at the newest keyframe, once |
+| Backlogs and repair started at the moment of recovery | They get a floor for as long as the relay was late, up to 5 s |
+
+A relay is also late when its downlink is full, when a third of its feeds are delayed at once, and just after it has
+caught up on control records. Each was a case in which a relay with prompt timers blamed healthy peers.
+
+## Results
+
+Real processes, one machine that other work kept busy, one run of the full reproduction: 90% of viewers were live 2 s
+after the pause, and recovery took 3 s. Channels on one relay went 33, 36, 32 (before, peak, after), upstreams 123, 146,
+123, and messages a second 1,154, 3,151, 1,198.
+
+Seconds to recover, one run each. The goal is 5.
+
+| Fault | Simulated | Real, 24 machines | Real, 40 one-core machines, before the last four fixes (`daf29d3`) |
+|---|---|---|---|
+| All relays pause | 4.4 | 2.7 | 3.6 |
+| All are starved of CPU | 3.8 | 1.9 | **6.2** |
+| All restart | 3.5 | 4.2 | **9.1** |
+| A partition heals | 3.3 | 0.9 | 3.9 |
+| A region fails | 0 | | 0 |
+| All pause, near full CPU | **5.3** | | |
+
+On one machine at 81% of the relays' CPU, the pause took **7 s**. Later figures are in [performance](../docs/performance.md).
+
+## Admission
+
+| Overload | Before | After |
+|---|---|---|
+| Channels over bandwidth, simulated: goodput | 1% | 77% with admission, then 95 to 97% |
+| Channels over CPU, real, one run: established viewers' live time, and recovery | 96.7%, never | 99.98%, 0 s |
+| Viewers over bandwidth, simulated: established viewers' live time | | 99.79 to 99.97%, against a goal of 99.9% |
+| Relays that hold only five streams, simulated: the same | 80 to 89% | 91 to 99.9% |
+
+- Channels arrive faster than their rates can be measured. A relay therefore reserves three times the usual rate for an
+  unmeasured channel, measures early, and drops its newest unwatched channels if it has still admitted too many.
+- A feed that had just ended no longer counted as load, although its bytes were still queued. It now does.
+- Headroom grows only while refusals show that demand exceeds capacity. A relay of 200 Mbit/s delivers 183, against 159
+  with fixed headroom (real).
+
+**Open.** With five streams to a relay, one stream is 20% of its capacity. On 24 machines established viewers still
+lost 2.1% of their time, and goodput was a third of capacity (real, before the reserve for unmeasured channels).
+On real processes, viewers over CPU recovered in 7.1 s.
+
+## What failed
+
+All simulated.
+
+| Try | Result |
+|---|---|
+| Suspend all timeouts for 5 s after lateness | A busy relay is often late, so it never replaced a dead upstream. A bounded extension took the busy pause from never to 6.6 s |
+| Send a challenge to three random upstreams at most | Proofs were lost when four homes dropped challenges |
+| Keep one pending nonce for each subscriber | A child's batch replaced its previous one, whose viewers got no proof |
+| Skip each part that a newer keyframe supersedes | Holes, and a second stall |
+| Admit to 90% of peak rates, always | `gusthaven-60`, seed 22: joins took 3.7 s, and two properties failed |
+| Drop the newest viewers when overcommitted | They returned at once and displaced others: established viewers were live 47 to 56% of the time |
