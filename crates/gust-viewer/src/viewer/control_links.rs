@@ -171,7 +171,7 @@ impl Pool {
     /// Closes unresponsive links, pings idle ones and replaces lost control links.
     pub fn maintain_links(&mut self, now: Now, is_awaiting_record: bool, is_starved: bool) {
         self.close_overdue_links(now.instant);
-        self.advance_introduction(now.instant);
+        self.advance_introduction(now.instant, is_starved);
         self.close_introducers(now.instant);
         let is_urgent = is_starved || is_awaiting_record;
         let urgent_since = self.control_links.urgent_since.or(Some(now.instant));
@@ -398,7 +398,7 @@ impl Pool {
 
     /// Moves to the sample, and asks the introducers that are still needed. The earlier links become
     /// substitutes, which close as the new ones start to work.
-    fn advance_introduction(&mut self, now: Instant) {
+    fn advance_introduction(&mut self, now: Instant, is_starved: bool) {
         let Some(mut introduction) = self.control_links.introduction.take() else {
             return;
         };
@@ -413,7 +413,7 @@ impl Pool {
                 return;
             }
         }
-        if let Some(contact) = introduction.poll_introducer(now, &mut self.rng)
+        if let Some(contact) = introduction.poll_introducer(now, is_starved, &mut self.rng)
             && self.is_available(now, &contact)
         {
             self.open_link(now, contact, None);

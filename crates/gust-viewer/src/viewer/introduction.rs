@@ -22,8 +22,12 @@ const FIRST_INTRODUCER_COUNT: usize = 3;
 const MOVE_DELAY_MS: Range<u64> = 1500..3000;
 /// Between the dials of later introducers. One that returns is then heard within 10 s.
 const RETRY_DELAY_MS: Range<u64> = 2000..6000;
-/// The same once an introducer was busy. A crowd then takes as long as the introducers need.
+/// The same once an introducer was busy and [`FIRST_INTRODUCER_COUNT`] have answered. A crowd then
+/// takes as long as the introducers need.
 const BUSY_RETRY_DELAY_MS: Range<u64> = 5000..45_000;
+/// While the viewer is starved its sample may be all colluders, so it waits only this long for each
+/// answer that it has and each dial that has failed since.
+const STARVED_RETRY_INTERVAL: Duration = SEARCH_STEP_DURATION;
 /// An answer that comes later than this after its dial shows a busy introducer.
 const SLOW_ANSWER_DURATION: Duration = Duration::from_millis(1500);
 /// Addresses after which no more are drawn from the seeds.
@@ -52,6 +56,10 @@ pub(super) struct Introduction {
     is_congested: bool,
     move_at: Option<Instant>,
     next_dial_at: Instant,
+    /// When the latest dial was scheduled.
+    scheduled_at: Instant,
+    /// Introducers dialled since the latest answer.
+    late_dial_count: usize,
 }
 
 impl Introduction {
@@ -95,6 +103,8 @@ impl Introduction {
             is_congested: false,
             move_at: None,
             next_dial_at: Instant::default(),
+            scheduled_at: Instant::default(),
+            late_dial_count: 0,
         }))
     }
 
@@ -150,6 +160,7 @@ impl Introduction {
     ) -> Result<(), Rejection> {
         self.lookup.add_relays(relays, authorities, now.unix_ms)?;
         self.answered.push(introducer);
+        self.late_dial_count = 0;
         self.is_congested |= duration >= SLOW_ANSWER_DURATION;
         let delay = if self.remaining.is_some() {
             Duration::ZERO
@@ -237,13 +248,18 @@ impl Introduction {
     }
 
     /// Returns the next introducer to dial after the move, if one is due.
-    pub fn poll_introducer(&mut self, now: Instant, rng: &mut fastrand::Rng) -> Option<Contact> {
-        let remaining = self
-            .remaining
-            .as_mut()
-            .filter(|_| now >= self.next_dial_at)?;
+    pub fn poll_introducer(
+        &mut self,
+        now: Instant,
+        is_starved: bool,
+        rng: &mut fastrand::Rng,
+    ) -> Option<Contact> {
+        let interval = STARVED_RETRY_INTERVAL * (self.answered.len() + self.late_dial_count) as u32;
+        let is_due = now >= self.next_dial_at || is_starved && now - self.scheduled_at >= interval;
+        let remaining = self.remaining.as_mut().filter(|_| is_due)?;
         let contact = remaining.first()?.clone();
         remaining.rotate_left(1);
+        self.late_dial_count += 1;
         self.schedule_dial(now, rng);
         Some(contact)
     }
@@ -264,7 +280,8 @@ impl Introduction {
     }
 
     fn schedule_dial(&mut self, now: Instant, rng: &mut fastrand::Rng) {
-        let range = if self.is_congested {
+        self.scheduled_at = now;
+        let range = if self.is_congested && self.answered.len() >= FIRST_INTRODUCER_COUNT {
             BUSY_RETRY_DELAY_MS
         } else {
             RETRY_DELAY_MS

@@ -98,3 +98,28 @@ fn a_crowd_delays_two_of_the_five_introducers_but_every_one_is_asked() {
         assert_eq!(count_asked(&harness), INTRODUCER_COUNT);
     }
 }
+
+#[test]
+fn a_viewer_that_only_one_slow_colluder_answered_soon_asks_the_others() {
+    let mut harness = create_cold_viewer();
+    harness.relays[0].filter = Some(Box::new(|message| match message {
+        Message::Session(SessionMessage::Relays { .. }) => vec![(1600, message)],
+        message => vec![(0, message)],
+    }));
+    let record = create_revocation(2);
+    for relay in &mut harness.relays[1..INTRODUCER_COUNT] {
+        relay.is_frozen = true;
+        relay.records.push(record.clone());
+    }
+    harness.watch_for(8000);
+    harness
+        .relays
+        .iter_mut()
+        .for_each(|relay| relay.is_frozen = false);
+    harness.run_for(6500);
+    assert!(
+        harness
+            .find_event(&ViewerEvent::Revocation(record))
+            .is_some()
+    );
+}
