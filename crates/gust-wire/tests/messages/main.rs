@@ -1,6 +1,7 @@
 //! Tests of the encoding of every message.
 
 mod generator;
+mod vectors;
 
 use std::collections::BTreeSet;
 
