@@ -10,7 +10,7 @@ use gust_wire::{
     Transport,
 };
 
-use super::link::Link;
+use super::link::{Link, SILENCE_TIMEOUT};
 use super::pool::Pool;
 use super::replay::ReplayFilter;
 use super::timeline::Timeline;
@@ -27,6 +27,8 @@ pub(super) struct Delivery {
     /// When parts began to arrive that were too late to play.
     useless_since: Option<Instant>,
     received_at: Instant,
+    /// When an acceptance last took so long that it had probably queued on the viewer's link.
+    queued_at: Instant,
     /// The renditions to request, unless the stream has only one.
     selection: Option<RenditionSet>,
 }
@@ -39,6 +41,7 @@ impl Delivery {
             scheduler: Scheduler::default(),
             useless_since: None,
             received_at: Instant::default(),
+            queued_at: Instant::default(),
         }
     }
 
@@ -119,10 +122,22 @@ impl Delivery {
         if let Some(peer) = self.scheduler.find_peer_mut(link.connection) {
             peer.record_acceptance(has_head);
             if is_sample {
+                if round_trip > link.round_trip() * 9 / 8 {
+                    self.queued_at = now;
+                }
                 link.record_round_trip(round_trip);
                 peer.record_round_trip(round_trip);
             }
         }
+    }
+
+    /// Returns the number of overdue pushes. Without a sign of a queue on the viewer's link, the second
+    /// is not counted: both relays may be withholding.
+    pub fn count_misses(&self, now: Instant, pool: &Pool) -> usize {
+        let count = self.scheduler.count_overdue_pushes();
+        let is_queued = now - self.queued_at < SILENCE_TIMEOUT * 2
+            || pool.count_links(|link| link.is_source() && link.is_idle()) < 2;
+        count - usize::from(count == 2 && !is_queued)
     }
 
     /// Records a header from `link` that is in the window.

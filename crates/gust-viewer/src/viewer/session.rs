@@ -379,7 +379,7 @@ impl Session {
         let deadline = self
             .delivery
             .assign_parts(*now, &wants, saved_until, pool, &self.timeline);
-        let overdue_count = self.delivery.scheduler().count_overdue_pushes();
+        let overdue_count = self.delivery.count_misses(now.instant, pool);
         self.adaptation
             .handle_misses(now.instant, overdue_count, &mut self.timeline.renditions);
         self.delivery
