@@ -2,6 +2,7 @@
 //!
 //! The introducers refer the viewer to media at once, and one answer is enough to leave them. An
 //! introducer that has not answered may be the only honest one, so it or another is asked later.
+//! See `journal/first-contact.md`.
 
 use std::ops::Range;
 use std::time::Duration;
