@@ -83,6 +83,8 @@ impl StatusQuery {
     fn update_result(&mut self, now: Now) {
         let warning =
             std::iter::from_fn(|| self.viewer.poll_event()).find_map(|event| match event {
+                // The search for a running relay goes on until the query is overdue.
+                ViewerEvent::Warning(ViewerWarning::Unreachable) => None,
                 ViewerEvent::Warning(warning) => Some(Err(warning)),
                 _ => None,
             });
@@ -114,6 +116,9 @@ impl StatusQuery {
                 .is_some_and(|head| head.rendition_count() > 0);
         let (state, reason) = match diagnosis.reason() {
             _ if !session.has_records() && !is_overdue => return None,
+            Some(StallReason::Unreachable) => {
+                return is_overdue.then_some(Err(ViewerWarning::Unreachable));
+            }
             reason if session.control().is_compromised() => (ChannelState::Compromised, reason),
             _ if is_live && needs_manifest && !is_overdue => return None,
             _ if session.has_records() && is_live => (ChannelState::Live, None),
