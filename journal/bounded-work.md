@@ -35,16 +35,29 @@ after the pause, and recovery took 3 s. Channels on one relay went 33, 36, 32 (b
 
 Seconds to recover, one run each. The goal is 5.
 
-| Fault | Simulated | Real, 24 machines | Real, 40 one-core machines, before the last four fixes (`daf29d3`) |
+| Fault | Simulated, `a57bf12` | Real, 24 machines | Real, 40 one-core machines, before the last four fixes (`daf29d3`) |
 |---|---|---|---|
-| All relays pause | 4.4 | 2.7 | 3.6 |
-| All are starved of CPU | 3.8 | 1.9 | **6.2** |
-| All restart | 3.5 | 4.2 | **9.1** |
-| A partition heals | 3.3 | 0.9 | 3.9 |
+| All relays pause | 3.5 | 2.7 | 3.6 |
+| All are starved of CPU | 3.0 | 1.9 | **6.2** |
+| All restart | 3.0 | 4.2 | **9.1** |
+| A partition heals | 1.5 | 0.9 | 3.9 |
 | A region fails | 0 | | 0 |
-| All pause, near full CPU | **5.3** | | |
+| All pause, near full CPU | 3.8 | | |
 
 On one machine at 81% of the relays' CPU, the pause took **7 s**. Later figures are in [performance](../docs/performance.md).
+
+In those simulated runs every relay stayed within its bound on work. Viewers reached 1.7 times theirs, and publishers 1.1.
+
+### A one-way partition of 300 relays
+
+Simulated, three seeds: 1,500 viewers, 60 channels, 15% of the relays malicious, and a fifth of the network cut off one
+way for 22 s. Two faults are **open**.
+
+- Some relays did up to 4 times their allowed work, mostly around the heal, such as 2,057 messages in 10 s against 515. Recovery
+  still took 2.6 to 3.2 s. The cause was not traced.
+- On two seeds, 6 and 2 viewers were not live for 5 to 24 s despite an honest path. Three of the longest were traced. A viewer
+  knows only its introducers, a sample of eight relays and a few carriers, and each kept redialling those beyond the cut.
+  A larger reserve of addresses, learnt while healthy, was not tried.
 
 ## Admission
 
