@@ -53,7 +53,7 @@ In those simulated runs every relay stayed within its bound on work. Viewers rea
 Simulated, three seeds: 1,500 viewers, 60 channels, 15% of the relays malicious, and a fifth of the network cut off one
 way for 22 s. Two faults are **open**.
 
-- Some relays did up to 4 times their allowed work, mostly around the heal, such as 2,057 messages in 10 s against 515. Recovery
+- Some relays did 3.9 to 4.8 times their allowed work, mostly around the heal, such as 2,057 messages in 10 s against 515. Recovery
   still took 2.6 to 3.2 s. The cause was not traced.
 - On two seeds, 6 and 2 viewers were not live for 5 to 24 s despite an honest path. Three of the longest were traced. A viewer
   knows only its introducers, a sample of eight relays and a few carriers, and each kept redialling those beyond the cut.
