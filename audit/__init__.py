@@ -1,0 +1,1 @@
+"""Black-box fault audit of the `gust` command. See docs/audit.md."""

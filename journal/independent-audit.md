@@ -1,0 +1,61 @@
+# Independent audit
+
+The lab's checker was written with the product, and runs its library. A model that wrote none of the
+product listed the promises from the brief and the manuals, and tested them through the `gust` command
+with its own recorder ([docs/audit.md](../docs/audit.md)). All figures are from real processes.
+
+## Design
+
+- **The oracle is the input.** A publisher's `published` events only say where parts begin. The checker
+  regenerates each part from the input schedule and compares hashes, so a false event fails too. Capture
+  times are the schedule's. No `lag_ms` or verdict of the product is used.
+- **Fixed plans, no coordinator.** Hosts share a start time and nothing else. A relay's host therefore
+  has to find out by itself whether it holds a segment.
+- **Not judged:** the bytes that `gust-lab equivocate` signs; whether a vouch covered an owner's part that
+  played after a revocation; relays' learning times, which are sampled once by `gust status`.
+
+## Runs
+
+Separate machines: 20 of two cores with 40 relays, and 4 of five cores with the clients, on a virtual
+network. Up to five scenarios shared them. Round 1 had a round trip of about 3 ms; later rounds added
+20 to 30 ms each way. Recovery is observed for 14 s.
+
+| Round | Commit | Scenario | Result |
+|---|---|---|---|
+| Local, 12 relays | a development build | `keys` | Passed |
+| | b56a10d | `outages` | No miss, but two malicious relays died of SIGHUP: recorder error 1 |
+| | b56a10d | `storage` | Void: too few relays for shards, and recorder error 2 |
+| 1 | c03205f | `outages`, `keys`, `upgrade` | Passed |
+| | | `storage` | Void: recorder errors 2 and 3 |
+| | | `overload`, with power loss | Safe; finding 3 |
+| 2 | 107a1ca | `outages`, `keys`, `upgrade`, `copies`, `shards` | Passed |
+| | | `mixed`, seed 1 | Findings 1, 2 and 4 |
+| | | `overload` | Safe; finding 3. The power cut was scheduled too late, so this run tested only SIGKILL |
+| 3 | c2a7ff2 | `mixed`, seeds 2 to 5 | Finding 1 (seed 3), 2 (all) and 4 |
+| | | `overload`, with power loss | Safe; finding 3 |
+
+In these runs no viewer received a wrong byte, an undeclared gap, stale bytes as `live`, a false mark or
+a thief's part after its revocation.
+
+## Findings
+
+1. **A rewind skipped saved video, and gave the reason `restart`** (2 of 120 rewinds). It reached
+   segments of a revoked key about when their vouch was published, and declared the gap 4 s or more after the
+   vouch. A later rewind and a fetch returned them. The checker counts this as a safety violation.
+2. **`gust watch` exited 1** if it started during a 5 s outage of all relays (17 viewers).
+3. **A bandwidth overload stalled established viewers** for 18%, 2.1% and 27% of their time in rounds 1
+   to 3. The goal is 0.1%. Goodput was 210 to 300 Mbit/s from honest relays capped at 640 in all, which
+   also feed each other. After the 20 s outage, `--lossless` viewers mostly needed over 14 s. Each relay
+   fits only five streams here, which is harsher than a real deployment.
+4. **Recoveries over 5 s in `mixed`:** about 11 of 360 viewers, nearly all by under 1 s. The longest was
+   9.2 s, for a thief's viewer after a partition.
+
+## Errors of the recorder
+
+1. Processes shared a process group, and stopped ones got SIGHUP when it was orphaned. Each now has its own.
+2. A fetch range included the unsaved last segment of a killed publisher. Once its holders are erased,
+   that fetch exits 1, as documented. The range now ends a second earlier.
+3. `gust fetch --no-proxy` also succeeds at holders of shards, so the probe for holders erased 26 of 32
+   honest relays. `storage` was split into `copies`, which has no shards, and `shards`, which looks for
+   the input's frames in the relay's segment files.
+4. A viewer's exit code 1 was first reported as a false `ended`. It is now a timeliness miss.
