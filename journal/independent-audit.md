@@ -47,7 +47,7 @@ a thief's part after its revocation.
    to 3. The goal is 0.1%. Goodput was 210 to 300 Mbit/s from honest relays capped at 640 in all, which
    also feed each other. After the 20 s outage, `--lossless` viewers mostly needed over 14 s. Each relay
    fits only five streams here, which is harsher than a real deployment.
-4. **Recoveries over 5 s in `mixed`:** about 11 of 360 viewers, nearly all by under 1 s. The longest was
+4. **Recoveries over 5 s in `mixed`:** 12 of 360 viewers, all but one by under 1 s. The longest was
    9.2 s, for a thief's viewer after a partition.
 
 ## Errors of the recorder
