@@ -27,6 +27,8 @@
 
 Two checks became weaker, to match what is now promised. Branches must meet only through an honest home of the channel, and get 30 s if none was reachable at first. A viewer that came through a link is not held to P3 and P6 while all its connections are malicious; it counts in `isolated_viewer_share`.
 
+A gap used to be charged to the time just before it was declared, which in 7 of 200 seeds preceded the fault that caused it. It now falls where the media would have been displayed. That first charged viewers for seconds after a flush in which they showed fresh video, so after a flush it ends at the gap.
+
 ## Share links
 
 The lab gave each viewer five independent relays, which no user has. It now gives the product's link and seeds. Simulated, seed 1, at the commit that made the change:

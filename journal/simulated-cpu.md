@@ -40,6 +40,25 @@ The second row is a miss: close to the tipping point the simulator is too kind.
 
 Our first result was partly false. A turn that a pause had deferred was dropped, so some relays never read again, and the collapsed network used only 80% of its CPU. The table is from after that fix.
 
+## The two backends on the new product
+
+`recovery_s` of `scenarios/resilience/` at 0ca0b33, with wide storage. The real runs shared the VM with builds. Four more were void, with the load generator 116 to 1,180 ms late: one restart recovered in 7.1 s, and the three at a load average of 127 not at all.
+
+| Scenario | Real processes | Simulated |
+|---|---|---|
+| `pause` | 3.5, 4.0 | 3.6 |
+| `starve` | 4.0, 4.6 | 3.3 |
+| `restart` | 6.7 | 3.7 |
+| `partition` | 3.6 | 3.1 |
+| `region-loss` | 0 | 0 |
+| `pause-busy` | Never: only 74 to 91% were live before the pause | 5.0 |
+
+Five of six agree within a factor of two. `pause-busy` does not: a load that takes 67% of the simulated CPU exceeded the real one on that VM. The simulator tends to be the kinder, most of all for a restart. It does not model starting a process or reading a disk's index, which may be why.
+
+## Wide storage
+
+Shards hold encoded parts, so the first version ran real Ed25519 in the simulator. Nodes then shared each verification result and paid for almost no check. An elided signature now names its signer and record, which survives encoding. The cost of erasure coding is an estimate, not calibrated.
+
 ## The bound on work
 
-The design bounds a node by its healthy rate, so the checker measures that rate, and the cost of a join, in the same run before its first fault. Fixed numbers would have gone stale with the product. The product's retry counter cannot exceed its token bucket, so a check of it could not fail: the checker counts dials instead. Storage and fork traffic counts only in seconds in which a relay's CPU is full, since the design grants it spare capacity.
+The design bounds a node by its healthy rate, so the checker measures that rate, and the cost of a join, in the same run before its first fault. Fixed numbers would have gone stale with the product. The product's retry counter cannot exceed its token bucket, so a check of it could not fail: the checker counts dials instead, against each role's declared budget. We first allowed every role one dial a second, which a streamer that must walk its known relays in a partition cannot meet. Storage and fork traffic counts only in seconds in which a relay's CPU is full, since the design grants it spare capacity.
