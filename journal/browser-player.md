@@ -63,3 +63,23 @@ controller's tolerance allows both; why some settle at the upper end was not dia
 Comparing a rebuild would need one exact wasm toolchain in CI. `scripts/build-web --check` instead
 compares hashes of the sources and outputs, and the dependency versions, with a manifest. It works in
 any clone, but does not prove that the outputs came from those sources.
+
+## State model
+
+"Stalled" stood for every cause, and the timeline was derived from the clock. The player now derives
+one state, in one function, from the viewer's state and reason, the user's intent (live or a target
+time) and whether the picture advances. The timeline is the range that relays store. A seek restarts
+the session at the keyframe before its target, and again before an outage that contains it.
+
+## Download size
+
+The verifier had grown to 919 KB. Stored with gzip it is 357 KB, and 327 KB at `opt-level = "z"`. The
+player decompresses it, because many static servers do not compress wasm.
+
+## Firefox
+
+- A picture that lasts an hour, which lets Chromium play audio under a still picture, froze Firefox for
+  good. Only Chromium gets it.
+- Frames 212 to 217 of the test clip were corrupt in every run, and intact from a file. A first guess,
+  a 1 ms overlap of rounded durations, changed nothing. The fragment before them ended with a P-frame
+  whose B-frames came in the next append. Holding that frame back until they arrive removed the fault.

@@ -26,6 +26,8 @@ describeSuite("playback", () => {
         async () => (await player.readLastFrame())!.index >= lastIndex,
       );
       await player.assertFramesInOrder();
+      // Firefox lists WebSocket handshakes as requests.
+      for (const relay of cluster.relays) origins.delete(relay.browser_url.replace("ws:", "http:"));
       assert.deepEqual([...origins], [new URL(player.page.url()).origin]);
     },
   );

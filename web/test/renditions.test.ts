@@ -30,6 +30,25 @@ describeSuite("renditions", () => {
     await player.waitForFrames();
   });
 
+  testPlayer("offers every quality in an HLS master playlist", async (fixture) => {
+    const { cluster } = fixture;
+    const gateway = cluster.spawnProcess(`gust watch ${await startRenditions(fixture)} --hls`);
+    const url = await gateway.waitForLog(/http\S+m3u8/);
+    const master = await (await fetch(url)).text();
+    assert.deepEqual(
+      master.match(/RESOLUTION=\w+/g)?.map((text) => text.slice(11)),
+      ["640x360", "320x180", "160x90"],
+    );
+    for (const [index, expected] of ["360", "180", "90", ""].entries()) {
+      const variant = new URL(`${index}/stream.m3u8`, url).href;
+      await cluster.runCommand(`ffmpeg -v error -xerror -i ${variant} -t 1 ${index}.mp4`);
+      const height = await cluster.runCommand(
+        `ffprobe -v error -show_entries stream=height -of csv=p=0 ${index}.mp4`,
+      );
+      assert.equal(height, expected);
+    }
+  });
+
   testPlayer("follows a link that slows down and recovers", async (fixture) => {
     const { cluster, player, openLink } = fixture;
     const proxy = new DelayProxy(cluster.relays[0]!.browser_url);

@@ -115,6 +115,21 @@ fn video_decodes_to_identical_frames_from_every_output() {
 }
 
 #[test]
+fn renditions_without_ffmpeg_are_refused_with_the_cause() {
+    let cluster = Cluster::start(3, 3);
+    let publish_renditions = |heights| {
+        let options = "publish --network network.toml --identity identity.key --rtmp 127.0.0.1:0 --stream-key key --renditions";
+        let arguments: Vec<&str> = options.split(' ').chain([heights]).collect();
+        create_command_in(&cluster.path("."), &arguments)
+            .env("PATH", "")
+            .output()
+            .unwrap()
+    };
+    assert_failure(publish_renditions("720p,360p"), 1, "needs ffmpeg");
+    assert_failure(publish_renditions("hd"), 2, "such as 720p");
+}
+
+#[test]
 fn the_generated_stream_key_is_random_and_survives_a_restart() {
     let cluster = Cluster::start(3, 3);
     let [first, restarted, other] = ["state-a", "state-a", "state-b"].map(|state_directory| {
