@@ -25,3 +25,8 @@ After a drop from 20 to 1.5 Mbit/s the viewer stayed live, but fell to audio alo
 for 5.8 to over 10 s. Making audio a last resort, after 2 s below the rate of 360p, cut the freezes to
 1.8 to 4.7 s but stalled in all eight drops, so it was reverted. A trace showed the cause: three or four
 relays push the same parts, because each looks late on a full downlink.
+
+A run of five minutes at 1.5 Mbit/s, beside the browser tests, was live throughout, but had audio alone
+for 34 s. Its three drops lost the picture for 6.4 to 8.8 s, and one stalled. Full quality returned after
+7.7, 8.6 and 12.8 s. Five joins took 2.9, 3.2, 3.5, 3.5 and 6.3 s, of which the verifier's download is
+about 1.8 s (calculated).
