@@ -182,6 +182,17 @@ fn watch_outlasts_relays_that_do_not_answer_at_its_start() {
 }
 
 #[test]
+fn watch_outlasts_relays_that_are_down_at_its_start() {
+    let mut cluster = Cluster::start(3, 3);
+    let _publisher = cluster.spawn_publisher("publisher", &["--synthetic"]);
+    (0..3).for_each(|index| cluster.kill_relay(index));
+    let viewer = cluster.spawn_viewer("viewer", &[]);
+    assert_eq!(viewer.wait_for_events("stall", 1)["reason"], "unreachable");
+    (0..3).for_each(|index| cluster.restart_relay(index));
+    viewer.wait_for_events("play", 1);
+}
+
+#[test]
 fn events_pipe_without_a_reader_blocks_neither_playback_nor_shutdown() {
     let cluster = Cluster::start(3, 3);
     let _publisher = cluster.spawn_publisher("publisher", &["--synthetic"]);

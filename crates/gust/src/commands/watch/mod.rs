@@ -60,7 +60,7 @@ pub async fn run_watch(args: WatchArgs) -> anyhow::Result<()> {
     }
     let (link, mut config) = args.viewer.resolve_config().await?;
     let mut shutdown = ShutdownSignal::new()?;
-    let mut reporter = Reporter::new(args.events.as_deref())?;
+    let mut reporter = Reporter::new(args.events.as_deref(), config.is_pinned)?;
     let mut output = match (&args.output, &args.hls) {
         (None, Some(_)) => Output::default(),
         (path, _) => Output::open(path.as_deref())?,

@@ -11,8 +11,8 @@ use serde_json::json;
 
 use crate::events::EventWriter;
 
-/// It is an error if every relay refuses the connection within this time of the start. Later it is an
-/// outage, and so is silence, which may be overload.
+/// It is an error if `--only-relay` refuses the connection within this time of the start. Later it is an
+/// outage, and so are silence and the refusal of a whole network, which may be restarting.
 const STARTUP_DURATION: Duration = Duration::from_secs(6);
 
 pub struct Reporter {
@@ -20,15 +20,18 @@ pub struct Reporter {
     /// Hidden unless standard error is a terminal.
     status_line: ProgressBar,
     started_at: Instant,
+    /// `--only-relay` was given.
+    is_pinned: bool,
     played_bytes: Option<u64>,
 }
 
 impl Reporter {
-    pub fn new(events_path: Option<&Path>) -> anyhow::Result<Self> {
+    pub fn new(events_path: Option<&Path>, is_pinned: bool) -> anyhow::Result<Self> {
         Ok(Self {
             events: EventWriter::create(events_path)?,
             status_line: ProgressBar::new_spinner(),
             started_at: Instant::now(),
+            is_pinned,
             played_bytes: None,
         })
     }
@@ -153,7 +156,7 @@ impl Reporter {
         let is_startup =
             self.played_bytes.is_none() && self.started_at.elapsed() < STARTUP_DURATION;
         let is_final = match warning {
-            ViewerWarning::Unreachable => !watcher.has_silent_relay(),
+            ViewerWarning::Unreachable => self.is_pinned && !watcher.has_silent_relay(),
             warning => warning == ViewerWarning::NotAdmitted,
         };
         if is_startup && is_final {
