@@ -24,7 +24,7 @@ use crate::scenario::Scenario;
 use crate::workload::Plan;
 
 /// Version of these messages.
-pub const PROTOCOL_VERSION: u32 = 1;
+pub const PROTOCOL_VERSION: u32 = 2;
 /// Hosts may be started this long before their coordinator.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(600);
 const CONNECT_RETRY_INTERVAL: Duration = Duration::from_millis(500);
