@@ -20,6 +20,6 @@ viewers of one channel were scattered over many relays.
 ## What remains
 
 The bound on a viewer's messages, 1.5 times the healthy rate plus one join in any 10 s, is missed by the
-worst of 400 viewers: 82 to 123 messages against about 63, in `scenarios/resilience` (simulated). Dials stay
+worst of 400 viewers: 76 to 86 messages against 61 to 68, in `scenarios/resilience` (simulated). Dials stay
 within their bound. Up to 60% of those messages show chain ends to every link, for fork detection. A stall
 leaves three or four ends, and a search adds links. Showing fewer would weaken that guarantee.

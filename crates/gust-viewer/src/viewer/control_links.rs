@@ -28,6 +28,8 @@ const RECONNECT_PERIOD: Duration = Duration::from_secs(5);
 const URGENT_RECONNECT_INTERVAL: Duration = Duration::from_millis(1600);
 /// Links to earlier sources beyond the target. Further ones take the slots of lost bootstrap relays.
 const EXTRA_SOURCE_LINK_COUNT: usize = 2;
+/// Relays whose turn to be redialled is remembered.
+const MAX_REDIALLED_COUNT: usize = 64;
 /// Shortest interval between requests for more relays.
 const DISCOVERY_INTERVAL: Duration = Duration::from_millis(500);
 /// Each sample that names no new relay doubles that interval, up to this many times.
@@ -57,7 +59,8 @@ pub(super) struct ControlLinks {
     /// The first disconnected relays that delivered parts of this session, bootstrap relays aside.
     past_sources: Vec<Advertisement>,
     next_reconnect_at: Instant,
-    reconnect_count: usize,
+    /// The relays that those dials went to, the least recently first.
+    redialled: Vec<AddressKey>,
     /// Those dials since the viewer became starved.
     urgent_count: usize,
     /// When the idle links were last shown a header.
@@ -123,6 +126,14 @@ impl ControlLinks {
 
     pub fn end_session(&mut self) {
         self.past_sources = Vec::new();
+    }
+
+    fn record_redial(&mut self, address: AddressKey) {
+        self.redialled.retain(|&other| other != address);
+        if self.redialled.len() == MAX_REDIALLED_COUNT {
+            self.redialled.remove(0);
+        }
+        self.redialled.push(address);
     }
 
     fn is_past_source(&self, link: &Link) -> bool {
@@ -227,21 +238,27 @@ impl Pool {
         }
     }
 
-    /// Dials the next of the known relays that have no responsive link.
+    /// Dials the known relay without a responsive link that was redialled least recently. Among those
+    /// that never were, one with a silent link comes last.
     fn reconnect_known_relay(&mut self, now: Now, is_urgent: bool) {
         let contacts = self.list_lost_relays(now.instant, is_urgent);
-        let first = self.control_links.reconnect_count;
-        let chosen = (first..first + contacts.len())
-            .find(|index| self.is_available(now.instant, &contacts[index % contacts.len()]));
+        let redialled = &self.control_links.redialled;
+        let chosen = (contacts.iter())
+            .filter(|contact| self.is_available(now.instant, contact))
+            .min_by_key(|contact| {
+                let address = AddressKey::new(&contact.address);
+                let turn = redialled.iter().position(|&other| other == address);
+                (turn, self.count_links(|link| link.address == address))
+            });
         let target = self.control_link_target();
         let is_cut_off = self.count_links(|link| link.is_unresponsive(now.instant)) * 2 > target;
         let mut interval = REDIAL_DELAY;
-        if let Some(index) = chosen {
-            let contact = contacts[index % contacts.len()].clone();
+        if let Some(contact) = chosen.cloned() {
+            self.control_links
+                .record_redial(AddressKey::new(&contact.address));
             let is_bootstrap = self.config.bootstrap.contains(&contact);
             let link = self.open_link(now.instant, contact, None);
             (link.is_bootstrap, link.has_served) = (is_bootstrap, !is_bootstrap);
-            self.control_links.reconnect_count = index + 1;
             self.control_links.urgent_count += 1;
             // A partition may have left only relays that have no link, so each gets an early first dial.
             interval = if is_urgent && is_cut_off && self.control_links.urgent_count < target * 2 {
