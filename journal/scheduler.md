@@ -43,9 +43,9 @@ gaps, and every node's code differs, so this is not a measure of the scheduler a
 
 | | 0.4.0 | Now |
 |---|---|---|
-| p99, worst cohort (geometric means) | 1,117 ms, 1,490 ms | **1,184 ms, 1,697 ms** |
-| Viewer time not live | 0.042% | 0.038% |
-| Seeds with an outage, over 1 s, over 5 s | 16, 4, 0 | 16, **10, 2** |
+| p99, worst cohort (geometric means) | 1,117 ms, 1,490 ms | **1,190 ms, 1,708 ms** |
+| Viewer time not live | 0.042% | **0.056%** |
+| Seeds with an outage, over 1 s, over 5 s | 16, 4, 0 | 15, **9, 3** |
 
 The goals of 400 ms for a pause, and of an outage in under 2% of seeds, are missed.
 
@@ -60,9 +60,10 @@ from 0.133% to about 0.04%. Four seeds in ten still have a gap.
 |---|---|
 | Trials without backoff | 23 of 40 seeds with an outage: on a full link a standby's headers are always earlier |
 | Skipping to the edge after a stall of 1.3 to 2.1 s | 0.4% to 0.7% not live |
+| Ending a race after two late duplicates, for a real link on which several pushes never settle | No gain, and two path tests fail. The real case is open |
 | No hedge while the link is full; one hedge at a time; no overtaking | No change |
 
 ## Size
 
-The live viewer had 180 named constants in 6,961 lines. It has 113 in 8,070, and the scheduler 20 in 1,141.
+The live viewer had 180 named constants in 6,961 lines. It has 115 in 8,125, and the scheduler 20 in 1,141.
 Renditions, stall reasons and first contact are new, so the aim of fewer lines is missed.
