@@ -469,8 +469,8 @@ impl Pool {
             link.is_bootstrap = addresses.contains(&link.address);
         }
         self.control_links.bootstrap_dial_count = 0;
+        // Colluders may have led the search to spend all but the reserve of the retry budget.
         while self.count_links(|link| link.is_bootstrap) < addresses.len()
-            && self.has_spare_retry(now)
             && self.dial_bootstrap(now)
         {}
     }

@@ -185,6 +185,7 @@ impl Introduction {
     }
 
     /// Returns the most control links to dial for now, since only introducers could supply more.
+    /// While there is a limit, lost relays are not redialled either.
     pub fn limit_links(&mut self, now: Instant) -> Option<usize> {
         if self.remaining.is_some() {
             return None;
@@ -200,7 +201,11 @@ impl Introduction {
         };
         let has_few =
             self.cached.is_empty() && usize::from(self.candidate_count) <= MAX_CONTACT_COUNT;
-        (has_few && is_waiting).then_some(FIRST_INTRODUCER_COUNT)
+        if has_few && is_waiting {
+            return Some(FIRST_INTRODUCER_COUNT);
+        }
+        // A dial beyond the first ones would send every viewer to the link's relays.
+        (elapsed < SEARCH_STEP_DURATION * 2 || !self.answered.is_empty()).then_some(usize::MAX)
     }
 
     pub fn is_complete(&self) -> bool {

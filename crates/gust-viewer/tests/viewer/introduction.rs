@@ -123,3 +123,26 @@ fn a_viewer_that_only_one_slow_colluder_answered_soon_asks_the_others() {
             .is_some()
     );
 }
+
+#[test]
+fn a_viewer_whose_seeds_answer_never_dials_the_relays_of_its_link() {
+    let mut harness = Harness::new(30, |_| {});
+    let contacts: Vec<_> = (harness.relays.iter())
+        .map(|relay| gust_wire::Contact::from_relay(&relay.advertisement))
+        .collect();
+    let mut config = ViewerConfig::new(&gust_wire::Network {
+        authorities: [harness.relays[0].advertisement.certificate.authority].into(),
+        bootstrap: contacts[..2].to_vec(),
+        ..Default::default()
+    });
+    config.known_peers.seeded.push(contacts[2..].into());
+    harness
+        .relays
+        .iter_mut()
+        .for_each(|relay| relay.latency_ms = 20);
+    harness.viewer = gust_viewer::Viewer::new(config, [7; 32]);
+    harness.watch_for(1000);
+    assert_eq!(harness.viewer.state(), ViewerState::Live);
+    assert_eq!(harness.dialled.len(), 5);
+    assert!(list_connected(&harness)[0] >= 2);
+}
