@@ -50,3 +50,19 @@ trusted roster size, which a link does not have.
 
 The simulator shows no gain from the last change. With one, a half and a quarter of a core for the five, its join p99 is
 1.2, 9.3 and 28 s before and after. A simulated relay knows its own load, and refuses viewers that a descheduled process accepts.
+
+## `gusthaven-600` still fails
+
+Simulated, seed 1, one run each. The builds differ in other changes too.
+
+| Build | Live share | Worst cohort p99 | Raiders' join p99 |
+|---|---|---|---|
+| First version | 97.21% | Infinite | 5.8 s |
+| With `Introduced` | 99.41% | Infinite | 17.6 s |
+| With prompt later introducers | 99.886% | 1,352 ms | 2,032 ms |
+| Without a sixth dial, which had sent every viewer to a relay of its link | 99.866% | 1,384 ms | 2,163 ms |
+
+The last change protects the link's relays and gained nothing here. Raiders are 99.999% live. The loss is among
+viewers that start during the warm-up: in the traces read, honest seeds refused them as busy and only colluders
+answered, and they then stalled for 15 to 40 s. Why the later introducers do not free them sooner was not established. The retry
+budget, spent on colluders' referrals, is the suspect. `gusthaven` itself and other seeds were not run.
