@@ -17,7 +17,7 @@ with its own recorder ([docs/audit.md](../docs/audit.md)). All figures are from 
 ## Runs
 
 Separate machines: 20 of two cores with 40 relays, and 4 of five cores with the clients, on a virtual
-network. Up to five scenarios shared them. Round 1 had a round trip of about 3 ms; later rounds added
+network. Up to six scenarios shared them. Round 1 had a round trip of about 3 ms; later rounds added
 20 to 30 ms each way. Recovery is observed for 14 s.
 
 | Round | Commit | Scenario | Result |
@@ -33,11 +33,17 @@ network. Up to five scenarios shared them. Round 1 had a round trip of about 3 m
 | | | `overload` | Safe; finding 3. The power cut was scheduled too late, so this run tested only SIGKILL |
 | 3 | c2a7ff2 | `mixed`, seeds 2 to 5 | Finding 1 (seed 3), 2 (all) and 4 |
 | | | `overload`, with power loss | Safe; finding 3 |
+| Repeat | 7e709d4 | `outages`, `keys`, `upgrade`, `copies`, `shards`, `mixed` with seed 1 | Passed |
+| | | `mixed`, seed 3 | **Failed:** finding 1, in 2 of 24 rewinds |
+| | | `overload`, with power loss | Safe; **missed** timeliness, finding 3 |
+
+The repeat used the same schedules with fresh keys. Seeds 2, 4 and 5 were not repeated, for lack of time.
+Every `upgrade` started on b56a10d.
 
 In these runs no viewer received a wrong byte, an undeclared gap, stale bytes as `live`, a false mark or
 a thief's part after its revocation.
 
-## Findings
+## Findings of rounds 1 to 3
 
 1. **A rewind skipped saved video, and gave the reason `restart`** (2 of 120 rewinds). It reached
    segments of a revoked key about when their vouch was published, and declared the gap 4 s or more after the
@@ -49,6 +55,23 @@ a thief's part after its revocation.
    fits only five streams here, which is harsher than a real deployment.
 4. **Recoveries over 5 s in `mixed`:** 12 of 360 viewers, all but one by under 1 s. The longest was
    9.2 s, for a thief's viewer after a partition.
+
+## The repeat
+
+| Finding | On 7e709d4 |
+|---|---|
+| 1 | Open. Both rewinds skipped four saved segments, 2.5 and 4.3 s after the vouch. No data was lost |
+| 2 | Fixed by f79a25e. No viewer exited |
+| 3 | Open. 8 of 40 established viewers stalled, for 6.2% of the cohort's time. Goodput was 230 to 300 Mbit/s. After the power loss, recovery took 1.7 s at the median and over 14 s for some `--lossless` viewers; one fetch of eight took 12 s; 2 of 32 relays answered `gust status` as busy; both running publishers had not exited 15 s after their input ended |
+| 4 | Not seen in 144 viewers |
+
+| Outside `overload`, the worst case | Seconds |
+|---|---|
+| Live again after all relays were paused, starved, restarted or partitioned | 3.7, 0.8, 4.3, 4.2 |
+| Age of a part released as `live` | 4.6 |
+| Revocation at a viewer, and mark after a fork | 2.1, 1.2 |
+| Fetch after the loss of every plain holder and three other relays | 1.6 |
+| Time not live during the rolling restart | 0 |
 
 ## Errors of the recorder
 
