@@ -135,3 +135,67 @@ although it was not wrong. `59951bd` restores it. The test and its scripted rela
 
 `fork_of_two_fragments_…`, new in `d071954`, was relaxed by `169f036`: the library may return a truncated branch
 if it flags it. `gust fetch` still refuses that branch, and the checker still reports a prefix of a saved segment.
+
+## Since 0.4.0
+
+A model that had made none of the changes read them, from `cf5a3b9` through `7e709d4`. The verdicts come from
+reading alone: no test was run, and nothing was restored. The review is incomplete; see [what was not read](#not-read).
+
+### Looser, and not justified
+
+These are open.
+
+| Change | Why it is not as strict | Correction |
+|---|---|---|
+| `outage-small.toml`: `warmup_s` from 4 to 12 after a failure (`7ed0d98`) | The old file was wrong to judge P5b during the starvation from 10 s. The new one also drops the healthy time from 4 to 10 s, so no liveness is judged before the pause | Restore 4, and excuse only the starvation |
+| Seven files in `scenarios/resilience/`: 20 to 25 relays, or 18 to 24 (`0ca0b33`) | Wide storage needs 24 relays, but each kept its cores and the load is unchanged. The network has 25% or 33% more CPU and bandwidth, which the shards' cost offsets by a share that was not checked. Recovery times before and after do not compare | Scale `cores` and `mbit_s` down |
+| `an_unwatched_fork_marks_every_relay_and_late_viewers_until_a_revocation` | The output must end with the restored input instead of equalling it. Only the rewinding viewer needs that, but it applies to all. `check_safety` still runs | Keep the equality for the other viewers |
+| 22 unit tests of the publisher's delivery deleted, and 7 of its homes reduced to 5 (`a74e575`) | Judged by name only. Most pinned hedges and trials, which one queue replaced. Some state outcomes that no present test names: a withheld part of an unproven home reaches every home in 1,600 ms; a narrowed uplink is noticed in 2 s; a distant home in slow start is not slow; a full disk gets a substitute on a saturated uplink | Restate those four as tests of the publisher |
+
+### New checks that bind less than they appear to
+
+| Check | Limit |
+|---|---|
+| `loaded_network_recovers_from_a_pause_of_every_relay` | It asserts `recovery_s` and `unsaved_share`, but not `report.passed`. A safety violation in `pause.toml` would not fail it |
+| The bound on work, `check/work.rs` | No test holds the product to it, and the lab's author reports that most resilience files exceed it. It has the intended form: 1.5 times the healthy rate over any 10 s, plus a rejoin. It is generous in four ways. The rate is the higher of the role's and the node's own. A relay that sheds load keeps the allowance of its healthy load. Background work counts only on a relay above 95% CPU, and so never for a viewer or streamer. Malicious behaviour does not end the healthy period, so the work that it causes before the first other fault enters the baseline |
+| Dials, from 1/s to each role's retry budget (`7ed0d98`) | Looser, and accepted: the bound concerns messages and signature checks. The budgets are copied constants |
+| `wide-storage.toml`: `saved_lost_share_max` moved to `[goals]` (`efdb481`) | `[pass]` has no such key, so the old file was invalid. But goals are only reported, and P4's check does not know shards, so the scenario passes if colluders lose segments. `cli/wide_storage.rs` tests shards on real relays |
+| `isolated_viewer_share` | It is reported, but no criterion bounds it |
+
+### The checker
+
+| Change | Verdict |
+|---|---|
+| Branches must meet only while both holders reach an honest witness, and within 30 s if none was reachable at first | **Looser**, and accepted: the promise was revised |
+| P3 and P6 excuse a viewer from a link while all its connections are malicious | **Looser**, and accepted for the same reason |
+| A vouched part plays although its key is revoked or compromised | **Looser**, and accepted. The vouch must be earlier and unrevoked, and one for a rival's part is a violation |
+| A gap is charged when its media would have been displayed (`1b36275`, `916d170`) | Accepted. The length is the same, and the old rule charged time before the fault. **Slightly looser** where that time is after the viewer has left |
+| Recovery: 99% of viewers with an honest path are live and stay so | New and sound. It allows no grace, but measures only the last timed event, and ignores the slowest 1% |
+| Soundness of marks, expiry of the streamer's own key, leaving a revoked chain, a clock step that ends, restarts, seeds as an honest path | Stricter |
+| P4's fault budget counts relays that are cut off, instead of excusing every partition | Stricter for partitions. The other cases were not compared one by one |
+
+### Tests and scenarios
+
+| Test | Verdict |
+|---|---|
+| Six tests in `substitutes.rs` demand the proof 10 s after an outage of the homes instead of during it | **Looser**, and accepted: the promise was revised, and 10 s at every relay is stricter than its 30 s |
+| `checkpoints.rs`, `comparison.rs`, `floods.rs` | As strict for the new messages. The replay test's lower bound fell from 200 to 40, with the same upper bound. The flood's rival must be found sooner |
+| Fetches of a fragment need a seal; three tests that returned one without it were inverted, sealed or deleted | **Looser**, and accepted, since a receipt now needs a seal. A fragment that 0.4.0 saved without an endorsement is no longer returned as a segment |
+| A vouch replaces votes and `prefers_rival` in the fork tests | Accepted. No test still demands the saved branch of a fork that has no vouch |
+| `three_silent_domains_may_hide_…` | **Looser**, and accepted with a caveat. With one or two silent homes the tail is `BeyondHead` instead of `Unreachable`. If the third acker lies, a saved tail is reported as not found |
+| `a_range_that_spans_a_revocation_…`, `altered_and_revoked_…`, `each_failed_fetch_…`, the torn spool files | As strict or stricter for the new behaviour |
+| The publisher's push order `[0, 1, 5]` became any rising order that ends at 5 | **Looser**, and accepted. Both tests bound the latency |
+| Viewer: `skip_reaches_…`, `replaced_source_…`, `part_that_arrives_late_…`, `postdated_part_…` | Accepted. They pinned replaced rules, and the outcomes remain asserted. `replaced_source_…` is **looser**: it allows a second pusher |
+| The transport's busy refusal and worker tests; the simulator's base scenario keeps `bootstrap = "random"` | As strict |
+| `playback.test.ts` | Stricter in Chromium. Firefox is new, and may miss three last frames |
+| `smoke.toml`, `viewers-over-cpu.toml`, `channels-over-cpu.toml` | Stricter |
+| The simulator's CPU model and start times | The regression seeds no longer replay the runs for which they were kept |
+
+### Not read
+
+The shared test harnesses and scripted relays; the inline unit tests of gust-media, gust-net, gust-swarm and
+gust-publisher; the changed tests of gust-media, gust-store and gust-wire, and `cli/network.rs`; the replacement for
+`later_part_does_not_replace_a_source_…`; the lab's malicious behaviours; the fuzz targets; and the other browser
+tests. The author of `encoders.test.ts`, which is new, reports narrowing it to the cases that pass: a still of 2 s
+instead of 8 s, fewer cases in Firefox, and no assertion on gaps. That is **looser**, and the removed cases should be
+presumed to fail.
