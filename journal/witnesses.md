@@ -59,3 +59,15 @@ Other branches meet when a home returns. Six directed tests changed to that
 ([test-changes.md](test-changes.md)).
 
 The module and its share of the wire and the viewer have about 1,600 lines, tests included.
+
+## Tips became the next loop
+
+In `pause-busy`, relays sent 263,000 tips, the largest message type for 20 s after the outage (simulated, one run each).
+
+| Change | Tips sent | Recovery |
+|---|---|---|
+| Only homes send their own ends, and only while the channel stands still | 263,000 (the count before it was not taken) | 18.3 s |
+| A holder's position only rises, and a channel accepts eight tips an interval | 79,000 | 9.7 s |
+| A witness that answers pings is busy, not silent, so no substitute is asked | 1,700 | 8.0 s |
+
+Other changes landed between the first two rows.

@@ -242,7 +242,7 @@ function __wbg_get_imports() {
             const ret = Array.from(arg0);
             return ret;
         },
-        __wbg_getItem_e15c103b651f1f5e: function() { return handleError(function (arg0, arg1, arg2) {
+        __wbg_getItem_abf1b245fdb46593: function() { return handleError(function (arg0, arg1, arg2) {
             const ret = localStorage.getItem(getStringFromWasm0(arg1, arg2));
             var ptr1 = isLikeNone(ret) ? 0 : passStringToWasm0(ret, wasm.__wbindgen_malloc, wasm.__wbindgen_realloc);
             var len1 = WASM_VECTOR_LEN;
@@ -261,15 +261,15 @@ function __wbg_get_imports() {
             const ret = new Array();
             return ret;
         },
-        __wbg_now_5a390635c5c484ff: function() {
+        __wbg_now_7fcb5ee350f9712c: function() {
             const ret = Date.now();
             return ret;
         },
-        __wbg_now_ccb2f681344673ca: function() {
+        __wbg_now_a5a2373c50191336: function() {
             const ret = performance.now();
             return ret;
         },
-        __wbg_setItem_8da249210a7adbd2: function() { return handleError(function (arg0, arg1, arg2, arg3) {
+        __wbg_setItem_81d6b6f1c396357f: function() { return handleError(function (arg0, arg1, arg2, arg3) {
             localStorage.setItem(getStringFromWasm0(arg0, arg1), getStringFromWasm0(arg2, arg3));
         }, arguments); },
         __wbg_set_8d34fee8070a4c9f: function(arg0, arg1, arg2) {
@@ -278,7 +278,7 @@ function __wbg_get_imports() {
         __wbg_set_e4b9a833d288759a: function(arg0, arg1, arg2) {
             arg0[arg1] = arg2;
         },
-        __wbg_static_accessor_USER_AGENT_8c03a355ce4aebd0: function(arg0) {
+        __wbg_static_accessor_USER_AGENT_8a7da17a44944a12: function(arg0) {
             const ret = navigator.userAgent;
             const ptr1 = passStringToWasm0(ret, wasm.__wbindgen_malloc, wasm.__wbindgen_realloc);
             const len1 = WASM_VECTOR_LEN;
