@@ -90,3 +90,20 @@ All simulated.
 | Skip each part that a newer keyframe supersedes | Holes, and a second stall |
 | Admit to 90% of peak rates, always | `gusthaven-60`, seed 22: joins took 3.7 s, and two properties failed |
 | Drop the newest viewers when overcommitted | They returned at once and displaced others: established viewers were live 47 to 56% of the time |
+
+## Real runs on idle and separate machines
+
+One run each. A 10 s pause of 40 relays on shared cores of an idle 32-core machine, with 200 channels and 2,000 viewers:
+
+| Commit | Relay cores | CPU before, 30 s after | Recovery |
+|---|---|---|---|
+| 34e2e62 | 12 | 52%, 100% | 6 s; 4 s after a 60 s pause |
+| 34e2e62 | 5 | 86%, 100% | Never: 97% live, then 88% |
+| b56a10d | 7 | 81%, 100% | 7 s |
+| 0ca0b33, with shards | 12 | 72%, 68% | 4 s |
+| 0ca0b33, with shards | 8 | 76%, 78% | 5 s |
+
+On 40 one-core machines, `machines-40.toml` as written saturated the relays' machines before its fault (tunnels and
+steal time took three quarters of each core), so those runs say nothing of recovery: it never reached 99%. With 1,500
+viewers and 100 channels, daf29d3 recovered in 3.6 s from a pause, 6.2 s from starvation, 9.1 s from a restart, 3.9 s
+from a partition and at once from a region's power loss. Viewers and streamers exceeded the bound on work in each.

@@ -380,4 +380,8 @@ fn loaded_network_recovers_from_a_pause_of_every_relay() {
     let report = simulate(include_str!("../../../../scenarios/resilience/pause.toml"));
     assert!(report.figures.recovery_s.unwrap() <= 5.0, "{report}");
     assert_eq!(report.figures.unsaved_share, Some(0.0), "{report}");
+    // Viewers still exceed the bound on work, which is the only violation allowed here.
+    for violation in &report.violations {
+        assert!(violation.message.starts_with("work_ratio"), "{report}");
+    }
 }

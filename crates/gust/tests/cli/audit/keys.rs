@@ -83,7 +83,11 @@ fn an_unwatched_fork_marks_every_relay_and_late_viewers_until_a_revocation() {
         // The new key vouches for what the same encoder signed before, and only a rewind plays that.
         let (record, broadcasts) = (ViewerRecord::read(&cluster, name), [&restored, &forked]);
         record.check_safety(&broadcasts[..if name == "rewind" { 2 } else { 1 }]);
-        assert!(record.output.ends_with(&restored.input));
+        if name == "rewind" {
+            assert!(record.output.ends_with(&restored.input));
+        } else {
+            record.check_output(&restored.input);
+        }
     }
 }
 
