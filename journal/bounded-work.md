@@ -102,6 +102,7 @@ One run each. A 10 s pause of 40 relays on shared cores of an idle 32-core machi
 | b56a10d | 7 | 81%, 100% | 7 s |
 | 0ca0b33, with shards | 12 | 72%, 68% | 4 s |
 | 0ca0b33, with shards | 8 | 76%, 78% | 5 s |
+| fdcc7c1, seeds 1 to 3, on another machine | 12 | 57 to 69%, 80 to 83% | 3, 2 and 2 s |
 
 On 40 one-core machines, `machines-40.toml` as written saturated the relays' machines before its fault (tunnels and
 steal time took three quarters of each core), so those runs say nothing of recovery: it never reached 99%. With 1,500
