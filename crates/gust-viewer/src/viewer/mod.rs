@@ -1,14 +1,16 @@
 //! The viewer state machine.
 //!
 //! [`Viewer`] owns what outlives a channel switch: the [`pool`] of connections and the revocation
-//! state. A [`session`] owns the rest. It verifies messages, orders parts in the [`timeline`], finds
-//! relays in [`search`], assigns parts to them in [`delivery`], and judges its state in [`liveness`].
+//! state. A [`session`] owns the rest. It verifies messages in the [`authenticator`], obtains parts
+//! through [`supply`], orders them in the [`timeline`], and judges its state in [`liveness`].
 
 mod adaptation;
 mod arrivals;
+mod authenticator;
 mod backfill;
 mod challenge;
 mod clock;
+mod context;
 mod control_links;
 mod delivery;
 mod diagnosis;
@@ -30,6 +32,7 @@ mod search;
 mod session;
 mod status;
 mod subscription;
+mod supply;
 mod timeline;
 mod timer_lag;
 mod window;
@@ -45,9 +48,10 @@ use gust_wire::{
 };
 
 use self::clock::PublisherClock;
+use self::context::Context;
 use self::events::EventQueue;
 use self::pool::{Pool, REDIAL_DELAY, REJECTION_BACKOFF};
-use self::session::{Context, Session};
+use self::session::Session;
 pub use self::status::{ChannelState, ChannelStatus, StatusQuery};
 use self::timeline::Timeline;
 use crate::{

@@ -53,32 +53,31 @@ impl Witness {
             .max_by_key(ConflictProof::lower_serial)
     }
 
-    /// Records an unrevoked header, and returns whether it is to be shown.
+    /// Records an unrevoked header.
     pub fn insert_header(
         &mut self,
         now: Now,
         header: &VerifiedHeader,
         relevance: Relevance,
         timeline: &Timeline,
-    ) -> bool {
+    ) {
         let next = (timeline.window.iter_from(header.position).next()).map(|slot| &slot.header);
         if next == Some(header) || self.last_shown.as_ref() == Some(header) {
-            return false;
+            return;
         }
         if let Some(history) = &mut self.history {
             // Several relays can replay one header, and its first copy was recorded.
             if relevance == Relevance::Unplayable && history.contains(header) {
-                return false;
+                return;
             }
             history.insert_header(now, header);
         }
         if relevance == Relevance::Tip {
-            return false;
+            return;
         }
         let has_successor = next.is_some_and(|next| next.previous == Some(header.link()));
         self.waiting
             .insert_header(now.instant, header, relevance, has_successor);
-        true
     }
 
     pub fn remove_revoked(&mut self, floor: u64) {

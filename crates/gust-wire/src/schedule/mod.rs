@@ -4,17 +4,22 @@
 //! assignment that misses its deadline is hedged at the peer with the earliest expected arrival. The
 //! first to deliver wins, and the loser is cancelled. `journal/scheduler.md` has the measurements.
 
+mod assignment;
+mod demand;
+mod downlink;
 mod estimate;
 mod peer;
 #[cfg(test)]
 mod tests;
 
 use std::collections::VecDeque;
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use gust_log::{MAX_PART_LENGTH, Position};
 
+use self::assignment::{Assignment, Kind, REQUEST_LIFETIME};
+pub use self::demand::{Action, Arrival, Demand, Want};
+use self::downlink::{Downlink, MAX_CREDIT, get_transfer_limit};
 pub use self::estimate::PeerEstimate;
 pub use self::peer::Peer;
 use crate::{ConnectionId, Instant, RetryBudget};
@@ -23,17 +28,8 @@ use crate::{ConnectionId, Instant, RetryBudget};
 const LAST_POSITION: Position = Position::new(u64::MAX, u16::MAX);
 /// Time beyond an expected arrival, for jitter and for a part that was forwarded out of order.
 const SLACK: Duration = Duration::from_millis(100);
-/// Peers must together deliver a backlog at this percentage of the stream's rate. A usable path carries
-/// 150%, so the receiver's own link is never taken for a slow peer.
-const MIN_RATE_PERCENT: u32 = 120;
 /// Round trips from a request until a new connection has reached several times the stream's rate.
 const SLOW_START_ROUND_TRIP_COUNT: u32 = 6;
-/// This many parts in a row above that rate are no coincidence.
-const FULL_LINK_PART_COUNT: u8 = 3;
-/// The most time that fast or competing parts earn for a pause.
-const MAX_CREDIT: Duration = Duration::from_millis(300);
-/// A peer keeps a request for parts that it lacks for a little longer. It may then be asked again.
-const REQUEST_LIFETIME: Duration = Duration::from_secs(2);
 /// Retries that requests leave for finding a source, which matters more than a skipped part.
 const REQUEST_RESERVE: u64 = 2;
 /// A standby that is on average this much earlier than the source gets a trial. It bounds what a
@@ -42,64 +38,6 @@ const MIN_GAIN: Duration = Duration::from_millis(170);
 /// A source with this many more misses than a standby is replaced although it delivers.
 const MAX_MISS_COUNT: u8 = 2;
 
-/// Consecutive parts that are announced and missing.
-#[derive(Clone, Debug)]
-pub struct Want {
-    /// The positions.
-    pub positions: RangeInclusive<Position>,
-    /// When a header first showed that they exist.
-    pub announced_at: Instant,
-    /// The length of one of them.
-    pub length: u32,
-    /// How long that length lasts at the stream's mean rate.
-    pub duration: Duration,
-    /// No held part lies between this and the preceding want.
-    pub is_adjacent: bool,
-}
-
-/// A verified part that a peer sent.
-#[derive(Clone, Copy, Debug)]
-pub struct Arrival {
-    /// Its position.
-    pub position: Position,
-    /// The position after it.
-    pub next_position: Position,
-    /// See [`Want::announced_at`].
-    pub announced_at: Instant,
-    /// Its length.
-    pub length: u32,
-    /// See [`Want::duration`].
-    pub duration: Duration,
-    /// It was missing.
-    pub is_new: bool,
-}
-
-/// What the receiver lacks.
-#[derive(Clone, Copy, Debug)]
-pub struct Demand<'a> {
-    /// In position order.
-    pub wants: &'a [Want],
-    /// The position after the highest held part, or `None` if a push should start at a keyframe.
-    pub frontier: Option<Position>,
-    /// The position after the highest announced part.
-    pub edge: Option<Position>,
-    /// No deadline passes before this time, because the receiver itself was late.
-    pub excused_until: Instant,
-}
-
-/// A message to send to a peer.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Action {
-    /// Subscribe to parts, from this position or else from the newest keyframe.
-    Push(Option<Position>),
-    /// Subscribe to headers instead.
-    StopPush,
-    /// Request these parts.
-    Request(RangeInclusive<Position>),
-    /// Withdraw every request for these parts.
-    Cancel(RangeInclusive<Position>),
-}
-
 /// Assigns the parts of one channel to peers. Drain [`Scheduler::poll_action`] after each call.
 #[derive(Debug, Default)]
 pub struct Scheduler {
@@ -107,50 +45,12 @@ pub struct Scheduler {
     /// The oldest first.
     assignments: Vec<Assignment>,
     actions: VecDeque<(ConnectionId, Action)>,
-    /// When a link of `MIN_RATE_PERCENT` would have carried the parts so far, and when the last arrived.
-    paced_at: Instant,
-    received_at: Instant,
-    /// When a part last arrived so soon after another that the link may be full.
-    saturated_at: Instant,
-    /// How many parts in a row have, as of then.
-    prompt_count: u8,
-    /// The interval between the last two parts of such a run: the link's time for one part.
-    transfer_time: Duration,
+    downlink: Downlink,
     /// Until when duplicates are expected, because they were in flight at a cancellation.
     draining_until: Instant,
     trial_count: u8,
     /// When a push last started or won.
     pushed_at: Instant,
-}
-
-#[derive(Debug)]
-struct Assignment {
-    connection: ConnectionId,
-    kind: Kind,
-    start: Position,
-    /// The positions that the peer has yet to send.
-    first: Position,
-    last: Position,
-    asked_at: Instant,
-    /// When the peer last sent one of them that was missing.
-    progressed_at: Option<Instant>,
-    is_overdue: bool,
-    /// A push's held parts before this position have been withdrawn.
-    trimmed_until: Position,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Kind {
-    Request,
-    /// It ends when an older push resumes.
-    Push,
-    /// A push that competes with a working one until `ends_at`. It wins with a missing part, or with a
-    /// duplicate that is at most `tolerance` late. It loses with one that is `max_wait` late.
-    Trial {
-        ends_at: Instant,
-        tolerance: Duration,
-        max_wait: Duration,
-    },
 }
 
 impl Scheduler {
@@ -325,20 +225,7 @@ impl Scheduler {
                         || assignment.is_overdue
                         || assignment.progressed_at.is_none()
                 });
-            let paced_at = self.paced_at + get_transfer_limit(arrival.duration);
-            self.paced_at = paced_at.clamp(
-                if is_restart { now } else { paced_at.min(now) },
-                now + MAX_CREDIT,
-            );
-            let previous_at = std::mem::replace(&mut self.received_at, now);
-            if now - previous_at <= get_transfer_limit(arrival.duration) {
-                let is_run = std::mem::replace(&mut self.saturated_at, now) == previous_at;
-                self.prompt_count =
-                    (self.prompt_count * u8::from(is_run) + 1).min(FULL_LINK_PART_COUNT);
-                if self.prompt_count == FULL_LINK_PART_COUNT {
-                    self.transfer_time = now - previous_at;
-                }
-            }
+            self.downlink.record_part(now, arrival, is_restart);
         }
         let Some(index) = index else {
             return;
@@ -387,10 +274,8 @@ impl Scheduler {
         {
             self.pushed_at = now;
         }
-        let is_link_full =
-            self.prompt_count == FULL_LINK_PART_COUNT && now - self.saturated_at < REQUEST_LIFETIME;
-        let is_reliable =
-            is_link_full || self.source().is_some_and(|source| source.miss_count() == 0);
+        let is_reliable = self.downlink.is_full(now)
+            || self.source().is_some_and(|source| source.miss_count() == 0);
         // The earlier parts of a replaced source that is sending are probably in flight.
         for other in &mut self.assignments {
             if (is_reliable || other.asked_at > asked_at)
@@ -480,7 +365,8 @@ impl Scheduler {
 
     /// Judges each assignment by the first want that it covers. Returns the earliest future deadline.
     fn mark_overdue_assignments(&mut self, now: Instant, demand: &Demand) -> Option<Instant> {
-        self.paced_at = self.paced_at.max(demand.wants.first()?.announced_at);
+        self.downlink
+            .record_idle(demand.wants.first()?.announced_at);
         let deadlines = (0..self.assignments.len()).filter_map(|index| {
             let assignment =
                 Some(&self.assignments[index]).filter(|assignment| !assignment.is_overdue)?;
@@ -499,24 +385,15 @@ impl Scheduler {
     fn get_deadline(&self, assignment: &Assignment, peer: &Peer, want: &Want) -> Instant {
         let round_trip = peer.estimate().round_trip();
         let response_time = peer.estimate_response_time(want.length)
-            + self.transfer_time
+            + self.downlink.transfer_time()
             + SLACK.max(round_trip * 2 / 3);
         let deadline =
             (want.announced_at + peer.get_push_timeout()).max(assignment.asked_at + response_time);
         let transfer_time = get_transfer_limit(want.duration);
         let started_at = want.announced_at.max(assignment.asked_at);
         let pause = transfer_time + round_trip + SLACK;
-        let progressed_at = assignment.progressed_at.filter(|&time| time >= started_at);
-        let deadline = progressed_at.map_or(deadline, |time| {
-            deadline.max(self.paced_at.min(time + MAX_CREDIT) + pause)
-        });
-        // Other parts may be filling the link. If they clearly do, a hedge would only add more.
-        let saturated_until = self.saturated_at + pause;
-        match self.prompt_count {
-            _ if self.saturated_at < started_at => deadline,
-            FULL_LINK_PART_COUNT => deadline.max(saturated_until),
-            _ => saturated_until.clamp(deadline, deadline + MAX_CREDIT),
-        }
+        self.downlink
+            .extend_deadline(deadline, started_at, assignment.progressed_at, pause)
     }
 
     /// Appoints a source, hedges one that is overdue, or tries a better one.
@@ -614,8 +491,7 @@ impl Scheduler {
             && best.is_announcing(now)
             && best.is_sampled()
             && best.miss_count() == 0
-            && self.paced_at < now
-            && now - self.saturated_at >= MAX_CREDIT
+            && self.downlink.is_idle(now)
             && (is_unreliable || source.get_excess_lateness() > best.lateness() + gain)
     }
 
@@ -732,54 +608,6 @@ impl Scheduler {
     }
 }
 
-impl Demand<'_> {
-    fn is_beyond_frontier(&self, want: &Want) -> bool {
-        self.frontier
-            .is_none_or(|frontier| *want.positions.start() >= frontier)
-    }
-}
-
-impl Assignment {
-    fn new(
-        now: Instant,
-        connection: ConnectionId,
-        kind: Kind,
-        positions: RangeInclusive<Position>,
-    ) -> Self {
-        let (first, last) = positions.into_inner();
-        Self {
-            connection,
-            kind,
-            start: first,
-            first,
-            last,
-            asked_at: now,
-            progressed_at: None,
-            is_overdue: false,
-            trimmed_until: Position::default(),
-        }
-    }
-
-    fn covers(&self, position: Position) -> bool {
-        (self.first..=self.last).contains(&position)
-    }
-
-    fn has_expired(&self, now: Instant) -> bool {
-        self.is_overdue && now - self.asked_at >= REQUEST_LIFETIME
-    }
-
-    fn is_pending(&self, position: Position) -> bool {
-        !self.is_overdue && self.covers(position)
-    }
-
-    fn find_want<'a>(&self, demand: &Demand<'a>) -> Option<&'a Want> {
-        let mut wants = demand.wants.iter();
-        wants.find(|want| {
-            *want.positions.start() <= self.last && *want.positions.end() >= self.first
-        })
-    }
-}
-
 /// Returns the highest position below `position`.
 fn get_previous(position: Position) -> Position {
     match position.part.checked_sub(1) {
@@ -794,9 +622,4 @@ fn get_next(position: Position) -> Position {
         Some(part) => Position::new(position.sequence, part),
         None => Position::new(position.sequence.saturating_add(1), 0),
     }
-}
-
-/// Returns the longest time in which a usable link carries a part of `duration`.
-fn get_transfer_limit(duration: Duration) -> Duration {
-    duration * 100 / MIN_RATE_PERCENT
 }

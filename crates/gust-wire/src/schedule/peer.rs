@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use gust_log::Position;
 
-use super::{Arrival, PeerEstimate, get_transfer_limit};
+use super::demand::Arrival;
+use super::downlink::get_transfer_limit;
+use super::estimate::PeerEstimate;
 use crate::{ConnectionId, Instant};
 
 /// A peer counts as delivering or announcing for a little longer than the longest part.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use gust_wire::schedule::Peer;
 use gust_wire::{Now, SubscriptionMode};
 
+use crate::viewer::context::Context;
 use crate::viewer::delivery::Delivery;
 use crate::viewer::link::{Link, REPLY_TIMEOUT, SILENCE_TIMEOUT};
 use crate::viewer::pool::{Pool, REJECTION_BACKOFF};
@@ -21,7 +22,20 @@ pub(in crate::viewer) struct Links<'a> {
     pub timeline: &'a Timeline,
 }
 
-impl Links<'_> {
+impl<'a> Links<'a> {
+    pub fn new(
+        context: &'a mut Context,
+        delivery: &'a mut Delivery,
+        timeline: &'a Timeline,
+    ) -> Self {
+        Self {
+            now: context.now,
+            pool: context.pool,
+            delivery,
+            timeline,
+        }
+    }
+
     pub(super) fn count_links(&self, predicate: impl Fn(&Link) -> bool) -> usize {
         self.pool.count_links(predicate)
     }

@@ -1,0 +1,178 @@
+//! Decides which keys of a channel are trusted: verifies its records, compares its headers, and passes
+//! both on to the relays.
+
+use gust_log::{
+    ChannelControl, ChannelProfile, ChannelVerifier, ControlRecord, Part, Rejection, SignedHeader,
+    VerifiedHeader, VerifiedPart,
+};
+use gust_wire::{ConnectionId, Instant};
+
+use super::context::Context;
+use super::delivery::Delivery;
+use super::events::EventQueue;
+use super::pool::Pool;
+use super::records::RecordExchange;
+use super::timeline::Timeline;
+use super::witness::{Relevance, Witness};
+use crate::ViewerEvent;
+
+/// What a new record changed.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum TrustChange {
+    /// The keys below `floor` are revoked.
+    Revocation { floor: u64 },
+    /// A conflict is proven. It `compromises` the channel unless that already was, or the key is revoked.
+    Conflict { compromises: bool },
+}
+
+#[derive(Debug)]
+pub(super) struct Authenticator {
+    verifier: ChannelVerifier,
+    control: ChannelControl,
+    records: RecordExchange,
+    witness: Box<Witness>,
+}
+
+impl Authenticator {
+    /// A prepared raid `has_records` from the start.
+    pub fn new(control: ChannelControl, has_records: bool, keeps_headers: bool) -> Self {
+        Self {
+            verifier: control.create_verifier(),
+            control,
+            records: RecordExchange::new(has_records),
+            witness: Box::new(Witness::new(keeps_headers)),
+        }
+    }
+
+    pub fn control(&self) -> &ChannelControl {
+        &self.control
+    }
+
+    pub fn into_control(self) -> ChannelControl {
+        self.control
+    }
+
+    pub fn has_records(&self) -> bool {
+        self.records.has_records()
+    }
+
+    /// Returns whether the control links have had time to report a revocation.
+    pub fn check_play_allowed(&mut self, now: Instant, pool: &Pool, timeline: &Timeline) -> bool {
+        self.records.check_play_allowed(now, pool, timeline)
+    }
+
+    pub fn verify_header(&mut self, header: SignedHeader) -> Result<VerifiedHeader, Rejection> {
+        self.verifier.verify_header(header)
+    }
+
+    pub fn verify_part(&mut self, part: Part) -> Result<VerifiedPart, Rejection> {
+        self.verifier.verify_partial_part(part)
+    }
+
+    /// Verifies and applies a record from the relay on `connection`.
+    pub fn handle_record(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        record: ControlRecord,
+    ) -> Result<Option<TrustChange>, Rejection> {
+        let previous = self.control.profile();
+        if self.control.apply_profile(&record)? {
+            self.report_profile(previous, context.events);
+        } else if record.channel() == Some(self.control.channel()) {
+            let change = self.apply_record(context, record.clone())?;
+            self.records
+                .record_holder(connection, &record, &self.control);
+            return Ok(change);
+        }
+        Ok(None)
+    }
+
+    /// Applies a record built from verified headers and, if it is new, sends it to every relay.
+    pub fn spread_record(
+        &mut self,
+        context: &mut Context,
+        record: ControlRecord,
+    ) -> Option<TrustChange> {
+        let change = self.apply_record(context, record).ok()??;
+        self.records
+            .send_records(&self.control, context.pool, |_| true);
+        Some(change)
+    }
+
+    /// Applies the floor that `header` carries, if that is newer.
+    pub fn apply_floor(
+        &mut self,
+        context: &mut Context,
+        header: &VerifiedHeader,
+    ) -> Option<TrustChange> {
+        let delegation = &header.delegation;
+        (delegation.revocation_floor > self.control.floor())
+            .then(|| self.spread_record(context, ControlRecord::Delegation(delegation.clone())))?
+    }
+
+    /// Compares `header` with the earlier ones, and keeps it for comparison with later ones.
+    pub fn compare_header(
+        &mut self,
+        context: &mut Context,
+        header: &VerifiedHeader,
+        relevance: Relevance,
+        timeline: &Timeline,
+    ) -> Option<TrustChange> {
+        let proof = self.witness.find_conflict(header, timeline);
+        if !self.control.is_revoked(header.serial()) {
+            self.witness
+                .insert_header(context.now, header, relevance, timeline);
+        }
+        self.spread_record(context, ControlRecord::Conflict(proof?))
+    }
+
+    /// Sends the records to the relay on `connection`, which has sent a revoked key's header.
+    pub fn send_records(&mut self, pool: &mut Pool, connection: ConnectionId) {
+        self.records
+            .send_records(&self.control, pool, |link| link.connection == connection);
+    }
+
+    /// Sends the checkpoints, chain ends and records that are due.
+    pub fn inform_relays(
+        &mut self,
+        now: Instant,
+        pool: &mut Pool,
+        delivery: &Delivery,
+        timeline: &Timeline,
+    ) {
+        self.witness.show_due_headers(now, pool, delivery, timeline);
+        self.witness.show_to_new_links(pool);
+        self.records.send_overdue_records(now, &self.control, pool);
+    }
+
+    fn apply_record(
+        &mut self,
+        context: &mut Context,
+        record: ControlRecord,
+    ) -> Result<Option<TrustChange>, Rejection> {
+        let (was_compromised, profile) = (self.control.is_compromised(), self.control.profile());
+        if !self.control.apply_record(&record)? {
+            return Ok(None);
+        }
+        self.report_profile(profile, context.events);
+        self.records.record_update(context.now.instant, &record);
+        let change = if matches!(record, ControlRecord::Conflict(_)) {
+            let compromises = self.control.is_compromised() && !was_compromised;
+            TrustChange::Conflict { compromises }
+        } else {
+            let floor = self.control.floor();
+            self.witness.remove_revoked(floor);
+            TrustChange::Revocation { floor }
+        };
+        context.events.push_record(record);
+        Ok(Some(change))
+    }
+
+    fn report_profile(&self, previous: ChannelProfile, events: &mut EventQueue) {
+        let profile = self.control.profile();
+        if profile != previous {
+            events.push(ViewerEvent::Profile(profile));
+        }
+    }
+}

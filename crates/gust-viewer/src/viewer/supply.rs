@@ -1,0 +1,304 @@
+//! Keeps a session supplied: finds relays, assigns parts to them, chooses the rendition, and asks for
+//! freshness proofs.
+
+use std::time::Duration;
+
+use gust_log::{Advertisement, ChannelId, Position, RenditionSet, VerifiedPart};
+use gust_wire::{ConnectionId, Instant, Now, ReferralReason, SubscriptionMode};
+
+use super::adaptation::Adaptation;
+use super::backfill::Backfill;
+use super::challenge::Challenger;
+use super::context::Context;
+use super::delivery::Delivery;
+use super::health::Health;
+use super::link::Link;
+use super::pool::{Pool, REJECTION_BACKOFF};
+use super::search::{Links, Search};
+use super::timeline::{HOLE_TIMEOUT, Timeline};
+use super::window::HeldPart;
+use crate::{ViewerEvent, ViewerWarning};
+
+#[derive(Debug)]
+pub(super) struct Supply {
+    delivery: Delivery,
+    adaptation: Adaptation,
+    search: Search,
+    challenger: Challenger,
+    /// Only headers are requested, for a status query.
+    is_query: bool,
+}
+
+impl Supply {
+    pub fn new(
+        context: &mut Context,
+        channel: ChannelId,
+        timeline: &Timeline,
+        is_query: bool,
+    ) -> Self {
+        Self {
+            delivery: Delivery::new(channel, timeline),
+            adaptation: Adaptation::default(),
+            search: Search::new(&mut context.pool.rng),
+            challenger: Challenger::new(context.now.instant),
+            is_query,
+        }
+    }
+
+    pub fn delivery(&self) -> &Delivery {
+        &self.delivery
+    }
+
+    /// Returns whether one relay pushes, and no move to another is under way.
+    pub fn is_settled(&self) -> bool {
+        self.delivery.scheduler().is_settled() && !self.search.is_regrouping()
+    }
+
+    pub fn is_proof_overdue(&self, now: Instant) -> bool {
+        self.challenger.is_overdue(now)
+    }
+
+    /// Has the link at `index`, which delivered the raiding channel, push this one.
+    pub fn subscribe_raid_source(
+        &mut self,
+        context: &mut Context,
+        index: usize,
+        timeline: &Timeline,
+    ) {
+        let mode = SubscriptionMode::Push;
+        self.delivery
+            .subscribe_link(context.now, context.pool, index, mode, true, timeline);
+    }
+
+    /// Sends a link's first subscription. Only one relay is asked for parts, so that a join downloads
+    /// one backlog; the others race it with headers.
+    pub fn subscribe_new_link(
+        &mut self,
+        context: &mut Context,
+        index: usize,
+        is_healthy: bool,
+        timeline: &Timeline,
+    ) {
+        let Context { now, pool, .. } = context;
+        let is_control = pool.links[index].is_control();
+        let is_likely_refused =
+            is_control && pool.count_links(|link| link.subscription.refusal().is_some()) > 0;
+        let mode = match pool.find_source() {
+            None if !is_likely_refused && self.needs_parts(*now, timeline) => {
+                SubscriptionMode::Push
+            }
+            Some(_) if is_control && is_healthy => SubscriptionMode::Control,
+            _ => SubscriptionMode::Headers,
+        };
+        self.delivery
+            .subscribe_link(*now, pool, index, mode, false, timeline);
+    }
+
+    /// Assigns the missing parts, and returns the next deadline.
+    pub fn assign_parts(
+        &mut self,
+        context: &mut Context,
+        is_maintenance_due: bool,
+        timeline: &mut Timeline,
+        backfill: &mut Backfill,
+    ) -> Option<Instant> {
+        let (now, pool) = (context.now, &mut *context.pool);
+        if is_maintenance_due && let Some(source) = self.delivery.scheduler().source() {
+            let jitter = pool.rng.f64();
+            self.adaptation
+                .step_up(now.instant, source, jitter, &mut timeline.renditions);
+        }
+        self.delivery.update_selection(now, pool, timeline);
+        if !is_maintenance_due && timeline.find_awaited(now).is_none() {
+            return None;
+        }
+        if !self.needs_parts(now, timeline) {
+            let is_lasting =
+                self.is_query || timeline.is_full(now.instant) || timeline.is_rewinding();
+            self.delivery.stop_parts(now.instant, is_lasting, pool);
+            return None;
+        }
+        let mut wants = timeline.list_wants(now);
+        let saved_until = backfill.remove_supplied(now.instant, &mut wants);
+        let deadline = self
+            .delivery
+            .assign_parts(now, &wants, saved_until, pool, timeline);
+        let overdue_count = self.delivery.count_misses(now.instant, pool);
+        self.adaptation
+            .handle_misses(now.instant, overdue_count, &mut timeline.renditions);
+        self.delivery.update_selection(now, pool, timeline);
+        deadline
+    }
+
+    pub fn send_challenges(&mut self, context: &mut Context, timeline: &Timeline) {
+        self.challenger
+            .send_challenges(context.now, timeline, &self.delivery, context.pool);
+    }
+
+    /// Adds or drops media links as `health` requires.
+    pub fn maintain_links(&mut self, context: &mut Context, health: Health, timeline: &Timeline) {
+        let links = &mut Links::new(context, &mut self.delivery, timeline);
+        self.search.maintain_links(health, links);
+    }
+
+    /// Follows the advice of the link at `index` to move to one of `relays`.
+    pub fn begin_regroup(
+        &mut self,
+        context: &mut Context,
+        index: usize,
+        relays: &[Advertisement],
+        timeline: &Timeline,
+    ) {
+        let links = &mut Links::new(context, &mut self.delivery, timeline);
+        self.search.begin_regroup(index, relays, links);
+    }
+
+    /// Handles the refusal of the link at `index`, which names `relays` in its place.
+    pub fn handle_referral(
+        &mut self,
+        context: &mut Context,
+        index: usize,
+        reason: ReferralReason,
+        relays: Vec<Advertisement>,
+        retry_after: Duration,
+    ) {
+        let (now, pool) = (context.now.instant, &mut *context.pool);
+        let delay = pool.draw_retry_delay(retry_after);
+        let link = &mut pool.links[index];
+        if link.is_media() {
+            self.search.insert_referral(link, relays);
+        }
+        link.subscription.record_refusal(reason, now + delay);
+        if !link.is_control() {
+            pool.close_link(now, index, REJECTION_BACKOFF.max(delay));
+        }
+        self.delivery.remove_lost_peers(pool);
+    }
+
+    /// Only a source that delivers can lower the quality, or any relay once failover has had its time.
+    pub fn handle_limit(
+        &mut self,
+        context: &mut Context,
+        index: usize,
+        first_index: usize,
+        timeline: &mut Timeline,
+    ) {
+        let (now, pool) = (context.now, &mut *context.pool);
+        let link = &mut pool.links[index];
+        self.adaptation.record_advice(now.instant);
+        // The selection may have been refused, so it is repeated with the next subscription.
+        link.subscription.update_selection(RenditionSet::EMPTY);
+        let scheduler = self.delivery.scheduler();
+        let is_playing = scheduler
+            .source()
+            .is_some_and(|source| source.is_delivering(now.instant) && !source.is_overdue());
+        // Until then another relay may supply the playing rendition.
+        let is_stalled = timeline.last_header().is_none()
+            || now.instant - timeline.released_at() >= HOLE_TIMEOUT * 3 / 4;
+        if (link.is_source() && is_playing || is_stalled)
+            && self.adaptation.handle_limit(
+                now.instant,
+                first_index,
+                is_stalled,
+                &mut timeline.renditions,
+            )
+            && scheduler.is_settled()
+            && let Some(standby) = pool
+                .links
+                .iter()
+                .find(|link| link.is_standby() && link.is_idle() && link.is_carrying())
+            && let connection = standby.connection
+            && pool.try_retry(now.instant)
+        {
+            self.delivery.start_trial(now, pool, connection, timeline);
+        }
+    }
+
+    /// Holds a verified part from the link at `index`, if it is needed.
+    pub fn insert_part(
+        &mut self,
+        context: &mut Context,
+        index: usize,
+        part: VerifiedPart,
+        timeline: &mut Timeline,
+    ) {
+        let (now, header) = (context.now, part.to_verified_header());
+        let link = &mut context.pool.links[index];
+        let (copy, lacked_choice) = (part.clone(), timeline.renditions.lacks_choice());
+        let is_new = link.advertisement.clone().is_some_and(|relay| {
+            timeline.insert_part(
+                now,
+                HeldPart {
+                    part,
+                    relay,
+                    received_at: now.instant,
+                },
+            )
+        });
+        let renditions = &mut timeline.renditions;
+        self.adaptation
+            .record_part(now.instant, &copy, is_new, link.round_trip(), renditions);
+        if renditions.lacks_choice() && !lacked_choice {
+            context
+                .events
+                .push(ViewerEvent::Warning(ViewerWarning::UnknownRendition));
+        }
+        link.has_served |= is_new;
+        link.has_delivered |= is_new;
+        // A part without the playing rendition is no delivery.
+        if timeline.renditions.is_playable(&copy) {
+            self.delivery
+                .record_part(now.instant, context.pool, index, &header, is_new, timeline);
+        }
+    }
+
+    /// Records a header that is in the window, and returns the previous head of `link` if it is a peer.
+    pub fn record_header(
+        &mut self,
+        now: Instant,
+        link: &mut Link,
+        position: Position,
+        timeline: &Timeline,
+    ) -> Option<Option<(Position, Instant)>> {
+        link.subscription.record_header();
+        let head = self.delivery.find_peer(link).map(|peer| peer.head());
+        self.delivery.record_header(now, link, position, timeline);
+        head
+    }
+
+    /// Records a `Subscribed` from `link`, which `has_head` if it holds payloads.
+    pub fn record_acceptance(
+        &mut self,
+        now: Instant,
+        link: &mut Link,
+        mode: SubscriptionMode,
+        has_head: bool,
+    ) {
+        self.delivery.record_acceptance(now, link, mode, has_head);
+    }
+
+    /// Counts a replayed part against `link`.
+    pub fn record_replay(&mut self, now: Instant, link: &Link) {
+        self.delivery.record_replay(now, link);
+    }
+
+    /// Forgets the positions that a revoked key signed.
+    pub fn remove_revoked(&mut self, pool: &mut Pool, timeline: &Timeline) {
+        self.delivery.remove_revoked(pool, timeline);
+    }
+
+    /// Forgets the relays that a malicious `referrer` named or led to.
+    pub fn remove_referrer(&mut self, referrer: ConnectionId) {
+        self.search.remove_referrer(referrer);
+    }
+
+    fn needs_parts(&self, now: Now, timeline: &Timeline) -> bool {
+        // A query needs one part for the manifest.
+        let needs_manifest = timeline.renditions.manifest().is_none()
+            && (timeline.window.head()).is_some_and(|head| head.header.rendition_count() > 0);
+        !(self.is_query && !needs_manifest
+            || timeline.is_full(now.instant)
+            || timeline.is_far_behind(now)
+            || timeline.is_feed_useless(now))
+    }
+}

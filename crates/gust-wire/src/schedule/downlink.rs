@@ -1,0 +1,95 @@
+//! Models the receiver's own link, so that no peer is blamed while parts fill it.
+
+use std::time::Duration;
+
+use super::assignment::REQUEST_LIFETIME;
+use super::demand::Arrival;
+use crate::Instant;
+
+/// Peers must together deliver a backlog at this percentage of the stream's rate. A usable path carries
+/// 150%, so the receiver's own link is never taken for a slow peer.
+const MIN_RATE_PERCENT: u32 = 120;
+/// This many parts in a row above that rate are no coincidence.
+const FULL_LINK_PART_COUNT: u8 = 3;
+/// The most time that fast or competing parts earn for a pause.
+pub(super) const MAX_CREDIT: Duration = Duration::from_millis(300);
+
+#[derive(Debug, Default)]
+pub(super) struct Downlink {
+    /// When a link of `MIN_RATE_PERCENT` would have carried the parts so far, and when the last arrived.
+    paced_at: Instant,
+    received_at: Instant,
+    /// When a part last arrived so soon after another that the link may be full.
+    saturated_at: Instant,
+    /// How many parts in a row have, as of then.
+    prompt_count: u8,
+    /// The interval between the last two parts of such a run: the link's time for one part.
+    transfer_time: Duration,
+}
+
+impl Downlink {
+    /// Records a part that was asked for. After a restart, earlier slowness no longer counts.
+    pub fn record_part(&mut self, now: Instant, arrival: &Arrival, is_restart: bool) {
+        let paced_at = self.paced_at + get_transfer_limit(arrival.duration);
+        self.paced_at = paced_at.clamp(
+            if is_restart { now } else { paced_at.min(now) },
+            now + MAX_CREDIT,
+        );
+        let previous_at = std::mem::replace(&mut self.received_at, now);
+        if now - previous_at <= get_transfer_limit(arrival.duration) {
+            let is_run = std::mem::replace(&mut self.saturated_at, now) == previous_at;
+            self.prompt_count =
+                (self.prompt_count * u8::from(is_run) + 1).min(FULL_LINK_PART_COUNT);
+            if self.prompt_count == FULL_LINK_PART_COUNT {
+                self.transfer_time = now - previous_at;
+            }
+        }
+    }
+
+    /// Records that no part was missing before `time`.
+    pub fn record_idle(&mut self, time: Instant) {
+        self.paced_at = self.paced_at.max(time);
+    }
+
+    /// Returns the link's time for one part, or zero if it has never been full.
+    pub fn transfer_time(&self) -> Duration {
+        self.transfer_time
+    }
+
+    /// Returns whether parts have lately arrived back to back.
+    pub fn is_full(&self, now: Instant) -> bool {
+        self.prompt_count == FULL_LINK_PART_COUNT && now - self.saturated_at < REQUEST_LIFETIME
+    }
+
+    /// Returns whether the link shows no sign of a queue.
+    pub fn is_idle(&self, now: Instant) -> bool {
+        self.paced_at < now && now - self.saturated_at >= MAX_CREDIT
+    }
+
+    /// Extends the `deadline` of a transfer that began at `started_at`, to `pause` after the link was
+    /// last busy. `progressed_at` is when its own peer last delivered.
+    pub fn extend_deadline(
+        &self,
+        deadline: Instant,
+        started_at: Instant,
+        progressed_at: Option<Instant>,
+        pause: Duration,
+    ) -> Instant {
+        let progressed_at = progressed_at.filter(|&time| time >= started_at);
+        let deadline = progressed_at.map_or(deadline, |time| {
+            deadline.max(self.paced_at.min(time + MAX_CREDIT) + pause)
+        });
+        // Other parts may be filling the link. If they clearly do, a hedge would only add more.
+        let saturated_until = self.saturated_at + pause;
+        match self.prompt_count {
+            _ if self.saturated_at < started_at => deadline,
+            FULL_LINK_PART_COUNT => deadline.max(saturated_until),
+            _ => saturated_until.clamp(deadline, deadline + MAX_CREDIT),
+        }
+    }
+}
+
+/// Returns the longest time in which a usable link carries a part of `duration`.
+pub(super) fn get_transfer_limit(duration: Duration) -> Duration {
+    duration * 100 / MIN_RATE_PERCENT
+}
