@@ -190,10 +190,11 @@ impl Block {
         manifest: Delegated<BlockManifest>,
         segments: &[Vec<Part>],
     ) -> Option<Self> {
-        let bytes = encode_stripes(segments)
-            .into_iter()
-            .nth(manifest.content.stripe.into())?;
-        Some(Self { manifest, bytes })
+        let stripes = encode_stripes(segments);
+        let bytes = stripes.get(usize::from(manifest.content.stripe))?.clone();
+        let is_described = stripes.len() == usize::from(manifest.content.stripe_count)
+            && bytes.len() == manifest.length as usize;
+        is_described.then_some(Self { manifest, bytes })
     }
 
     /// Restores a block from at least [`DATA_SHARD_COUNT`] of its verified shards, all different.
@@ -226,6 +227,11 @@ impl Block {
     /// Returns the manifest.
     pub fn manifest(&self) -> &Delegated<BlockManifest> {
         &self.manifest
+    }
+
+    /// Returns whether the manifest commits to the shards of these bytes.
+    pub fn matches_manifest(&self) -> bool {
+        encode_shards(&self.bytes).1.root() == self.manifest.root
     }
 
     /// Returns all shards in order, or `None` if the manifest commits to other bytes.

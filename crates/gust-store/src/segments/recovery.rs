@@ -43,9 +43,10 @@ pub(super) fn recover_store(
         .map(|get_path| fs::read(get_path(directory, file)).unwrap_or_default());
         let (shard_bytes, shards) =
             super::shard_file::scan_file(&directory.get_shards_path(file), file);
-        let total_length = length + shard_bytes + (statements.len() + seals.len()) as u64;
+        let total_length = length + (statements.len() + seals.len()) as u64;
         let mut summary = FileSummary::new(file, total_length, &headers);
         summary.shard_bytes = shard_bytes;
+        summary.hole_bytes = directory.measure_holes(file);
         for (clock_seconds, shard, location) in shards {
             summary.clock_seconds = summary.clock_seconds.max(clock_seconds);
             recovered.shards.push((shard, location));

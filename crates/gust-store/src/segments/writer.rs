@@ -31,6 +31,8 @@ pub(super) struct FileSummary {
     number: u32,
     /// Length of the file, its index and its statements.
     byte_count: u64,
+    /// The part of `byte_count` that released segments have freed.
+    pub hole_bytes: u64,
     /// Length of its shard file.
     pub shard_bytes: u64,
     /// The retention clock at the last write.
@@ -110,6 +112,7 @@ impl FileSummary {
         Self {
             number,
             byte_count: measure_files(length, headers.len()),
+            hole_bytes: 0,
             shard_bytes: 0,
             clock_seconds: headers
                 .iter()
@@ -187,6 +190,7 @@ impl Writer {
                             result: Err(error),
                         }),
                     },
+                    DiskRequest::Release { locations } => self.release_records(locations),
                     DiskRequest::Expire {
                         clock_seconds,
                         cutoff_seconds,
@@ -411,6 +415,23 @@ impl Writer {
             .extend(last_file.map(|last_file| DiskResponse::Expired { last_file }));
     }
 
+    fn release_records(&mut self, mut locations: Vec<Location>) {
+        locations.sort_unstable();
+        for locations in locations.chunk_by(|left, right| left.file == right.file) {
+            let number = locations[0].file;
+            if let Some(file) = self
+                .closed_files
+                .iter_mut()
+                .find(|file| file.number == number)
+            {
+                if let Err(error) = self.directory.release_records(number, locations) {
+                    tracing::warn!(number, %error, "cannot free the space of surplus segments");
+                }
+                file.hole_bytes = self.directory.measure_holes(number);
+            }
+        }
+    }
+
     fn measure_shards(&self) -> u64 {
         let active_bytes = self
             .active_file
@@ -434,7 +455,7 @@ impl Writer {
             + self
                 .closed_files
                 .iter()
-                .map(|file| file.byte_count)
+                .map(|file| file.byte_count.saturating_sub(file.hole_bytes))
                 .sum::<u64>()
     }
 }

@@ -7,13 +7,13 @@ use gust_log::{
     CLOCK_TOLERANCE_SECONDS, ChannelId, ConflictProof, Part, Position, Rejection, SignedHeader,
     Statement, is_conflict,
 };
-use gust_wire::{ConnectionId, Digest, Instant, Now, SegmentId, compute_digest};
+use gust_wire::{ConnectionId, Digest, Instant, Now, SegmentId, ShardSummary, compute_digest};
 
 use super::disk::{
     DiskError, DiskRequest, DiskResponse, Location, Recovered, StoredSegment, measure_part,
 };
 use super::disk_queue::{DiskClass, DiskQueue};
-use super::index::{Entry, Index, has_variant_capacity};
+use super::index::{Entry, Index, Redundancy, has_variant_capacity};
 use super::reads::{PendingRead, ReadPurpose, Reads};
 use super::settings::{ArchiveSettings, MAX_BUFFERED_BYTES};
 use super::statements::{self, Statements};
@@ -124,6 +124,7 @@ impl Catalog {
                 is_recovered: true,
                 offer_from: now.instant,
                 offer_until: catalog.estimate_retention_end(now, id.sequence),
+                redundancy: Redundancy::Copies,
             };
             catalog.index.insert_entry(channel, entry);
         }
@@ -199,6 +200,54 @@ impl Catalog {
             );
         }
         is_due
+    }
+
+    /// Ends the repair of the segments in `block`. Surplus copies still serve recent rewinds for a while.
+    pub fn mark_spread(&mut self, now: Instant, block: &ShardSummary, is_surplus: bool) {
+        let redundancy = match is_surplus {
+            true => Redundancy::Surplus(now + self.settings.expiry_interval() / 2),
+            false => Redundancy::Shards,
+        };
+        for id in &block.content.segments {
+            if let Some(entry) = self
+                .index
+                .find_entry(block.channel, id.sequence, id.last_hash)
+            {
+                self.index.insert_entry(
+                    block.channel,
+                    Entry {
+                        redundancy,
+                        ..entry
+                    },
+                );
+            }
+        }
+    }
+
+    /// Deletes the surplus copies that are due, and returns their number. A channel's newest
+    /// segment stays, since a publisher resumes from it.
+    pub fn release_surplus(&mut self, now: Instant) -> u64 {
+        let mut locations = Vec::new();
+        for channel in self.index.list_channels() {
+            let heads = self.index.find_head_entries(channel);
+            let is_due = |entry: &Entry| {
+                matches!(entry.redundancy, Redundancy::Surplus(due_at) if now >= due_at)
+                    && heads.iter().all(|head| head.id != entry.id)
+                    && !self.reads.is_reading(entry.location)
+            };
+            let entries = self.index.get_entries(channel).iter();
+            locations.extend(
+                entries
+                    .filter(|entry| is_due(entry))
+                    .map(|entry| entry.location),
+            );
+            self.index.remove_entries(channel, is_due);
+        }
+        let count = locations.len() as u64;
+        if count > 0 {
+            self.request_disk(DiskClass::Background, DiskRequest::Release { locations });
+        }
+        count
     }
 
     /// Returns whether repair should download segment `id`.
@@ -357,7 +406,7 @@ impl Catalog {
             DiskResponse::Expired { last_file } => {
                 for channel in self.index.list_channels() {
                     self.index
-                        .remove_entries(channel, |location| location.file <= last_file);
+                        .remove_entries(channel, |entry| entry.location.file <= last_file);
                 }
                 let is_needed = |statement: &Statement| {
                     let entries = self
@@ -412,6 +461,7 @@ impl Catalog {
                 [Origin::Repair] => self.estimate_retention_end(now, sequence),
                 _ => now.instant + self.settings.retention,
             },
+            redundancy: Redundancy::Copies,
         };
         self.index.insert_entry(channel, entry);
         self.index.insert_head(&last_header);
@@ -467,7 +517,7 @@ impl Catalog {
         if matches!(result, Err(DiskError::Corrupt))
             && self
                 .index
-                .remove_entries(channel, |location| location == entry.location)
+                .remove_entries(channel, |other| other.location == entry.location)
         {
             self.events.push_back(CatalogEvent::Corrupt);
             if purposes.contains(&ReadPurpose::LoadHead) {

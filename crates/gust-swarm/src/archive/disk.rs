@@ -33,6 +33,8 @@ pub enum DiskRequest {
     ReadShard { token: u64, location: Location },
     /// Reads a segment. Answered by `Read`.
     Read { token: u64, location: Location },
+    /// Deletes segments that were stored before the latest `Expire`. It is not answered.
+    Release { locations: Vec<Location> },
     /// Records the clock, and deletes the files that were last written before `cutoff_seconds`.
     /// Answered by `Expired` if there were any.
     Expire {
@@ -125,8 +127,7 @@ pub(super) fn measure_part(part: &Part) -> u64 {
     (400 + part.payload.len() + part.init.as_ref().map_or(0, |init| init.len())) as u64
 }
 
-/// Returns the part of `quota_bytes` that shards may use: what they take of a channel's storage.
+/// Returns the part of `quota_bytes` that shards may use. The rest holds one or two plain copies.
 pub fn compute_shard_quota(quota_bytes: u64) -> u64 {
-    let shard_copy_count = (gust_wire::SHARD_COUNT / gust_wire::DATA_SHARD_COUNT) as u64;
-    quota_bytes / (gust_log::HOME_COUNT as u64 + shard_copy_count) * shard_copy_count
+    quota_bytes / 3 * 2
 }

@@ -14,7 +14,7 @@ use super::settings::ArchiveStats;
 const MAX_COMPLETE_VARIANTS: usize = 2;
 
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Entry {
+pub struct Entry {
     pub id: SegmentId,
     pub location: Location,
     /// An earlier run wrote the record, so its remaining retention is unknown.
@@ -23,6 +23,24 @@ pub(super) struct Entry {
     pub offer_from: Instant,
     /// When they stop. It precedes every holder's expiry, so repair never revives a segment.
     pub offer_until: Instant,
+    pub redundancy: Redundancy,
+}
+
+/// What keeps a segment from being lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Redundancy {
+    /// Repair maintains five plain copies.
+    Copies,
+    /// Its block is spread. This copy stays, and is not repaired.
+    Shards,
+    /// Its block is spread, and this copy is deleted after the given time.
+    Surplus(Instant),
+}
+
+impl Entry {
+    pub fn is_spread(&self) -> bool {
+        self.redundancy != Redundancy::Copies
+    }
 }
 
 #[derive(Debug, Default)]
@@ -91,20 +109,17 @@ impl Index {
         }
     }
 
-    /// Removes the entries of `channel` whose location matches, and returns whether any did.
+    /// Removes the entries of `channel` that match, and returns whether any did.
     pub fn remove_entries(
         &mut self,
         channel: ChannelId,
-        is_removed: impl Fn(Location) -> bool,
+        is_removed: impl Fn(&Entry) -> bool,
     ) -> bool {
         let Some(index) = self.channels.get_mut(&channel) else {
             return false;
         };
         let previous_count = self.segment_count;
-        for entry in index
-            .entries
-            .extract_if(.., |entry| is_removed(entry.location))
-        {
+        for entry in index.entries.extract_if(.., |entry| is_removed(entry)) {
             self.segment_count -= 1;
             self.stored_bytes -= u64::from(entry.location.length);
         }

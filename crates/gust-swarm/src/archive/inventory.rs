@@ -23,9 +23,9 @@ pub(super) struct Difference {
 /// Returns the entries that an inventory includes at `now`. A shortened segment is included beside a
 /// longer one, since the index cannot tell a prefix from another branch.
 pub(super) fn select_offered(entries: &[Entry], now: Instant) -> impl Iterator<Item = &Entry> {
-    entries
-        .iter()
-        .filter(move |entry| (entry.offer_from..entry.offer_until).contains(&now))
+    entries.iter().filter(move |entry| {
+        !entry.is_spread() && (entry.offer_from..entry.offer_until).contains(&now)
+    })
 }
 
 /// Summarizes `entries` and `statements`, keeping the newest [`MAX_INVENTORY_BLOCKS`] blocks. A block

@@ -25,7 +25,7 @@ pub struct MemoryStore {
 
 #[derive(Clone, Debug, Default)]
 struct Record {
-    /// Empty if the record is a statement or a shard.
+    /// Empty if the record is a statement or a shard, or is released.
     parts: Box<[Part]>,
     statement: Option<Statement>,
     shard: Option<Box<Shard>>,
@@ -125,6 +125,18 @@ impl MemoryStore {
                     .map(|record| record.parts.to_vec())
                     .ok_or(DiskError::Corrupt);
                 Some(DiskResponse::Read { token, result })
+            }
+            DiskRequest::Release { locations } => {
+                for location in locations {
+                    let index = location.file.checked_sub(self.first_file);
+                    if let Some(record) =
+                        index.and_then(|index| self.records.get_mut(index as usize))
+                    {
+                        self.used_bytes -= u64::from(std::mem::take(&mut record.length));
+                        record.parts = Box::default();
+                    }
+                }
+                None
             }
             DiskRequest::Expire { cutoff_seconds, .. } => {
                 let count = self

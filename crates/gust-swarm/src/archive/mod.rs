@@ -45,7 +45,7 @@ use self::reads::ReadPurpose;
 use self::serve::Get;
 use self::settings::TICK_INTERVAL;
 pub use self::settings::{ArchiveSettings, ArchiveStats, DEFAULT_RETENTION};
-use self::shards::{SegmentRequest, ShardEntry, ShardIndex, Shards};
+use self::shards::{SegmentRequest, ShardEntry, ShardIndex, Shards, parse_marker};
 use crate::ChannelPolicy;
 
 /// The storage state machine of one relay.
@@ -80,7 +80,13 @@ impl Archive {
     /// Creates an archive from what its store `recovered`.
     pub fn new(settings: ArchiveSettings, mut recovered: Recovered, now: Now) -> Self {
         let mut shard_index = ShardIndex::default();
-        for (summary, location) in std::mem::take(&mut recovered.shards) {
+        let shards = std::mem::take(&mut recovered.shards);
+        let mut catalog = Catalog::new(settings.clone(), recovered, now);
+        for (summary, location) in shards {
+            if let Some(is_surplus) = parse_marker(&summary) {
+                catalog.mark_spread(now.instant, &summary, is_surplus);
+                continue;
+            }
             shard_index.insert_entry(ShardEntry {
                 summary,
                 location,
@@ -105,7 +111,7 @@ impl Archive {
             events: VecDeque::new(),
             now: now.instant,
             next_tick_at: now.instant + TICK_INTERVAL,
-            catalog: Catalog::new(settings, recovered, now),
+            catalog,
         };
         for channel in archive.catalog.index().list_channels() {
             archive
@@ -283,6 +289,7 @@ impl Archive {
                 .replication
                 .handle_tick(environment, &mut protocols.repairs);
             if environment.catalog.expire_files(now) {
+                environment.stats.released_count += environment.catalog.release_surplus(now);
                 environment.placement.remove_expired(now);
             }
         });
@@ -516,7 +523,9 @@ impl Protocols {
                 ReadPurpose::AnswerAudit { connection, nonce } => {
                     repair::answer_audit(environment, connection, channel, nonce, &parts)
                 }
-                ReadPurpose::Spread(token) => self.shards.handle_segment(environment, token, parts),
+                ReadPurpose::EncodeBlock(token) => {
+                    self.shards.handle_segment(environment, token, parts)
+                }
                 ReadPurpose::LoadHead
                 | ReadPurpose::CompareHeader(_)
                 | ReadPurpose::CompareVariants => {}

@@ -42,8 +42,8 @@ pub enum ReadPurpose {
         connection: ConnectionId,
         nonce: u64,
     },
-    /// For the spreader, with its token.
-    Spread(u64),
+    /// For a `BlockReader`, with its token.
+    EncodeBlock(u64),
 }
 
 impl Reads {
@@ -63,6 +63,10 @@ impl Reads {
             }
             None => self.pending.len() < MAX_READ_COUNT / 4,
         }
+    }
+
+    pub fn is_reading(&self, location: Location) -> bool {
+        self.tokens.contains_key(&location)
     }
 
     pub fn start_read(

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::ops::RangeInclusive;
+use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, Instant};
 
 use crate::harness::{
@@ -71,17 +72,52 @@ fn assert_history(cluster: &Cluster, sequences: &RangeInclusive<u64>, expected: 
     assert!(rewind_delay < Duration::from_secs(2));
 }
 
+/// Returns the disk space that the segment stores of all relays take.
+fn measure_disk_usage(cluster: &Cluster) -> u64 {
+    let directories = cluster
+        .relays
+        .iter()
+        .map(|relay| relay.data_directory.join("segments"));
+    let files = directories.flat_map(|directory| fs::read_dir(directory).unwrap());
+    files
+        .map(|file| file.unwrap().metadata().unwrap())
+        .map(|metadata| metadata.len().min(metadata.blocks() * 512))
+        .sum()
+}
+
 #[test]
-fn segments_outlive_all_homes_and_three_holders_and_a_revocation() {
-    let (cluster, payload) = (Cluster::start(RELAY_COUNT, 6), generate_bytes(1, 4_000_000));
+fn segments_take_five_times_their_size_at_most_and_outlive_all_homes_and_a_revocation() {
+    let (mut cluster, payload) = (Cluster::start(RELAY_COUNT, 6), generate_bytes(1, 8_000_000));
     let mut publisher = start_publisher(&cluster, &payload);
     assert_eq!(publisher.wait_for_exit(), Some(0));
-    let shard_bytes: u64 = (0..RELAY_COUNT)
-        .filter_map(|index| read_metric(&cluster, index, "shard_bytes"))
-        .sum();
-    let ratio = shard_bytes as f64 / payload.len() as f64;
-    println!("shards: {ratio:.2} times the stream");
-    assert!((2.5..3.3).contains(&ratio));
+    let measure_ratio =
+        |cluster: &Cluster| measure_disk_usage(cluster) as f64 / payload.len() as f64;
+    println!(
+        "before the release: {:.2} times the stream",
+        measure_ratio(&cluster)
+    );
+    wait_until(
+        "the release of surplus copies",
+        Duration::from_secs(180),
+        || measure_ratio(&cluster) <= 5.0,
+    );
+    let homes = select_relays(&cluster, "stored_segments");
+    for &index in &homes {
+        wait_until("the release at each home", TIMEOUT, || {
+            read_metric(&cluster, index, "released_segments_total") > Some(0)
+        });
+    }
+    println!(
+        "after the release: {:.2} times the stream",
+        measure_ratio(&cluster)
+    );
+    assert_history(&cluster, &get_sequences(&publisher), &payload);
+    for &index in &homes {
+        cluster.kill_relay(index);
+        cluster.restart_relay(index);
+        cluster.wait_until_ready(index);
+    }
+    assert_history(&cluster, &get_sequences(&publisher), &payload);
 
     destroy_copies(&cluster, 3);
     assert_history(&cluster, &get_sequences(&publisher), &payload);

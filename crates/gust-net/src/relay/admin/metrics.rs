@@ -59,6 +59,8 @@ fn list_metrics(snapshot: &Snapshot, monitor: &Monitor) -> Vec<Metric> {
         ("receipts_total", "Storage receipts signed", archive.receipt_count),
         ("storage_refusals_total", "Segments refused, or lost to a failed write", archive.refusal_count),
         ("repaired_segments_total", "Segments stored by repair", archive.repaired_count),
+        ("repaired_shards_total", "Lost shards that were encoded again", archive.repaired_shard_count),
+        ("released_segments_total", "Plain copies deleted because their block is spread", archive.released_count),
         ("served_segments_total", "Stored segments sent", archive.served_count),
         ("corrupt_segments_total", "Stored segments found corrupt", archive.corrupt_count),
         ("failed_audits_total", "Storage audits that another relay failed", archive.failed_audit_count),

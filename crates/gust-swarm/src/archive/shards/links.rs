@@ -43,9 +43,13 @@ impl Links {
             connection
         });
         let priority = match message {
-            ShardMessage::Put(_) => Priority::Bulk,
+            ShardMessage::Put(_) | ShardMessage::Release { .. } => Priority::Bulk,
             _ => Priority::Control,
         };
+        // A report gets no answer, so it must keep its link open by itself.
+        if matches!(message, ShardMessage::Release { .. }) {
+            self.active_at.insert(connection, environment.now.instant);
+        }
         outbox.send(connection, message, priority);
         connection
     }

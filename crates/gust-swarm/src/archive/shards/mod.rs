@@ -1,12 +1,14 @@
 //! Wide storage: a relay as the spreader of a publisher's blocks, and as the holder of one shard of each.
 //!
-//! [`Shards`] only routes between `holder`, `spread`, `rebuild` and `audit`.
+//! [`Shards`] only routes between `holder`, `spread`, `release`, `rebuild` and `audit`.
 
 mod audit;
+mod block_reader;
 mod holder;
 mod index;
 mod links;
 mod rebuild;
+mod release;
 mod spread;
 
 use std::time::Duration;
@@ -22,6 +24,8 @@ use self::holder::{Holder, Reader};
 pub use self::index::{ShardEntry, ShardIndex};
 use self::links::Links;
 use self::rebuild::{Progress, Rebuilder};
+use self::release::Releaser;
+pub use self::release::parse_marker;
 use self::spread::Spreader;
 use super::environment::Environment;
 use super::{ArchiveSettings, DiskResponse};
@@ -46,6 +50,8 @@ pub struct Shards {
     links: Links,
     holder: Holder,
     spreader: Spreader,
+    releaser: Releaser,
+    next_read_token: u64,
     rebuilder: Rebuilder,
     auditor: Auditor,
     /// Each with the blocks that have failed it.
@@ -60,6 +66,8 @@ impl Shards {
             links: Links::default(),
             holder: Holder::new(settings.key.clone()),
             spreader: Spreader::default(),
+            releaser: Releaser::default(),
+            next_read_token: 0,
             rebuilder: Rebuilder::default(),
             auditor: Auditor::new(now, settings.retention),
             requests: Vec::new(),
@@ -92,9 +100,16 @@ impl Shards {
             ShardMessage::Spread {
                 manifest,
                 index_mask,
-            } => self
-                .spreader
-                .handle_request(environment, connection, manifest, index_mask)?,
+            } => self.spreader.handle_request(
+                environment,
+                connection,
+                manifest,
+                index_mask,
+                &mut self.next_read_token,
+            )?,
+            ShardMessage::Release { manifest, receipts } if is_relay => {
+                self.releaser.handle_report(manifest, receipts)
+            }
             ShardMessage::Put(shard) => self.store_shard(environment, *shard, Some(connection))?,
             ShardMessage::Receipts { block, receipts } => {
                 self.spreader
@@ -134,7 +149,7 @@ impl Shards {
                     .outbox
                     .send_control(connection, ShardMessage::Listing { channel, shards });
             }
-            ShardMessage::List { .. } => {}
+            ShardMessage::List { .. } | ShardMessage::Release { .. } => {}
             ShardMessage::Listing { channel, shards } => {
                 self.auditor.handle_listing(connection, channel, shards)
             }
@@ -147,12 +162,13 @@ impl Shards {
         self.requests.push((request, Vec::new()));
     }
 
-    /// Takes a segment that was read for spreading. It has no parts if the read failed.
+    /// Takes a segment that was read for a block. It has no parts if the read failed.
     pub fn handle_segment(&mut self, environment: &mut Environment, token: u64, parts: Vec<Part>) {
         self.has_changed = true;
+        self.releaser.handle_segment(environment, token, &parts);
         if let Some(shard) =
             self.spreader
-                .handle_segment(environment, &mut self.links, token, parts)
+                .handle_segment(environment, &mut self.links, token, &parts)
         {
             self.store_shard(environment, shard, None)
                 .expect("the shard was encoded for a verified manifest");
@@ -225,7 +241,10 @@ impl Shards {
         if !std::mem::take(&mut self.has_changed) {
             return finished;
         }
-        self.spreader.finish_jobs(environment);
+        self.spreader
+            .finish_jobs(environment, &mut self.links, &mut self.releaser);
+        self.releaser
+            .advance_job(environment, &mut self.next_read_token);
         self.rebuilder.advance_jobs(environment, &mut self.links);
         for (request, mut excluded) in std::mem::take(&mut self.requests) {
             let segment = (request.channel, request.id);

@@ -3,15 +3,18 @@
 
 use std::time::Duration;
 
-use gust_log::{Delegated, Hash, Part, Rejection, Signed};
-use gust_wire::{Block, BlockManifest, ConnectionId, Instant, Shard, ShardMessage, ShardReceipt};
+use gust_log::{Delegated, HOME_COUNT, Hash, Part, Rejection, Signed};
+use gust_wire::{
+    BlockManifest, ConnectionId, Instant, SHARD_COUNT, Shard, ShardMessage, ShardReceipt,
+};
 
+use super::block_reader::BlockReader;
 use super::holder::is_acceptable;
 use super::links::Links;
 use super::measure_operations;
+use super::release::{MAX_UNCONFIRMED_COUNT, Releaser};
 use crate::WorkClass;
 use crate::archive::environment::Environment;
-use crate::archive::reads::ReadPurpose;
 use crate::recent_set::RecentSet;
 
 /// Time for the reads, a handshake, slow start and the holder's fsync.
@@ -24,7 +27,6 @@ pub struct Spreader {
     jobs: Vec<Job>,
     /// Anyone can replay a manifest, so each is spread once.
     spread_blocks: RecentSet<Hash, 16_384>,
-    next_token: u64,
 }
 
 #[derive(Debug)]
@@ -32,9 +34,8 @@ struct Job {
     publisher: ConnectionId,
     manifest: Delegated<BlockManifest>,
     index_mask: u32,
-    /// The segments, as far as they have been read. The first has `first_token`.
-    segments: Vec<Option<Vec<Part>>>,
-    first_token: u64,
+    /// `None` once the shards are sent.
+    reader: Option<BlockReader>,
     /// The holders that owe an answer. `None` is this relay.
     pending: Vec<Option<ConnectionId>>,
     receipts: Vec<Signed<ShardReceipt>>,
@@ -54,13 +55,10 @@ impl Spreader {
         publisher: ConnectionId,
         manifest: Delegated<BlockManifest>,
         index_mask: u32,
+        next_token: &mut u64,
     ) -> Result<(), Rejection> {
         let (now, channel, block) = (environment.now.instant, manifest.channel, manifest.hash());
-        let ids = manifest.content.segments.iter();
-        let index = environment.catalog.index();
-        let entries: Option<Vec<_>> = ids
-            .map(|id| index.find_entry(channel, id.sequence, id.last_hash))
-            .collect();
+        let entries = BlockReader::find_entries(environment, &manifest);
         let is_possible = self.jobs.len() < MAX_JOB_COUNT
             && !self.spread_blocks.contains(&block)
             && is_acceptable(environment, &manifest);
@@ -70,37 +68,32 @@ impl Spreader {
                 .check_network(environment.control.network_id())?;
             manifest.verify(channel)?;
         }
-        let Some(entries) = entries.filter(|_| {
-            is_possible
-                && environment.budgets.try_acquire(
-                    now,
-                    WorkClass::Repair,
-                    measure_operations(manifest.length as usize),
-                )
-        }) else {
+        let operation_count = measure_operations(manifest.length as usize);
+        let reader = entries
+            .filter(|_| {
+                is_possible
+                    && environment
+                        .budgets
+                        .try_acquire(now, WorkClass::Repair, operation_count)
+            })
+            .and_then(|entries| {
+                BlockReader::start_reads(environment, manifest.clone(), &entries, next_token)
+            });
+        if reader.is_none() {
             let receipts = Vec::new();
             environment
                 .outbox
                 .send_control(publisher, ShardMessage::Receipts { block, receipts });
             return Ok(());
-        };
-        let first_token = self.next_token;
-        self.next_token += entries.len() as u64;
-        let mut reads = (first_token..).zip(&entries);
-        let is_reading = reads.all(|(token, entry)| {
-            environment
-                .catalog
-                .try_read_segment(channel, *entry, ReadPurpose::Spread(token))
-        });
+        }
         self.jobs.push(Job {
             publisher,
             manifest,
             index_mask,
-            segments: vec![None; entries.len()],
-            first_token,
+            reader,
             pending: Vec::new(),
             receipts: Vec::new(),
-            deadline: now + SPREAD_TIMEOUT * u32::from(is_reading),
+            deadline: now + SPREAD_TIMEOUT,
         });
         Ok(())
     }
@@ -111,15 +104,15 @@ impl Spreader {
         environment: &mut Environment,
         links: &mut Links,
         token: u64,
-        parts: Vec<Part>,
+        parts: &[Part],
     ) -> Option<Shard> {
-        let job = self.jobs.iter_mut().rfind(|job| job.first_token <= token)?;
-        *job.segments.get_mut((token - job.first_token) as usize)? = Some(parts);
-        if job.segments.contains(&None) {
-            return None;
-        }
-        let segments: Vec<_> = job.segments.drain(..).flatten().collect();
-        let shards = Block::from_segments(job.manifest.clone(), &segments)?.to_shards()?;
+        let (reader, job) = self.jobs.iter_mut().find_map(|job| {
+            let reader = job
+                .reader
+                .take_if(|reader| reader.insert_segment(token, parts))?;
+            Some((reader, job))
+        })?;
+        let shards = reader.to_block()?.to_shards()?;
         self.spread_blocks.insert(job.manifest.hash());
         let mut own_shard = None;
         for (shard, &holder) in std::iter::zip(shards, &job.manifest.holders) {
@@ -161,12 +154,17 @@ impl Spreader {
         }
     }
 
-    /// Answers the publishers whose jobs are complete or overdue.
-    pub fn finish_jobs(&mut self, environment: &mut Environment) {
+    /// Answers the publishers whose jobs are complete or overdue, and reports the spread blocks to
+    /// every relay with a plain copy.
+    pub fn finish_jobs(
+        &mut self,
+        environment: &mut Environment,
+        links: &mut Links,
+        releaser: &mut Releaser,
+    ) {
         let now = environment.now.instant;
-        let is_finished = |job: &mut Job| {
-            job.segments.is_empty() && job.pending.is_empty() || now >= job.deadline
-        };
+        let is_finished =
+            |job: &mut Job| job.reader.is_none() && job.pending.is_empty() || now >= job.deadline;
         for Job {
             publisher,
             manifest,
@@ -174,7 +172,34 @@ impl Spreader {
             ..
         } in self.jobs.extract_if(.., is_finished)
         {
-            let block = manifest.hash();
+            let (channel, block) = (manifest.channel, manifest.hash());
+            if receipts.len() + MAX_UNCONFIRMED_COUNT >= SHARD_COUNT {
+                let (roster, placement) = (
+                    environment.control.records().roster(),
+                    &mut *environment.placement,
+                );
+                let mut relays =
+                    placement.find_holders(now, roster, channel, &manifest.content.sequences());
+                relays.extend(
+                    placement
+                        .get_order(roster, channel, HOME_COUNT)
+                        .iter()
+                        .take(HOME_COUNT)
+                        .cloned(),
+                );
+                relays.retain(|relay| relay.id() != placement.own_id());
+                relays.sort_by_key(|relay| relay.id());
+                relays.dedup_by_key(|relay| relay.id());
+                for relay in &relays {
+                    let (manifest, receipts) = (manifest.clone(), receipts.clone());
+                    links.send_message(
+                        environment,
+                        relay,
+                        ShardMessage::Release { manifest, receipts },
+                    );
+                }
+                releaser.handle_report(manifest, receipts.clone());
+            }
             environment
                 .outbox
                 .send_control(publisher, ShardMessage::Receipts { block, receipts });

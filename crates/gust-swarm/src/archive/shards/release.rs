@@ -1,0 +1,162 @@
+//! Releases the plain copies that a spread block makes surplus.
+//!
+//! A relay believes neither the spreader nor the manifest's signer. It verifies the receipts, checks
+//! the holders against its own roster, and encodes its own copy to compare the Merkle root.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use gust_log::{Delegated, HOME_COUNT, Part, Rejection, RelayId, Signed};
+use gust_wire::{Block, BlockManifest, SHARD_COUNT, Shard, ShardReceipt, ShardSummary};
+
+use super::block_reader::BlockReader;
+use super::holder::is_acceptable;
+use super::links::list_candidates;
+use super::measure_operations;
+use crate::WorkClass;
+use crate::archive::DiskRequest;
+use crate::archive::disk_queue::DiskClass;
+use crate::archive::environment::Environment;
+
+/// One plain copy stays, and another for each shard without a receipt. Beyond this all five stay.
+pub const MAX_UNCONFIRMED_COUNT: usize = 2;
+/// Blocks that wait for the background budget: 5 MB.
+const MAX_QUEUE_LENGTH: usize = 1024;
+/// A marker is a shard record without data, with one of these indices. It outlasts a restart.
+const KEPT_MARKER_INDEX: u8 = SHARD_COUNT as u8;
+const SURPLUS_MARKER_INDEX: u8 = KEPT_MARKER_INDEX + 1;
+
+#[derive(Debug, Default)]
+pub struct Releaser {
+    queue: VecDeque<(Delegated<BlockManifest>, Vec<Signed<ShardReceipt>>)>,
+    /// The block that is being compared, and whether this relay's copy is surplus.
+    job: Option<(BlockReader, bool)>,
+    /// The verified stripes of runs that have further ones.
+    stripes: VecDeque<(Delegated<BlockManifest>, bool)>,
+}
+
+impl Releaser {
+    /// Queues a block that another relay, or this one, reports as spread.
+    pub fn handle_report(
+        &mut self,
+        manifest: Delegated<BlockManifest>,
+        receipts: Vec<Signed<ShardReceipt>>,
+    ) {
+        if self.queue.len() < MAX_QUEUE_LENGTH && receipts.len() <= SHARD_COUNT {
+            self.queue.push_back((manifest, receipts));
+        }
+    }
+
+    /// Starts to compare the next block, if the background budget allows it.
+    pub fn advance_job(&mut self, environment: &mut Environment, next_token: &mut u64) {
+        while self.job.is_none()
+            && let Some((manifest, receipts)) = self.queue.pop_front()
+        {
+            let Some(entries) = BlockReader::find_entries(environment, &manifest)
+                .filter(|entries| entries.iter().any(|entry| !entry.is_spread()))
+                .filter(|_| is_acceptable(environment, &manifest))
+            else {
+                continue;
+            };
+            let operation_count = measure_operations(manifest.length as usize);
+            if !environment.budgets.try_acquire(
+                environment.now.instant,
+                WorkClass::Repair,
+                operation_count,
+            ) {
+                return self.queue.push_front((manifest, receipts));
+            }
+            if let Ok(unconfirmed_count @ ..=MAX_UNCONFIRMED_COUNT) =
+                count_unconfirmed(environment, &manifest, &receipts)
+            {
+                let is_surplus = !is_keeper(environment, &manifest, 1 + unconfirmed_count);
+                self.job = BlockReader::start_reads(environment, manifest, &entries, next_token)
+                    .map(|reader| (reader, is_surplus));
+            }
+        }
+    }
+
+    /// Takes one segment, and marks the run as spread once every stripe matches its manifest.
+    pub fn handle_segment(&mut self, environment: &mut Environment, token: u64, parts: &[Part]) {
+        let is_read = |(reader, _): &mut (BlockReader, bool)| reader.insert_segment(token, parts);
+        let Some((reader, is_surplus)) = self.job.take_if(is_read) else {
+            return;
+        };
+        let Some(manifest) = reader
+            .to_block()
+            .filter(Block::matches_manifest)
+            .map(|block| block.manifest().clone())
+        else {
+            return;
+        };
+        let is_same_run = |other: &Delegated<BlockManifest>| {
+            (other.serial(), &other.content.segments)
+                == (manifest.serial(), &manifest.content.segments)
+        };
+        self.stripes.truncate(MAX_QUEUE_LENGTH);
+        self.stripes.push_front((manifest.clone(), is_surplus));
+        let run = self.stripes.iter().filter(|(other, _)| is_same_run(other));
+        let indices: BTreeSet<_> = run.clone().map(|(other, _)| other.content.stripe).collect();
+        if indices.len() < usize::from(manifest.content.stripe_count) {
+            return;
+        }
+        let is_surplus = run.clone().all(|&(_, is_surplus)| is_surplus);
+        self.stripes.retain(|(other, _)| !is_same_run(other));
+        let now = environment.now.instant;
+        let marker = Shard {
+            manifest,
+            index: KEPT_MARKER_INDEX + u8::from(is_surplus),
+            path: Vec::new(),
+            data: Default::default(),
+        };
+        let catalog = &mut *environment.catalog;
+        catalog.mark_spread(now, &marker.to_summary(), is_surplus);
+        // Nothing waits for the write. Without it, a restart only restores the plain copies.
+        let request = DiskRequest::WriteShard {
+            token: u64::MAX,
+            clock_seconds: catalog.read_retention_clock(now),
+            shard: Box::new(marker),
+        };
+        catalog.request_disk(DiskClass::Background, request);
+    }
+}
+
+/// Returns whether this relay's copy is surplus, or `None` if `summary` is not of a marker.
+pub fn parse_marker(summary: &ShardSummary) -> Option<bool> {
+    (summary.index >= KEPT_MARKER_INDEX).then_some(summary.index == SURPLUS_MARKER_INDEX)
+}
+
+/// Returns the number of shards that lack a valid receipt from a distinct, eligible holder.
+fn count_unconfirmed(
+    environment: &mut Environment,
+    manifest: &Delegated<BlockManifest>,
+    receipts: &[Signed<ShardReceipt>],
+) -> Result<usize, Rejection> {
+    let (channel, block) = (manifest.channel, manifest.hash());
+    manifest
+        .delegation
+        .check_network(environment.control.network_id())?;
+    manifest.verify(channel)?;
+    let candidates = list_candidates(environment, channel);
+    let mut eligible: BTreeSet<RelayId> = candidates.iter().map(|relay| relay.id()).collect();
+    eligible.insert(environment.placement.own_id());
+    let is_valid = |receipt: &&Signed<ShardReceipt>| {
+        let holder = manifest.holders.get(usize::from(receipt.index));
+        receipt.block == block
+            && holder.is_some_and(|&holder| {
+                receipt.verify_signature(holder).is_ok() && eligible.remove(&holder)
+            })
+    };
+    Ok(SHARD_COUNT - receipts.iter().filter(is_valid).count())
+}
+
+/// The homes take turns, so that they share the disk space and the readers.
+fn is_keeper(environment: &mut Environment, manifest: &BlockManifest, keeper_count: usize) -> bool {
+    let roster = environment.control.records().roster();
+    let order = environment
+        .placement
+        .get_order(roster, manifest.channel, HOME_COUNT);
+    let first_rank = usize::from(manifest.content.segments[0].last_hash.0[0]);
+    (first_rank..first_rank + keeper_count)
+        .filter_map(|rank| order.get(rank % HOME_COUNT))
+        .any(|relay| relay.id() == environment.placement.own_id())
+}
