@@ -5,6 +5,7 @@ mod encoder;
 mod keys;
 mod network;
 mod outage;
+mod paths;
 mod relay;
 mod restart;
 mod saving;

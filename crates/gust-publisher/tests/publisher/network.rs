@@ -172,8 +172,9 @@ impl TestNetwork {
     }
 
     pub fn send_reply(&mut self, connection: ConnectionId, message: impl Into<Message>) {
+        let index = self.connections.get(&connection);
         self.schedule_event(
-            ONE_WAY_DELAY,
+            index.map_or(ONE_WAY_DELAY, |&index| self.relays[index].delay),
             Event::ToClient(Input::Message {
                 connection,
                 message: message.into(),
@@ -253,10 +254,18 @@ impl TestNetwork {
                 self.uplink_free_at = self.uplink_free_at.max(self.now.instant)
                     + Duration::from_micros(transfer_micros);
                 self.sent_messages.push(message.clone());
-                self.schedule_event(
-                    self.uplink_free_at - self.now.instant.max(self.paused_until) + ONE_WAY_DELAY,
-                    Event::ToRelay(connection, message),
-                );
+                let sent_at = self.now.instant.max(self.paused_until);
+                let mut arrives_at = self.uplink_free_at.max(sent_at);
+                if let Some(&index) = self.connections.get(&connection) {
+                    let relay = &mut self.relays[index];
+                    if matches!(message, Message::Live(LiveMessage::Part(_))) {
+                        let count = std::mem::take(&mut relay.slow_start_round_trip_count);
+                        arrives_at += 2 * count * relay.delay;
+                    }
+                    arrives_at = relay.receives_at.max(arrives_at + relay.delay);
+                    relay.receives_at = arrives_at;
+                }
+                self.schedule_event(arrives_at - sent_at, Event::ToRelay(connection, message));
             }
             Command::Close { connection } => drop(self.connections.remove(&connection)),
             Command::Broadcast { .. } => panic!("clients do not broadcast"),
@@ -285,14 +294,18 @@ impl TestNetwork {
                     .unix_ms
                     .saturating_add_signed(relay.clock_offset_ms),
             };
-            self.schedule_event(
-                ONE_WAY_DELAY,
-                Event::ToClient(Input::Connected {
+            // The handshake crosses any further distance four times.
+            let delay = ONE_WAY_DELAY + 4 * (relay.delay - ONE_WAY_DELAY);
+            let (peer, message) = (contact.id, SessionMessage::Welcome(welcome).into());
+            for input in [
+                Input::Connected { connection, peer },
+                Input::Message {
                     connection,
-                    peer: contact.id,
-                }),
-            );
-            self.send_reply(connection, SessionMessage::Welcome(welcome));
+                    message,
+                },
+            ] {
+                self.schedule_event(delay, Event::ToClient(input));
+            }
         }
     }
 }

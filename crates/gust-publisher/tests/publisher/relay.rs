@@ -47,6 +47,12 @@ pub struct ScriptedRelay {
     pub advertisement: Advertisement,
     pub behaviour: Behaviour,
     pub clock_offset_ms: i64,
+    /// One-way delay to the client and to the other relays.
+    pub delay: Duration,
+    /// Further round trips that the next part from the client takes.
+    pub slow_start_round_trip_count: u32,
+    /// When the client's latest message arrives. Later ones cannot overtake it.
+    pub receives_at: Instant,
     pub publisher: Option<ConnectionId>,
     pub statements: gust_log::StatementSet,
     /// Each part with its arrival time in Unix milliseconds.
@@ -59,6 +65,9 @@ impl ScriptedRelay {
             advertisement,
             behaviour: Behaviour::Honest,
             clock_offset_ms: 0,
+            delay: ONE_WAY_DELAY,
+            slow_start_round_trip_count: 0,
+            receives_at: Instant::default(),
             publisher: None,
             statements: Default::default(),
             parts: BTreeMap::new(),
@@ -286,7 +295,7 @@ impl TestNetwork {
             Behaviour::Delay => Duration::from_secs(1),
             Behaviour::DelaySlightly => Duration::from_millis(250),
             Behaviour::Overloaded => Duration::from_millis(700),
-            _ => ONE_WAY_DELAY,
+            _ => self.relays[index].delay,
         };
         for other in (0..self.relays.len()).filter(|&other| other != index) {
             let is_excluded =

@@ -1,0 +1,111 @@
+//! Distant homes, slow start and uplinks that narrow.
+
+use std::time::Duration;
+
+use gust_log::HOME_COUNT;
+use gust_wire::SessionMessage;
+
+use crate::delivery::measure_stream;
+use crate::encoder::{CHUNK_LENGTH, Encoder};
+use crate::network::TestNetwork;
+use crate::relay::Behaviour;
+
+const DISTANT_DELAY: Duration = Duration::from_millis(125);
+const STREAM_BYTES_PER_SECOND: u64 = 5 * CHUNK_LENGTH as u64;
+
+fn start_with_distant_relays(indices: impl IntoIterator<Item = usize>) -> Encoder {
+    let mut network = TestNetwork::new(20, 5);
+    for index in indices {
+        network.relays[index].delay = DISTANT_DELAY;
+    }
+    let mut encoder = Encoder::start_with(network, |_| {});
+    encoder.stream_for(10);
+    encoder
+}
+
+#[test]
+fn a_part_that_an_unproven_push_home_withholds_is_sent_to_every_home_within_1600_ms() {
+    for honest_index in 1..HOME_COUNT {
+        let mut encoder = start_with_distant_relays(0..20);
+        assert_eq!(encoder.list_push_homes(), [0]);
+        encoder.network.set_behaviour(0..20, Behaviour::Withhold);
+        encoder
+            .network
+            .set_behaviour([honest_index], Behaviour::Honest);
+        encoder
+            .network
+            .send_to_publisher(0, SessionMessage::Draining);
+        encoder.run_for(DISTANT_DELAY);
+        let first_index = encoder.parts.len();
+        encoder.stream_for(6);
+        for part in &encoder.parts[first_index..first_index + 15] {
+            let parts = &encoder.network.relays[honest_index].parts;
+            let sent_ms = parts[&part.header.position].1 - DISTANT_DELAY.as_millis() as u64;
+            let delay_ms = sent_ms - part.header.capture_time_ms;
+            assert!(delay_ms <= 1600, "home {honest_index}: {delay_ms} ms");
+        }
+    }
+}
+
+#[test]
+fn an_uplink_that_narrows_has_no_room_for_copies_within_two_seconds() {
+    let mut encoder = Encoder::start();
+    encoder.network.uplink_bytes_per_second = 50 * STREAM_BYTES_PER_SECOND;
+    encoder.stream_for(20);
+    encoder.network.uplink_bytes_per_second = STREAM_BYTES_PER_SECOND * 6 / 5;
+    encoder.stream_for(2);
+    encoder.network.set_behaviour([3], Behaviour::RequestAll);
+    // Copies may fill only the time for which the uplink is idle.
+    let (latency_ms, copy_count) = measure_stream(&mut encoder, 3);
+    assert!(
+        latency_ms < 500 && copy_count < 1.3,
+        "{latency_ms} ms, {copy_count} copies"
+    );
+}
+
+#[test]
+fn a_distant_home_in_slow_start_gets_its_copies_and_no_substitute() {
+    let mut encoder = start_with_distant_relays([4]);
+    encoder.network.relays[4].slow_start_round_trip_count = 2;
+    encoder.network.set_behaviour([4], Behaviour::RequestAll);
+    let (first_index, dial_count) = (encoder.parts.len(), encoder.network.dials.len());
+    encoder.stream_for(3);
+    for part in &encoder.parts[first_index..first_index + 10] {
+        let parts = &encoder.network.relays[4].parts;
+        assert!(parts.contains_key(&part.header.position));
+    }
+    assert_eq!(encoder.network.dials.len(), dial_count);
+}
+
+#[test]
+fn a_new_push_home_keeps_the_push_through_slow_start() {
+    let mut encoder = start_with_distant_relays(0..20);
+    for relay in &mut encoder.network.relays[1..] {
+        relay.slow_start_round_trip_count = 2;
+    }
+    encoder
+        .network
+        .send_to_publisher(0, SessionMessage::Draining);
+    encoder.stream_for(5);
+    assert_eq!(encoder.list_push_homes(), [0, 1]);
+}
+
+#[test]
+fn a_home_with_a_full_disk_gets_a_substitute_on_a_saturated_uplink() {
+    let mut encoder = Encoder::start_with(TestNetwork::new(20, 3), |_| {});
+    encoder.stream_for(3);
+    encoder.network.uplink_bytes_per_second = STREAM_BYTES_PER_SECOND * 4 / 5;
+    encoder.stream_for(5);
+    let domain = encoder.network.relays[4].advertisement.domain().clone();
+    for relay in &mut encoder.network.relays[..HOME_COUNT] {
+        if *relay.advertisement.domain() == domain {
+            relay.behaviour = Behaviour::DiskFull;
+        }
+    }
+    let dial_count = encoder.network.dials.len();
+    encoder.stream_for(3);
+    let TestNetwork { relays, dials, .. } = &encoder.network;
+    assert!(dials[dial_count..].iter().any(|&(_, index)| {
+        index >= HOME_COUNT && *relays[index].advertisement.domain() == domain
+    }));
+}
