@@ -1,8 +1,8 @@
 //! Live delivery between relays, and from relays to viewers.
 
 use gust_log::{
-    Advertisement, ChannelId, Delegated, FreshnessStatement, Hash, Part, PathStep, Position,
-    RaidNotice, RenditionSet, SignedHeader,
+    Advertisement, ChannelId, Delegated, FreshnessStatement, Hash, Part, PathStep, Payload,
+    Position, RaidNotice, RenditionSet, SignedHeader,
 };
 use serde::{Deserialize, Serialize};
 
@@ -79,6 +79,9 @@ define_messages! {
         /// `SelectRenditions`, whose predecessor then stays; or precedes a `Referral` that a lower
         /// rendition may avoid; or advises a viewer to step down, while its push continues.
         LimitRenditions { channel: ChannelId, first_index: u8 } = 17,
+        /// The codec init that lists the renditions. It precedes a push that starts at a keyframe of
+        /// the selected renditions alone. It is valid for the parts whose `init_hash` it matches.
+        Manifest { channel: ChannelId, init: Payload } = 30,
     }
 }
 
@@ -137,7 +140,7 @@ pub enum SubscriptionMode {
 /// The first part of a push subscription.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Start {
-    /// The newest keyframe, or the first part of a broadcast that has not started.
+    /// The newest keyframe of the selected renditions, or the first part of a broadcast that has not started.
     Keyframe,
     /// This position. If it is no longer in memory: `Unavailable`, then the later parts that are.
     Position(Position),
@@ -169,6 +172,7 @@ impl LiveMessage {
             | Self::Regroup { channel, .. }
             | Self::SelectRenditions { channel, .. }
             | Self::LimitRenditions { channel, .. }
+            | Self::Manifest { channel, .. }
             | Self::GetParts { channel, .. }
             | Self::Unavailable { channel, .. }
             | Self::Challenge { channel, .. } => *channel,
