@@ -60,6 +60,9 @@ pub struct Criteria {
     pub cohort_live_share_min: f64,
     /// Any one viewer's longest breach of P5b.
     pub outage_max_s: f64,
+    /// The start and end of a period in which the relays lack the capacity for P5b.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub live_exempt_s: Option<[f64; 2]>,
     /// From the first honest holder of two rivals to the last node's proof (P3).
     pub proof_max_s: f64,
     /// From two nodes holding one branch each, and reaching one honest witness, to one node holding both (P3).
@@ -70,6 +73,8 @@ pub struct Criteria {
     pub fork_rejoin_max_s: Option<f64>,
     /// From the request to the last node's revocation (P6).
     pub revocation_max_s: f64,
+    /// The share of a contested channel's viewers that only malicious relays can inform (P6).
+    pub isolated_viewer_share_max: f64,
     /// From a segment's last offer to `saved` (P4).
     pub save_max_s: f64,
     /// The share of segments that must meet `save_max_s`.
@@ -104,10 +109,12 @@ impl Default for Criteria {
             live_share_min: 0.999,
             cohort_live_share_min: 0.99,
             outage_max_s: 5.0,
+            live_exempt_s: None,
             proof_max_s: 10.0,
             fork_detect_max_s: 10.0,
             fork_rejoin_max_s: None,
             revocation_max_s: 10.0,
+            isolated_viewer_share_max: 0.0005,
             save_max_s: 10.0,
             saved_share_min: 0.999,
             fetch_max_s: 10.0,

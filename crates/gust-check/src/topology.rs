@@ -231,6 +231,15 @@ impl Topology {
         access
     }
 
+    /// Returns when no event keeps the viewer from every honest relay, whether or not it knows one.
+    pub fn compute_possible_access(&self, session: &SessionLog) -> IntervalSet {
+        let relays = self.iter_honest_relays();
+        let eclipses = &self.get_viewer_faults(session.info.session).eclipses;
+        let eclipsed = eclipses.iter().map(|(period, _)| period.clone()).collect();
+        self.unite_reachability(session, relays.map(|(relay, _)| (relay, 0..END_OF_TIME)))
+            .subtract(&eclipsed)
+    }
+
     /// Returns when the viewer can reach any of `relays` during the period given with it.
     fn unite_reachability(
         &self,

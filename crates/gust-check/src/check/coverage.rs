@@ -59,6 +59,8 @@ pub enum Excuse {
     SteppedClock,
     /// The time from a leak or fork until 10 s after its revocation can arrive.
     LeakOrFork,
+    /// The scenario's `live_exempt_s`.
+    Exempt,
     /// The first 5 s after a join, or after the path or the clock is restored.
     NewPath,
 }

@@ -37,6 +37,9 @@ pub fn check_liveness(
     let path = honest_path.subtract(stepped);
     let excused = context.compute_excused(session.info.site, &access);
     let max_lag = context.convert_bound(context.setup.criteria.live_lag_max_s);
+    let exempt: IntervalSet = (context.setup.criteria.live_exempt_s.iter())
+        .map(|&[start, end]| crate::convert_seconds(start)..crate::convert_seconds(end))
+        .collect();
     let check = SessionCheck {
         context,
         session,
@@ -46,6 +49,7 @@ pub fn check_liveness(
         judged: path
             .trim(max_lag, 0)
             .subtract(&excused)
+            .subtract(&exempt)
             .clip(context.setup.warmup_end_time..END_OF_TIME),
         cohorts: list_cohorts(context, session),
         max_lag,
@@ -70,6 +74,7 @@ pub fn check_liveness(
         ),
         (Excuse::SteppedClock, stepped.clone()),
         (Excuse::LeakOrFork, excused),
+        (Excuse::Exempt, exempt),
         (Excuse::NewPath, IntervalSet::all()),
     ];
     let mut unjudged = IntervalSet::from(check.period).subtract(&check.judged);

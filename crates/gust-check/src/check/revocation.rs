@@ -32,7 +32,12 @@ pub fn check_revocations(context: &Context, nodes: &[Node], summary: &mut Summar
             let present =
                 IntervalSet::from(context.get_session_period(session)).clip(first_time..Time::MAX);
             let bound = context.convert_bound(context.setup.criteria.revocation_max_s);
-            let is_isolated = !present.subtract(&node.online).trim(bound, 0).is_empty();
+            let offline = present.subtract(&node.online).trim(bound, 0);
+            let is_isolated = !offline.is_empty()
+                && !(context.topology.compute_possible_access(session))
+                    .trim(bound, 0)
+                    .intersect(&offline)
+                    .is_empty();
             summary.add_count(Counter::ContestedSessions, 1);
             summary.add_count(Counter::IsolatedSessions, is_isolated.into());
         }

@@ -99,10 +99,14 @@ impl WorkLedger {
     pub fn summarize_roles(&self, setup: &Setup, faults: &[(Time, Fault)]) -> Vec<WorkResult> {
         let (mut malicious, mut first_fault_time) = (FxHashSet::default(), setup.load_end_time);
         for (time, fault) in faults {
-            match &fault.kind {
-                FaultKind::Malicious { relays } => malicious.extend(relays.iter().copied()),
-                _ => first_fault_time = first_fault_time.min(*time),
+            if let FaultKind::Malicious { relays } = &fault.kind {
+                malicious.extend(relays.iter().copied());
+                // Without a healthy period before them, malicious relays are part of the baseline.
+                if *time < setup.warmup_end_time + MIN_HEALTHY_SECONDS as Time * SECOND {
+                    continue;
+                }
             }
+            first_fault_time = first_fault_time.min(*time);
         }
         let healthy = (setup.warmup_end_time + SECOND - 1) / SECOND..first_fault_time / SECOND;
         let judged = healthy.end..setup.load_end_time / SECOND;
@@ -263,6 +267,7 @@ impl NodeWork {
     ) -> Option<WorkRatio> {
         let healthy = self.get_settled_samples(baseline.healthy.clone());
         let own_rate = compute_rate(healthy.iter()).map_or(0.0, |rate| rate[quantity]);
+        // An idle subscriber counts like one that is pushed to, so losing those must not lower the bound.
         let healthy_load = healthy.iter().map(|sample| sample.load).max().unwrap_or(0);
         let background_rate = healthy
             .iter()

@@ -26,6 +26,7 @@ impl Report {
         let work = ledger.summarize_roles(setup, faults);
         let figures = build_figures(setup, faults, &summary, &work);
         judge_live_shares(setup, &mut summary);
+        judge_isolation(setup, &figures, &mut summary);
         judge_resilience(setup, &figures, &mut summary);
         let join_count = summary.get_count(Counter::Checks(Property::P8));
         judge_misses(
@@ -331,6 +332,14 @@ fn judge_live_shares(setup: &Setup, summary: &mut Summary) {
                 message,
             ));
         }
+    }
+}
+
+fn judge_isolation(setup: &Setup, figures: &Figures, summary: &mut Summary) {
+    let maximum = setup.criteria.isolated_viewer_share_max;
+    if let Some(share) = (figures.isolated_viewer_share).filter(|&share| share > maximum) {
+        let message = format!("isolated_viewer_share is {share:.5}, expected at most {maximum}");
+        summary.add_violation(Violation::new(Property::P6, setup.load_end_time, message));
     }
 }
 

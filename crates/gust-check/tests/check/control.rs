@@ -449,8 +449,9 @@ fn viewer_with_any_honest_connection_must_learn_of_a_revocation() {
     deliver_revocation(&mut run, 5, 21);
     run.viewer_records.pop();
     run.add_fault(0, None, FaultKind::Malicious { relays: vec![3, 4] });
+    run.assert_violates(P6, "isolated_viewer_share is 1.0");
+    run.setup.criteria.isolated_viewer_share_max = 1.0;
     run.assert_holds(P6);
-    assert_eq!(run.check_history().figures.isolated_viewer_share, Some(1.0));
     run.add_viewer_record(
         2 * SECOND,
         ViewerRecord::Link {

@@ -127,6 +127,13 @@ fn stall_on_an_honest_path_violates_p5b() {
 }
 
 #[test]
+fn exempt_period_excuses_no_other_time() {
+    let mut run = build_stalled_run();
+    run.setup.criteria.live_exempt_s = Some([30.0, 40.0]);
+    run.assert_violates(P5b, "was not live for 20.000 s");
+}
+
+#[test]
 fn stall_without_an_honest_path_passes() {
     let viewer = Targets {
         relays: Vec::new(),

@@ -131,6 +131,19 @@ fn work_may_grow_by_half_or_with_the_admitted_load() {
 }
 
 #[test]
+fn work_that_malicious_relays_cause_is_judged() {
+    let mut run = Run::new();
+    run.setup.criteria.work_ratio_max = Some(1.0);
+    run.add_fault(20, None, FaultKind::Malicious { relays: vec![4] });
+    let faulty = WorkSample {
+        message_count: 151,
+        ..HEALTHY
+    };
+    add_work(&mut run, NodeRole::Relay, 0, HEALTHY, faulty);
+    run.assert_violates(Resilience, "work_ratio");
+}
+
+#[test]
 fn background_work_counts_only_without_spare_cpu() {
     let mut run = build_relay_work(WorkSample {
         background_counts: [1000, 10],
