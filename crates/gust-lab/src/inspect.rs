@@ -51,7 +51,7 @@ pub(crate) fn get_header(message: &Message) -> Option<&SignedHeader> {
     match_part!(message, part => Some(&part.header), other => match_header!(other))
 }
 
-/// Returns the header of `message`, or the whole headers of an offer.
+/// Returns the header of `message`, or the whole headers of an offer or a batch.
 pub(crate) fn iter_headers(message: &Message) -> impl Iterator<Item = &SignedHeader> {
     let entries = match message {
         Message::Checkpoint(CheckpointMessage::Offer(entries)) => entries.as_slice(),
@@ -61,7 +61,11 @@ pub(crate) fn iter_headers(message: &Message) -> impl Iterator<Item = &SignedHea
         OfferedHeader::Whole(header) => Some(header),
         OfferedHeader::Reference { .. } => None,
     });
-    get_header(message).into_iter().chain(offered)
+    let shown = match message {
+        Message::Live(LiveMessage::ShowBatch { headers, .. }) => headers.as_slice(),
+        _ => &[],
+    };
+    get_header(message).into_iter().chain(offered).chain(shown)
 }
 
 pub(crate) fn get_header_mut(message: &mut Message) -> Option<&mut SignedHeader> {

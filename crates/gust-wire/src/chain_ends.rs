@@ -16,7 +16,7 @@ pub const SUCCESSOR_TIMEOUT: Duration = Duration::from_secs(3);
 /// A chain that avoids checkpoints is due after this long.
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(CHECKPOINT_INTERVAL + 1);
 /// Chains that wait, and the burst in which they are returned. Only replays cause more.
-const MAX_END_COUNT: usize = 8;
+pub const MAX_CHAIN_END_COUNT: usize = 8;
 /// Headers returned a second.
 const RATE: u64 = 2;
 
@@ -56,7 +56,7 @@ impl<Priority> Default for ChainEnds<Priority> {
     fn default() -> Self {
         Self {
             ends: Vec::new(),
-            budget: TokenBucket::new(RATE, MAX_END_COUNT as u64),
+            budget: TokenBucket::new(RATE, MAX_CHAIN_END_COUNT as u64),
         }
     }
 }
@@ -112,13 +112,18 @@ impl<Priority: Copy + Ord> ChainEnds<Priority> {
         is_allowed.then(|| self.ends.remove(index).header)
     }
 
+    /// Returns whether some header is due at `now`.
+    pub fn has_due(&self, now: Instant) -> bool {
+        self.ends.iter().any(|end| end.due_at <= now)
+    }
+
     /// Returns whether no header waits.
     pub fn is_empty(&self) -> bool {
         self.ends.is_empty()
     }
 
     fn push_end(&mut self, end: ChainEnd<Priority>) {
-        if self.ends.len() == MAX_END_COUNT {
+        if self.ends.len() == MAX_CHAIN_END_COUNT {
             let lowest = self.iter_by_priority().min().map_or(0, |entry| entry.1);
             self.ends.remove(lowest);
         }

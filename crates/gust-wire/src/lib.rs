@@ -18,7 +18,10 @@ mod segment;
 mod shard;
 mod time;
 
-pub use chain_ends::{CHECKPOINT_INTERVAL, ChainEnds, SUCCESSOR_TIMEOUT, is_anchor, is_checkpoint};
+pub use chain_ends::{
+    CHECKPOINT_INTERVAL, ChainEnds, MAX_CHAIN_END_COUNT, SUCCESSOR_TIMEOUT, is_anchor,
+    is_checkpoint,
+};
 pub use discovery::{
     MIN_SEARCH_WIDTH, SEARCH_STEP_DURATION, StorageOrder, compute_search_width, merge_relays,
 };

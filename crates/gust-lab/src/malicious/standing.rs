@@ -124,7 +124,9 @@ impl Attack {
             {
                 self.backdate_statement(statement);
             }
-            Message::Live(LiveMessage::Show(_) | LiveMessage::Compare(_))
+            Message::Live(
+                LiveMessage::Show(_) | LiveMessage::ShowBatch { .. } | LiveMessage::Compare(_),
+            )
             | Message::Checkpoint(_)
                 if drops_control =>
             {

@@ -7,8 +7,9 @@ use std::time::Duration;
 
 use gust_log::{Advertisement, ControlRecord, Rejection, RelayId};
 use gust_wire::{
-    CheckpointMessage, CloseReason, Command, ConnectionId, Input, Instant, LiveMessage, Message,
-    Node, Now, Priority, SessionMessage, TokenBucket, Welcome, measure_frame,
+    CheckpointMessage, CloseReason, Command, ConnectionId, Input, Instant, LiveMessage,
+    MAX_CHAIN_END_COUNT, Message, Node, Now, Priority, SessionMessage, TokenBucket, Welcome,
+    measure_frame,
 };
 
 use crate::archive::{ArchiveEvent, ArchiveStats, DiskRequest, DiskResponse, Recovered};
@@ -200,6 +201,17 @@ impl Relay {
 
     /// Passes every header to fork detection, since no other handler has to accept it.
     fn handle_message(&mut self, connection: ConnectionId, message: Message) {
+        if let Message::Live(LiveMessage::ShowBatch { headers, .. }) = message {
+            if headers.len() > MAX_CHAIN_END_COUNT {
+                return self
+                    .context
+                    .record_result(connection, Err(Rejection::Oversized));
+            }
+            for header in headers {
+                self.handle_message(connection, LiveMessage::Show(header).into());
+            }
+            return;
+        }
         let header = message.header().cloned();
         if header.is_some() {
             self.live.record_received(measure_frame(&message));

@@ -142,7 +142,6 @@ impl Authenticator {
         timeline: &Timeline,
     ) {
         self.witness.show_due_headers(now, pool, delivery, timeline);
-        self.witness.show_to_new_links(pool);
         self.records.send_overdue_records(now, &self.control, pool);
     }
 

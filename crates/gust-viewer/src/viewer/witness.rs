@@ -1,13 +1,24 @@
 //! Fork detection: compares headers, and shows them to relays that may hold another branch.
+//!
+//! Headers are shown in rounds of one message per link, so a failure that leaves many chain ends and
+//! opens many links causes hardly more messages than the checkpoints of a healthy stream.
+
+use std::time::Duration;
 
 use gust_log::{ConflictProof, SignedHeader, VerifiedHeader};
-use gust_wire::{ChainEnds, ConnectionId, Instant, LiveMessage, Now, is_checkpoint};
+use gust_wire::{
+    CHECKPOINT_INTERVAL, ChainEnds, ConnectionId, Instant, LiveMessage, MAX_CHAIN_END_COUNT, Now,
+    is_checkpoint,
+};
 
 use super::delivery::Delivery;
 use super::header_history::HeaderHistory;
 use super::link::Link;
 use super::pool::Pool;
 use super::timeline::Timeline;
+
+/// The least time between two rounds. A round that a chain end began thus drifts back to the checkpoints.
+const ROUND_INTERVAL: Duration = Duration::from_secs(CHECKPOINT_INTERVAL - 1);
 
 /// How likely the viewer is to play a header. Replays must not displace the played chain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -25,9 +36,10 @@ pub(super) struct Witness {
     /// `None` unless [`crate::ViewerConfig::keeps_headers`].
     history: Option<HeaderHistory>,
     waiting: ChainEnds<Relevance>,
-    last_shown: Option<SignedHeader>,
-    /// The links that were open when a header was last shown.
+    /// The newest headers that were shown together, and the links that have been shown them.
+    last_shown: Vec<SignedHeader>,
     shown_links: Vec<ConnectionId>,
+    next_round_at: Instant,
 }
 
 impl Witness {
@@ -35,7 +47,8 @@ impl Witness {
         Self {
             history: keeps_headers.then(HeaderHistory::default),
             waiting: ChainEnds::default(),
-            last_shown: None,
+            last_shown: Vec::new(),
+            next_round_at: Instant::default(),
             shown_links: Vec::new(),
         }
     }
@@ -62,7 +75,7 @@ impl Witness {
         timeline: &Timeline,
     ) {
         let next = (timeline.window.iter_from(header.position).next()).map(|slot| &slot.header);
-        if next == Some(header) || self.last_shown.as_ref() == Some(header) {
+        if next == Some(header) || self.last_shown.contains(header) {
             return;
         }
         if let Some(history) = &mut self.history {
@@ -75,6 +88,10 @@ impl Witness {
         if relevance == Relevance::Tip {
             return;
         }
+        // A rival broadcast may be short, and an outage starts at most one.
+        if header.is_broadcast_start() {
+            self.next_round_at = now.instant;
+        }
         let has_successor = next.is_some_and(|next| next.previous == Some(header.link()));
         self.waiting
             .insert_header(now.instant, header, relevance, has_successor);
@@ -86,8 +103,8 @@ impl Witness {
         }
     }
 
-    /// Shows each due header to the relays that will not announce it themselves, so that a fork which
-    /// only this viewer's media links carry still meets its rival.
+    /// Runs a round if one is due, so that a fork which only this viewer's media links carry still meets
+    /// its rival. A new link also gets the previous round: no honest relay may have been reachable then.
     pub fn show_due_headers(
         &mut self,
         now: Instant,
@@ -95,50 +112,70 @@ impl Witness {
         delivery: &Delivery,
         timeline: &Timeline,
     ) {
-        while let Some(header) = self.waiting.poll_due(now) {
-            pool.handle_header_shown(now);
-            let is_current = is_checkpoint(&header) && !timeline.is_forgotten(header.position);
-            self.shown_links = show_header(pool, &header, |link| {
-                !(is_current
-                    && delivery
-                        .find_peer(link)
-                        .is_some_and(|peer| peer.is_announcing(now)))
-            });
-            self.last_shown = Some(header);
+        let is_new =
+            |link: &Link| is_recipient(link) && !self.shown_links.contains(&link.connection);
+        if now < self.next_round_at
+            || !self.waiting.has_due(now)
+                && (self.last_shown.is_empty() || pool.count_links(is_new) == 0)
+        {
+            return;
         }
-    }
-
-    /// Shows the last header to the relays that have connected since. The viewer may have reached no
-    /// honest relay when it was due.
-    pub fn show_to_new_links(&mut self, pool: &mut Pool) {
-        if let Some(header) = &self.last_shown {
-            self.shown_links = show_header(pool, header, |link| {
-                !self.shown_links.contains(&link.connection)
-            });
+        self.next_round_at = now + ROUND_INTERVAL;
+        pool.handle_header_shown(now);
+        // An end that is nearly due would otherwise wait for a whole interval.
+        let due: Vec<_> =
+            std::iter::from_fn(|| self.waiting.poll_due(now + ROUND_INTERVAL / 2)).collect();
+        for link in pool.links.iter().filter(|link| is_recipient(link)) {
+            let is_announcing = delivery
+                .find_peer(link)
+                .is_some_and(|peer| peer.is_announcing(now));
+            let is_needed = |header: &&SignedHeader| {
+                !(is_announcing && is_checkpoint(header) && !timeline.is_forgotten(header.position))
+            };
+            let previous = self.last_shown.iter().filter(|_| is_new(link));
+            let headers = due
+                .iter()
+                .chain(previous)
+                .filter(is_needed)
+                .take(MAX_CHAIN_END_COUNT);
+            if let Some(message) = create_show(headers.cloned().collect()) {
+                pool.outbox.send_control(link.connection, message);
+            }
+        }
+        self.shown_links = pool
+            .filter_links(is_recipient)
+            .map(|(_, link)| link.connection)
+            .collect();
+        if !due.is_empty() {
+            self.last_shown = due;
         }
     }
 }
 
 /// Shows both sides of the broken backlink of `header`, so that a relay can turn it into a proof.
 pub(super) fn show_broken_link(header: &VerifiedHeader, pool: &mut Pool, timeline: &Timeline) {
-    for header in timeline.last_header().into_iter().chain([header]) {
-        show_header(pool, header, |_| true);
+    let headers = timeline.last_header().into_iter().chain([header]);
+    let message = create_show(headers.map(|header| SignedHeader::clone(header)).collect());
+    for link in pool
+        .links
+        .iter()
+        .filter(|link| link.advertisement.is_some())
+    {
+        if let Some(message) = message.clone() {
+            pool.outbox.send_control(link.connection, message);
+        }
     }
 }
 
-/// Sends `header` on the open links that match `predicate`, and returns every open link.
-fn show_header(
-    pool: &mut Pool,
-    header: &SignedHeader,
-    predicate: impl Fn(&Link) -> bool,
-) -> Vec<ConnectionId> {
-    let links = pool
-        .links
-        .iter()
-        .filter(|link| link.advertisement.is_some());
-    for link in links.clone().filter(|link| predicate(link)) {
-        pool.outbox
-            .send_control(link.connection, LiveMessage::Show(header.clone()));
-    }
-    links.map(|link| link.connection).collect()
+/// Colluders can choose the relays that referrals name, so the guarantee rests on the others.
+fn is_recipient(link: &Link) -> bool {
+    link.advertisement.is_some() && (link.is_control() || link.has_served)
+}
+
+fn create_show(mut headers: Vec<SignedHeader>) -> Option<LiveMessage> {
+    let channel = headers.first()?.channel;
+    Some(match headers.len() {
+        1 => LiveMessage::Show(headers.pop()?),
+        _ => LiveMessage::ShowBatch { channel, headers },
+    })
 }

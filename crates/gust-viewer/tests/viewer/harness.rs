@@ -34,6 +34,8 @@ pub struct Harness {
     pub events: Vec<(u64, ViewerEvent)>,
     /// What the viewer sent, with the index of the relay.
     pub sent: Vec<(usize, Message)>,
+    /// The same, with each batch counted once.
+    pub message_count: usize,
     pub dialled: Vec<usize>,
     pub received_part_count: usize,
     pub timeout_count: usize,
@@ -135,6 +137,7 @@ impl Harness {
             suspended_ms: 0,
             events: Vec::new(),
             sent: Vec::new(),
+            message_count: 0,
             dialled: Vec::new(),
             received_part_count: 0,
             timeout_count: 0,
@@ -498,8 +501,11 @@ impl Harness {
                     let delay_ms = handshake.map_or(0, |((arrival_ms, _), _)| {
                         arrival_ms.saturating_sub(self.elapsed_ms)
                     });
-                    self.sent.push((index, message.clone()));
-                    self.send_packet(index, delay_ms, Packet::ToRelay(connection, message));
+                    self.message_count += 1;
+                    for message in unpack_batch(message) {
+                        self.sent.push((index, message.clone()));
+                        self.send_packet(index, delay_ms, Packet::ToRelay(connection, message));
+                    }
                 }
             }
             Command::Close { connection } => drop(self.connections.remove(&connection)),
@@ -528,5 +534,16 @@ impl Harness {
             first == expected || may_go_back && first < expected,
             "expected {expected}, got {event:?}"
         );
+    }
+}
+
+/// Splits a batch as a relay does.
+fn unpack_batch(message: Message) -> Vec<Message> {
+    match message {
+        Message::Live(LiveMessage::ShowBatch { headers, .. }) => {
+            let shows = headers.into_iter().map(LiveMessage::Show);
+            shows.map(Message::from).collect()
+        }
+        message => vec![message],
     }
 }

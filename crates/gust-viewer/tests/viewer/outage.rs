@@ -120,3 +120,32 @@ fn late_headers_cause_no_challenges() {
         0
     );
 }
+
+#[test]
+fn many_chain_ends_cost_each_link_one_message_per_round() {
+    let mut harness = start_referred_player();
+    let count_messages = |harness: &mut Harness| {
+        let before = harness.message_count;
+        harness.run_for(10_000);
+        harness.message_count - before
+    };
+    let healthy_count = count_messages(&mut harness);
+    let ends: Vec<_> = (3..9)
+        .map(|second| harness.relays[0].parts[second * 5 + 2].header.clone())
+        .collect();
+    for header in &ends {
+        harness.send_from(0, LiveMessage::Header(header.clone()));
+    }
+    let message_count = count_messages(&mut harness);
+    assert!(
+        message_count <= healthy_count * 3 / 2,
+        "{message_count} against {healthy_count}"
+    );
+    for (index, header) in (0..5).flat_map(|index| ends.iter().map(move |end| (index, end))) {
+        assert!(
+            harness
+                .sent
+                .contains(&(index, LiveMessage::Show(header.clone()).into()))
+        );
+    }
+}

@@ -50,6 +50,8 @@ define_messages! {
         } = 7,
         /// From a viewer: a checkpoint or chain end, which the relay takes to the channel's witnesses.
         Show(SignedHeader) = 9,
+        /// Stands for one `Show` of each of at most [`crate::MAX_CHAIN_END_COUNT`] headers.
+        ShowBatch { channel: ChannelId, headers: Vec<SignedHeader> } = 24,
         /// From a relay: a header to compare with those that the receiver holds. It offers no payload.
         Compare(SignedHeader) = 18,
         /// Requests a freshness proof for a nonce or a root of nonces.
@@ -175,6 +177,7 @@ impl LiveMessage {
             | Self::Manifest { channel, .. }
             | Self::GetParts { channel, .. }
             | Self::Unavailable { channel, .. }
+            | Self::ShowBatch { channel, .. }
             | Self::Challenge { channel, .. } => *channel,
             Self::Part(Part { header, .. })
             | Self::Header(header)
