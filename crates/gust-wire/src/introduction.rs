@@ -60,6 +60,7 @@ pub struct Lookup {
     length: usize,
     /// The rank and address of each relay, in order of rank.
     relays: Vec<(u64, Contact)>,
+    confirmation_count: usize,
 }
 
 impl Seed {
@@ -203,6 +204,7 @@ impl Lookup {
             transport,
             length: LOOKUP_LENGTH,
             relays: Vec::new(),
+            confirmation_count: 0,
         }
     }
 
@@ -235,8 +237,10 @@ impl Lookup {
         authorities: &[PublicKey],
         unix_ms: u64,
     ) -> Result<(), Rejection> {
+        let mut ranks = Vec::new();
         for relay in relays.iter().take(self.length) {
             let rank = compute_sample_rank(self.key, relay.certificate.rank_salt);
+            ranks.push(rank);
             if let Err(index) = self.relays.binary_search_by_key(&rank, |entry| entry.0)
                 && index < self.length
                 && let Some(contact) = Contact::from_advertisement(relay, self.transport)
@@ -246,9 +250,23 @@ impl Lookup {
                 relay.verify(authorities)?;
                 self.relays.truncate(self.length - 1);
                 self.relays.insert(index, (rank, contact));
+                self.confirmation_count *= usize::from(index >= MIN_SEARCH_WIDTH);
             }
         }
+        let mut first_relays = self.relays.iter().take(MIN_SEARCH_WIDTH);
+        self.confirmation_count += usize::from(first_relays.all(|(rank, _)| ranks.contains(rank)));
         Ok(())
+    }
+
+    /// Returns how many answers named all the first relays of the sample. The others omitted one, and so
+    /// were false or came from an incomplete roster.
+    pub fn count_confirmations(&self) -> usize {
+        self.confirmation_count
+    }
+
+    /// Returns the transport that the sampled relays offer.
+    pub fn transport(&self) -> Transport {
+        self.transport
     }
 
     /// Returns the sample so far, in order of rank.

@@ -4,6 +4,7 @@
 //! a browser. `docs/wire-protocol.md` specifies the encoding.
 
 mod chain_ends;
+mod contact_queue;
 mod discovery;
 mod frame;
 mod introduction;
@@ -22,6 +23,7 @@ pub use chain_ends::{
     CHECKPOINT_INTERVAL, ChainEnds, MAX_CHAIN_END_COUNT, SUCCESSOR_TIMEOUT, is_anchor,
     is_checkpoint,
 };
+pub use contact_queue::{ContactQueue, QueuedContact};
 pub use discovery::{
     MIN_SEARCH_WIDTH, SEARCH_STEP_DURATION, StorageOrder, compute_search_width, merge_relays,
 };

@@ -39,7 +39,7 @@ const MAX_DISCOVERED_COUNT: usize = 8;
 
 #[derive(Debug, Default)]
 pub(super) struct ControlLinks {
-    /// Present until enough introducers have answered.
+    /// Present while further introducers may be asked.
     introduction: Option<Box<Introduction>>,
     /// The replaced bootstrap relays. They are dialled again only in a lasting outage.
     introducers: Vec<Contact>,
@@ -86,6 +86,9 @@ impl ControlLinks {
     }
 
     pub fn handle_closed(&mut self, link: &Link, target: usize) {
+        if let Some(introduction) = &mut self.introduction {
+            introduction.record_closure(link.connection);
+        }
         self.discovery
             .take_if(|(asked, _)| *asked == link.connection);
         if link.is_connected() && std::mem::take(&mut self.discovery_doublings) > 0 {
@@ -192,9 +195,10 @@ impl Pool {
         } else if now.instant - self.control_links.shown_at >= QUIET_PING_INTERVAL {
             self.ping_idle_links(now.instant, QUIET_PING_INTERVAL);
         }
-        let limit = (self.control_links.introduction.as_mut())
-            .and_then(|introduction| introduction.limit_links(now.instant));
-        let target = self.control_link_target().min(limit.unwrap_or(usize::MAX));
+        if (self.control_links.introduction.as_ref()).is_some_and(|state| !state.has_moved()) {
+            return;
+        }
+        let target = self.control_link_target();
         // While no relay answers, one dial at a time tests whether the network is back.
         let has_untried = self.control_links.bootstrap_dial_count < self.config.bootstrap.len();
         let is_resuming = self.is_resuming(now.instant);
@@ -209,7 +213,7 @@ impl Pool {
             && self.add_control_link(now)
         {}
         self.control_links.urgent_count *= usize::from(is_starved);
-        if limit.is_none() && now.instant >= self.control_links.next_reconnect_at {
+        if now.instant >= self.control_links.next_reconnect_at {
             self.reconnect_known_relay(now, is_urgent);
         }
     }
@@ -392,9 +396,6 @@ impl Pool {
         let link = &self.links[index];
         if let Some(introduction) = &self.control_links.introduction
             && link.is_control()
-            && introduction
-                .find_introducer(link.address, &self.config)
-                .is_some()
         {
             for request in introduction.create_requests(link.address) {
                 self.outbox.send_control(link.connection, request);
@@ -402,14 +403,10 @@ impl Pool {
         }
     }
 
-    /// Records that the relay at `index` is busy for `backoff`. If it is an introducer, all are.
-    pub fn handle_busy_introducer(&mut self, now: Instant, index: usize, backoff: Duration) {
-        if let Some(introduction) = &mut self.control_links.introduction
-            && introduction
-                .find_introducer(self.links[index].address, &self.config)
-                .is_some()
-        {
-            introduction.record_refusal(now, backoff);
+    /// Records that the relay at `index` has refused a dial.
+    pub fn handle_busy_introducer(&mut self, now: Instant, index: usize) {
+        if let Some(introduction) = &mut self.control_links.introduction {
+            introduction.record_refusal(now, self.links[index].address);
         }
     }
 
@@ -419,23 +416,23 @@ impl Pool {
         let Some(mut introduction) = self.control_links.introduction.take() else {
             return;
         };
-        if self.control_links.bootstrap_dial_count >= self.config.bootstrap.len() {
-            introduction.extend_contacts(&mut self.config, &mut self.rng);
-        }
-        if let Some(replaced) = introduction.poll_move(now, &mut self.config, &mut self.rng) {
-            self.control_links.introducers.extend(replaced);
+        introduction.observe_time(now, is_starved && !self.is_isolated(now), &mut self.rng);
+        if let Some(change) = introduction.poll_move(now, &mut self.config, &mut self.rng) {
+            self.control_links.introducers.extend(change.last_resorts);
             self.control_links.unsaved_sample = Some(introduction.to_sample());
-            self.dial_sample(now);
-            if introduction.is_complete() {
-                return;
+            if change.is_rejoin && is_starved {
+                self.begin_session();
             }
+            self.dial_sample(now);
         }
-        if let Some(contact) = introduction.poll_introducer(now, is_starved, &mut self.rng)
-            && self.is_available(now, &contact)
+        while let Some((index, contact)) =
+            introduction.select_introducer(now, |contact| self.is_available(now, contact))
         {
-            self.open_link(now, contact, None);
+            let link = self.open_link(now, contact, None);
+            link.is_bootstrap = !introduction.has_moved();
+            introduction.record_dial(now, index, link.connection, &mut self.rng);
         }
-        self.control_links.introduction = Some(introduction);
+        self.control_links.introduction = Some(introduction).filter(|state| !state.is_complete());
     }
 
     /// Leaves the introducers that supply no media, once most of the sample answers. A starved viewer
@@ -487,20 +484,17 @@ impl Pool {
         if !matches!(query, RelayQuery::Sample { .. }) {
             self.store_substitutes(link.connection, relays);
         } else if let Some(introduction) = &mut self.control_links.introduction
-            && introduction.is_own_query(query)
-            && let Some(contact) = introduction.find_introducer(link.address, &self.config)
-        {
-            let source = (contact.clone(), now.instant - link.dialled_at());
-            introduction.add_answer(
+            && introduction.add_answer(
                 now,
-                source,
-                &relays,
+                link.address,
+                (query, &relays),
                 &self.config.authorities,
                 &mut self.rng,
-            )?;
+            )?
+        {
             self.links[index].has_introduced = true;
             // A session may end before the move.
-            if introduction.is_complete() {
+            if introduction.has_enough_answers() {
                 self.control_links.unsaved_sample = Some(introduction.to_sample());
             }
         }

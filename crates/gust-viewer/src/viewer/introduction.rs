@@ -1,7 +1,8 @@
 //! Replaces the relays that every holder of a link contacts first by a sample of the whole roster.
 //!
 //! The introducers refer the viewer to media at once, and one answer is enough to leave them. An
-//! introducer that has not answered may be the only honest one, so it or another is asked later.
+//! introducer that has not answered may be the only honest one, so it or another is asked later. In a
+//! crowd their CPU is the bottleneck, and goes first to viewers without media.
 //! See `journal/first-contact.md`.
 
 use std::ops::Range;
@@ -9,58 +10,63 @@ use std::time::Duration;
 
 use gust_log::{Advertisement, PublicKey, Rejection};
 use gust_wire::{
-    Contact, Instant, KnownPeers, Lookup, MAX_CONTACT_COUNT, Now, RelayQuery, SEARCH_STEP_DURATION,
-    SessionMessage,
+    ConnectionId, Contact, ContactQueue, Instant, KnownPeers, Lookup, MAX_CONTACT_COUNT, Now,
+    QueuedContact, RelayQuery, SEARCH_STEP_DURATION, SessionMessage,
 };
 
-use super::link::AddressKey;
+use super::link::{AddressKey, REPLY_TIMEOUT};
 use crate::ViewerConfig;
 
 /// Introducers that are dialled at once if a link names only a few. The others follow their first
 /// answer, unless it says that a crowd is joining, or [`SEARCH_STEP_DURATION`] without one.
 const FIRST_INTRODUCER_COUNT: usize = 3;
+/// Dials in flight once an introducer was busy, until the first answer.
+const BUSY_INTRODUCER_COUNT: usize = 2;
+/// An overloaded relay answers or refuses a dial within this time, so a longer silence shows an outage.
+const HEDGE_DELAY: Duration = Duration::from_millis(1600);
 /// From the first answer to the move, which leaves time for the other answers and for the join.
 const MOVE_DELAY_MS: Range<u64> = 1500..3000;
 /// Between the dials of later introducers. One that returns is then heard within 10 s.
 const RETRY_DELAY_MS: Range<u64> = 2000..6000;
-/// The same once an introducer was busy and [`FIRST_INTRODUCER_COUNT`] have answered. A crowd then
-/// takes as long as the introducers need.
-const BUSY_RETRY_DELAY_MS: Range<u64> = 5000..45_000;
-/// While the viewer is starved its sample may be all colluders, so it waits only this long for each
-/// answer that it has and each dial that has failed since.
-const STARVED_RETRY_INTERVAL: Duration = SEARCH_STEP_DURATION;
-/// An answer that comes later than this after its dial shows a busy introducer.
-const SLOW_ANSWER_DURATION: Duration = Duration::from_millis(1500);
+/// Once an introducer was busy, each answer multiplies that delay by this much.
+const BUSY_DELAY_FACTOR: u32 = 3;
+/// Answers beyond the required ones that a starved viewer asks for, since all of those may collude.
+const EXTRA_ANSWER_COUNT: usize = 3;
 /// Addresses after which no more are drawn from the seeds.
 const MAX_INTRODUCER_COUNT: usize = 256;
 
 #[derive(Debug)]
 pub(super) struct Introduction {
     lookup: Lookup,
+    introducers: ContactQueue,
     /// Relays from the peer cache. They are this viewer's own sample already.
-    cached: Vec<AddressKey>,
+    cached: Vec<Contact>,
     /// The seeds' addresses, of which only a few are drawn at a time.
     seeds: KnownPeers,
     /// The link's relays, if there are seeds. All viewers share them, so they are the last resort.
-    fallback: Vec<AddressKey>,
+    fallback: Vec<Contact>,
     /// The number of addresses among which every holder of the link chooses.
     candidate_count: u16,
-    /// The answers that end the lookup.
+    /// The answers that a viewer with media is content with.
     required_count: usize,
-    answered: Vec<Contact>,
-    /// After the move, the introducers that may yet be asked, in turn.
-    remaining: Option<Vec<Contact>>,
     started_at: Option<Instant>,
     /// An introducer has said that many viewers are joining.
     is_crowded: bool,
-    /// An introducer has refused, or answered late.
-    is_congested: bool,
+    has_moved: bool,
     move_at: Option<Instant>,
+    /// Before the move, when an introducer may be dialled again. After it, when the next one is due.
     next_dial_at: Instant,
-    /// When the latest dial was scheduled.
-    scheduled_at: Instant,
-    /// Introducers dialled since the latest answer.
-    late_dial_count: usize,
+    /// How long the viewer has been starved since its latest dial or answer.
+    starved_duration: Duration,
+    polled_at: Instant,
+}
+
+/// The result of a move to a new sample.
+pub(super) struct Move {
+    /// The earlier contacts that are worth a dial in a lasting outage.
+    pub last_resorts: Vec<Contact>,
+    /// The viewer's retries so far went to dead introducers, or followed a sample that was false.
+    pub is_rejoin: bool,
 }
 
 impl Introduction {
@@ -71,12 +77,8 @@ impl Introduction {
         let ordered = seeds.order_contacts(&config.bootstrap, transport, rng);
         let listed = std::mem::replace(&mut config.bootstrap, ordered);
         let cached = std::mem::take(&mut seeds.cached);
-        if config.is_pinned
-            || config
-                .bootstrap
-                .iter()
-                .all(|contact| cached.contains(contact))
-        {
+        let contacts = &config.bootstrap;
+        if config.is_pinned || contacts.iter().all(|contact| cached.contains(contact)) {
             return None;
         }
         let count_usable = |list: &[Contact]| {
@@ -85,153 +87,130 @@ impl Introduction {
                 .count()
         };
         let seeded_count: usize = seeds.seeded.iter().map(|list| count_usable(list)).sum();
-        let (candidate_count, fallback) = match seeded_count {
+        let (candidate_count, mut fallback) = match seeded_count {
             0 => (count_usable(&listed), Vec::new()),
-            count => (count, listed.iter().map(get_address).collect()),
+            count => (count, listed),
         };
+        let required_count = usize::from(config.control_relay_count).clamp(1, contacts.len());
+        fallback.retain(|contact| !contacts[..required_count].contains(contact));
         Some(Box::new(Self {
             lookup: Lookup::new(rng.u64(..), transport),
-            cached: cached.iter().map(get_address).collect(),
+            introducers: ContactQueue::new(contacts.iter().cloned(), HEDGE_DELAY),
+            cached,
             seeds,
             fallback,
             candidate_count: candidate_count.try_into().unwrap_or(u16::MAX),
-            required_count: usize::from(config.control_relay_count)
-                .clamp(1, config.bootstrap.len()),
-            answered: Vec::new(),
-            remaining: None,
+            required_count,
             started_at: None,
             is_crowded: false,
-            is_congested: false,
+            has_moved: false,
             move_at: None,
             next_dial_at: Instant::default(),
-            scheduled_at: Instant::default(),
-            late_dial_count: 0,
+            starved_duration: Duration::ZERO,
+            polled_at: Instant::default(),
         }))
     }
 
-    /// Appends more of the seeds' addresses to `config.bootstrap`, as long as no relay has answered.
-    pub fn extend_contacts(&self, config: &mut ViewerConfig, rng: &mut fastrand::Rng) {
-        let contacts = &mut config.bootstrap;
-        if self.answered.is_empty() && contacts.len() < MAX_INTRODUCER_COUNT {
-            let mut drawn = self.seeds.order_contacts(&[], config.transport, rng);
-            drawn.retain(|contact| {
-                contacts
-                    .iter()
-                    .all(|known| known.address != contact.address)
-            });
-            contacts.append(&mut drawn);
-        }
+    /// Returns whether the viewer has left the introducers for its sample. Until then it dials no other
+    /// control link.
+    pub fn has_moved(&self) -> bool {
+        self.has_moved
     }
 
-    /// Returns the contact of `address`, if it is an introducer that has not answered.
-    pub fn find_introducer<'a>(
-        &'a self,
-        address: AddressKey,
-        config: &'a ViewerConfig,
-    ) -> Option<&'a Contact> {
-        let contacts = self.remaining.as_ref().unwrap_or(&config.bootstrap);
-        contacts
-            .iter()
-            .find(|contact| get_address(contact) == address && !self.answered.contains(contact))
-    }
-
-    /// Returns the first messages for the introducer at `address`.
-    pub fn create_requests(
-        &self,
-        address: AddressKey,
-    ) -> impl Iterator<Item = SessionMessage> + use<> {
-        let candidate_count = self.candidate_count;
-        let notice = (!self.cached.contains(&address))
-            .then_some(SessionMessage::Introduced { candidate_count });
-        notice.into_iter().chain([self.lookup.create_request()])
-    }
-
-    pub fn is_own_query(&self, query: RelayQuery) -> bool {
-        query == self.lookup.query()
-    }
-
-    /// Merges the answer of `introducer`, which took `duration` from its dial.
-    pub fn add_answer(
-        &mut self,
-        now: Now,
-        (introducer, duration): (Contact, Duration),
-        relays: &[Advertisement],
-        authorities: &[PublicKey],
-        rng: &mut fastrand::Rng,
-    ) -> Result<(), Rejection> {
-        self.lookup.add_relays(relays, authorities, now.unix_ms)?;
-        self.answered.push(introducer);
-        self.late_dial_count = 0;
-        self.is_congested |= duration >= SLOW_ANSWER_DURATION;
-        let delay = if self.remaining.is_some() {
-            Duration::ZERO
-        } else {
-            draw_delay(MOVE_DELAY_MS, rng)
-        };
-        self.move_at.get_or_insert(now.instant + delay);
-        Ok(())
-    }
-
-    /// Records that an introducer was busy, and dials no other for `backoff`. That is capped, since
-    /// the introducer may be keeping the viewer from an honest one.
-    pub fn record_refusal(&mut self, now: Instant, backoff: Duration) {
-        let retry_at = now + backoff.min(SEARCH_STEP_DURATION * 2);
-        self.is_congested = true;
-        self.next_dial_at = self.next_dial_at.max(retry_at);
-    }
-
-    pub fn record_crowd(&mut self) {
-        self.is_crowded = true;
-    }
-
-    /// Returns the most control links to dial for now, since only introducers could supply more.
-    /// While there is a limit, lost relays are not redialled either.
-    pub fn limit_links(&mut self, now: Instant) -> Option<usize> {
-        if self.remaining.is_some() {
-            return None;
-        }
-        if now < self.next_dial_at {
-            return Some(0);
-        }
-        let elapsed = now - *self.started_at.get_or_insert(now);
-        let is_waiting = if self.answered.is_empty() {
-            elapsed < SEARCH_STEP_DURATION
-        } else {
-            self.is_crowded
-        };
-        let has_few =
-            self.cached.is_empty() && usize::from(self.candidate_count) <= MAX_CONTACT_COUNT;
-        if has_few && is_waiting {
-            return Some(FIRST_INTRODUCER_COUNT);
-        }
-        // A dial beyond the first ones would send every viewer to the link's relays.
-        (elapsed < SEARCH_STEP_DURATION * 2 || !self.answered.is_empty()).then_some(usize::MAX)
-    }
-
+    /// Returns whether no further introducer will be asked.
     pub fn is_complete(&self) -> bool {
-        self.answered.len() >= self.required_count
-            || self.remaining.as_ref().is_some_and(Vec::is_empty)
+        let is_asked = |entry: &QueuedContact| entry.has_answered() || self.is_fallback(entry);
+        self.has_moved
+            && self.move_at.is_none()
+            && (self.introducers.count_answers() >= self.required_count + EXTRA_ANSWER_COUNT
+                || self.introducers.iter().all(is_asked))
+    }
+
+    pub fn has_enough_answers(&self) -> bool {
+        self.introducers.count_answers() >= self.required_count
+            && self.lookup.count_confirmations() > 0
     }
 
     pub fn to_sample(&self) -> Vec<Contact> {
         self.lookup.to_contacts()
     }
 
-    /// Makes the sample `config.bootstrap` if a move is due, and returns the contacts that it replaced.
+    /// Returns the first messages for the relay at `address`, if it is an introducer that has not answered.
+    pub fn create_requests(&self, address: AddressKey) -> Vec<SessionMessage> {
+        let Some(index) = self.find_introducer(address) else {
+            return Vec::new();
+        };
+        let candidate_count = self.candidate_count;
+        let notice = (!self.cached.contains(self.introducers[index].contact()))
+            .then_some(SessionMessage::Introduced { candidate_count });
+        notice
+            .into_iter()
+            .chain([self.lookup.create_request()])
+            .collect()
+    }
+
+    /// Merges the answer to `query` from the relay at `address`, and returns whether it was awaited.
+    pub fn add_answer(
+        &mut self,
+        now: Now,
+        address: AddressKey,
+        (query, relays): (RelayQuery, &[Advertisement]),
+        authorities: &[PublicKey],
+        rng: &mut fastrand::Rng,
+    ) -> Result<bool, Rejection> {
+        let index = self.find_introducer(address);
+        let Some(index) = index.filter(|_| query == self.lookup.query()) else {
+            return Ok(false);
+        };
+        self.lookup.add_relays(relays, authorities, now.unix_ms)?;
+        let is_slow = !self.introducers[index].is_pending(now.instant, HEDGE_DELAY);
+        self.introducers.record_answer(index);
+        self.starved_duration = Duration::ZERO;
+        let move_at = match self.has_moved || is_slow || self.introducers.has_busy_relay() {
+            true => now.instant,
+            false => now.instant + Duration::from_millis(rng.u64(MOVE_DELAY_MS)),
+        };
+        self.move_at = Some(self.move_at.map_or(move_at, |earlier| earlier.min(move_at)));
+        Ok(true)
+    }
+
+    /// Records that the relay at `address` was busy. If it is an introducer, all probably are.
+    pub fn record_refusal(&mut self, now: Instant, address: AddressKey) {
+        if self.find_introducer(address).is_some() {
+            self.introducers.record_busy_relay();
+            self.move_at = self.move_at.map(|_| now);
+        }
+    }
+
+    pub fn record_crowd(&mut self) {
+        self.is_crowded = true;
+    }
+
+    pub fn record_closure(&mut self, connection: ConnectionId) {
+        if let Some(index) = self.introducers.find_index(connection) {
+            self.introducers.record_failure(index, Instant::default());
+        }
+    }
+
+    /// Makes the sample `config.bootstrap` if a move is due.
     pub fn poll_move(
         &mut self,
         now: Instant,
         config: &mut ViewerConfig,
         rng: &mut fastrand::Rng,
-    ) -> Option<Vec<Contact>> {
-        self.move_at
-            .take_if(|move_at| *move_at <= now || self.is_congested)?;
-        let is_cached = |contact: &&Contact| self.cached.contains(&get_address(contact));
-        let mut contacts: Vec<_> = self.answered.iter().filter(is_cached).cloned().collect();
+    ) -> Option<Move> {
+        self.move_at.take_if(|move_at| *move_at <= now)?;
+        let answered = (self.introducers.iter())
+            .filter(|entry| entry.has_answered())
+            .map(QueuedContact::contact);
+        let mut contacts: Vec<_> = (answered.clone())
+            .filter(|contact| self.cached.contains(contact))
+            .cloned()
+            .collect();
         // A small roster may not fill the slots.
         let sample = self.to_sample();
         let length = (contacts.len() + sample.len()).max(self.required_count);
-        for contact in sample.into_iter().chain(self.answered.iter().cloned()) {
+        for contact in sample.into_iter().chain(answered.cloned()) {
             if contacts.len() < length
                 && contacts
                     .iter()
@@ -241,65 +220,133 @@ impl Introduction {
             }
         }
         let replaced = std::mem::replace(&mut config.bootstrap, contacts);
-        let is_first_move = self.remaining.is_none();
-        (self.remaining.get_or_insert_with(|| replaced.clone())).retain(|contact| {
-            !self.answered.contains(contact) && !self.fallback.contains(&get_address(contact))
-        });
         self.schedule_dial(now, rng);
-        Some(if is_first_move {
-            self.list_last_resorts(replaced)
-        } else {
-            Vec::new()
+        if std::mem::replace(&mut self.has_moved, true) {
+            let kept = (replaced.iter()).filter(|contact| config.bootstrap.contains(contact));
+            return Some(Move {
+                last_resorts: Vec::new(),
+                is_rejoin: kept.count() * 2 < replaced.len(),
+            });
+        }
+        let is_kept = |(index, entry): &(usize, &QueuedContact)| {
+            *index < self.required_count || self.seeds.seeded.is_empty() || self.is_fallback(entry)
+        };
+        let dial_counts = self.introducers.iter().map(QueuedContact::dial_count);
+        Some(Move {
+            last_resorts: (self.introducers.iter().enumerate().filter(is_kept))
+                .map(|(_, entry)| entry.contact().clone())
+                .collect(),
+            is_rejoin: dial_counts.map(usize::from).sum::<usize>() > self.required_count * 2,
         })
     }
 
-    /// Returns the next introducer to dial after the move, if one is due.
-    pub fn poll_introducer(
-        &mut self,
-        now: Instant,
-        is_starved: bool,
-        rng: &mut fastrand::Rng,
-    ) -> Option<Contact> {
-        let interval = STARVED_RETRY_INTERVAL * (self.answered.len() + self.late_dial_count) as u32;
-        let is_due = now >= self.next_dial_at || is_starved && now - self.scheduled_at >= interval;
-        let remaining = self.remaining.as_mut().filter(|_| is_due)?;
-        let contact = remaining.first()?.clone();
-        remaining.rotate_left(1);
-        self.late_dial_count += 1;
-        self.schedule_dial(now, rng);
-        Some(contact)
+    /// Advances the timers. `is_starved` means that relays answer, and yet no media arrives.
+    pub fn observe_time(&mut self, now: Instant, is_starved: bool, rng: &mut fastrand::Rng) {
+        let elapsed = now - std::mem::replace(&mut self.polled_at, now);
+        if is_starved && self.started_at.is_some() {
+            self.starved_duration += elapsed.min(SEARCH_STEP_DURATION / 4);
+        }
+        self.started_at.get_or_insert(now);
+        for index in 0..self.introducers.len() {
+            // A second dial may overtake one that TCP's backoff holds.
+            let entry = &self.introducers[index];
+            if entry.connection().is_some() && !entry.is_pending(now, REPLY_TIMEOUT / 2) {
+                self.introducers.record_failure(index, now);
+            }
+        }
+        if self.move_at.is_none()
+            && !self.has_moved
+            && self.introducers.len() < MAX_INTRODUCER_COUNT
+            && self.introducers.iter().all(|entry| entry.dial_count() > 0)
+        {
+            let transport = self.lookup.transport();
+            self.introducers
+                .extend(self.seeds.order_contacts(&[], transport, rng));
+        }
     }
 
-    /// Keeps the first contacts, and those that the user supplied.
-    fn list_last_resorts(&self, contacts: Vec<Contact>) -> Vec<Contact> {
-        let is_kept = |(index, contact): &(usize, Contact)| {
-            *index < self.required_count
-                || self.seeds.seeded.is_empty()
-                || self.fallback.contains(&get_address(contact))
+    /// Returns the index and contact of the introducer to dial now, among those that are available.
+    pub fn select_introducer(
+        &self,
+        now: Instant,
+        is_available: impl Fn(&Contact) -> bool,
+    ) -> Option<(usize, Contact)> {
+        let is_cut_off =
+            self.introducers.count_answers() == 0 && !self.introducers.has_busy_relay();
+        let is_eligible = |entry: &QueuedContact| {
+            (is_cut_off || !self.is_fallback(entry))
+                && (self.has_moved || entry.dial_count() == 0 || now >= self.next_dial_at)
+                && is_available(entry.contact())
         };
-        contacts
-            .into_iter()
-            .enumerate()
-            .filter(is_kept)
-            .map(|(_, contact)| contact)
-            .collect()
+        let index = if !self.has_moved {
+            (self.introducers).select_missing(now, self.count_missing_answers(now), is_eligible)?
+        } else if self.is_dial_due(now) {
+            self.introducers.select_next(now, is_eligible)?
+        } else {
+            return None;
+        };
+        Some((index, self.introducers[index].contact().clone()))
+    }
+
+    pub fn record_dial(
+        &mut self,
+        now: Instant,
+        index: usize,
+        connection: ConnectionId,
+        rng: &mut fastrand::Rng,
+    ) {
+        self.introducers.record_dial(now, index, connection);
+        self.starved_duration = Duration::ZERO;
+        if self.has_moved {
+            self.schedule_dial(now, rng);
+        } else {
+            self.next_dial_at = now + SEARCH_STEP_DURATION.mul_f64(0.5 + rng.f64());
+        }
+    }
+
+    /// Returns how many more answers to ask for at once, before the move.
+    fn count_missing_answers(&self, now: Instant) -> usize {
+        let answer_count = self.introducers.count_answers();
+        let is_waiting = match answer_count {
+            0 => now - self.started_at.unwrap_or(now) < SEARCH_STEP_DURATION,
+            _ => self.is_crowded,
+        };
+        let has_few =
+            self.cached.is_empty() && usize::from(self.candidate_count) <= MAX_CONTACT_COUNT;
+        let limit = if self.introducers.has_busy_relay() {
+            BUSY_INTRODUCER_COUNT
+        } else if has_few && is_waiting {
+            FIRST_INTRODUCER_COUNT
+        } else {
+            usize::MAX
+        };
+        self.required_count.min(limit).saturating_sub(answer_count)
+    }
+
+    /// A starved viewer's sample may be all colluders. Each answer that confirms it makes that less likely.
+    fn is_dial_due(&self, now: Instant) -> bool {
+        let step_count = self.lookup.count_confirmations() as u32 + 1;
+        now >= self.next_dial_at && !self.has_enough_answers()
+            || self.starved_duration >= SEARCH_STEP_DURATION * step_count
     }
 
     fn schedule_dial(&mut self, now: Instant, rng: &mut fastrand::Rng) {
-        self.scheduled_at = now;
-        let range = if self.is_congested && self.answered.len() >= FIRST_INTRODUCER_COUNT {
-            BUSY_RETRY_DELAY_MS
-        } else {
-            RETRY_DELAY_MS
+        let factor = match self.introducers.has_busy_relay() {
+            true => (BUSY_DELAY_FACTOR * self.lookup.count_confirmations() as u32).max(1),
+            false => 1,
         };
-        self.next_dial_at = now + draw_delay(range, rng);
+        self.next_dial_at = now + Duration::from_millis(rng.u64(RETRY_DELAY_MS)) * factor;
     }
-}
 
-fn draw_delay(range_ms: Range<u64>, rng: &mut fastrand::Rng) -> Duration {
-    Duration::from_millis(rng.u64(range_ms))
-}
+    fn find_introducer(&self, address: AddressKey) -> Option<usize> {
+        self.introducers.iter().position(|entry| {
+            entry.dial_count() > 0
+                && !entry.has_answered()
+                && AddressKey::new(&entry.contact().address) == address
+        })
+    }
 
-fn get_address(contact: &Contact) -> AddressKey {
-    AddressKey::new(&contact.address)
+    fn is_fallback(&self, entry: &QueuedContact) -> bool {
+        self.fallback.contains(entry.contact())
+    }
 }

@@ -284,7 +284,7 @@ fn handle_link_input(
         } => {
             session.handle_busy_relay(now);
             let backoff = pool.draw_retry_delay(retry_after);
-            pool.handle_busy_introducer(now, index, backoff);
+            pool.handle_busy_introducer(now, index);
             pool.close_link(now, index, backoff);
         }
         Input::Closed { .. } => pool.close_link(now, index, REDIAL_DELAY),

@@ -1,0 +1,246 @@
+//! Which relay a client dials next, while it needs answers from several that it cannot yet trust.
+
+use std::ops::Deref;
+use std::time::Duration;
+
+use crate::{ConnectionId, Contact, Instant};
+
+/// Most dials for each missing answer. A paused relay fails only by a timeout, so one dial for each
+/// is too slow when most relays are down.
+const MAX_DIALS_PER_ANSWER: usize = 3;
+
+/// The relays that a client may ask, in order of preference, and how far each request has come.
+/// Indices never change.
+#[derive(Debug)]
+pub struct ContactQueue {
+    entries: Vec<QueuedContact>,
+    hedge_delay: Duration,
+    has_busy_relay: bool,
+}
+
+/// An entry of a [`ContactQueue`].
+#[derive(Debug)]
+pub struct QueuedContact {
+    contact: Contact,
+    state: RequestState,
+    dial_count: u16,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum RequestState {
+    Idle {
+        retry_at: Instant,
+    },
+    Open {
+        connection: ConnectionId,
+        opened_at: Instant,
+    },
+    Answered,
+}
+
+impl QueuedContact {
+    /// Returns the relay's address.
+    pub fn contact(&self) -> &Contact {
+        &self.contact
+    }
+
+    /// Returns how often the relay has been dialled.
+    pub fn dial_count(&self) -> u16 {
+        self.dial_count
+    }
+
+    /// Returns whether the relay has answered.
+    pub fn has_answered(&self) -> bool {
+        self.state == RequestState::Answered
+    }
+
+    /// Returns the connection of the open request.
+    pub fn connection(&self) -> Option<ConnectionId> {
+        match self.state {
+            RequestState::Open { connection, .. } => Some(connection),
+            _ => None,
+        }
+    }
+
+    /// Returns whether a request is open and younger than `age`.
+    pub fn is_pending(&self, now: Instant, age: Duration) -> bool {
+        matches!(self.state, RequestState::Open { opened_at, .. } if now - opened_at < age)
+    }
+
+    /// Returns whether the relay may be dialled.
+    pub fn is_ready(&self, now: Instant) -> bool {
+        matches!(self.state, RequestState::Idle { retry_at } if retry_at <= now)
+    }
+}
+
+impl ContactQueue {
+    /// Creates a queue in which a request no longer counts as an expected answer after `hedge_delay`.
+    pub fn new(contacts: impl IntoIterator<Item = Contact>, hedge_delay: Duration) -> Self {
+        let mut queue = Self {
+            entries: Vec::new(),
+            hedge_delay,
+            has_busy_relay: false,
+        };
+        queue.extend(contacts);
+        queue
+    }
+
+    /// Returns the index of the open request on `connection`.
+    pub fn find_index(&self, connection: ConnectionId) -> Option<usize> {
+        self.iter()
+            .position(|entry| entry.connection() == Some(connection))
+    }
+
+    /// Returns how many relays have answered.
+    pub fn count_answers(&self) -> usize {
+        self.iter().filter(|entry| entry.has_answered()).count()
+    }
+
+    /// Returns whether some relay has refused a dial for lack of capacity, and so is running.
+    pub fn has_busy_relay(&self) -> bool {
+        self.has_busy_relay
+    }
+
+    /// Returns the eligible relay to dial, unless the young requests should yield `missing_count` answers.
+    ///
+    /// The share of earlier dials that were answered says how many that takes. Only untried relays make
+    /// up for it, and none once a relay is busy, since more dials would add to an overload.
+    pub fn select_missing(
+        &self,
+        now: Instant,
+        missing_count: usize,
+        is_eligible: impl Fn(&QueuedContact) -> bool,
+    ) -> Option<usize> {
+        let is_expected = |entry: &&QueuedContact| entry.is_pending(now, self.hedge_delay);
+        let expected_count = self.iter().filter(is_expected).count();
+        let tried_count = self.iter().filter(|entry| entry.dial_count > 0).count();
+        let dials_per_answer = match self.has_busy_relay {
+            true => 1,
+            false => (tried_count - expected_count + 1) / (self.count_answers() + 1),
+        };
+        let width = missing_count * dials_per_answer.min(MAX_DIALS_PER_ANSWER);
+        self.select_next(now, |entry| {
+            let limit = [width, missing_count][usize::from(entry.dial_count > 0)];
+            expected_count < limit && is_eligible(entry)
+        })
+    }
+
+    /// Returns the first of the eligible relays that may be dialled and have been dialled least.
+    pub fn select_next(
+        &self,
+        now: Instant,
+        is_eligible: impl Fn(&QueuedContact) -> bool,
+    ) -> Option<usize> {
+        (0..self.len())
+            .filter(|&index| self[index].is_ready(now) && is_eligible(&self[index]))
+            .min_by_key(|&index| self[index].dial_count)
+    }
+
+    /// Records that the relay at `index` was dialled on `connection`.
+    pub fn record_dial(&mut self, now: Instant, index: usize, connection: ConnectionId) {
+        let entry = &mut self.entries[index];
+        entry.dial_count = entry.dial_count.saturating_add(1);
+        entry.state = RequestState::Open {
+            connection,
+            opened_at: now,
+        };
+    }
+
+    /// Records that the relay at `index` has answered. It is not selected again.
+    pub fn record_answer(&mut self, index: usize) {
+        self.entries[index].state = RequestState::Answered;
+    }
+
+    /// Records that the request at `index` has failed, and may be repeated from `retry_at`.
+    pub fn record_failure(&mut self, index: usize, retry_at: Instant) {
+        self.entries[index].state = RequestState::Idle { retry_at };
+    }
+
+    /// Records that a relay has refused a dial for lack of capacity.
+    pub fn record_busy_relay(&mut self) {
+        self.has_busy_relay = true;
+    }
+}
+
+impl Extend<Contact> for ContactQueue {
+    /// Appends the contacts whose addresses are new.
+    fn extend<T: IntoIterator<Item = Contact>>(&mut self, contacts: T) {
+        for contact in contacts {
+            if self
+                .iter()
+                .all(|entry| entry.contact.address != contact.address)
+            {
+                self.entries.push(QueuedContact {
+                    contact,
+                    state: RequestState::Idle {
+                        retry_at: Instant::default(),
+                    },
+                    dial_count: 0,
+                });
+            }
+        }
+    }
+}
+
+impl Deref for ContactQueue {
+    type Target = [QueuedContact];
+
+    fn deref(&self) -> &[QueuedContact] {
+        &self.entries
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HEDGE_DELAY: Duration = Duration::from_secs(1);
+
+    fn create_queue(contact_count: usize) -> ContactQueue {
+        let contacts = (0..contact_count).map(|index| Contact {
+            id: None,
+            address: format!("relay-{index}:1").into(),
+        });
+        ContactQueue::new(contacts, HEDGE_DELAY)
+    }
+
+    /// Returns how many relays are dialled at second `step`.
+    fn dial_missing(queue: &mut ContactQueue, step: u32, missing_count: usize) -> usize {
+        let now = Instant::default() + HEDGE_DELAY * step;
+        let dials = std::iter::from_fn(|| {
+            let index = queue.select_missing(now, missing_count, |_| true)?;
+            queue.record_dial(now, index, ConnectionId(index as u64));
+            Some(())
+        });
+        dials.count()
+    }
+
+    #[test]
+    fn silence_widens_the_search_and_a_busy_relay_narrows_it() {
+        let mut queue = create_queue(64);
+        assert_eq!(dial_missing(&mut queue, 0, 5), 5);
+        assert_eq!(dial_missing(&mut queue, 1, 5), 15);
+        queue.record_busy_relay();
+        assert_eq!(dial_missing(&mut queue, 2, 5), 5);
+    }
+
+    #[test]
+    fn one_silent_relay_among_those_that_answer_costs_one_dial() {
+        let mut queue = create_queue(64);
+        dial_missing(&mut queue, 0, 5);
+        (0..4).for_each(|index| queue.record_answer(index));
+        assert_eq!(dial_missing(&mut queue, 0, 1), 0);
+        assert_eq!(dial_missing(&mut queue, 1, 1), 1);
+    }
+
+    #[test]
+    fn repeated_dials_do_not_widen() {
+        let mut queue = create_queue(20);
+        assert_eq!(
+            [0, 1].map(|step| dial_missing(&mut queue, step, 5)),
+            [5, 15]
+        );
+        (0..20).for_each(|index| queue.record_failure(index, Instant::default()));
+        assert_eq!(dial_missing(&mut queue, 2, 5), 5);
+    }
+}
