@@ -12,6 +12,8 @@ use crate::{Field, Hash, MAX_PART_LENGTH, Part, PartHeader, Payload, Rejection, 
 
 /// Most renditions of one stream.
 pub const MAX_RENDITION_COUNT: usize = u8::BITS as usize;
+/// Media bytes of a full part. The rest is for the set byte, and for rounding each slice up.
+const MAX_MEDIA_LENGTH: usize = MAX_PART_LENGTH - 1 - MAX_RENDITION_COUNT;
 
 /// Indices into a stream's [`crate::Manifest`]. Indices beyond its length are ignored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
@@ -144,7 +146,7 @@ impl Payload {
     pub fn take_renditions(chunks: &mut [RenditionChunk]) -> Self {
         let total_length: usize = chunks.iter().map(|chunk| chunk.data.len()).sum();
         // Each share is rounded up, so that a keyframe's slice is never empty.
-        let capacity = total_length.min(MAX_PART_LENGTH - 1 - MAX_RENDITION_COUNT) as u64;
+        let capacity = total_length.min(MAX_MEDIA_LENGTH) as u64;
         let mut bytes = vec![RenditionSet::ALL.0];
         let slices = chunks.iter_mut().map(|chunk| {
             let length = (chunk.data.len() as u64 * capacity).div_ceil(total_length.max(1) as u64);
@@ -180,6 +182,19 @@ impl Signed<PartHeader> {
             .get_slices()
             .and_then(|slices| slices.0.get(index).copied());
         slice.map_or(self.flags.is_keyframe, |slice| slice.is_keyframe)
+    }
+
+    /// Returns whether decoding of every one of `renditions` can start at this part.
+    pub fn is_keyframe_of(&self, renditions: RenditionSet) -> bool {
+        (self.get_slices()).map_or(self.flags.is_keyframe, |slices| {
+            let mut slices = slices.0.iter().enumerate();
+            slices.all(|(index, slice)| slice.is_keyframe || !renditions.contains(index))
+        })
+    }
+
+    /// Returns whether the slices fill the part. Their chunk then usually continues in the next one.
+    pub fn has_full_slices(&self) -> bool {
+        self.length as usize > MAX_MEDIA_LENGTH && self.get_slices().is_some()
     }
 
     fn get_slices(&self) -> Option<Slices> {

@@ -364,6 +364,13 @@ impl Worker {
     fn remove_entry(&mut self, slot: usize, error: TransportError) {
         let entry = self.take_entry(slot);
         let was_established = entry.connection.is_established();
+        if matches!(error, TransportError::ClosedByPeer)
+            && entry.connection.is_write_blocked()
+            && let Some(stream) = &entry.stream
+        {
+            // A reset discards the socket's unsent bytes, which would occupy the peer's slow link.
+            let _ = socket2::SockRef::from(stream).set_linger(Some(Duration::ZERO));
+        }
         self.events.push((
             entry.id,
             WorkerEvent::Removed {

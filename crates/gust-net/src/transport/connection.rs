@@ -198,6 +198,11 @@ impl Connection {
         }
     }
 
+    /// Whether the socket has refused bytes that it has not accepted since.
+    pub fn is_write_blocked(&self) -> bool {
+        !self.unwritten.is_empty()
+    }
+
     pub fn is_closing(&self) -> bool {
         self.phase != Phase::Active
     }
@@ -300,6 +305,9 @@ impl Connection {
         };
         websocket.decode(plaintext, |payload| self.assembler.push(payload, messages))?;
         if websocket.is_finished() {
+            if websocket.is_upgraded() && self.is_write_blocked() {
+                return Err(TransportError::ClosedByPeer);
+            }
             self.queue = SendQueue::default();
             self.begin_close();
         }

@@ -10,6 +10,7 @@ use gust_wire::{
     Transport,
 };
 
+use super::adaptation::Backlog;
 use super::link::{Link, SILENCE_TIMEOUT};
 use super::pool::Pool;
 use super::replay::ReplayFilter;
@@ -131,13 +132,37 @@ impl Delivery {
         }
     }
 
-    /// Returns the number of overdue pushes. Without a sign of a queue on the viewer's link, the second
-    /// is not counted: both relays may be withholding.
-    pub fn count_misses(&self, now: Instant, pool: &Pool) -> usize {
-        let count = self.scheduler.count_overdue_pushes();
-        let is_queued = now - self.queued_at < SILENCE_TIMEOUT * 2
-            || pool.count_links(|link| link.is_source() && link.is_idle()) < 2;
-        count - usize::from(count == 2 && !is_queued)
+    /// Describes how far the pushes are behind `wants`.
+    pub fn measure_backlog(&self, now: Instant, wants: &[Want], pool: &Pool) -> Backlog {
+        let sources = pool.links.iter().filter(|link| link.is_source());
+        Backlog {
+            age: (wants.first()).map_or(Duration::ZERO, |want| now - want.announced_at),
+            overdue_count: self.scheduler.count_overdue_pushes(),
+            is_queued: now - self.queued_at < SILENCE_TIMEOUT * 2
+                || sources.clone().filter(|link| link.is_idle()).count() < 2,
+            round_trip: sources.map(Link::round_trip).max().unwrap_or_default(),
+        }
+    }
+
+    /// Replaces the connections that owe parts. A cancellation does not reach the bytes in a relay's
+    /// socket buffer, and on a slow link those take seconds.
+    pub fn reconnect_suppliers(&mut self, now: Now, pool: &mut Pool) {
+        for index in (0..pool.links.len()).rev() {
+            let link = &pool.links[index];
+            if (self.find_peer(link)).is_some_and(|peer| peer.miss_count() > 0)
+                || self.scheduler.is_assigned(link.connection)
+            {
+                let origin = (!link.is_control()).then_some(link.origin);
+                if let Some(relay) = link.advertisement.clone()
+                    && !pool.config.is_pinned
+                    && pool.has_spare_retry(now.instant)
+                {
+                    pool.close_link(now.instant, index, Duration::ZERO);
+                    pool.dial_relay(now, &relay, origin);
+                }
+            }
+        }
+        self.remove_lost_peers(pool);
     }
 
     /// Records a header from `link` that is in the window.

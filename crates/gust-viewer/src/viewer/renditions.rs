@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use gust_log::{Hash, Manifest, Part, RenditionSet};
+use gust_log::{Hash, MAX_INIT_LENGTH, Manifest, Part, Payload, RenditionSet, SignedHeader};
 use gust_wire::Instant;
 
 use crate::{PlayedRendition, RenditionChoice};
@@ -122,21 +122,35 @@ impl Renditions {
         let init = match known {
             Some(init) => init.clone(),
             None if init_hash.is_some() != part.init.is_some() => return,
-            None => {
-                let manifest =
-                    (part.init.as_ref()).and_then(|init| Manifest::from_init(init).ok()?);
-                if self.known_inits.len() == MAX_INIT_COUNT {
-                    self.known_inits.remove(0);
-                }
-                self.known_inits.reserve_exact(1);
-                self.known_inits
-                    .push_mut((init_hash, manifest.map(Arc::new)))
-                    .clone()
-            }
+            None => self.remember_init(part.init.as_ref()),
         };
         if is_next {
             self.adopt_init(init);
         }
+    }
+
+    /// Remembers a relay's `init` during a join. It counts only for a part whose header has its hash.
+    pub fn offer_init(&mut self, init: &Payload) {
+        if self.init.is_none() && init.len() <= MAX_INIT_LENGTH {
+            self.remember_init(Some(init));
+        }
+    }
+
+    fn remember_init(&mut self, init: Option<&Payload>) -> Init {
+        let manifest = init.and_then(|init| Manifest::from_init(init).ok()?);
+        if self.known_inits.len() == MAX_INIT_COUNT {
+            self.known_inits.remove(0);
+        }
+        self.known_inits.reserve_exact(1);
+        let init = (init.map(Payload::hash), manifest.map(Arc::new));
+        self.known_inits.push_mut(init).clone()
+    }
+
+    /// Returns whether the manifest of `header` is known, and the playing rendition can start there.
+    pub fn is_keyframe(&self, header: &SignedHeader) -> bool {
+        matches!(&self.init, Some((hash, Some(_))) if *hash == header.init_hash)
+            && self.choice != RenditionChoice::All
+            && header.is_rendition_keyframe(self.index)
     }
 
     /// Returns whether `part` has the codec init of the play position.
@@ -167,10 +181,9 @@ impl Renditions {
         }
     }
 
-    pub fn switch_to_lowest_video(&mut self) {
-        if let Some(index) = self.manifest().map(|manifest| find_lowest_video(manifest)) {
-            self.switch_now(index.max(self.index));
-        }
+    /// Returns the last rendition with video.
+    pub fn find_lowest_video(&self) -> Option<usize> {
+        self.manifest().map(|manifest| find_lowest_video(manifest))
     }
 
     /// Changes to rendition `index` without a gap, at the cost of one round trip.

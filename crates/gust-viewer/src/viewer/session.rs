@@ -449,6 +449,7 @@ impl Session {
                     .begin_regroup(context, index, &relays, &self.timeline);
                 self.request_maintenance();
             }
+            LiveMessage::Manifest { init, .. } => self.timeline.renditions.offer_init(&init),
             LiveMessage::LimitRenditions { first_index, .. } => {
                 self.supply
                     .handle_limit(context, index, first_index.into(), &mut self.timeline)

@@ -105,10 +105,11 @@ impl Supply {
         let (now, pool) = (context.now, &mut *context.pool);
         if is_maintenance_due && let Some(source) = self.delivery.scheduler().source() {
             let jitter = pool.rng.f64();
-            self.adaptation
-                .step_up(now.instant, source, jitter, &mut timeline.renditions);
+            if (self.adaptation).step_up(now.instant, source, jitter, &mut timeline.renditions) {
+                self.try_standby(now, pool, timeline);
+            }
         }
-        self.delivery.update_selection(now, pool, timeline);
+        self.apply_rendition(now, pool, timeline);
         if !is_maintenance_due && timeline.find_awaited(now).is_none() {
             return None;
         }
@@ -123,11 +124,29 @@ impl Supply {
         let deadline = self
             .delivery
             .assign_parts(now, &wants, saved_until, pool, timeline);
-        let overdue_count = self.delivery.count_misses(now.instant, pool);
+        let backlog = self.delivery.measure_backlog(now.instant, &wants, pool);
         self.adaptation
-            .handle_misses(now.instant, overdue_count, &mut timeline.renditions);
-        self.delivery.update_selection(now, pool, timeline);
+            .handle_backlog(now.instant, &backlog, &mut timeline.renditions);
+        self.apply_rendition(now, pool, timeline);
         deadline
+    }
+
+    fn apply_rendition(&mut self, now: Now, pool: &mut Pool, timeline: &mut Timeline) {
+        if self.adaptation.take_reconnect() {
+            self.delivery.reconnect_suppliers(now, pool);
+        }
+        self.delivery.update_selection(now, pool, timeline);
+    }
+
+    /// Moves the push to a standby, since the source may be what limits the quality.
+    fn try_standby(&mut self, now: Now, pool: &mut Pool, timeline: &Timeline) {
+        let is_ready = |link: &&Link| link.is_standby() && link.is_idle() && link.is_carrying();
+        if self.delivery.scheduler().is_settled()
+            && let Some(connection) = pool.links.iter().find(is_ready).map(|link| link.connection)
+            && pool.try_retry(now.instant)
+        {
+            self.delivery.start_trial(now, pool, connection, timeline);
+        }
     }
 
     pub fn send_challenges(&mut self, context: &mut Context, timeline: &Timeline) {
@@ -202,15 +221,8 @@ impl Supply {
                 is_stalled,
                 &mut timeline.renditions,
             )
-            && scheduler.is_settled()
-            && let Some(standby) = pool
-                .links
-                .iter()
-                .find(|link| link.is_standby() && link.is_idle() && link.is_carrying())
-            && let connection = standby.connection
-            && pool.try_retry(now.instant)
         {
-            self.delivery.start_trial(now, pool, connection, timeline);
+            self.try_standby(now, pool, timeline);
         }
     }
 
@@ -236,6 +248,11 @@ impl Supply {
             )
         });
         let renditions = &mut timeline.renditions;
+        if (self.delivery.scheduler().source())
+            .is_some_and(|source| source.connection() == link.connection && source.is_overdue())
+        {
+            self.adaptation.record_late_source(now.instant);
+        }
         self.adaptation
             .record_part(now.instant, &copy, is_new, link.round_trip(), renditions);
         if renditions.lacks_choice() && !lacked_choice {

@@ -106,9 +106,12 @@ impl Fanout {
             return;
         }
         self.announced = Some(header.position);
-        let is_thinned = header.position.part > 0
-            && !header.flags.is_end
-            && scope.load.forecast_cpu_percent() > MAX_ANNOUNCING_CPU_PERCENT;
+        // A viewer of a low rendition would spend a tenth of its link on the headers of full parts.
+        let is_thinned = !header.flags.is_end
+            && match scope.load.forecast_cpu_percent() > MAX_ANNOUNCING_CPU_PERCENT {
+                true => header.position.part > 0,
+                false => header.has_full_slices(),
+            };
         let groups = [
             (Group::StandbyRelays, true),
             (Group::PassiveRelays, is_root),
@@ -142,7 +145,7 @@ impl Fanout {
     ) -> Option<Position> {
         let first = match start {
             Start::Position(position) => skip_unaffordable(scope, window, peer, position),
-            Start::Keyframe => window.keyframe()?,
+            Start::Keyframe => prepare_entry(scope, window, peer)?,
         };
         if window.is_evicted(first) {
             send_unavailable(scope, peer, first, window.oldest_position());
@@ -245,6 +248,22 @@ impl Fanout {
                     scope.subscribers.get_selection(request.peer.connection),
                 )
         });
+    }
+}
+
+/// Returns the newest position at which `peer` can start to decode, and sends the manifest if the part
+/// there may lack it. A child relay starts at a keyframe of every rendition.
+fn prepare_entry(scope: &mut Scope, window: &Window, peer: Peer) -> Option<Position> {
+    let (channel, renditions) = (
+        scope.channel,
+        scope.subscribers.get_selection(peer.connection),
+    );
+    match window.find_rendition_keyframe(renditions) {
+        Some((position, init)) if peer.relay.is_none() => {
+            scope.send_control(peer.connection, LiveMessage::Manifest { channel, init });
+            Some(position)
+        }
+        _ => window.keyframe(),
     }
 }
 

@@ -5,8 +5,8 @@ use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use gust_log::{
-    MAX_RENDITION_COUNT, Part, Position, RenditionSet, SignedHeader, VerifiedHeader, VerifiedPart,
-    is_conflict,
+    MAX_RENDITION_COUNT, Part, Payload, Position, RenditionSet, SignedHeader, VerifiedHeader,
+    VerifiedPart, is_conflict,
 };
 use gust_wire::Instant;
 
@@ -86,6 +86,22 @@ impl Window {
     pub fn keyframe(&self) -> Option<Position> {
         self.head()
             .map(|head| head.keyframe.unwrap_or(head.position))
+    }
+
+    /// Returns the newest keyframe of `renditions` and its manifest, if that follows [`Self::keyframe`].
+    pub fn find_rendition_keyframe(&self, renditions: RenditionSet) -> Option<(Position, Payload)> {
+        let keyframe = self
+            .keyframe()
+            .filter(|_| renditions != RenditionSet::ALL)?;
+        let slots = (self.slots.iter().rev()).take_while(|slot| slot.position >= keyframe);
+        let entry = slots
+            .clone()
+            .find(|slot| slot.header.is_keyframe_of(renditions))
+            .filter(|slot| slot.position > keyframe)?;
+        let init = slots
+            .filter(|slot| slot.header.init_hash == entry.header.init_hash)
+            .find_map(|slot| slot.part()?.init.clone())?;
+        Some((entry.position, init))
     }
 
     /// Returns the highest header whose part has been held.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use gust_log::{PartHeader, Position};
+use gust_log::{PartHeader, Position, SignedHeader};
 use gust_wire::Now;
 
 use super::{Slot, Timeline, get_broadcast_start, get_keyframe};
@@ -104,7 +104,7 @@ impl Timeline {
     }
 
     /// Returns the start of the broadcast if the session was waiting for it, else the keyframe.
-    fn get_entry(&self, now: Now, header: &PartHeader) -> Position {
+    fn get_entry(&self, now: Now, header: &SignedHeader) -> Position {
         let start = get_broadcast_start(header);
         let sequence_count = header.position.sequence - start.sequence;
         let waited_seconds = (now.instant - self.started_at).as_secs();
@@ -115,7 +115,16 @@ impl Timeline {
         if was_waiting && self.uncovered <= Some(start) {
             start
         } else {
-            get_keyframe(header)
+            self.get_playable_keyframe(header)
+        }
+    }
+
+    /// Returns the position of `header` if the playing rendition has a keyframe there, and otherwise the
+    /// stream's keyframe.
+    pub(super) fn get_playable_keyframe(&self, header: &SignedHeader) -> Position {
+        match self.renditions.is_keyframe(header) {
+            true => header.position,
+            false => get_keyframe(header),
         }
     }
 

@@ -7,7 +7,7 @@ use gust_log::Position;
 use gust_wire::schedule::Want;
 use gust_wire::{Instant, Now};
 
-use super::{Slot, Timeline, get_broadcast_start, get_keyframe};
+use super::{Slot, Timeline, get_broadcast_start};
 use crate::{Gap, GapReason};
 
 /// Segments before a known header that are listed one by one. Earlier ones form one range.
@@ -100,7 +100,7 @@ impl Timeline {
             let (entry, slot) = self.iter_entries(now).next()?;
             let mut later = self.window.iter_from(entry);
             let has_entry = |slot: &Slot| {
-                slot.delivery.is_some() && slot.position == get_keyframe(&slot.header)
+                slot.delivery.is_some() && slot.position == self.get_playable_keyframe(&slot.header)
             };
             return (!later.any(has_entry)).then_some(slot);
         };
