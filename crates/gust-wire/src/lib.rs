@@ -44,8 +44,8 @@ pub use retry::{Backoff, LocalHealth, RetryBudget};
 pub use segment::{SegmentDownload, SegmentId};
 pub use shard::{
     Block, BlockContent, BlockManifest, DATA_SHARD_COUNT, MAX_BLOCK_LENGTH,
-    MAX_BLOCK_SEGMENT_COUNT, MAX_BLOCK_STATEMENT_COUNT, MAX_MISSING_SHARD_COUNT, SHARD_COUNT,
-    Shard, ShardReceipt, ShardSummary,
+    MAX_BLOCK_SEGMENT_COUNT, MAX_BLOCK_STATEMENT_COUNT, MAX_MISSING_SHARD_COUNT,
+    SHARD_CANDIDATE_COUNT, SHARD_COUNT, Shard, ShardReceipt, ShardSummary,
 };
 pub use time::{Instant, Now};
 

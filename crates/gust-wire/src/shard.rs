@@ -14,6 +14,8 @@ use crate::SegmentId;
 
 /// Shards of one block. A network with fewer relays keeps only plain copies.
 pub const SHARD_COUNT: usize = 24;
+/// Ranks that may hold a channel's shards: the homes, the first holders, and their replacements.
+pub const SHARD_CANDIDATE_COUNT: usize = SHARD_COUNT + 3 * gust_log::HOME_COUNT;
 /// Shards that restore a block.
 pub const DATA_SHARD_COUNT: usize = 8;
 /// Shards that a block may lack before anyone spends bandwidth on them.

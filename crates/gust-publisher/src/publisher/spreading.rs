@@ -3,14 +3,14 @@
 //! A home encodes and sends the shards, so the publisher uploads only a manifest. All homes may
 //! collude, so a holder counts as unavailable only once the publisher has tried it first-hand.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use gust_log::{Advertisement, HOME_COUNT, Hash, Part, RelayId, SessionKey, Signed, Statement};
 use gust_wire::{
     Block, ConnectionId, Contact, DATA_SHARD_COUNT, Input, Instant, MAX_BLOCK_LENGTH,
     MAX_BLOCK_SEGMENT_COUNT, MAX_BLOCK_STATEMENT_COUNT, MAX_MISSING_SHARD_COUNT, Message, Priority,
-    RetryBudget, SHARD_COUNT, ShardMessage, ShardReceipt,
+    RetryBudget, SHARD_CANDIDATE_COUNT, SHARD_COUNT, ShardMessage, ShardReceipt,
 };
 
 use super::homes::Homes;
@@ -40,8 +40,11 @@ pub(super) struct Spreading {
     statements: VecDeque<Statement>,
     blocks: Vec<PendingBlock>,
     uploads: Vec<Upload>,
-    /// The holders that the publisher could not supply itself, and when they are needed again.
+    /// The holders that the publisher could not supply itself, and when each is probed again. New blocks
+    /// name other holders.
     unavailable: BTreeMap<RelayId, Instant>,
+    /// The holders that are due for a probe.
+    suspects: BTreeSet<RelayId>,
     /// The home that spread the previous block. It has links to the holders.
     spreader: Option<RelayId>,
     /// Until then the homes get no second turn, since the previous block needed uploads.
@@ -55,6 +58,9 @@ struct PendingBlock {
     created_at: Instant,
     /// Bit `i` is set if shard `i` has a receipt.
     receipt_mask: u32,
+    receipts: Vec<Signed<ShardReceipt>>,
+    /// The receipts came in several answers, so no home has them all.
+    is_split: bool,
     tried_homes: Vec<RelayId>,
     /// The home whose answer is awaited.
     home: Option<(ConnectionId, RelayId)>,
@@ -65,8 +71,8 @@ struct PendingBlock {
 struct Upload {
     connection: ConnectionId,
     holder: RelayId,
-    block: Hash,
-    index: usize,
+    /// The block and the index of the shard. A probe has none, and ends with its handshake.
+    shard: Option<(Hash, usize)>,
     deadline: Instant,
 }
 
@@ -97,6 +103,7 @@ impl Spreading {
             blocks: Vec::new(),
             uploads: Vec::new(),
             unavailable: BTreeMap::new(),
+            suspects: BTreeSet::new(),
             spreader: None,
             distrusted_until: Instant::default(),
             finished: Vec::new(),
@@ -174,13 +181,11 @@ impl Spreading {
             return;
         }
         // The homes have full copies, and get shards only in a network that is too small without them.
-        let (homes, others) = order.split_at(HOME_COUNT.min(order.len()));
-        let holders: Vec<_> = others
-            .iter()
-            .chain(homes)
-            .take(SHARD_COUNT)
-            .map(|relay| relay.id())
-            .collect();
+        let candidates = &order[..SHARD_CANDIDATE_COUNT.min(order.len())];
+        let mut holders: Vec<_> = candidates.iter().map(|relay| relay.id()).collect();
+        holders.rotate_left(HOME_COUNT.min(order.len()));
+        holders.sort_by_key(|holder| self.unavailable.contains_key(holder));
+        holders.truncate(SHARD_COUNT);
         let mut segments = Vec::new();
         for (sequence, parts) in std::mem::take(&mut self.reading) {
             match parts.filter(|parts| !parts.is_empty() && holders.len() == SHARD_COUNT) {
@@ -197,6 +202,8 @@ impl Spreading {
                     block,
                     created_at: now,
                     receipt_mask: 0,
+                    receipts: Vec::new(),
+                    is_split: false,
                     tried_homes: Vec::new(),
                     home: None,
                     next_attempt_at: now,
@@ -221,6 +228,7 @@ impl Spreading {
             return;
         };
         let home = pending.home.take_if(|(other, _)| *other == connection);
+        pending.is_split |= !pending.receipts.is_empty();
         // A holder can give the home an invalid receipt, so that is no fault of the sender.
         for receipt in receipts
             .iter()
@@ -232,9 +240,14 @@ impl Spreading {
                 .holders
                 .get(usize::from(receipt.index));
             if receipt.block == block
+                && pending
+                    .receipts
+                    .iter()
+                    .all(|other| other.index != receipt.index)
                 && holder.is_some_and(|&holder| receipt.verify_signature(holder).is_ok())
             {
                 pending.receipt_mask |= 1 << receipt.index;
+                pending.receipts.push(receipt.clone());
             }
         }
         if let Some((_, relay)) = home {
@@ -257,13 +270,15 @@ impl Spreading {
         };
         match input {
             Input::Connected { .. } => {
-                let pending = self
-                    .blocks
-                    .iter()
-                    .find(|pending| pending.hash() == upload.block);
+                let Some((block, index)) = upload.shard else {
+                    self.unavailable.remove(&upload.holder);
+                    self.uploads
+                        .retain(|upload| upload.connection != connection);
+                    return output.outbox.close(connection);
+                };
+                let pending = self.blocks.iter().find(|pending| pending.hash() == block);
                 let shards = pending.and_then(|pending| pending.block.to_shards());
-                if let Some(shard) = shards.and_then(|shards| shards.into_iter().nth(upload.index))
-                {
+                if let Some(shard) = shards.and_then(|shards| shards.into_iter().nth(index)) {
                     upload.deadline = now + ANSWER_TIMEOUT;
                     output.outbox.send(
                         connection,
@@ -286,22 +301,25 @@ impl Spreading {
 
     /// Finishes the blocks that have their receipts, and asks the next home for the others.
     pub fn advance_blocks(&mut self, now: Instant, homes: &Homes, output: &mut Output) {
-        self.unavailable.retain(|_, until| now < *until);
+        for (&holder, probe_at) in self.unavailable.iter_mut().filter(|(_, at)| now >= **at) {
+            *probe_at = now + MAX_BLOCK_AGE;
+            self.suspects.insert(holder);
+        }
         for upload in self.uploads.extract_if(.., |upload| now >= upload.deadline) {
             output.outbox.close(upload.connection);
-            match self
-                .blocks
-                .iter()
-                .find(|pending| pending.hash() == upload.block)
-            {
-                Some(pending) if pending.receipt_mask & (1 << upload.index) == 0 => {
+            let Some((block, index)) = upload.shard else {
+                self.unavailable.insert(upload.holder, now + MAX_BLOCK_AGE);
+                continue;
+            };
+            match self.blocks.iter().find(|pending| pending.hash() == block) {
+                Some(pending) if pending.receipt_mask & (1 << index) == 0 => {
                     self.unavailable.insert(upload.holder, now + MAX_BLOCK_AGE);
                 }
                 Some(_) => self.distrusted_until = now + 2 * UPLOAD_DELAY,
                 None => {}
             }
         }
-        self.finish_blocks(now, output);
+        self.finish_blocks(now, homes, output);
         for pending in self
             .blocks
             .iter_mut()
@@ -341,7 +359,7 @@ impl Spreading {
         }
     }
 
-    /// Dials the holders that no home has supplied.
+    /// Dials the holders that no home has supplied, to upload their shard or as a probe.
     pub fn start_uploads(
         &mut self,
         now: Instant,
@@ -368,17 +386,31 @@ impl Spreading {
                     self.uploads.push(Upload {
                         connection: output.outbox.connect(Contact::from_relay(relay)),
                         holder,
-                        block: pending.hash(),
-                        index,
+                        shard: Some((pending.hash(), index)),
                         deadline: now + ANSWER_TIMEOUT / 2,
                     });
                 }
             }
         }
         self.unavailable.extend(unknown);
+        while self.uploads.len() < WINDOW_LENGTH
+            && !self.suspects.is_empty()
+            && budget.try_acquire(now)
+            && let Some(holder) = self.suspects.pop_first()
+        {
+            match order.iter().find(|relay| relay.id() == holder) {
+                Some(relay) => self.uploads.push(Upload {
+                    connection: output.outbox.connect(Contact::from_relay(relay)),
+                    holder,
+                    shard: None,
+                    deadline: now + ANSWER_TIMEOUT / 2,
+                }),
+                None => drop(self.unavailable.remove(&holder)),
+            }
+        }
     }
 
-    fn finish_blocks(&mut self, now: Instant, output: &mut Output) {
+    fn finish_blocks(&mut self, now: Instant, homes: &Homes, output: &mut Output) {
         let mut index = 0;
         while let Some(pending) = self.blocks.get_mut(index) {
             let receipt_count = pending.receipt_mask.count_ones() as usize;
@@ -386,6 +418,17 @@ impl Spreading {
                 pending.iter_missing(&self.unavailable).count() <= MAX_MISSING_SHARD_COUNT;
             let is_safe = receipt_count >= DATA_SHARD_COUNT * 3 / 2;
             if is_complete && is_safe || now - pending.created_at >= MAX_BLOCK_AGE {
+                let missing = pending.iter_missing(&self.unavailable);
+                self.suspects.extend(missing.map(|(_, holder)| holder));
+                for home in homes.iter_responsive(now).filter(|_| pending.is_split) {
+                    let (manifest, receipts) =
+                        (pending.block.manifest().clone(), pending.receipts.clone());
+                    output.outbox.send(
+                        home.connection,
+                        ShardMessage::Release { manifest, receipts },
+                        Priority::Bulk,
+                    );
+                }
                 let content = self.blocks.remove(index).block.manifest().content.clone();
                 let has_other_stripe = |other: &PendingBlock| {
                     other.block.manifest().content.segments == content.segments

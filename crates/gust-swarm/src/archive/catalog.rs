@@ -205,7 +205,7 @@ impl Catalog {
     /// Ends the repair of the segments in `block`. Surplus copies still serve recent rewinds for a while.
     pub fn mark_spread(&mut self, now: Instant, block: &ShardSummary, is_surplus: bool) {
         let redundancy = match is_surplus {
-            true => Redundancy::Surplus(now + self.settings.expiry_interval() / 2),
+            true => Redundancy::Surplus(now + self.settings.expiry_interval() / 3),
             false => Redundancy::Shards,
         };
         for id in &block.content.segments {

@@ -85,6 +85,7 @@ fn create_listing(
         segments: Vec::new(),
         statements: Vec::new(),
         previous_sequence: None,
+        coded_sequences: Vec::new(),
         is_truncated: false,
         pointers: environment.placement.find_holders(
             now.instant,
@@ -127,6 +128,9 @@ fn create_listing(
         listing.is_truncated = listing.segments.len() + variants.len() > MAX_LISTING_LENGTH;
         if !listing.is_truncated {
             listing.segments.extend(variants);
+            if catalog.index().get_variants(channel, sequence).is_empty() {
+                listing.coded_sequences.push(sequence);
+            }
         }
         if listing.is_truncated || sequence > last_sequence {
             last_sequence = sequence;

@@ -146,6 +146,7 @@ impl Relay {
                         .collect(),
                     statements: Vec::new(),
                     previous_sequence: None,
+                    coded_sequences: Vec::new(),
                     is_truncated: false,
                     pointers: Vec::new(),
                     retained_from_sequence: 0,

@@ -91,6 +91,8 @@ pub struct Listing {
     /// The segments in the range and those of the first held sequence after it, in ascending
     /// order of sequence.
     pub segments: Vec<SegmentId>,
+    /// The listed sequences that the relay would have to rebuild from shards, in ascending order.
+    pub coded_sequences: Vec<u64>,
     /// The seals and vouches that name a listed sequence or another of the range.
     pub statements: Vec<Statement>,
     /// The highest held sequence below the range.

@@ -24,7 +24,7 @@ define_messages! {
         List { channel: ChannelId, first_sequence: u64 } = 5,
         /// Answers `List` with the block and index of the first such shards.
         Listing { channel: ChannelId, shards: Vec<(Hash, u8)> } = 6,
-        /// From a spreader to the relays with plain copies: the proof that a block is spread.
+        /// To the relays with plain copies, from whoever has the receipts: the proof that a block is spread.
         Release { manifest: Delegated<BlockManifest>, receipts: Vec<Signed<ShardReceipt>> } = 7,
     }
 }

@@ -102,11 +102,6 @@ fn segments_take_five_times_their_size_at_most_and_outlive_all_homes_and_a_revoc
         || measure_ratio(&cluster) <= 5.0,
     );
     let homes = select_relays(&cluster, "stored_segments");
-    for &index in &homes {
-        wait_until("the release at each home", TIMEOUT, || {
-            read_metric(&cluster, index, "released_segments_total") > Some(0)
-        });
-    }
     println!(
         "after the release: {:.2} times the stream",
         measure_ratio(&cluster)
@@ -123,6 +118,26 @@ fn segments_take_five_times_their_size_at_most_and_outlive_all_homes_and_a_revoc
     assert_history(&cluster, &get_sequences(&publisher), &payload);
     assert_success(cluster.run(REVOKE));
     assert_history(&cluster, &get_sequences(&publisher), &payload);
+}
+
+#[test]
+fn publisher_replaces_a_dead_holder() {
+    let (cluster, payload) = (
+        Cluster::start(RELAY_COUNT, 6),
+        generate_bytes(4, 30_000_000),
+    );
+    let publisher = start_publisher(&cluster, &payload);
+    publisher.wait_for_events("spread", 1);
+    let homes = select_relays(&cluster, "stored_segments");
+    let holders = select_relays(&cluster, "stored_shards");
+    destroy_relay(&cluster, *holders.difference(&homes).next().unwrap());
+    wait_until("24 receipts after fewer", 2 * TIMEOUT, || {
+        let events = publisher.read_events("spread");
+        let is_complete = events.iter().map(|event| event["receipt_count"] == 24);
+        is_complete
+            .skip_while(|&is_complete| is_complete)
+            .any(|is_complete| is_complete)
+    });
 }
 
 #[test]

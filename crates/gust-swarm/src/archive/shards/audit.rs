@@ -194,7 +194,6 @@ impl Audit {
         let summaries = entries
             .take(MAX_SHARD_LISTING_LENGTH / 2)
             .map(|entry| &entry.summary);
-        let floor = environment.control.records().floor(self.channel);
         let repairs = summaries.filter_map(|summary| {
             let claims = self
                 .listings
@@ -212,7 +211,6 @@ impl Audit {
             let is_due = (MAX_MISSING_SHARD_COUNT + 1..=SHARD_COUNT - DATA_SHARD_COUNT)
                 .contains(&lost_indices.len())
                 && !recipients.is_empty()
-                && summary.serial >= floor
                 && retained.contains(summary.content.sequences().end());
             is_due.then_some(Repair {
                 channel: self.channel,

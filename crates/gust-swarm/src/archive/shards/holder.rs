@@ -47,6 +47,7 @@ impl Holder {
         environment: &mut Environment,
         shard: Shard,
         sender: Option<ConnectionId>,
+        is_from_relay: bool,
     ) -> Result<Option<Vec<Signed<ShardReceipt>>>, Rejection> {
         let summary = shard.to_summary();
         let (channel, first_sequence) = (summary.channel, *summary.content.sequences().start());
@@ -79,7 +80,9 @@ impl Holder {
                 >= MAX_BLOCKS_PER_SEQUENCE
             || self.writes.len() >= MAX_PENDING_COUNT
             || !environment.catalog.accepts_repair(environment.now.instant)
-            || !is_acceptable(environment, &shard.manifest)
+            || !is_storable(environment, &shard.manifest)
+            // A revocation spares vouched video, so its shards are still repaired.
+            || is_revoked(environment, &shard.manifest) && !is_from_relay
         {
             return Ok(Some(Vec::new()));
         }
@@ -193,11 +196,18 @@ impl Holder {
     }
 }
 
-/// Returns whether the relay does any work for the unverified `manifest`.
+/// Returns whether the relay spreads or releases the block of the unverified `manifest`.
 pub fn is_acceptable(environment: &mut Environment, manifest: &Delegated<BlockManifest>) -> bool {
+    !is_revoked(environment, manifest) && is_storable(environment, manifest)
+}
+
+fn is_revoked(environment: &Environment, manifest: &Delegated<BlockManifest>) -> bool {
+    manifest.serial() < environment.control.records().floor(manifest.channel)
+}
+
+fn is_storable(environment: &mut Environment, manifest: &BlockManifest) -> bool {
     let latest_sequence = environment.now.unix_ms / 1000 + CLOCK_TOLERANCE_SECONDS;
     let retained = environment.catalog.compute_retained_from(environment.now)..=latest_sequence;
     retained.contains(manifest.content.sequences().end())
-        && manifest.serial() >= environment.control.records().floor(manifest.channel)
         && environment.is_storage_candidate(manifest.channel)
 }

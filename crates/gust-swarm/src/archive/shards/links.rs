@@ -5,15 +5,13 @@ use std::time::Duration;
 
 use gust_log::{Advertisement, ChannelId, HOME_COUNT, RelayId};
 use gust_wire::{
-    ConnectionId, Contact, Instant, Priority, SHARD_COUNT, SessionMessage, ShardMessage,
+    ConnectionId, Contact, Instant, Priority, SHARD_CANDIDATE_COUNT, SessionMessage, ShardMessage,
 };
 
 use crate::archive::environment::Environment;
 
 /// Longer than the interval between a channel's blocks, so that its spreader dials once.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
-/// Ranks that may hold a channel's shards: the homes, the first holders, and their replacements.
-const CANDIDATE_COUNT: usize = SHARD_COUNT + 3 * HOME_COUNT;
 
 #[derive(Debug, Default)]
 pub struct Links {
@@ -89,8 +87,8 @@ pub fn list_candidates(environment: &mut Environment, channel: ChannelId) -> Vec
     let roster = environment.control.records().roster();
     let order = environment
         .placement
-        .get_order(roster, channel, CANDIDATE_COUNT);
-    let mut candidates: Vec<_> = order.iter().take(CANDIDATE_COUNT).cloned().collect();
+        .get_order(roster, channel, SHARD_CANDIDATE_COUNT);
+    let mut candidates: Vec<_> = order.iter().take(SHARD_CANDIDATE_COUNT).cloned().collect();
     candidates.rotate_left(HOME_COUNT.min(order.len()));
     candidates.retain(|relay| relay.id() != environment.placement.own_id());
     candidates

@@ -107,10 +107,20 @@ impl Shards {
                 index_mask,
                 &mut self.next_read_token,
             )?,
-            ShardMessage::Release { manifest, receipts } if is_relay => {
-                self.releaser.handle_report(manifest, receipts)
+            ShardMessage::Release { manifest, receipts } => {
+                if !environment
+                    .catalog
+                    .index()
+                    .get_entries(manifest.channel)
+                    .is_empty()
+                {
+                    self.releaser
+                        .handle_report(environment.now.instant, manifest, receipts)
+                }
             }
-            ShardMessage::Put(shard) => self.store_shard(environment, *shard, Some(connection))?,
+            ShardMessage::Put(shard) => {
+                self.store_shard(environment, *shard, Some(connection), is_relay)?
+            }
             ShardMessage::Receipts { block, receipts } => {
                 self.spreader
                     .handle_receipts(Some(connection), block, receipts)
@@ -149,7 +159,7 @@ impl Shards {
                     .outbox
                     .send_control(connection, ShardMessage::Listing { channel, shards });
             }
-            ShardMessage::List { .. } | ShardMessage::Release { .. } => {}
+            ShardMessage::List { .. } => {}
             ShardMessage::Listing { channel, shards } => {
                 self.auditor.handle_listing(connection, channel, shards)
             }
@@ -170,7 +180,7 @@ impl Shards {
             self.spreader
                 .handle_segment(environment, &mut self.links, token, &parts)
         {
-            self.store_shard(environment, shard, None)
+            self.store_shard(environment, shard, None, true)
                 .expect("the shard was encoded for a verified manifest");
         }
     }
@@ -285,9 +295,13 @@ impl Shards {
         environment: &mut Environment,
         shard: Shard,
         sender: Option<ConnectionId>,
+        is_from_relay: bool,
     ) -> Result<(), Rejection> {
         let block = shard.manifest.hash();
-        if let Some(receipts) = self.holder.store_shard(environment, shard, sender)? {
+        if let Some(receipts) =
+            self.holder
+                .store_shard(environment, shard, sender, is_from_relay)?
+        {
             self.send_receipts(environment, sender, block, receipts);
         }
         Ok(())

@@ -6,7 +6,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use gust_log::{Delegated, HOME_COUNT, Part, Rejection, RelayId, Signed};
-use gust_wire::{Block, BlockManifest, SHARD_COUNT, Shard, ShardReceipt, ShardSummary};
+use gust_wire::{Block, BlockManifest, Instant, SHARD_COUNT, Shard, ShardReceipt, ShardSummary};
 
 use super::block_reader::BlockReader;
 use super::holder::is_acceptable;
@@ -16,18 +16,20 @@ use crate::WorkClass;
 use crate::archive::DiskRequest;
 use crate::archive::disk_queue::DiskClass;
 use crate::archive::environment::Environment;
+use crate::archive::settings::ROUND_INTERVAL;
 
 /// One plain copy stays, and another for each shard without a receipt. Beyond this all five stay.
 pub const MAX_UNCONFIRMED_COUNT: usize = 2;
-/// Blocks that wait for the background budget: 5 MB.
-const MAX_QUEUE_LENGTH: usize = 1024;
+/// Blocks that wait to be compared: 20 MB.
+const MAX_QUEUE_LENGTH: usize = 4096;
 /// A marker is a shard record without data, with one of these indices. It outlasts a restart.
 const KEPT_MARKER_INDEX: u8 = SHARD_COUNT as u8;
 const SURPLUS_MARKER_INDEX: u8 = KEPT_MARKER_INDEX + 1;
 
 #[derive(Debug, Default)]
 pub struct Releaser {
-    queue: VecDeque<(Delegated<BlockManifest>, Vec<Signed<ShardReceipt>>)>,
+    /// Each with the time at which it is due.
+    queue: VecDeque<(Instant, Delegated<BlockManifest>, Vec<Signed<ShardReceipt>>)>,
     /// The block that is being compared, and whether this relay's copy is surplus.
     job: Option<(BlockReader, bool)>,
     /// The verified stripes of runs that have further ones.
@@ -35,21 +37,26 @@ pub struct Releaser {
 }
 
 impl Releaser {
-    /// Queues a block that another relay, or this one, reports as spread.
+    /// Queues a block that is reported as spread. It waits for a repair round, since its last segments
+    /// may not have reached this relay yet.
     pub fn handle_report(
         &mut self,
+        now: Instant,
         manifest: Delegated<BlockManifest>,
         receipts: Vec<Signed<ShardReceipt>>,
     ) {
         if self.queue.len() < MAX_QUEUE_LENGTH && receipts.len() <= SHARD_COUNT {
-            self.queue.push_back((manifest, receipts));
+            self.queue
+                .push_back((now + ROUND_INTERVAL, manifest, receipts));
         }
     }
 
     /// Starts to compare the next block, if the background budget allows it.
     pub fn advance_job(&mut self, environment: &mut Environment, next_token: &mut u64) {
+        let now = environment.now.instant;
         while self.job.is_none()
-            && let Some((manifest, receipts)) = self.queue.pop_front()
+            && let Some((due_at, manifest, receipts)) =
+                self.queue.pop_front_if(|report| now >= report.0)
         {
             let Some(entries) = BlockReader::find_entries(environment, &manifest)
                 .filter(|entries| entries.iter().any(|entry| !entry.is_spread()))
@@ -58,12 +65,11 @@ impl Releaser {
                 continue;
             };
             let operation_count = measure_operations(manifest.length as usize);
-            if !environment.budgets.try_acquire(
-                environment.now.instant,
-                WorkClass::Repair,
-                operation_count,
-            ) {
-                return self.queue.push_front((manifest, receipts));
+            if !environment
+                .budgets
+                .try_acquire(now, WorkClass::Repair, operation_count)
+            {
+                return self.queue.push_front((due_at, manifest, receipts));
             }
             if let Ok(unconfirmed_count @ ..=MAX_UNCONFIRMED_COUNT) =
                 count_unconfirmed(environment, &manifest, &receipts)

@@ -7,7 +7,7 @@ mod pipeline;
 
 use std::time::Duration;
 
-use gust_log::{ChannelVerifier, Part, Rejection, VerifiedHeader, VerifiedPart};
+use gust_log::{ChannelVerifier, HOME_COUNT, Part, Rejection, VerifiedHeader, VerifiedPart};
 use gust_wire::{ArchiveMessage, Instant, Outbox, SegmentId};
 
 pub use self::pipeline::BUSY_TIMEOUT;
@@ -22,6 +22,9 @@ const PLAYBACK_PART_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_WASTED_PARTS: i32 = 16;
 /// A repeat must save this much time. Smaller differences between estimates are scheduling noise.
 const MIN_REPEAT_GAIN: Duration = Duration::from_millis(10);
+/// A holder that rebuilds a block is expected to take this long. A plain copy is therefore preferred
+/// until it is overdue, and so is the holder that already rebuilds the neighbouring segments.
+const REBUILD_DELAY: Duration = Duration::from_millis(400);
 /// From this rate of needed parts, the client's own link may be what delays a download: 1 Mbit/s.
 const SATURATION_BYTES_PER_SECOND: u32 = 125_000;
 /// Downloads that together deliver a second of media in this time outpace the stream.
@@ -126,12 +129,29 @@ impl Downloads {
             Urgency::Next => (2 * pending_count).max(1),
             Urgency::LastChance => usize::MAX,
         };
+        // A rebuild moves a whole block between relays, so reading ahead waits for a plain copy.
+        let has_plain_copy =
+            std::iter::zip(&self.pipelines, search.holders()).any(|(pipeline, holder)| {
+                holder.can_supply(id)
+                    && !holder.is_coded(id.sequence)
+                    && !pipeline.is_slow(now, self.assumed_interval)
+            });
+        let allows_rebuild = urgency != Urgency::Prefetch
+            || !has_plain_copy && search.count_settled_homes() + 1 >= HOME_COUNT;
         let mut candidates: Vec<_> = std::iter::zip(&self.pipelines, search.holders())
             .enumerate()
             .filter(|(_, (pipeline, holder))| {
-                holder.can_supply(id) && pipeline.find_request_time(id).is_none()
+                holder.can_supply(id)
+                    && (allows_rebuild || !holder.is_coded(id.sequence))
+                    && pipeline.find_request_time(id).is_none()
             })
-            .map(|(index, (pipeline, _))| (pipeline.estimate_delay(now, id), index))
+            .map(|(index, (pipeline, holder))| {
+                let is_cold = holder.is_coded(id.sequence) && pipeline.is_empty();
+                (
+                    pipeline.estimate_delay(now, id) + REBUILD_DELAY * u32::from(is_cold),
+                    index,
+                )
+            })
             .filter(|&(delay, _)| {
                 urgency == Urgency::LastChance
                     || pending_delay.is_none_or(|pending| {

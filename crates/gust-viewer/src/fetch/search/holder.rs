@@ -1,6 +1,6 @@
 //! One relay that a fetch asks, and the segments that it claims to hold.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -52,6 +52,8 @@ pub struct Holder {
     epoch: u32,
     /// Sorted.
     claims: VecDeque<SegmentId>,
+    /// The claimed sequences that the relay would have to rebuild from shards.
+    coded_sequences: BTreeSet<u64>,
     /// The lowest needed sequence that no listing has covered.
     first_unlisted_sequence: u64,
 }
@@ -111,6 +113,11 @@ impl Holder {
         self.is_usable() && self.get_claims(id.sequence).any(|claim| claim == id)
     }
 
+    /// Returns whether the relay would have to rebuild `sequence` from shards.
+    pub fn is_coded(&self, sequence: u64) -> bool {
+        self.coded_sequences.contains(&sequence)
+    }
+
     /// Returns the claims for `sequence`. They remain after a failure.
     pub fn get_claims(&self, sequence: u64) -> impl Iterator<Item = SegmentId> {
         self.get_claims_from(sequence)
@@ -140,6 +147,7 @@ impl Holder {
             round_trip: RESPONSE_TIMEOUT / 10,
             epoch: 0,
             claims: VecDeque::new(),
+            coded_sequences: BTreeSet::new(),
             first_unlisted_sequence: 0,
         }
     }
@@ -221,6 +229,9 @@ impl Holder {
     ) {
         self.claims
             .drain(..self.find_claim_index(*remaining.start()));
+        self.coded_sequences
+            .extract_if(..*remaining.start(), |_| true)
+            .for_each(drop);
         self.first_unlisted_sequence = self.first_unlisted_sequence.max(*remaining.start());
         let unlisted = self.first_unlisted_sequence..=*remaining.end();
         if self.state == HolderState::Listed
@@ -272,6 +283,11 @@ impl Holder {
             self.first_unlisted_sequence = last_listed + 1;
         }
         page.into_iter().for_each(|id| self.insert_claim(id));
+        for sequence in listing.coded_sequences.drain(..) {
+            if self.get_claims(sequence).next().is_some() {
+                self.coded_sequences.insert(sequence);
+            }
+        }
         (self.state, self.has_listed) = (HolderState::Listed, true);
         self.round_trip = self
             .round_trip

@@ -135,6 +135,7 @@ impl ModelRelay {
                     segments: ids.filter(|id| sequences.contains(&id.sequence)).collect(),
                     statements: self.statements.clone(),
                     previous_sequence: None,
+                    coded_sequences: Vec::new(),
                     is_truncated: false,
                     pointers: self.pointers.clone(),
                     retained_from_sequence: 0,
