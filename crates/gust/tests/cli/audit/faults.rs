@@ -273,3 +273,26 @@ fn every_promise_holds_through_fault_sequences_under_load() {
         }
     });
 }
+
+#[test]
+fn status_is_never_offline_while_the_relays_are_full() {
+    let mut cluster = Cluster::start(3, 3);
+    for index in 0..cluster.relays.len() {
+        cluster.kill_relay(index);
+        let path = &cluster.relays[index].config;
+        let config = std::fs::read_to_string(path).unwrap();
+        let config = config.replace("[limits]\n", "[limits]\nbandwidth_mbit = 1\n");
+        std::fs::write(path, config).unwrap();
+        cluster.restart_relay(index);
+    }
+    let broadcast = Broadcast::start(&cluster, "publisher", IDENTITY, 120);
+    broadcast.process.wait_for_events("published", 20);
+    let _viewers = [0, 1, 2].map(|index| start_pinned_viewer(&cluster, index));
+    broadcast.process.wait_for_events("published", 40);
+    let line = format!("status {} --network network.toml --json", cluster.channel);
+    let output = cluster.run(&split_arguments(&line));
+    match serde_json::from_slice::<Value>(&output.stdout) {
+        Ok(status) => assert_eq!(status["state"], "live", "{status}"),
+        Err(_) => assert_failure(output, 1, "busy"),
+    }
+}

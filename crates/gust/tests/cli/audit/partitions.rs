@@ -201,3 +201,29 @@ fn repeated_partitions_lose_no_part_of_the_segments_that_they_interrupt() {
         }
     });
 }
+
+#[test]
+#[ignore = "needs root and nftables"]
+fn the_change_from_a_thiefs_video_to_the_owners_is_a_gap() {
+    run_in_namespace(|cluster| {
+        delegate_key(cluster, "leaked.key");
+        let viewers = start_remote_viewers(cluster);
+        start_partition();
+        let options = "--session-key leaked.key --state-directory thief";
+        let _thief = run_on_remote_side(|| Broadcast::start(cluster, "thief", options, 120));
+        wait_for_every_state(&viewers, "live", TIMEOUT);
+        revoke_keys(cluster);
+        let owner = Broadcast::start(cluster, "owner", IDENTITY, 120);
+        owner.process.wait_for_events("saved", 8);
+        heal_partition();
+        for (name, _) in &viewers {
+            let find_first_play = || ViewerRecord::read(cluster, name).find_first_play(&owner);
+            wait_until("the owner's video", TIMEOUT, || find_first_play().is_some());
+            let events = &ViewerRecord::read(cluster, name).events[..find_first_play().unwrap()];
+            let previous = events
+                .iter()
+                .rfind(|event| event["event"] == "play" || event["event"] == "gap");
+            assert_eq!(previous.unwrap()["event"], "gap", "{name}: {previous:?}");
+        }
+    });
+}

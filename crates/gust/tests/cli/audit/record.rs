@@ -179,6 +179,17 @@ impl ViewerRecord {
             .collect()
     }
 
+    /// Returns the index of the first event that plays bytes of `broadcast`.
+    pub fn find_first_play(&self, broadcast: &Broadcast) -> Option<usize> {
+        let (parts, mut output) = (broadcast.read_parts(), &self.output[..]);
+        self.events.iter().position(|event| {
+            event["event"] == "play"
+                && (output.split_off(..get_number(event, "length") as usize))
+                    .zip(parts.get(&get_position(event)))
+                    .is_some_and(|(played, part)| !played.is_empty() && played == part.payload)
+        })
+    }
+
     /// Checks the promises that hold with or without an honest path.
     pub fn check_safety(&self, broadcasts: &[&Broadcast]) -> &Self {
         let parts = broadcasts
