@@ -6,15 +6,15 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use gust_log::{
-    Advertisement, ControlRecord, PublicKey, Rejection, RelayId, SAVED_DOMAIN_COUNT, count_domains,
+    Advertisement, ControlRecord, Rejection, RelayId, SAVED_DOMAIN_COUNT, count_domains,
 };
 use gust_wire::{
-    Command, ConnectionId, Contact, ControlMessage, Input, Instant, MAX_RECORDS_PER_MESSAGE,
-    MAX_RELAYS_PER_MESSAGE, Message, Network, Node, Now, Outbox, RelayQuery, SessionMessage,
-    SubmitRefusal, compute_search_width,
+    Command, Contact, ControlMessage, Input, Instant, MAX_RECORDS_PER_MESSAGE,
+    MAX_RELAYS_PER_MESSAGE, Message, Network, Node, Now, Outbox, QueuedContact, RelayQuery,
+    RelayRequests, SessionMessage, SubmitRefusal, compute_search_width,
 };
 
-use crate::discovery::select_tls_contacts;
+use crate::discovery::queue_bootstrap_relays;
 
 /// Relays that should hold the record. A malicious relay may acknowledge and drop it; with a fifth
 /// malicious, all eight do so in 0.0003% of submissions.
@@ -59,29 +59,13 @@ pub enum SubmitError {
     TooFewDomains(SubmitProgress),
 }
 
-#[derive(Debug)]
+/// What is known about the relay at one index of the requests.
+#[derive(Clone, Debug, Default)]
 struct Candidate {
-    contact: Contact,
-    /// The key that TLS authenticated.
-    peer: Option<RelayId>,
+    relay: Option<RelayId>,
     domain: Option<Arc<str>>,
-    attempt: Attempt,
-    attempt_count: u32,
     /// Why the relay will never store the record.
     refusal: Option<SubmitRefusal>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Attempt {
-    Idle {
-        retry_at: Instant,
-    },
-    Open {
-        connection: ConnectionId,
-        opened_at: Instant,
-        is_certified: bool,
-    },
-    Stored,
 }
 
 /// Submits one record until relays in three certified domains hold it durably, and enough
@@ -90,8 +74,8 @@ enum Attempt {
 pub struct Submitter {
     record: ControlRecord,
     preceding_records: Vec<ControlRecord>,
-    authorities: Arc<[PublicKey]>,
-    /// The bootstrap relays come first.
+    /// The bootstrap relays come first. A relay that has answered holds the record.
+    requests: RelayRequests,
     candidates: Vec<Candidate>,
     bootstrap_count: usize,
     required_bootstrap_count: usize,
@@ -99,50 +83,6 @@ pub struct Submitter {
     started_at: Instant,
     next_tick_at: Instant,
     outbox: Outbox,
-}
-
-impl Candidate {
-    fn new(contact: Contact, domain: Option<Arc<str>>) -> Self {
-        let attempt = Attempt::Idle {
-            retry_at: Instant::default(),
-        };
-        Self {
-            contact,
-            peer: None,
-            domain,
-            attempt,
-            attempt_count: 0,
-            refusal: None,
-        }
-    }
-
-    fn connection(&self) -> Option<ConnectionId> {
-        match self.attempt {
-            Attempt::Open { connection, .. } => Some(connection),
-            _ => None,
-        }
-    }
-
-    /// Returns whether an attempt is open and younger than `age`.
-    fn is_pending(&self, now: Instant, age: Duration) -> bool {
-        matches!(self.attempt, Attempt::Open { opened_at, .. } if now - opened_at < age)
-    }
-
-    fn end_attempt(&mut self, outcome: Attempt, outbox: &mut Outbox) {
-        if let Some(connection) = self.connection() {
-            outbox.close(connection);
-            self.attempt = outcome;
-        }
-    }
-
-    fn fail_attempt(&mut self, now: Instant, outbox: &mut Outbox) {
-        self.end_attempt(
-            Attempt::Idle {
-                retry_at: now + RETRY_DELAY,
-            },
-            outbox,
-        );
-    }
 }
 
 impl Submitter {
@@ -160,19 +100,14 @@ impl Submitter {
         record: ControlRecord,
         seed: u64,
     ) -> Self {
-        let mut contacts = select_tls_contacts(network);
-        Rng::with_seed(seed).shuffle(&mut contacts);
-        contacts.truncate(MAX_CANDIDATE_COUNT / 2);
+        let requests = queue_bootstrap_relays(network, RETRY_DELAY, &mut Rng::with_seed(seed));
         let mut submitter = Self {
             record,
             preceding_records,
-            authorities: network.authorities.clone(),
-            bootstrap_count: contacts.len(),
+            candidates: vec![Candidate::default(); requests.len()],
+            bootstrap_count: requests.len(),
+            requests,
             required_bootstrap_count: TARGET_BOOTSTRAP_COUNT,
-            candidates: contacts
-                .into_iter()
-                .map(|contact| Candidate::new(contact, None))
-                .collect(),
             result: None,
             started_at: now.instant,
             next_tick_at: now.instant,
@@ -184,10 +119,7 @@ impl Submitter {
 
     /// Returns how many relays and domains hold the record.
     pub fn progress(&self) -> SubmitProgress {
-        let holders = self
-            .candidates
-            .iter()
-            .filter(|candidate| candidate.attempt == Attempt::Stored);
+        let holders = self.filter_candidates(QueuedContact::has_answered);
         SubmitProgress {
             relay_count: count_relays(holders.clone()),
             domain_count: count_domains(holders.filter_map(|candidate| candidate.domain.as_ref())),
@@ -206,67 +138,59 @@ impl Submitter {
             .is_some_and(|result| result.is_err() || self.count_missing_bootstrap_relays() == 0)
     }
 
-    fn count_missing_bootstrap_relays(&self) -> usize {
-        let bootstrap = self.candidates[..self.bootstrap_count].iter();
-        let holders = bootstrap
-            .clone()
-            .filter(|candidate| candidate.attempt == Attempt::Stored);
-        self.required_bootstrap_count
-            .min(count_relays(bootstrap))
-            .saturating_sub(count_relays(holders))
+    fn filter_candidates(
+        &self,
+        predicate: impl Fn(&QueuedContact) -> bool + Clone,
+    ) -> impl Iterator<Item = &Candidate> + Clone {
+        let entries = self.requests.iter().zip(&self.candidates);
+        entries.filter_map(move |(entry, candidate)| predicate(entry).then_some(candidate))
     }
 
-    fn handle_message(
-        &mut self,
-        now: Instant,
-        index: usize,
-        message: Message,
-    ) -> Result<(), Rejection> {
-        let candidate = &mut self.candidates[index];
-        let Attempt::Open { is_certified, .. } = &mut candidate.attempt else {
-            return Ok(());
-        };
+    fn count_missing_bootstrap_relays(&self) -> usize {
+        let indices = 0..self.bootstrap_count;
+        let holders = (indices.clone()).filter(|&index| self.requests[index].has_answered());
+        self.required_bootstrap_count
+            .min(count_relays(self.candidates[indices].iter()))
+            .saturating_sub(count_relays(holders.map(|index| &self.candidates[index])))
+    }
+
+    fn handle_message(&mut self, now: Instant, index: usize, message: Message) {
         match message {
-            Message::Session(SessionMessage::Welcome(welcome)) => {
-                welcome.verify(&self.authorities, candidate.peer)?;
-                candidate.domain = Some(welcome.advertisement.domain().clone());
-                *is_certified = true;
-            }
-            _ if !*is_certified => {
-                return Err(Rejection::Malformed("the first message is not Welcome"));
-            }
-            Message::Session(SessionMessage::Relays { relays, .. }) => {
-                self.add_candidates(&relays)?
+            Message::Session(SessionMessage::Relays { relays, .. })
+                if self.add_candidates(&relays).is_err() =>
+            {
+                self.requests.fail_request(now, index, &mut self.outbox);
             }
             Message::Control(ControlMessage::Stored { key, version })
                 if key == self.record.key() && version >= self.record.version() =>
             {
-                candidate.end_attempt(Attempt::Stored, &mut self.outbox);
+                self.requests.complete_request(now, index, &mut self.outbox);
             }
             Message::Control(ControlMessage::Refused { reason, .. }) => {
                 let is_permanent =
                     matches!(reason, SubmitRefusal::Invalid | SubmitRefusal::NotAdmitted);
-                candidate.refusal = is_permanent.then_some(reason);
-                candidate.fail_attempt(now, &mut self.outbox);
+                self.candidates[index].refusal = is_permanent.then_some(reason);
+                self.requests.fail_request(now, index, &mut self.outbox);
             }
             _ => {}
         }
-        Ok(())
     }
 
     fn add_candidates(&mut self, relays: &[Advertisement]) -> Result<(), Rejection> {
         for relay in relays.iter().take(MAX_RELAYS_PER_MESSAGE) {
-            let is_known = |candidate: &Candidate| match candidate.peer.or(candidate.contact.id) {
-                Some(id) => id == relay.id(),
-                None => candidate.contact.address == relay.address,
-            };
-            if self.candidates.len() < MAX_CANDIDATE_COUNT && !self.candidates.iter().any(is_known)
-            {
-                relay.verify(&self.authorities)?;
-                self.candidates.push(Candidate::new(
-                    Contact::from_relay(relay),
-                    Some(relay.domain().clone()),
-                ));
+            let is_known =
+                (self.candidates.iter().zip(self.requests.iter())).any(|(candidate, entry)| {
+                    candidate.relay.or(entry.contact().id) == Some(relay.id())
+                });
+            if self.candidates.len() < MAX_CANDIDATE_COUNT && !is_known {
+                relay.verify(self.requests.authorities())?;
+                if self.requests.insert_contact(Contact::from_relay(relay)) == self.candidates.len()
+                {
+                    self.candidates.push(Candidate {
+                        domain: Some(relay.domain().clone()),
+                        ..Candidate::default()
+                    });
+                }
             }
         }
         Ok(())
@@ -280,28 +204,21 @@ impl Submitter {
             self.result = self.result.or_else(|| self.compute_result(now));
         }
         if self.is_finished() {
-            self.candidates
-                .iter_mut()
-                .for_each(|candidate| candidate.fail_attempt(now, &mut self.outbox));
+            self.requests
+                .expire_requests(now, |_| Duration::ZERO, &mut self.outbox);
         }
     }
 
     /// Returns a relay to try, if those that hold the record or should answer soon are too few.
     fn choose_candidate(&self, now: Instant) -> Option<usize> {
         let expected: Vec<_> = self
-            .candidates
-            .iter()
-            .filter(|candidate| {
-                candidate.attempt == Attempt::Stored || candidate.is_pending(now, HEDGE_DELAY)
-            })
+            .filter_candidates(|entry| entry.has_answered() || entry.is_pending(now, HEDGE_DELAY))
             .map(|candidate| candidate.domain.as_ref())
             .collect();
         let needs_domain = count_domains(expected.iter().copied().flatten()) < SAVED_DOMAIN_COUNT;
         let is_saved = self.progress().domain_count >= SAVED_DOMAIN_COUNT;
         let tried_count = self
-            .candidates
-            .iter()
-            .filter(|candidate| candidate.attempt_count > 0)
+            .filter_candidates(|entry| entry.dial_count() > 0)
             .count();
         let needs_relay = if is_saved {
             tried_count
@@ -311,63 +228,51 @@ impl Submitter {
         // Retries stay staggered, so that one of them soon notices a healed partition.
         let is_searching =
             !is_saved && expected.len() < compute_search_width(now - self.started_at);
-        let adds_domain = |candidate: &Candidate| !expected.contains(&candidate.domain.as_ref());
-        let is_needed = |candidate: &Candidate| {
-            needs_relay
-                || needs_domain && adds_domain(candidate)
-                || is_searching && candidate.attempt_count == 0
-        };
-        let open = self.candidates.iter().filter_map(Candidate::connection);
         let needs_bootstrap = is_saved
             && self.count_missing_bootstrap_relays() > 0
-            && open.count() < TARGET_RELAY_COUNT;
-        self.candidates.iter().enumerate()
-            .filter(|(_, candidate)| matches!(candidate.attempt, Attempt::Idle { retry_at } if retry_at <= now))
-            .filter(|&(index, candidate)| is_needed(candidate) || needs_bootstrap && index < self.bootstrap_count)
-            .min_by_key(|(_, candidate)| (candidate.attempt_count, !adds_domain(candidate)))
-            .map(|(index, _)| index)
+            && self
+                .requests
+                .iter()
+                .flat_map(QueuedContact::connection)
+                .count()
+                < TARGET_RELAY_COUNT;
+        let adds_domain =
+            |index: usize| !expected.contains(&self.candidates[index].domain.as_ref());
+        let is_needed = |index: usize| {
+            needs_relay
+                || needs_domain && adds_domain(index)
+                || is_searching && self.requests[index].dial_count() == 0
+                || needs_bootstrap && index < self.bootstrap_count
+        };
+        (0..self.requests.len())
+            .filter(|&index| self.requests[index].is_ready(now) && is_needed(index))
+            .min_by_key(|&index| (self.requests[index].dial_count(), !adds_domain(index)))
     }
 
     fn start_attempt(&mut self, now: Instant, index: usize) {
-        let candidate = &mut self.candidates[index];
-        let connection = self.outbox.connect(candidate.contact.clone());
         // Unlike a random sample, a storage order starts with three domains however small they are.
-        let query = RelayQuery::StorageOrder {
-            channel: self.record.key().subject.into(),
-            offset: 0,
-        };
-        self.outbox.send_control(
-            connection,
-            SessionMessage::GetRelays {
-                query,
-                count: MAX_RELAYS_PER_MESSAGE as u16 / 2,
+        let request = SessionMessage::GetRelays {
+            query: RelayQuery::StorageOrder {
+                channel: self.record.key().subject.into(),
+                offset: 0,
             },
-        );
-        for records in self.preceding_records.chunks(MAX_RECORDS_PER_MESSAGE) {
-            (self.outbox).send_control(connection, ControlMessage::Records(records.to_vec()));
-        }
-        self.outbox
-            .send_control(connection, ControlMessage::Submit(self.record.clone()));
-        candidate.attempt = Attempt::Open {
-            connection,
-            opened_at: now,
-            is_certified: false,
+            count: MAX_RELAYS_PER_MESSAGE as u16 / 2,
         };
-        candidate.attempt_count += 1;
+        let submission = (self.preceding_records.chunks(MAX_RECORDS_PER_MESSAGE))
+            .map(|records| ControlMessage::Records(records.to_vec()))
+            .chain([ControlMessage::Submit(self.record.clone())]);
+        let messages = std::iter::once(request.into()).chain(submission.map(Message::from));
+        self.requests
+            .start_request(now, index, messages, &mut self.outbox);
     }
 
     fn compute_result(&self, now: Instant) -> Option<Result<SubmitProgress, SubmitError>> {
         let progress = self.progress();
-        let is_waiting = |age| {
-            self.candidates
-                .iter()
-                .any(|candidate| candidate.is_pending(now, age))
-        };
         if progress.domain_count >= SAVED_DOMAIN_COUNT {
-            return (!is_waiting(HEDGE_DELAY)).then_some(Ok(progress));
+            let is_waiting = (self.requests.iter()).any(|entry| entry.is_pending(now, HEDGE_DELAY));
+            return (!is_waiting).then_some(Ok(progress));
         }
-        let is_stored = |candidate: &Candidate| candidate.attempt == Attempt::Stored;
-        if self.candidates.iter().all(is_stored) {
+        if self.requests.iter().all(QueuedContact::has_answered) {
             return Some(Err(SubmitError::TooFewDomains(progress)));
         }
         let mut refusals = self
@@ -381,34 +286,21 @@ impl Submitter {
 
 /// Counts a relay once, although it may have answered at several addresses.
 fn count_relays<'a>(candidates: impl Iterator<Item = &'a Candidate>) -> usize {
-    let mut peers = BTreeSet::new();
+    let mut relays = BTreeSet::new();
     candidates
-        .filter(|candidate| candidate.peer.is_none_or(|peer| peers.insert(peer)))
+        .filter(|candidate| candidate.relay.is_none_or(|relay| relays.insert(relay)))
         .count()
 }
 
 impl Node for Submitter {
     fn handle_input(&mut self, now: Now, input: Input) {
-        let connection = Some(input.connection());
-        let Some(index) = self
-            .candidates
-            .iter()
-            .position(|candidate| candidate.connection() == connection)
-        else {
-            return;
-        };
-        let has_failed = match input {
-            Input::Connected { peer, .. } => {
-                self.candidates[index].peer = peer;
-                false
-            }
-            Input::Message { message, .. } => {
-                self.handle_message(now.instant, index, message).is_err()
-            }
-            _ => true,
-        };
-        if has_failed {
-            self.candidates[index].fail_attempt(now.instant, &mut self.outbox);
+        if let Some((index, relay, message)) =
+            self.requests
+                .handle_input(now.instant, input, &mut self.outbox)
+        {
+            let candidate = &mut self.candidates[index];
+            (candidate.relay, candidate.domain) = (Some(relay.id()), Some(relay.domain().clone()));
+            self.handle_message(now.instant, index, message);
         }
         self.advance_submission(now.instant);
     }
@@ -420,12 +312,9 @@ impl Node for Submitter {
         } else if now.instant - self.started_at >= SLOW_BOOTSTRAP_TIMEOUT {
             self.required_bootstrap_count = QUORUM_BOOTSTRAP_COUNT;
         }
-        for (index, candidate) in self.candidates.iter_mut().enumerate() {
-            let timeout = ATTEMPT_TIMEOUTS[index % ATTEMPT_TIMEOUTS.len()];
-            if !candidate.is_pending(now.instant, timeout) {
-                candidate.fail_attempt(now.instant, &mut self.outbox);
-            }
-        }
+        let get_timeout = |index| ATTEMPT_TIMEOUTS[index % ATTEMPT_TIMEOUTS.len()];
+        self.requests
+            .expire_requests(now.instant, get_timeout, &mut self.outbox);
         self.advance_submission(now.instant);
     }
 

@@ -62,9 +62,18 @@ impl QueuedContact {
         }
     }
 
+    /// Returns when the open request was dialled.
+    pub fn opened_at(&self) -> Option<Instant> {
+        match self.state {
+            RequestState::Open { opened_at, .. } => Some(opened_at),
+            _ => None,
+        }
+    }
+
     /// Returns whether a request is open and younger than `age`.
     pub fn is_pending(&self, now: Instant, age: Duration) -> bool {
-        matches!(self.state, RequestState::Open { opened_at, .. } if now - opened_at < age)
+        self.opened_at()
+            .is_some_and(|opened_at| now - opened_at < age)
     }
 
     /// Returns whether the relay may be dialled.
@@ -81,8 +90,25 @@ impl ContactQueue {
             hedge_delay,
             has_busy_relay: false,
         };
-        queue.extend(contacts);
+        for contact in contacts {
+            queue.insert_contact(contact);
+        }
         queue
+    }
+
+    /// Returns the index of the address of `contact`, which is appended if it is new.
+    pub fn insert_contact(&mut self, contact: Contact) -> usize {
+        let index = (self.iter()).position(|entry| entry.contact.address == contact.address);
+        index.unwrap_or_else(|| {
+            self.entries.push(QueuedContact {
+                contact,
+                state: RequestState::Idle {
+                    retry_at: Instant::default(),
+                },
+                dial_count: 0,
+            });
+            self.len() - 1
+        })
     }
 
     /// Returns the index of the open request on `connection`.
@@ -159,26 +185,6 @@ impl ContactQueue {
     /// Records that a relay has refused a dial for lack of capacity.
     pub fn record_busy_relay(&mut self) {
         self.has_busy_relay = true;
-    }
-}
-
-impl Extend<Contact> for ContactQueue {
-    /// Appends the contacts whose addresses are new.
-    fn extend<T: IntoIterator<Item = Contact>>(&mut self, contacts: T) {
-        for contact in contacts {
-            if self
-                .iter()
-                .all(|entry| entry.contact.address != contact.address)
-            {
-                self.entries.push(QueuedContact {
-                    contact,
-                    state: RequestState::Idle {
-                        retry_at: Instant::default(),
-                    },
-                    dial_count: 0,
-                });
-            }
-        }
     }
 }
 

@@ -13,6 +13,7 @@ mod message;
 mod network;
 mod node;
 mod rate;
+mod relay_requests;
 mod retry;
 pub mod schedule;
 mod segment;
@@ -40,6 +41,7 @@ pub use message::*;
 pub use network::{Admission, Contact, ContactError, NETWORK_FILE_VERSION, Network, Transport};
 pub use node::{CloseReason, Command, ConnectionId, Input, Node, Outbox, Priority};
 pub use rate::TokenBucket;
+pub use relay_requests::RelayRequests;
 pub use retry::{Backoff, LocalHealth, RetryBudget};
 pub use segment::{SegmentDownload, SegmentId};
 pub use shard::{

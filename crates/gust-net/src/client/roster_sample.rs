@@ -1,14 +1,10 @@
 //! Draws a uniform sample of a network's roster, for a seed list.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
-use gust_log::PublicKey;
 use gust_wire::{
-    Command, ConnectionId, Contact, Input, Instant, Lookup, MAX_CONTACT_COUNT,
-    MAX_RELAYS_PER_MESSAGE, MIN_SEARCH_WIDTH, Message, Network, Node, Now, Outbox, SessionMessage,
-    Transport,
+    Command, Contact, Input, Instant, Lookup, MAX_RELAYS_PER_MESSAGE, MIN_SEARCH_WIDTH, Message,
+    Network, Node, Now, Outbox, RelayRequests, SessionMessage, Transport,
 };
 
 use super::DeliveryError;
@@ -18,16 +14,20 @@ use crate::{Driver, DriverOptions};
 
 /// Lookups for each transport. They find about 3% of 6,000 relays.
 const LOOKUP_COUNT: usize = 3;
+const TICK_INTERVAL: Duration = Duration::from_millis(100);
 /// Longest wait for the relays that have neither answered nor failed.
 const SAMPLE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Returns the addresses of up to 192 random relays for each transport, asking the bootstrap relays.
 pub async fn sample_roster(network: &Network) -> Result<Vec<Contact>, DeliveryError> {
     let mut sampler = RosterSampler {
-        authorities: network.authorities.clone(),
+        requests: RelayRequests::new(
+            network.authorities.clone(),
+            network.bootstrap.iter().cloned(),
+            SAMPLE_TIMEOUT,
+        ),
         lookups: Vec::new(),
-        pending_counts: BTreeMap::new(),
-        answered_count: 0,
+        next_tick_at: Instant::default(),
         outbox: Outbox::default(),
     };
     for transport in [Transport::Tls, Transport::WebSocket].repeat(LOOKUP_COUNT) {
@@ -36,13 +36,6 @@ pub async fn sample_roster(network: &Network) -> Result<Vec<Contact>, DeliveryEr
             .lookups
             .push(lookup.with_length(MAX_RELAYS_PER_MESSAGE));
     }
-    let contacts = network
-        .bootstrap
-        .iter()
-        .filter(|contact| contact.transport() == Transport::Tls);
-    contacts
-        .take(MAX_CONTACT_COUNT)
-        .for_each(|contact| sampler.ask_relay(contact.clone()));
     let mut driver = Driver::new(sampler, DriverOptions::default());
     let _ = tokio::time::timeout(SAMPLE_TIMEOUT, async {
         while !driver.node().is_finished() {
@@ -67,65 +60,55 @@ pub async fn sample_roster(network: &Network) -> Result<Vec<Contact>, DeliveryEr
 }
 
 struct RosterSampler {
-    authorities: Arc<[PublicKey]>,
+    requests: RelayRequests,
     lookups: Vec<Lookup>,
-    /// The answers that each relay still owes.
-    pending_counts: BTreeMap<ConnectionId, usize>,
-    answered_count: usize,
+    next_tick_at: Instant,
     outbox: Outbox,
 }
 
 impl RosterSampler {
-    fn ask_relay(&mut self, contact: Contact) {
-        let connection = self.outbox.connect(contact);
-        for lookup in &self.lookups {
-            self.outbox
-                .send_control(connection, lookup.create_request());
-        }
-        self.pending_counts.insert(connection, self.lookups.len());
-    }
-
     fn is_finished(&self) -> bool {
-        self.pending_counts.is_empty() || self.answered_count >= MIN_SEARCH_WIDTH
+        self.requests.count_answers() >= MIN_SEARCH_WIDTH
+            || (self.requests.iter())
+                .all(|entry| entry.dial_count() > 0 && entry.connection().is_none())
     }
 }
 
 impl Node for RosterSampler {
     fn handle_input(&mut self, now: Now, input: Input) {
-        let connection = input.connection();
-        let Some(pending_count) = self.pending_counts.get_mut(&connection) else {
-            return;
-        };
-        let is_done = match input {
-            Input::Message {
-                message: Message::Session(SessionMessage::Relays { query, relays, .. }),
-                ..
-            } => {
-                let lookup = self
-                    .lookups
-                    .iter_mut()
-                    .find(|lookup| lookup.query() == query);
-                let is_valid = lookup.is_some_and(|lookup| {
-                    lookup
-                        .add_relays(&relays, &self.authorities, now.unix_ms)
-                        .is_ok()
-                });
-                *pending_count -= 1;
-                self.answered_count += usize::from(is_valid && *pending_count == 0);
-                !is_valid || *pending_count == 0
+        let (requests, outbox) = (&mut self.requests, &mut self.outbox);
+        if let Some((index, _, Message::Session(SessionMessage::Relays { query, relays, .. }))) =
+            requests.handle_input(now.instant, input, outbox)
+        {
+            let lookup = (self.lookups.iter_mut()).find(|lookup| lookup.query() == query);
+            if lookup.is_none_or(|lookup| {
+                (lookup.add_relays(&relays, requests.authorities(), now.unix_ms)).is_err()
+            }) {
+                requests.fail_request(now.instant, index, outbox);
+            } else if self.lookups.last().map(Lookup::query) == Some(query) {
+                requests.complete_request(now.instant, index, outbox);
             }
-            input => matches!(input, Input::Closed { .. }),
-        };
-        if is_done {
-            self.pending_counts.remove(&connection);
-            self.outbox.close(connection);
         }
     }
 
-    fn handle_timeout(&mut self, _: Now) {}
+    fn handle_timeout(&mut self, now: Now) {
+        self.next_tick_at = now.instant + TICK_INTERVAL;
+        let missing_count = MIN_SEARCH_WIDTH.saturating_sub(self.requests.count_answers());
+        while let Some(index) = self
+            .requests
+            .select_missing(now.instant, missing_count, |_| true)
+        {
+            let messages = self
+                .lookups
+                .iter()
+                .map(|lookup| lookup.create_request().into());
+            self.requests
+                .start_request(now.instant, index, messages, &mut self.outbox);
+        }
+    }
 
     fn poll_timeout(&self) -> Option<Instant> {
-        None
+        Some(self.next_tick_at)
     }
 
     fn poll_command(&mut self) -> Option<Command> {

@@ -479,7 +479,7 @@ impl Publisher {
     fn close_connections(&mut self, now: Instant) {
         self.homes.close_links(now, &mut self.output.outbox);
         self.spreading.close_uploads(&mut self.output);
-        self.discovery.restart_search(&mut self.output.outbox);
+        self.discovery.restart_search(now, &mut self.output.outbox);
         self.prober.suspend_probes(now, &mut self.output.outbox);
     }
 

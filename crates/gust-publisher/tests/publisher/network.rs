@@ -173,8 +173,13 @@ impl TestNetwork {
 
     pub fn send_reply(&mut self, connection: ConnectionId, message: impl Into<Message>) {
         let index = self.connections.get(&connection);
+        let delay = index.map_or(ONE_WAY_DELAY, |&index| self.relays[index].delay);
+        // No reply overtakes the handshake.
+        let handshake = self.events.iter().find(|(_, event)| {
+            matches!(event, Event::ToClient(input @ Input::Connected { .. }) if input.connection() == connection)
+        });
         self.schedule_event(
-            index.map_or(ONE_WAY_DELAY, |&index| self.relays[index].delay),
+            handshake.map_or(delay, |((time, _), _)| delay.max(*time - self.now.instant)),
             Event::ToClient(Input::Message {
                 connection,
                 message: message.into(),

@@ -260,8 +260,9 @@ impl Introduction {
             && self.introducers.iter().all(|entry| entry.dial_count() > 0)
         {
             let transport = self.lookup.transport();
-            self.introducers
-                .extend(self.seeds.order_contacts(&[], transport, rng));
+            for contact in self.seeds.order_contacts(&[], transport, rng) {
+                self.introducers.insert_contact(contact);
+            }
         }
     }
 
