@@ -67,8 +67,11 @@ describeSuite("embedding", () => {
     const readOpacity = () =>
       page.locator("#bars").evaluate((bars) => getComputedStyle(bars).opacity);
     await waitUntil("hidden bars", async () => (await readOpacity()) === "0");
-    await page.mouse.move(10, 10);
-    await waitUntil("visible bars", async () => (await readOpacity()) === "1");
+    let pointerX = 10;
+    await waitUntil("visible bars", async () => {
+      await page.mouse.move(pointerX++, 10);
+      return (await readOpacity()) === "1";
+    });
     const waitForVolume = (expected: string) =>
       waitUntil(`volume ${expected}`, async () => (await page.inputValue("#volume")) === expected);
     await page.fill("#volume", "0.4");

@@ -1,67 +1,75 @@
 import assert from "node:assert/strict";
 import { setTimeout as sleep } from "node:timers/promises";
 import { FRAME_RATE } from "./support/cluster";
-import { describeSuite, testInBothBrowsers, testPlayer } from "./support/fixture";
-import { waitUntil } from "./support/wait";
+import { describeSuite, type Fixture, testInBothBrowsers } from "./support/fixture";
 
-/** Each stream must stay live from its first picture to the frame with this index. */
-const LAST_FRAME_INDEX = 15 * FRAME_RATE;
+/** Each stream must play from its first picture to the frame with this index. */
+const LAST_FRAME_INDEX = 16 * FRAME_RATE;
 /** Stops ffmpeg from holding one track back while it waits for the other. */
 const NO_INTERLEAVING = "-max_interleave_delta 100000";
+/** A busy browser may skip to the live edge, but by less than any pause in these streams. */
+const MAX_GAP_SECONDS = 3;
 
-const SHORT_STILL = "-vf select='not(between(t,5,7))' -vsync vfr";
-/** Firefox stops at a still picture with audio, and after one with B-frames until the next keyframe. */
-const CONTINUOUS_STREAMS = [
-  [testInBothBrowsers, "audio that stops", "-af atrim=end=5"],
-  [testInBothBrowsers, "audio that pauses", "-af aselect='not(between(t,4,11))'"],
-  [testInBothBrowsers, "audio that starts late", "-af asetpts=PTS+8/TB"],
-  [
-    testInBothBrowsers,
-    "AAC with a program config element",
-    "-af aformat=channel_layouts=5.1(side)",
-  ],
-  [testInBothBrowsers, "a still picture without audio", `${SHORT_STILL} -an -g 999 -bf 0`],
-  [testPlayer, "a still picture with B-frames and no audio", `${SHORT_STILL} -an -g 999`],
-  [testPlayer, "a short still picture with B-frames", SHORT_STILL],
-  [testPlayer, "a long still picture", "-vf select='not(between(t,5,13))' -vsync vfr -bf 0"],
-] as const;
+/** No picture from 5 s to 13 s, and no keyframe after that. */
+const STILL = "-vf select='not(between(t,5,13))' -vsync vfr -g 999";
 
 describeSuite("encoders", () => {
-  for (const [defineTest, name, options] of CONTINUOUS_STREAMS)
-    defineTest(`stays live through ${name}`, async ({ cluster, player, openLink }) => {
-      await cluster.generateIdentity();
-      const clip = await cluster.encodeClip({ seconds: 25, options });
-      const { link, rtmpUrl } = await cluster.startPublisher();
-      await openLink(link);
-      cluster.startEncoder(clip, `${NO_INTERLEAVING} ${rtmpUrl}`);
-      const first = await player.waitForFrames({ count: 1 });
-      await waitUntil("the last frame", async () => {
-        const frame = await player.readLastFrame();
-        return frame && frame.index >= LAST_FRAME_INDEX;
-      });
-      const { states } = await player.readRecording();
-      assert.deepEqual(
-        states.filter(({ unixMs }) => unixMs > first.unixMs),
-        [],
-      );
-      await player.assertFramesInOrder();
+  for (const [name, options] of [
+    ["audio that stops", "-af atrim=end=5"],
+    ["audio that pauses", "-af aselect='not(between(t,4,11))'"],
+    ["audio that starts late", "-af asetpts=PTS+8/TB"],
+    ["AAC with a program config element", "-af aformat=channel_layouts=5.1(side)"],
+    ["a still picture", `${STILL} -bf 0`],
+    ["a still picture with B-frames", `${STILL} -bf 3 -x264-params b-adapt=0`],
+    ["a still picture that ends with a keyframe", `${STILL} -g 150`],
+    ["one picture a second", "-vf select='not(mod(n,30))' -vsync vfr -tune zerolatency -bf 0"],
+  ] as const)
+    testInBothBrowsers(`stays live through ${name}`, async (fixture) => {
+      assert.deepEqual(await playStream(fixture, options), []);
     });
 
+  // Nothing arrives for 8 s, so the picture on display cannot be proven live.
+  for (const [name, options] of [
+    ["a still picture without audio", `${STILL} -an -bf 0`],
+    ["a still picture with B-frames and no audio", `${STILL} -an`],
+  ] as const)
+    testInBothBrowsers(`resumes without a keyframe after ${name}`, async (fixture) => {
+      const states = await playStream(fixture, options);
+      assert.deepEqual([states[0], states.at(-1)], ["stalled", "live"]);
+    });
+
+  const openGroups = "-bf 3 -g 62 -x264-params open-gop=1:b-adapt=0";
   for (const [name, delaySeconds, options] of [
-    ["12 s after a keyframe", 12, "-g 900"],
-    ["in an open group of pictures", 3, "-x264-params open-gop=1:b-adapt=0:b-pyramid=0 -g 62"],
+    ["12 s after a keyframe", 12, "-g 9999"],
+    ["in an open group of pictures", 3, `${openGroups}:b-pyramid=0`],
+    ["in an open group of pictures with a B-pyramid", 3, openGroups],
     ["a stream with intra refresh", 5, "-tune zerolatency -bf 0 -intra-refresh 1"],
   ] as const)
-    testPlayer(`joins ${name}`, async ({ cluster, player, openLink }) => {
-      const warnings: string[] = [];
-      player.page.on("console", (message) => warnings.push(message.text()));
-      const { link } = await cluster.startBroadcast({ seconds: 25, options });
+    testInBothBrowsers(`joins ${name}`, async ({ cluster, player, openLink }) => {
+      const { link } = await cluster.startBroadcast({ options });
       await sleep(delaySeconds * 1000);
       await openLink(link);
       await player.waitForFrames({ count: 3 * FRAME_RATE });
-      assert.deepEqual(
-        warnings.filter((text) => text.startsWith("gust-player")),
-        [],
-      );
+      assert.deepEqual(player.warnings, []);
     });
 });
+
+/** Plays a clip with the ffmpeg `options` from its start. Returns the states after its first frame. */
+async function playStream({ cluster, player, openLink }: Fixture, options: string) {
+  await cluster.generateIdentity();
+  const clip = await cluster.encodeClip({ seconds: 40, options });
+  const { link, rtmpUrl } = await cluster.startPublisher();
+  await openLink(link);
+  await player.waitForReason("encoder_stopped", "No video");
+  cluster.startEncoder(clip, `${NO_INTERLEAVING} ${rtmpUrl}`);
+  const first = await player.waitForFrames({ count: 1, startMs: 0 });
+  await player.waitForIndex(LAST_FRAME_INDEX);
+  const { states, notices } = await player.readRecording();
+  assert.deepEqual(
+    notices.filter(({ text }) => Number(/^Gap: (\d+) s/.exec(text)?.[1]) > MAX_GAP_SECONDS),
+    [],
+  );
+  assert.deepEqual(player.warnings, []);
+  await player.assertFramesInOrder();
+  return states.filter(({ unixMs }) => unixMs > first.unixMs).map(({ state }) => state);
+}

@@ -75,8 +75,7 @@ describeSuite("faults", () => {
     "never labels a valid but delayed feed live, and returns to the edge",
     async ({ cluster, player, openLink }) => {
       const proxy = new DelayProxy(cluster.relays[0]!.browser_url);
-      const { link, publisher } = await cluster.startBroadcast();
-      await publisher.waitForLog(/encoder connected/);
+      const { link } = await cluster.startBroadcast();
       const startMs = Date.now();
       const getLagMs = (index: number, unixMs: number) =>
         unixMs - startMs - (index * 1000) / FRAME_RATE;
@@ -95,8 +94,9 @@ describeSuite("faults", () => {
       const { frames, states } = await player.readRecording();
       for (const [position, frame] of frames.slice(0, -1).entries()) {
         if (frame.state !== "live") continue;
-        const nextStateMs = states.find(({ unixMs }) => unixMs >= frame.unixMs)?.unixMs ?? Infinity;
-        const lagMs = getLagMs(frame.index, Math.min(frames[position + 1]!.unixMs, nextStateMs));
+        const { confirmedMs } = states.findLast(({ unixMs }) => unixMs <= frame.unixMs)!;
+        const endMs = Math.min(frames[position + 1]!.unixMs, confirmedMs);
+        const lagMs = getLagMs(frame.index, Math.max(frame.unixMs, endMs));
         assert.ok(
           lagMs <= MAX_LIVE_LAG_MS,
           `frame ${frame.index} was labelled live after ${lagMs} ms`,
@@ -128,6 +128,10 @@ describeSuite("faults", () => {
   testPlayer("shows no frame of a revoked key, and resumes with a new key", async (fixture) => {
     const { cluster, player } = fixture;
     const { publisher } = await playWithSessionKey(fixture);
+    await waitUntil("a timeline to rewind on", async () => {
+      const { timeline } = await player.readStatus();
+      return timeline && timeline.last - timeline.first >= 3;
+    });
     const revocation = cluster.runCommand(
       "gust key revoke --identity identity.key --network network.toml",
     );

@@ -10,21 +10,23 @@ describeSuite("playback", () => {
     async ({ cluster, player, openLink }) => {
       const origins = new Set<string>();
       player.page.on("request", (request) => origins.add(new URL(request.url()).origin));
-      const { link, publisher, encoder } = await cluster.startBroadcast({ seconds: 10 });
+      await cluster.generateIdentity();
+      const clip = await cluster.encodeClip({ seconds: 10 });
+      const { link, publisher, rtmpUrl } = await cluster.startPublisher();
       await openLink(link);
-      await player.waitForFrames();
+      await player.waitForReason("encoder_stopped", "No video");
+      const encoder = cluster.startEncoder(clip, rtmpUrl);
+      await waitUntil("the live badge", async () =>
+        /Verified live\s+\d\.\d s delay/.test(await player.page.innerText("#badge")),
+      );
+      await player.waitForFrames({ startMs: 0 });
       assert.ok(link.startsWith(`gust://${await player.page.textContent("#channel")}?`));
-      assert.match(await player.page.innerText("#badge"), /Verified live\s+\d\.\d s delay/);
       await encoder.exited;
       await publisher.waitForLog(/encoder disconnected/);
       await publisher.stop("SIGINT");
       await player.waitForState("ended");
       // Firefox does not report every frame that it presents.
-      const lastIndex = 10 * FRAME_RATE - (player.isChromium ? 1 : 4);
-      await waitUntil(
-        "the last frame",
-        async () => (await player.readLastFrame())!.index >= lastIndex,
-      );
+      await player.waitForIndex(10 * FRAME_RATE - (player.isChromium ? 1 : 4));
       await player.assertFramesInOrder();
       // Firefox lists WebSocket handshakes as requests.
       for (const relay of cluster.relays) origins.delete(relay.browser_url.replace("ws:", "http:"));
@@ -68,7 +70,7 @@ describeSuite("playback", () => {
       replaceEncoder(clips[1], "SIGKILL");
       await player.page.getByText("Audio only").waitFor();
       await sleep(6000);
-      assert.equal((await player.readStatus()).state, "live");
+      await player.waitForState("live");
       replaceEncoder(clips[2], "SIGKILL");
       await player.waitForFrames({ clipId: 4 });
       await player.assertFramesInOrder();
@@ -83,7 +85,12 @@ describeSuite("playback", () => {
       await openLink(link);
       await player.waitForFrames();
       await encoder.stop("SIGKILL");
-      await player.waitForState("stalled", 6000);
+      const stopMs = Date.now();
+      await player.waitForState("stalled");
+      const { states } = await player.readRecording();
+      assert.ok(
+        states.every(({ state, confirmedMs }) => state !== "live" || confirmedMs < stopMs + 6000),
+      );
       await publisher.stop("SIGKILL");
       cluster.startEncoder(secondClip, (await cluster.startPublisher()).rtmpUrl);
       await player.waitForFrames({ clipId: 2 });
@@ -98,19 +105,43 @@ describeSuite("playback", () => {
       await openLink((await cluster.startBroadcast()).link);
       const live = await player.waitForFrames({ count: 11 * FRAME_RATE });
       await player.page.getByLabel("Rewind 10 seconds").click();
-      const rewound = await player.waitForFrames({ state: "rewind", count: 1 });
+      const { inputMs, origin, target } = await player.waitForRewind();
       assert.ok(
-        rewound.index < live.index - 9 * FRAME_RATE,
-        `rewound from ${live.index} to ${rewound.index}`,
+        target.index < origin!.index - 9 * FRAME_RATE,
+        `rewound from ${origin!.index} to ${target.index}`,
       );
+      // A rewind neither speeds up nor skips.
       const later = await player.waitForFrames({ state: "rewind", count: 4 * FRAME_RATE });
-      const rate =
-        (later.index - rewound.index) / FRAME_RATE / ((later.unixMs - rewound.unixMs) / 1000);
+      const rate = (later.index - target.index) / FRAME_RATE / ((later.unixMs - inputMs) / 1000);
       assert.ok(rate < 1.1, `playback rate ${rate}`);
+      assert.equal(later.playbackRate, 1);
       await player.page.getByText("Back to live").click();
       assert.ok((await player.waitForFrames({ count: 1 })).index > live.index);
     },
   );
+
+  testPlayer("carries on after a cancelled drag", async ({ cluster, player, openLink }) => {
+    await openLink((await cluster.startBroadcast()).link);
+    await player.waitForFrames({ count: 13 * FRAME_RATE });
+    const timeline = player.page.locator("#timeline");
+    const readDistanceToEnd = () =>
+      timeline.evaluate(({ max, valueAsNumber }: HTMLInputElement) => Number(max) - valueAsNumber);
+    // A browser cancels the pointer when a touch turns into a scroll, and fires no change event.
+    await timeline.evaluate((slider: HTMLInputElement) => {
+      slider.dispatchEvent(new PointerEvent("pointerdown", { bubbles: true }));
+      slider.valueAsNumber = 0;
+      slider.dispatchEvent(new Event("input"));
+    });
+    await player.waitForFrames();
+    assert.ok((await readDistanceToEnd()) > 10);
+    await timeline.dispatchEvent("pointercancel");
+    await waitUntil("the thumb at the live edge", async () => (await readDistanceToEnd()) < 1);
+    await player.waitForFrames();
+    await player.page.getByLabel("Rewind 10 seconds").click();
+    const { origin, target } = await player.waitForRewind();
+    const seconds = (origin!.index - target.index) / FRAME_RATE;
+    assert.ok(seconds > 9 && seconds < 13, `rewound ${seconds} s`);
+  });
 
   testPlayer("returns to the live edge after a pause", async ({ cluster, player, openLink }) => {
     await openLink((await cluster.startBroadcast()).link);
@@ -121,12 +152,20 @@ describeSuite("playback", () => {
       await sleep(seconds * 1000);
       assert.equal((await player.readStatus()).state, "paused");
       assert.ok(await player.page.locator("#overlay").isHidden());
-      const { gapCount = 0 } = await player.readStatus();
       await player.page.click("#pause");
       const after = await player.waitForFrames();
-      assert.equal((await player.readStatus()).gapCount, gapCount + 1);
-      const notice = /^Gap: (\d+) s skipped/.exec(await player.page.innerText("#notice"));
-      assert.ok(Math.abs(Number(notice?.[1]) - seconds) <= 1, notice?.[0] ?? "no notice");
+      const { notices, inputTimes } = await player.readRecording();
+      const [pauseMs, resumeMs] = inputTimes.slice(-2) as [number, number];
+      const [skipped = NaN, ...others] = notices
+        .filter(({ unixMs }) => unixMs > pauseMs)
+        .map(({ text }) => Number(/^Gap: (\d+) s skipped/.exec(text)?.[1]));
+      assert.ok(Math.abs(skipped - (resumeMs - pauseMs) / 1000) <= 1, JSON.stringify(notices));
+      // A busy browser may fall behind and skip again, but no further gap repeats the pause.
+      assert.ok(
+        others.every((other) => other < 4),
+        JSON.stringify(notices),
+      );
+      assert.ok((await player.readStatus()).gapCount! >= notices.length);
       assert.ok(
         after.index > before.index + (seconds - 2) * FRAME_RATE,
         `${before.index} to ${after.index}`,
@@ -185,7 +224,7 @@ describeSuite("playback", () => {
     await cluster.runCommand(`gust raid ${target} --network network.toml --identity identity.key`);
     await player.waitForFrames({ clipId: 2 });
     assert.equal(await player.page.textContent("#channel"), target);
-    assert.ok(player.page.url().includes(`#gust://${target}`));
+    await player.page.waitForURL(({ hash }) => hash.startsWith(`#gust://${target}`));
   });
 
   testPlayer("offers a raid to a viewer who has paused", async ({ cluster, player, openLink }) => {

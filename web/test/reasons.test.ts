@@ -1,4 +1,7 @@
 import assert from "node:assert/strict";
+import { readFileSync, writeFileSync } from "node:fs";
+import path from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
 import { describeSuite, testInBothBrowsers, testPlayer } from "./support/fixture";
 import { DelayProxy } from "./support/proxy";
 
@@ -41,6 +44,34 @@ describeSuite("reasons for no video", () => {
     await player.waitForReason("slow_connection", "Connection too slow");
   });
 
+  testPlayer("names relays that are full, and plays once they are not", async (fixture) => {
+    const { cluster, player, openLink } = fixture;
+    await cluster.configureRelays("limits", () => "bandwidth_mbit = 1");
+    const options = "-b:v 3M -maxrate 3M -bufsize 3M -x264-params nal-hrd=cbr";
+    await openLink((await cluster.startBroadcast({ options })).link);
+    await player.waitForReason("relays_busy", "Relays busy");
+    for (const { config } of cluster.relays) {
+      const file = path.resolve(cluster.directory, config);
+      writeFileSync(file, readFileSync(file, "utf8").replace("bandwidth_mbit = 1\n", ""));
+    }
+    for (const relay of cluster.relays) await cluster.restartRelay(relay);
+    await player.waitForFrames();
+  });
+
+  testPlayer(
+    "waits for a keyframe if the last one has left the relays' memory",
+    async (fixture) => {
+      const { cluster, player, openLink } = fixture;
+      const secondClip = await cluster.encodeClip({ clipId: 2 });
+      const { link, rtmpUrl } = await cluster.startBroadcast({ options: "-g 9999" });
+      await sleep(32_000);
+      await openLink(link);
+      await player.waitForReason("awaiting_keyframe", "Waiting for a picture");
+      cluster.startEncoder(secondClip, rtmpUrl);
+      await player.waitForFrames({ clipId: 2 });
+    },
+  );
+
   testPlayer("names a denied channel", async ({ cluster, player, openLink }) => {
     const channel = await cluster.generateIdentity();
     await cluster.runCommand(
@@ -70,7 +101,7 @@ describeSuite("reasons for no video", () => {
   testPlayer("plays video whose sound it cannot decode, and names such video", async (fixture) => {
     const { cluster, player, openLink } = fixture;
     await openLink((await cluster.startBroadcast({ options: "-profile:a aac_main" })).link);
-    await player.page.getByText("cannot decode the stream's sound").waitFor();
+    await player.waitForNotice(/cannot decode the stream's sound/);
     await player.waitForFrames();
     await player.page.evaluate("MediaSource.isTypeSupported = () => false");
     await player.waitForReason("unsupported_codec", "Cannot play");

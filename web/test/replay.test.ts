@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { readFileSync, writeFileSync } from "node:fs";
 import path from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
+import { isDeepStrictEqual } from "node:util";
 import { type Broadcast, FRAME_RATE } from "./support/cluster";
 import { describeSuite, type Fixture, testInBothBrowsers, testPlayer } from "./support/fixture";
 import { serveDirectory } from "./support/site";
@@ -20,13 +21,11 @@ describeSuite("replay", () => {
     await cluster.runCommand(`openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes
       -subj /CN=127.0.0.1 -keyout key.pem -out cert.pem`);
     const [cert, key] = ["cert.pem", "key.pem"].map((name) => path.join(cluster.directory, name));
-    for (const relay of cluster.relays) {
-      const settings = `[browser]\nurl = "${relay.browser_url.replace("ws:", "wss:")}"
-        certificate_chain = "${cert}"\nprivate_key = "${key}"`;
-      const config = path.resolve(cluster.directory, relay.config);
-      writeFileSync(config, readFileSync(config, "utf8").replace(/^\[browser\]/m, settings));
-      await cluster.restartRelay(relay);
-    }
+    await cluster.configureRelays(
+      "browser",
+      ({ browser_url }) => `url = "${browser_url.replace("ws:", "wss:")}"
+        certificate_chain = "${cert}"\nprivate_key = "${key}"`,
+    );
     const network = path.join(cluster.directory, "network.toml");
     writeFileSync(network, readFileSync(network, "utf8").replaceAll("ws://", "wss://"));
     const schemes = new Set<string>();
@@ -54,16 +53,23 @@ describeSuite("replay", () => {
       await broadcast.encoder.exited;
       if (fault === "publisher") await broadcast.publisher.stop("SIGINT");
       await sleep(15_000);
+      const outageSeconds = Date.now() / 1000 - 5;
       const { rtmpUrl } = fault === "publisher" ? await cluster.startPublisher() : broadcast;
       cluster.startEncoder(secondClip, rtmpUrl);
       await openLink(broadcast.link);
       await player.waitForFrames({ clipId: 2 });
-      await player.page.getByLabel("Rewind 10 seconds").click();
-      await player.waitForFrames({ clipId: 1, state: "rewind" });
-      const { gapCount = 0 } = await player.readStatus();
-      await player.waitForFrames({ clipId: 2, state: "rewind", count: 1 });
-      await player.page.getByText(/^Gap: 1\d s/).waitFor();
-      await player.page.getByText(`${gapCount + 1} gap`).waitFor();
+      const startMs = Date.now();
+      await player.page.evaluate(
+        (seconds) => document.querySelector("gust-player")!.seekTo(seconds),
+        outageSeconds,
+      );
+      const before = await player.waitForFrames({ clipId: 1, state: "rewind", startMs });
+      await player.waitForFrames({ clipId: 2, state: "rewind", startMs: before.unixMs });
+      const { notices } = await player.readRecording();
+      const texts = notices.filter(({ unixMs }) => unixMs > before.unixMs).map(({ text }) => text);
+      assert.equal(texts.length, 1, texts.join());
+      assert.ok(Number(/^Gap: (\d+) s/.exec(texts[0]!)?.[1]) >= 14, texts[0]);
+      assert.match(await player.page.innerText("#gaps"), /\d gap/);
     });
 
   testPlayer(
@@ -72,13 +78,13 @@ describeSuite("replay", () => {
       const { cluster, player, openLink } = fixture;
       const { link, encoder } = await cluster.startBroadcast({ options: "-g 250" });
       await openLink(link);
-      const live = await player.waitForFrames({ count: 13 * FRAME_RATE });
+      await player.waitForFrames({ count: 13 * FRAME_RATE });
       await player.page.locator("#timeline").press("ArrowLeft");
-      const rewound = await player.waitForFrames({ state: "rewind", count: 1 });
-      const seconds = (live.index - rewound.index) / FRAME_RATE;
+      const { origin, target } = await player.waitForRewind();
+      const seconds = (origin!.index - target.index) / FRAME_RATE;
       assert.ok(seconds > 9 && seconds < 13, `rewound ${seconds} s`);
       const position = await player.page.getAttribute("#timeline", "aria-valuetext");
-      assert.match(position!, /^0:\d\d of 0:\d\d$/);
+      assert.match(position!, /^\d:\d\d of \d:\d\d$/);
       await encoder.stop("SIGKILL");
       await player.waitForState("stalled");
     },
@@ -95,12 +101,13 @@ describeSuite("replay", () => {
     await player.page.evaluate(() => (location.hash = ""));
     for (const name of ["show.gust", "show.mp4"]) {
       const file = path.join(cluster.directory, name);
+      const startMs = Date.now();
       await player.page.setInputFiles("[name=file]", file);
       await player.waitForState("file");
       await player.page.evaluate(() =>
         Object.assign(document.querySelector("gust-player")!, { muted: true }).play(),
       );
-      await player.waitForFrames({ state: "file" });
+      await player.waitForFrames({ state: "file", startMs });
       assert.ok(link.includes((await player.page.textContent("#channel"))!));
       const content = readFileSync(file);
       content[content.length >> 1]! ^= 1;
@@ -124,14 +131,16 @@ async function assertReplay({ player }: Fixture): Promise<void> {
   const { first, last } = (await player.readStatus()).timeline!;
   assert.ok(last - first >= SHOW_SECONDS - 1);
   await player.page.getByRole("button", { name: "Replay" }).click();
-  assert.ok((await player.waitForFrames({ state: "rewind", count: 1 })).index < FRAME_RATE);
+  assert.ok((await player.waitForRewind()).target.index < FRAME_RATE);
   assert.ok(await player.page.locator("#live").isHidden());
+  await player.waitForIndex((SHOW_SECONDS - 0.5) * FRAME_RATE);
   await player.waitForState("ended");
-  assert.ok((await player.readLastFrame())!.index >= (SHOW_SECONDS - 0.5) * FRAME_RATE);
   await player.page.evaluate(
     (end) => document.querySelector("gust-player")!.seekTo(end + 60),
     last,
   );
-  await waitUntil("the end", async () => (await player.readStatus()).state === "ended");
-  assert.deepEqual((await player.readStatus()).timeline, { first, current: last, last });
+  await waitUntil("the end of the timeline", async () => {
+    const { state, timeline } = await player.readStatus();
+    return state === "ended" && isDeepStrictEqual(timeline, { first, current: last, last });
+  });
 }

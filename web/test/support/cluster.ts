@@ -2,7 +2,7 @@
 
 import { type ChildProcess, execFile, spawn } from "node:child_process";
 import { once } from "node:events";
-import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { existsSync, mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import path from "node:path";
 import { fileURLToPath } from "node:url";
@@ -19,6 +19,11 @@ const environment = { ...process.env, PATH: `${binaryDirectory}:${process.env.PA
 export const FRAME_RATE = 30;
 /** The top of each frame is a barcode: the frame index in the low bits, then the clip ID. */
 export const BARCODE = { bitCount: 16, indexBitCount: 12 };
+
+/** Longer than any test, and within the range of the barcode. */
+const DEFAULT_CLIP_SECONDS = 135;
+/** Encoded clips by ffmpeg command. */
+const clipCache = new Map<string, Promise<Buffer>>();
 
 export interface RelayEntry {
   pid: number;
@@ -108,6 +113,17 @@ export class Cluster {
     relay.pid = this.spawnProcess(`gust relay run --config ${relay.config}`).child.pid!;
   }
 
+  /** Adds `settings` to the table `[table]` of every relay's configuration, and restarts the relay. */
+  async configureRelays(table: string, getSettings: (relay: RelayEntry) => string): Promise<void> {
+    for (const relay of this.relays) {
+      const config = path.resolve(this.directory, relay.config);
+      const header = `\n[${table}]\n`;
+      const text = readFileSync(config, "utf8");
+      writeFileSync(config, text.replace(header, `${header}${getSettings(relay)}\n`));
+      await this.restartRelay(relay);
+    }
+  }
+
   async killRelay({ pid, admin_address }: RelayEntry): Promise<void> {
     const isDown = () =>
       fetch(`http://${admin_address}/healthz`).then(
@@ -133,18 +149,23 @@ export class Cluster {
   async encodeClip({
     clipId = 1,
     size = [160, 90],
-    seconds = 90,
+    seconds = DEFAULT_CLIP_SECONDS,
     options = "",
   }: ClipOptions = {}): Promise<string> {
     const [width, height] = size;
     const file = `clip-${clipId}.flv`;
     const bit = `mod(floor((N+${clipId << BARCODE.indexBitCount})/pow(2,X)),2)`;
-    await this.runCommand(`ffmpeg -v error -f lavfi -i ${[
+    const command = `ffmpeg -v error -f lavfi -i ${[
       `nullsrc=s=${BARCODE.bitCount}x2:r=${FRAME_RATE}:d=${seconds},format=gray,geq='255*${bit}',`,
       `scale=${width}:16:flags=neighbor[barcode];`,
       `testsrc2=s=${width}x${height}:r=${FRAME_RATE}:d=${seconds}[picture];[picture][barcode]overlay`,
     ].join("")} -f lavfi -i sine=r=48000:d=${seconds} -t ${seconds} -pix_fmt yuv420p -c:v libx264
-      -preset veryfast -bf 2 -g 60 -sc_threshold 0 -c:a aac -aac_coder fast ${options} ${file}`);
+      -preset veryfast -bf 2 -g 60 -sc_threshold 0 -c:a aac -aac_coder fast ${options} ${file}`;
+    const filePath = path.join(this.directory, file);
+    const content =
+      clipCache.get(command) ?? this.runCommand(command).then(() => readFileSync(filePath));
+    clipCache.set(command, content);
+    writeFileSync(filePath, await content);
     return file;
   }
 
@@ -158,7 +179,9 @@ export class Cluster {
   async startBroadcast(clip?: ClipOptions): Promise<Broadcast & { encoder: BackgroundProcess }> {
     await this.generateIdentity();
     const [broadcast, clipFile] = await Promise.all([this.startPublisher(), this.encodeClip(clip)]);
-    return { ...broadcast, encoder: this.startEncoder(clipFile, broadcast.rtmpUrl) };
+    const encoder = this.startEncoder(clipFile, broadcast.rtmpUrl);
+    await broadcast.publisher.waitForLog(/encoder connected/);
+    return { ...broadcast, encoder };
   }
 
   /** Returns the URL of `gust watch --web`. */

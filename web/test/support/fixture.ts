@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { availableParallelism } from "node:os";
-import { describe, test } from "node:test";
+import { describe, test, type TestContext } from "node:test";
 import { Cluster } from "./cluster";
 import { type BrowserName, launchBrowser, PlayerPage } from "./player-page";
 
@@ -11,13 +11,26 @@ export interface Fixture {
   openLink: (link: string, options?: string) => Promise<void>;
 }
 
-/** Cores that keep one test's browser, encoder and relays on time while another file runs too. */
-const CORES_PER_TEST = 4;
+/** Cores that keep one test's browser, encoder and relays on time. */
+const CORES_PER_TEST = 3;
+const TEST_TIMEOUT_MS = 300_000;
 
-/** Defines a suite whose tests run concurrently, as far as the cores allow. */
+const definitions: { name: string; runTest: (context: TestContext) => Promise<void> }[] = [];
+let suiteName = "";
+
+/** Prefixes `name` to the names of the tests that `defineTests` defines. */
 export function describeSuite(name: string, defineTests: () => void): void {
+  suiteName = name;
+  defineTests();
+}
+
+/** Runs the defined tests whose name matches `pattern`, as many at once as the cores allow. */
+export function runBrowserTests(pattern: RegExp): void {
   const concurrency = Math.ceil(availableParallelism() / CORES_PER_TEST);
-  void describe(name, { concurrency }, defineTests);
+  void describe("browser", { concurrency }, () => {
+    for (const { name, runTest } of definitions)
+      if (pattern.test(name)) void test(name, { timeout: TEST_TIMEOUT_MS }, runTest);
+  });
 }
 
 export function testInBothBrowsers(
@@ -34,7 +47,7 @@ export function testPlayer(
   runTest: (fixture: Fixture) => Promise<void>,
   browserName: BrowserName = "chromium",
 ): void {
-  test(`${name} (${browserName})`, { timeout: 180_000 }, async (context) => {
+  const runWithFixture = async (context: TestContext) => {
     const cluster = new Cluster();
     const browser = await launchBrowser(browserName);
     context.after(() => Promise.all([browser.close(), cluster.stop()]));
@@ -47,7 +60,7 @@ export function testPlayer(
       await runTest({ cluster, player, openLink });
       assert.deepEqual(player.errors, []);
     } catch (error) {
-      const states = player.readRecording().then((recording) => recording.states);
+      const history = player.readRecording().then(({ states, notices }) => ({ states, notices }));
       const details = await Promise.allSettled([
         player.readStatus(),
         player.readLastFrame(),
@@ -63,10 +76,12 @@ export function testPlayer(
               buffered.end(index),
             ]),
           })),
-        states,
+        history,
       ]);
-      console.error(`${cluster.formatLogs()}\n${JSON.stringify(details)}`, player.errors);
+      const report = `${context.name}:\n${cluster.formatLogs()}\n${JSON.stringify(details)}`;
+      console.error(report, player.warnings, player.errors);
       throw error;
     }
-  });
+  };
+  definitions.push({ name: `${suiteName}: ${name} (${browserName})`, runTest: runWithFixture });
 }

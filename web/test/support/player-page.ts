@@ -10,15 +10,30 @@ export interface Frame {
   clipId: number;
   index: number;
   width: number;
+  playbackRate: number;
   unixMs: number;
   state: string | null;
 }
+
+/** A state of the player, which began at `unixMs`. */
+export interface StateEntry {
+  state: string | null;
+  unixMs: number;
+  /** The player's timers ran after this time and kept the state. A frozen page does not extend it. */
+  confirmedMs: number;
+}
+
+/** Frames that a busy browser may drop in a row without interrupting playback. */
+const MAX_INDEX_STEP = FRAME_RATE / 2;
 
 declare global {
   interface Window {
     recording: {
       frames: Frame[];
-      states: { state: string | null; unixMs: number }[];
+      states: StateEntry[];
+      notices: { text: string; unixMs: number }[];
+      /** When each click and key press reached the page. */
+      inputTimes: number[];
       underrunTimes: number[];
     };
   }
@@ -35,11 +50,19 @@ export function launchBrowser(name: BrowserName = "chromium"): Promise<Browser> 
   return firefox.launch({ channel: "moz-firefox", executablePath: findProgram("firefox-esr") });
 }
 
-/** The player in a browser tab, with a record of every frame and state that it showed. */
+/**
+ * The player in a browser tab, with a record of every frame, state and notice that it showed. Tests
+ * read whatever is transient from that record, so that a slow test process cannot miss it.
+ */
 export class PlayerPage {
   readonly errors: Error[] = [];
+  /** What the player logged, such as decode errors. */
+  readonly warnings: string[] = [];
 
   private constructor(readonly page: Page) {
+    page.on("console", (message) => {
+      if (message.text().startsWith("gust-player")) this.warnings.push(message.text());
+    });
     // Firefox reports a WebSocket that is closed while it connects as an error of the page.
     page.on(
       "pageerror",
@@ -81,22 +104,68 @@ export class PlayerPage {
   }
 
   async waitForReason(reason: Reason, label: string): Promise<void> {
-    await waitUntil(`reason ${reason}`, async () => (await this.readStatus()).reason === reason);
-    assert.equal(await this.page.textContent("#overlay-title"), label);
+    const title = await waitUntil(`reason ${reason}`, () =>
+      this.page.evaluate((reason) => {
+        const { status, shadowRoot } = document.querySelector("gust-player")!;
+        return status.reason === reason && shadowRoot!.getElementById("overlay-title")!.textContent;
+      }, reason),
+    );
+    assert.equal(title, label);
   }
 
-  /** Waits for `count` further frames of `clipId` in `state`, and returns the last one. */
-  async waitForFrames({ clipId = 1, state = "live", count = FRAME_RATE } = {}): Promise<Frame> {
-    const query = { clipId, state, count, startMs: Date.now() };
-    return waitUntil(`${count} frames of clip ${clipId} in state ${state}`, () =>
-      this.page.evaluate(
-        ({ clipId, state, count, startMs }) =>
-          window.recording.frames.filter(
-            (frame) => frame.unixMs > startMs && frame.clipId === clipId && frame.state === state,
-          )[count - 1],
-        query,
-      ),
+  /** Waits until the last frame has at least `index`. */
+  async waitForIndex(index: number): Promise<void> {
+    await waitUntil(
+      `frame ${index}`,
+      async () => ((await this.readLastFrame())?.index ?? -1) >= index,
     );
+  }
+
+  /**
+   * Waits until `count` frames of `clipId` have played in `state` after `startMs`, and returns the
+   * last one. Dropped frames count, and a jump does not.
+   */
+  async waitForFrames({
+    clipId = 1,
+    state = "live",
+    count = FRAME_RATE,
+    startMs = Date.now(),
+  } = {}): Promise<Frame> {
+    const query = { clipId, state, count, startMs, maxStep: MAX_INDEX_STEP };
+    return waitUntil(`${count} frames of clip ${clipId} in state ${state}`, () =>
+      this.page.evaluate(({ clipId, state, count, startMs, maxStep }) => {
+        let playedCount = 0;
+        return window.recording.frames
+          .filter(
+            (frame) => frame.unixMs > startMs && frame.clipId === clipId && frame.state === state,
+          )
+          .find(({ index }, position, frames) => {
+            const step = index - (frames[position - 1]?.index ?? -Infinity);
+            playedCount += step >= 0 && step <= maxStep ? step : 1;
+            return playedCount >= count;
+          });
+      }, query),
+    );
+  }
+
+  /** Waits until a notice that matches `pattern` has been shown. */
+  async waitForNotice(pattern: RegExp): Promise<void> {
+    await waitUntil(`notice ${pattern}`, async () =>
+      (await this.readRecording()).notices.some(({ text }) => pattern.test(text)),
+    );
+  }
+
+  /**
+   * Waits for the rewind that the last click or key press started. Returns the time of that input,
+   * the frame on display at it, and the earliest frame since.
+   */
+  async waitForRewind(): Promise<{ inputMs: number; origin?: Frame; target: Frame }> {
+    const inputMs = (await this.readRecording()).inputTimes.at(-1)!;
+    await this.waitForFrames({ state: "rewind", count: 1, startMs: inputMs });
+    const { frames } = await this.readRecording();
+    const later = frames.filter(({ unixMs }) => unixMs > inputMs);
+    const target = later.reduce((first, frame) => (frame.index < first.index ? frame : first));
+    return { inputMs, origin: frames[frames.length - later.length - 1], target };
   }
 
   async assertFramesInOrder(): Promise<void> {
@@ -119,15 +188,27 @@ export class PlayerPage {
 
 /** Runs in the page. */
 function installRecorder({ bitCount, indexBitCount }: typeof BARCODE): void {
-  window.recording = { frames: [], states: [], underrunTimes: [] };
+  window.recording = { frames: [], states: [], notices: [], inputTimes: [], underrunTimes: [] };
+  for (const type of ["click", "keydown"])
+    addEventListener(type, () => window.recording.inputTimes.push(Date.now()), true);
   void new Promise((resolve) => addEventListener("DOMContentLoaded", resolve)).then(async () => {
-    const { frames, states, underrunTimes } = window.recording;
+    const { frames, states, notices, underrunTimes } = window.recording;
     const player = document.querySelector("gust-player");
     if (!player?.shadowRoot) return;
     const video = player.shadowRoot.querySelector("video")!;
     player.addEventListener("statechange", () =>
-      states.push({ state: player.getAttribute("state"), unixMs: Date.now() }),
+      states.push({ state: player.getAttribute("state"), unixMs: Date.now(), confirmedMs: 0 }),
     );
+    // The player's own interval is shorter, so it has run between two calls.
+    let previousMs = 0;
+    setInterval(() => {
+      if (states.length > 0) states.at(-1)!.confirmedMs = previousMs;
+      previousMs = Date.now();
+    }, 50);
+    new MutationObserver((mutations) => {
+      for (const { textContent } of mutations.flatMap(({ addedNodes }) => [...addedNodes]))
+        notices.push({ text: textContent!, unixMs: Date.now() });
+    }).observe(player.shadowRoot.getElementById("notice")!, { childList: true });
     video.addEventListener(
       "waiting",
       () => frames.length > 1 && !video.seeking && underrunTimes.push(Date.now()),
@@ -152,6 +233,7 @@ function installRecorder({ bitCount, indexBitCount }: typeof BARCODE): void {
         clipId: code >> indexBitCount,
         index: code % 2 ** indexBitCount,
         width: video.videoWidth,
+        playbackRate: video.playbackRate,
         unixMs: Date.now(),
         state: player.getAttribute("state"),
       });

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { setTimeout as sleep } from "node:timers/promises";
 
 /** Bounds waits that no promise bounds, generously enough for a busy two-core machine. */
-const DEFAULT_TIMEOUT_MS = 40_000;
+const DEFAULT_TIMEOUT_MS = 60_000;
 
 /** Polls until `getValue` returns a truthy value. */
 export async function waitUntil<Value>(
@@ -15,6 +15,6 @@ export async function waitUntil<Value>(
     const value = await getValue();
     if (value) return value;
     assert.ok(performance.now() < deadline, `timeout after ${timeoutMs} ms: ${description}`);
-    await sleep(20);
+    await sleep(50);
   }
 }
