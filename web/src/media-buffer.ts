@@ -9,6 +9,9 @@ const BACK_BUFFER_SECONDS = 10;
  */
 export const TIME_OFFSET_SECONDS = 2;
 
+/** A keyframe may be presented this long before its fragment starts. */
+const KEYFRAME_MARGIN_SECONDS = 0.25;
+
 /** Over 30 years of one broadcast. */
 const MAX_SEEKABLE_SECONDS = 1e9;
 
@@ -129,7 +132,7 @@ export class MediaBuffer {
     if (time === undefined || time > this.#video.currentTime - BACK_BUFFER_SECONDS) return false;
     if (buffer.buffered.length === 0) return false;
     this.#keyframeTimes.shift();
-    buffer.remove(0, time);
+    buffer.remove(0, time - KEYFRAME_MARGIN_SECONDS);
     return buffer.updating;
   }
 }

@@ -4,8 +4,10 @@ import type { Fragment, Gap } from "./session";
 
 /** Excess buffer above which a seek is better than faster playback, in seconds. */
 const SEEK_THRESHOLD_SECONDS = 1;
-/** While more than this is announced but not delivered, a seek would land on a stale frame. */
-const BACKLOG_THRESHOLD_MS = 100;
+/** A seek across a still picture passes up to this much media, which is not reported as a gap. */
+const MIN_GAP_SECONDS = 0.5;
+/** Faster playback makes up a smaller backlog, which can take a second on a slow link. */
+const BACKLOG_THRESHOLD_MS = 450;
 /** Bounds the wait for the end of a backlog on a slow path. */
 const BACKLOG_TIMEOUT_MS = 3000;
 /** Starting the decoders takes at least this long, during which the live edge moves on. */
@@ -203,11 +205,21 @@ export class Playback {
     const threshold = SEEK_THRESHOLD_SECONDS + this.#seekDurationSeconds;
 
     if (excessSeconds > threshold) {
-      if (this.#hasPlayed) this.#listener.handleGap({ seconds: excessSeconds, reason: "late" });
+      const seconds = this.#measureMedia(currentTime, currentTime + excessSeconds);
+      if (this.#hasPlayed && seconds > MIN_GAP_SECONDS)
+        this.#listener.handleGap({ seconds, reason: "late" });
       this.#seekTo(currentTime + excessSeconds);
     } else {
       this.#video.playbackRate = this.#latency.updateRate(bufferedSeconds, elapsedSeconds);
     }
+  }
+
+  /** Returns the seconds of a range that fragments cover. In the others the encoder sent nothing. */
+  #measureMedia(start: number, end: number): number {
+    const overlaps = this.#captureTimes.map(
+      ({ startSeconds, endSeconds }) => Math.min(endSeconds, end) - Math.max(startSeconds, start),
+    );
+    return overlaps.reduce((sum, overlap) => sum + Math.max(overlap, 0), 0);
   }
 
   /** Browsers wait forever at a hole between buffered ranges. */

@@ -42,11 +42,19 @@ impl<'a> BitReader<'a> {
     }
 
     /// Reads an unsigned Exp-Golomb code (H.264 section 9.1).
-    #[cfg(not(target_arch = "wasm32"))]
     pub fn read_golomb(&mut self) -> Option<u32> {
         let zero_count = (0..32).find(|_| self.read_flag() != Some(false))?;
         Some((1 << zero_count) - 1 + self.read_bits(zero_count)?)
     }
+
+    pub fn skip_golombs(&mut self, count: u32) -> Option<()> {
+        (0..count).try_for_each(|_| self.read_golomb().map(drop))
+    }
+}
+
+/// Returns the bit count and the value of the unsigned Exp-Golomb code of `value`.
+pub(crate) fn encode_golomb(value: u32) -> (u32, u32) {
+    (2 * (value + 1).ilog2() + 1, value + 1)
 }
 
 /// Packs pairs of a bit count and a value that fits it, and pads the last byte with zeros.

@@ -11,6 +11,7 @@
 mod aac;
 mod bits;
 pub mod clip;
+mod h264;
 #[cfg(not(target_arch = "wasm32"))]
 pub mod hls;
 mod mp4;

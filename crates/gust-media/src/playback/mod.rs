@@ -1,7 +1,9 @@
 //! Turns the verified parts that a viewer plays into input for a video decoder.
 
 mod adapter;
+mod h264;
 mod splice;
+mod video;
 
 use std::ops::Range;
 use std::sync::Arc;

@@ -86,6 +86,10 @@ impl Fragmenter {
         self.last_picture_ms
     }
 
+    pub fn has_stuck_timestamps(&self) -> bool {
+        self.video_clock.is_stuck()
+    }
+
     pub fn has_picture(&self) -> bool {
         self.last_picture_ms.is_some()
     }

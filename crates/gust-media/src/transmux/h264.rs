@@ -3,26 +3,24 @@
 
 use std::collections::BTreeMap;
 
-use bytes::{Buf, BufMut, Bytes};
+use bytes::{Buf, Bytes};
 use mp4_atom as atom;
 
 use super::flv::take_bytes;
 use super::format::{MAX_TRACK_SIZE, TrackFormat};
-use super::picture::{Picture, PictureKind, remove_emulation_prevention};
+use super::picture::{Picture, PictureKind};
 use super::report::{TransmuxError, TransmuxWarning, Warnings};
 use crate::bits::BitReader;
+use crate::h264::{
+    LENGTH_SIZE, NAL_IDR_SLICE, NAL_PPS, NAL_SLICE, NAL_SPS, SequenceSet, get_type, join_units,
+    remove_emulation_prevention,
+};
 
-const NAL_SLICE: u8 = 1;
-const NAL_IDR_SLICE: u8 = 5;
 const NAL_SEI: u8 = 6;
-const NAL_SPS: u8 = 7;
-const NAL_PPS: u8 = 8;
 const NAL_DELIMITER: u8 = 9;
 const SEI_RECOVERY_POINT: usize = 6;
 const PROFILE_HIGH: u8 = 100;
 const START_CODE: &[u8] = &[0, 0, 1];
-/// The length prefix of every NAL unit in the output.
-const LENGTH_SIZE: usize = 4;
 /// Bounds the messages without a picture that wait for the next one.
 const MAX_PREFIX_SIZE: usize = 1 << 20;
 
@@ -81,7 +79,7 @@ impl H264Parser {
         let slices = units.split_off(first_slice);
         self.push_units(units)?;
         // Parameter sets for the next picture may follow the slices of this one.
-        let header = SliceHeader::parse(&slices[0]).unwrap_or_default();
+        let header = SliceStart::parse(&slices[0]).unwrap_or_default();
         let Some(active_sets) = self.list_active_sets(header.picture_set_id) else {
             return Ok(Picture::from_kind(PictureKind::Unconfigured));
         };
@@ -96,8 +94,6 @@ impl H264Parser {
         {
             if !header.is_intra {
                 warnings.add_warning(TransmuxWarning::IntraRefresh);
-            } else if get_type(&slices[0]) != NAL_IDR_SLICE {
-                warnings.add_warning(TransmuxWarning::OpenGroups);
             }
             let profile = active_sets[0].get(1).copied().unwrap_or_default();
             if profile > PROFILE_HIGH {
@@ -115,12 +111,11 @@ impl H264Parser {
                 is_bidirectional: header.is_bidirectional,
             }
         };
-        let mut data = Vec::with_capacity(slices.iter().map(|unit| LENGTH_SIZE + unit.len()).sum());
-        for unit in units.iter().chain(&slices) {
+        units.extend(slices);
+        for unit in &units {
             self.store_parameter_set(unit)?;
-            data.put_uint(unit.len() as u64, LENGTH_SIZE);
-            data.put_slice(unit);
         }
+        let data = join_units(&units);
         Ok(Picture { kind, data })
     }
 
@@ -132,9 +127,11 @@ impl H264Parser {
             .length_size
             .filter(|&size| data.iter().take(size).any(|&byte| byte != 0));
         let units = match split_at_lengths(data.clone(), declared_size.unwrap_or(LENGTH_SIZE)) {
-            Ok(units) => units,
-            Err(_) if has_start_code => vec![data],
-            Err(error) => return Err(error),
+            // A start code and a NAL header can pass for a length, but the next byte then rarely
+            // passes for a header, whose first bit is zero.
+            Ok(units) if units.iter().all(|unit| unit[0] < 0x80) => units,
+            _ if has_start_code => vec![data],
+            result => result?,
         };
         let units = units.iter().flat_map(split_at_start_codes);
         Ok(units
@@ -192,16 +189,16 @@ impl H264Parser {
     }
 }
 
-/// The first fields of a slice header (section 7.3.3).
+/// The fields of a slice header that depend on no parameter set (section 7.3.3).
 #[derive(Default)]
-struct SliceHeader {
+struct SliceStart {
     first_macroblock: u32,
     is_intra: bool,
     is_bidirectional: bool,
     picture_set_id: u32,
 }
 
-impl SliceHeader {
+impl SliceStart {
     fn parse(unit: &[u8]) -> Option<Self> {
         let payload = remove_emulation_prevention(&unit[1..unit.len().min(16)]);
         let mut bits = BitReader::new(&payload);
@@ -213,10 +210,6 @@ impl SliceHeader {
             picture_set_id: bits.read_golomb()?,
         })
     }
-}
-
-fn get_type(unit: &[u8]) -> u8 {
-    unit.first().map_or(0, |header| header & 0x1f)
 }
 
 fn read_record_units(mut record: Bytes, units: &mut Vec<Bytes>) -> Result<(), TransmuxError> {
@@ -276,7 +269,7 @@ fn has_recovery_point(unit: &[u8]) -> bool {
 
 /// `sets` is a sequence parameter set followed by picture parameter sets.
 fn build_format(sets: &[Bytes]) -> Result<TrackFormat, TransmuxError> {
-    let resolution = read_resolution(&sets[0])
+    let SequenceSet { resolution, .. } = SequenceSet::parse(&sets[0])
         .ok_or(TransmuxError::InvalidConfig("H.264 sequence parameter set"))?;
     let avcc = atom::Avcc {
         picture_parameter_sets: sets[1..].iter().take(255).map(|set| set.to_vec()).collect(),
@@ -290,73 +283,4 @@ fn build_format(sets: &[Bytes]) -> Result<TrackFormat, TransmuxError> {
         }
         .into()
     })
-}
-
-/// Section 7.3.2.1.1, up to the cropping. Decoders tolerate errors in the fields after it.
-fn read_resolution(sequence_set: &[u8]) -> Option<(u16, u16)> {
-    let payload = remove_emulation_prevention(&sequence_set[1..]);
-    let mut bits = BitReader::new(&payload);
-    let skip_codes = |bits: &mut BitReader, count: u32| {
-        (0..count).try_for_each(|_| bits.read_golomb().map(drop))
-    };
-    let profile = bits.read_bits(24)? >> 16;
-    skip_codes(&mut bits, 1)?;
-    let mut chroma_format = 1;
-    if !matches!(profile, 66 | 77 | 88) {
-        chroma_format = bits.read_golomb()?;
-        bits.skip_bits(u32::from(chroma_format == 3))?;
-        skip_codes(&mut bits, 2)?;
-        bits.skip_bits(1)?;
-        if bits.read_flag()? {
-            for index in 0..if chroma_format == 3 { 12 } else { 8 } {
-                skip_scaling_list(&mut bits, if index < 6 { 16 } else { 64 })?;
-            }
-        }
-    }
-    skip_codes(&mut bits, 1)?;
-    match bits.read_golomb()? {
-        0 => skip_codes(&mut bits, 1)?,
-        1 => {
-            bits.skip_bits(1)?;
-            skip_codes(&mut bits, 2)?;
-            let cycle_length = bits.read_golomb()?;
-            skip_codes(&mut bits, cycle_length)?;
-        }
-        _ => {}
-    }
-    skip_codes(&mut bits, 1)?;
-    bits.skip_bits(1)?;
-    let mut read_size = || Some(16 * (u64::from(bits.read_golomb()?) + 1));
-    let (width, height) = (read_size()?, read_size()?);
-    let field_count = 2 - bits.read_bits(1)?;
-    bits.skip_bits(field_count)?;
-    let mut size = [width, height * u64::from(field_count)];
-    if bits.read_flag()? {
-        let units = [
-            1 + u32::from(matches!(chroma_format, 1 | 2)),
-            field_count << u32::from(chroma_format == 1),
-        ];
-        for (length, unit) in size.iter_mut().zip(units) {
-            let crop = u64::from(bits.read_golomb()?) + u64::from(bits.read_golomb()?);
-            *length = length.checked_sub(crop * u64::from(unit))?;
-        }
-    }
-    size[0].try_into().ok().zip(size[1].try_into().ok())
-}
-
-fn skip_scaling_list(bits: &mut BitReader, length: u32) -> Option<()> {
-    let mut scale = 8_u8;
-    for _ in 0..bits.read_bits(1)? * length {
-        let code = bits.read_golomb()?;
-        let magnitude = code.div_ceil(2) as u8;
-        scale = if code % 2 == 1 {
-            scale.wrapping_add(magnitude)
-        } else {
-            scale.wrapping_sub(magnitude)
-        };
-        if scale == 0 {
-            break;
-        }
-    }
-    Some(())
 }

@@ -53,6 +53,8 @@ pub struct Transmuxer {
     track_ids: [Option<u8>; 2],
     /// By [`TagKind`]: frames whose decoder configuration has not arrived.
     waiting_frames: [Vec<Arrival>; 2],
+    /// By [`TagKind`]: a frame that arrived before its time, and waits for its successor.
+    early_arrivals: [Option<Arrival>; 2],
     skipped_picture_count: usize,
     timeline: Timeline,
     fragmenter: Fragmenter,
@@ -152,6 +154,9 @@ impl Transmuxer {
             self.warnings
                 .add_warning(TransmuxWarning::DifferentTimeBases);
         }
+        if self.fragmenter.has_stuck_timestamps() {
+            self.warnings.add_warning(TransmuxWarning::StuckTimestamps);
+        }
         if let Err(TransmuxError::Truncated(_)) = result {
             self.warnings
                 .add_warning(TransmuxWarning::MalformedTag(get_kind_name(tag.kind)));
@@ -169,6 +174,11 @@ impl Transmuxer {
     /// Emits every pending frame, at the end of the stream.
     pub fn flush(&mut self) {
         for kind in [TagKind::Audio, TagKind::Video] {
+            if let Some(early) = self.early_arrivals[kind as usize].take()
+                && self.convert_arrival(kind, early).is_err()
+            {
+                (self.warnings).add_warning(TransmuxWarning::MalformedTag(get_kind_name(kind)));
+            }
             if !self.waiting_frames[kind as usize].is_empty() {
                 self.warnings
                     .add_warning(TransmuxWarning::MissingConfig(get_kind_name(kind)));
@@ -290,6 +300,25 @@ impl Transmuxer {
                 .add_warning(TransmuxWarning::ExtraTrack(get_kind_name(kind), track_id));
             return Ok(());
         }
+        if let Some(early) = self.early_arrivals[kind as usize].take() {
+            let received_at = arrival.received_at;
+            self.convert_arrival(
+                kind,
+                Arrival {
+                    received_at,
+                    ..early
+                },
+            )?;
+        }
+        let is_frame = arrival.packet.content != Content::Config;
+        if is_frame && (self.timeline).is_early(kind, arrival.timestamp_ms, arrival.received_at) {
+            self.early_arrivals[kind as usize] = Some(arrival);
+            return Ok(());
+        }
+        self.convert_arrival(kind, arrival)
+    }
+
+    fn convert_arrival(&mut self, kind: TagKind, arrival: Arrival) -> Result<(), TransmuxError> {
         let is_config = arrival.packet.content == Content::Config;
         if self.convert_packet(kind, &arrival)? {
             return match is_config {

@@ -32,12 +32,3 @@ impl Picture {
         }
     }
 }
-
-/// Returns the raw byte sequence payload of an H.264 or HEVC NAL unit.
-pub(super) fn remove_emulation_prevention(data: &[u8]) -> Vec<u8> {
-    let is_payload = |&index: &usize| !data[..=index].ends_with(&[0, 0, 3]);
-    (0..data.len())
-        .filter(is_payload)
-        .map(|index| data[index])
-        .collect()
-}

@@ -48,10 +48,6 @@ pub enum TransmuxWarning {
     )]
     IntraRefresh,
     #[error(
-        "the video has open groups of pictures, so some browsers show no picture to a viewer who joins late; turn off open GOP in the encoder"
-    )]
-    OpenGroups,
-    #[error(
         "the audio is AAC of object type {0}, which browsers cannot play; set the encoder to AAC-LC"
     )]
     AudioProfile(u32),
@@ -89,6 +85,10 @@ pub enum TransmuxWarning {
         "the timestamps of audio and video have different bases; the tracks are aligned by arrival"
     )]
     DifferentTimeBases,
+    #[error(
+        "the video's timestamps do not advance, so its frame rate is assumed and it may drift from the audio"
+    )]
+    StuckTimestamps,
 }
 
 /// The warnings of one connection. Each kind is reported once.

@@ -7,6 +7,10 @@ use super::flv::TagKind;
 
 /// A step that exceeds the time that has passed by more than this is a reset of the clock.
 const MAX_FORWARD_STEP_MS: i64 = 3_000;
+/// A track with no other to keep in step with may pause for this long, however it arrives.
+const MAX_PAUSE_MS: i64 = 60_000;
+/// A track that is this far behind the other has stopped.
+const MAX_INTERLEAVING_MS: i64 = 10_000;
 /// A larger backward step is a reset. A track that starts this far outside the time that the other
 /// has covered has a different base.
 const MAX_SKEW_MS: i64 = 1_000;
@@ -16,6 +20,8 @@ const MAX_OFFSET_COUNT: usize = 4;
 const DEFAULT_FRAME_DURATION_MS: u64 = 33;
 /// A longer interval is a pause, and says nothing about the frame rate.
 const MAX_FRAME_DURATION_MS: u64 = 250;
+/// The weight of the earlier steps in the mean frame rate.
+const RATE_DECAY: f64 = 0.97;
 /// Audio stays contiguous while it is this close to its timestamps, which is not noticeable.
 const MAX_AUDIO_DRIFT_MS: u64 = 60;
 
@@ -65,6 +71,22 @@ impl Timeline {
         Some((last.time_ms + step_ms).max(0) as u64)
     }
 
+    /// Returns whether a message ends a pause that has not passed yet. ffmpeg, when it paces a file with
+    /// one track, sends that message at the start of the pause.
+    pub fn is_early(&self, kind: TagKind, timestamp_ms: u32, now: Instant) -> bool {
+        self.tracks[kind as usize].is_some_and(|last| {
+            let time_ms = timestamp_ms.wrapping_add(last.offset);
+            let step_ms = i64::from(time_ms.wrapping_sub(last.time_ms as u32) as i32);
+            let waited_ms = now.saturating_duration_since(last.received_at).as_millis() as i64;
+            self.is_only_track(kind) && step_ms > waited_ms + MAX_SKEW_MS
+        })
+    }
+
+    fn is_only_track(&self, kind: TagKind) -> bool {
+        let other = self.tracks[1 - kind as usize];
+        other.is_none_or(|other| other.time_ms + MAX_INTERLEAVING_MS < self.progress_ms)
+    }
+
     pub fn map_timestamp(&mut self, kind: TagKind, timestamp_ms: u32, now: Instant) -> u64 {
         let own = self.tracks[kind as usize];
         let (earliest_ms, expected_ms, latest_ms) = match own.or(self.tracks[1 - kind as usize]) {
@@ -89,10 +111,14 @@ impl Timeline {
                         } else {
                             last.time_ms + last.step_ms
                         };
+                        let max_step_ms = match self.is_only_track(kind) {
+                            true => MAX_PAUSE_MS,
+                            false => MAX_FORWARD_STEP_MS,
+                        };
                         (
                             last.time_ms - MAX_SKEW_MS,
                             expected_ms,
-                            current_ms + MAX_FORWARD_STEP_MS,
+                            current_ms + max_step_ms,
                         )
                     }
                 }
@@ -134,7 +160,10 @@ impl Timeline {
 #[derive(Debug, Default)]
 pub(super) struct VideoClock {
     last_time: Option<u64>,
-    frame_duration: Option<u64>,
+    /// The last stated time, and the number of pictures that had it.
+    stated_time: Option<(u64, u64)>,
+    /// Decaying sums of the time that pictures have taken and of their number.
+    totals: (f64, f64),
     is_ahead: bool,
 }
 
@@ -146,6 +175,7 @@ impl VideoClock {
         offset_ms: i32,
         is_bidirectional: bool,
     ) -> (u64, i32) {
+        self.measure_frame_rate(time_ms);
         let Some(last_time) = self.last_time else {
             return (*self.last_time.insert(time_ms), offset_ms);
         };
@@ -155,17 +185,37 @@ impl VideoClock {
             return (time, -((time - time_ms).min(i32::MAX as u64) as i32));
         }
         let paced_time = last_time + shorten_duration(self.get_frame_duration());
-        let was_ahead = self.is_ahead;
-        self.is_ahead = time_ms <= last_time || (was_ahead && time_ms < paced_time);
-        if !self.is_ahead && !was_ahead && time_ms - last_time <= MAX_FRAME_DURATION_MS {
-            self.frame_duration = Some(time_ms - last_time);
-        }
+        self.is_ahead = time_ms <= last_time || (self.is_ahead && time_ms < paced_time);
         let time = if self.is_ahead { paced_time } else { time_ms };
         (*self.last_time.insert(time), offset_ms)
     }
 
     pub fn get_frame_duration(&self) -> u64 {
-        self.frame_duration.unwrap_or(DEFAULT_FRAME_DURATION_MS)
+        match self.totals {
+            (_, 0.0) => DEFAULT_FRAME_DURATION_MS,
+            (duration, count) => (duration / count).round().max(1.0) as u64,
+        }
+    }
+
+    /// Returns whether the timestamps have not risen for seconds of pictures.
+    pub fn is_stuck(&self) -> bool {
+        (self.stated_time).is_some_and(|(_, count)| {
+            count * self.get_frame_duration() > MAX_FORWARD_STEP_MS as u64
+        })
+    }
+
+    /// Pictures that share a timestamp, as with a coarse clock or fields, share its step.
+    fn measure_frame_rate(&mut self, time_ms: u64) {
+        let (stated_ms, count) = self.stated_time.unwrap_or((time_ms, 0));
+        let count_after = if time_ms == stated_ms { count + 1 } else { 1 };
+        self.stated_time = Some((time_ms, count_after));
+        if time_ms != stated_ms && time_ms.abs_diff(stated_ms) <= count * MAX_FRAME_DURATION_MS {
+            let (duration, total_count) = self.totals;
+            self.totals = (
+                duration * RATE_DECAY + (time_ms as f64 - stated_ms as f64),
+                total_count * RATE_DECAY + count as f64,
+            );
+        }
     }
 }
 
@@ -232,7 +282,7 @@ mod tests {
         assert!(
             times
                 .windows(2)
-                .all(|pair| (28..=33).contains(&(pair[1] - pair[0])))
+                .all(|pair| (18..=33).contains(&(pair[1] - pair[0])))
         );
         assert_eq!(times[59], 59 * 33 - 100);
     }

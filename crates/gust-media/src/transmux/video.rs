@@ -7,9 +7,10 @@ use mp4_atom::{self as atom, Atom};
 use super::flv::{Content, Packet, get_four_cc_name};
 use super::format::TrackFormat;
 use super::h264::H264Parser;
-use super::picture::{Picture, PictureKind, remove_emulation_prevention};
+use super::picture::{Picture, PictureKind};
 use super::report::{TransmuxError, TransmuxWarning, Warnings};
 use crate::bits::BitReader;
+use crate::h264::remove_emulation_prevention;
 
 const HEVC_NAL_SPS: u8 = 33;
 const OBU_SEQUENCE_HEADER: u8 = 1;

@@ -1,10 +1,12 @@
 //! The framings and timings that encoders produce. Each must yield the frames of the clean clip, at
 //! its times.
 
+use std::time::{Duration, Instant};
+
 use bytes::Bytes;
+use gust_media::OutputAssembler;
 use gust_media::transmux::TagKind::{Audio, Video};
-use gust_media::transmux::{Tag, TagKind};
-use gust_media::{FragmentAssembler, OutputAssembler, PlayedPart, PlayerAdapter};
+use gust_media::transmux::{Tag, TagKind, Transmuxer};
 
 use crate::support::*;
 
@@ -344,15 +346,17 @@ fn one_track_may_be_sent_seconds_after_the_other() {
 
 #[test]
 fn presentation_times_may_replace_decode_times() {
-    assert_carried("-x264-params b-pyramid=0", |tags| {
-        map_frames(tags, Video, |mut tag| {
-            tag.timestamp_ms += u32::from(u16::from_be_bytes([tag.body[3], tag.body[4]]));
-            vec![replace_body(
-                &tag,
-                &[&tag.body[..2], &[0; 3], &tag.body[5..]],
-            )]
-        })
-    });
+    for options in ["b-pyramid=0", "b-adapt=0:open-gop=1"] {
+        assert_carried(&format!("-x264-params {options}"), |tags| {
+            map_frames(tags, Video, |mut tag| {
+                tag.timestamp_ms += u32::from(u16::from_be_bytes([tag.body[3], tag.body[4]]));
+                vec![replace_body(
+                    &tag,
+                    &[&tag.body[..2], &[0; 3], &tag.body[5..]],
+                )]
+            })
+        });
+    }
 }
 
 #[test]
@@ -391,7 +395,6 @@ fn the_streamer_is_told_what_some_browsers_cannot_play() {
             "-af aformat=channel_layouts=5.1(side)",
             "nonstandard layout of 6 channels",
         ),
-        ("-x264-params open-gop=1", "open GOP"),
         ("-pix_fmt yuv444p", "-pix_fmt yuv420p"),
         ("-profile:a aac_main", "AAC-LC"),
     ] {
@@ -486,48 +489,94 @@ fn a_join_in_an_open_group_of_pictures_decodes_cleanly() {
     assert_eq!(packet_count, 88);
 }
 
-fn adapt_parts(parts: Vec<PlayedPart>) -> Vec<u8> {
-    let (mut assembler, mut adapter) = (
-        FragmentAssembler::default(),
-        PlayerAdapter::for_browser(true),
-    );
-    let fragments = parts
-        .into_iter()
-        .flat_map(|part| assembler.push_part(part).unwrap());
-    let fragments = fragments.filter_map(|fragment| adapter.adapt_fragment(fragment));
-    let buffers = fragments.flat_map(|fragment| {
-        [
-            fragment.has_new_init.then(|| fragment.init.data.clone()),
-            Some(fragment.encode_boxes()),
-        ]
-    });
-    buffers.flatten().flatten().collect()
+#[test]
+fn every_encoder_setting_is_carried() {
+    for options in [
+        "-r 120 -ar 96000",
+        "-r 1 -ar 8000",
+        "-r 24000/1001 -ar 22050 -ac 6",
+        "-r 7.5 -ar 11025 -ac 8",
+        "-profile:v baseline -af aformat=channel_layouts=quad",
+        "-x264-params interlaced=1:slices=2 -s 160x96 -af aformat=channel_layouts=2.1",
+        "-x264-params sps-id=7:repeat-headers=1:nal-hrd=vbr:pic-struct=1 -maxrate 1M -bufsize 1M",
+        "-x264-params bframes=16:b-adapt=0:ref=16:open-gop=1",
+        "-x264-params slice-max-size=100:bluray-compat=1",
+        "-g 1",
+        "-qp 0",
+        "-vf select='lt(mod(n*n,17),7)' -vsync vfr",
+        "-output_ts_offset 16775",
+    ] {
+        assert_carried(options, |tags| tags);
+    }
 }
 
 #[test]
-fn players_get_silence_in_every_channel_layout_while_audio_is_missing() {
-    for layout in ["mono", "stereo", "5.1", "5.1(side)", "7.1"] {
-        let clip = encode_clip(&format!(
-            "-t 6 -af aformat=channel_layouts={layout},aselect='between(t,0,1)+between(t,3,4)'"
-        ));
-        let [video, audio] = decode_timed_frames(
-            "-i -",
-            &adapt_parts(split_into_parts(&transmux_tags(read_tags(&clip)))),
-        );
-        assert!(
-            audio.is_sorted_by(|first, second| second.0 - first.0 < 50),
-            "{layout}"
-        );
-        assert!(audio.last().unwrap().0 + 150 > video.last().unwrap().0);
-        let expected = decode_frames(&clip).audio;
-        assert!(
-            audio
-                .iter()
-                .map(|(_, hash)| hash)
-                .take(40)
-                .eq(&expected[..40]),
-            "{layout}"
-        );
+fn timestamps_may_be_coarse_or_jitter() {
+    type Convert = fn(u32) -> u32;
+    let conversions: [Convert; 5] = [
+        |time_ms| time_ms / 40 * 40,
+        |time_ms| (time_ms + 30) / 50 * 50,
+        |time_ms| time_ms + time_ms * time_ms % 41,
+        |time_ms| time_ms.wrapping_sub(2000),
+        |time_ms| time_ms + (1 << 31) - 2000,
+    ];
+    for convert in conversions {
+        for options in ["-r 60 -bf 0", "-r 100 -bf 0", "-bf 0"] {
+            assert_carried(options, |tags| {
+                shift_timestamps(tags, |tag| {
+                    convert(tag.timestamp_ms).wrapping_sub(tag.timestamp_ms) as i32
+                })
+            });
+        }
+    }
+    let tags = shift_timestamps(read_tags(&encode_clip("")), |tag| {
+        -(tag.timestamp_ms as i32)
+    });
+    let (chunks, warnings) = transmux_with_warnings(tags);
+    assert!(warnings.contains("timestamps do not advance"), "{warnings}");
+    assert_eq!(decode_chunks(&chunks).video.len(), 120);
+}
+
+#[test]
+fn a_start_code_is_not_taken_for_a_length() {
+    assert_carried("-b:v 20k", |tags| {
+        map_frames(tags, Video, |tag| {
+            let mut data = join_with_start_codes(&list_units(&tag)).split_off(1);
+            // Trailing zeros give the message the size that its first four bytes state.
+            data.resize(data.len().max(4 + 256 + usize::from(data[3])), 0);
+            vec![replace_body(&tag, &[&tag.body[..5], &data])]
+        })
+    });
+}
+
+#[test]
+fn the_only_track_may_pause() {
+    for options in [
+        "-an -vf select='not(between(t,1,9))' -bf 0",
+        "-an -vf select='not(between(t,1,9))'",
+        "-an -vf select='not(mod(n,150))' -bf 0",
+        "-vn -af aselect='not(between(t,1,9))'",
+    ] {
+        assert_carried(&format!("-t 11 -vsync vfr {options}"), |tags| tags);
+    }
+}
+
+#[test]
+fn a_picture_that_is_sent_before_its_time_is_dated_by_its_successor() {
+    let clip = encode_clip("-t 11 -vsync vfr -an -bf 0 -vf select='not(between(t,2,9))'");
+    let (mut transmuxer, start) = (Transmuxer::new(FRAGMENT_DURATION), Instant::now());
+    // ffmpeg sends each picture at the time of the previous one.
+    let mut now = start;
+    for tag in read_tags(&clip) {
+        let next = start + Duration::from_millis(tag.timestamp_ms.into());
+        transmuxer.handle_timeout(now);
+        transmuxer.push_tag(tag, now).unwrap();
+        now = now.max(next);
+    }
+    let chunks: Vec<_> = std::iter::from_fn(|| transmuxer.poll_chunk()).collect();
+    assert!(chunks.last().unwrap().media_time > Duration::from_secs(10));
+    for chunk in chunks {
+        assert!((chunk.captured_at - start).abs_diff(chunk.media_time) < FRAGMENT_DURATION);
     }
 }
 

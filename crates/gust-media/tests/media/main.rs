@@ -1,5 +1,6 @@
 //! Encodes with ffmpeg, runs the result through this crate, and decodes it with ffmpeg again.
 
+mod browser;
 mod codecs;
 mod encoders;
 mod hls;

@@ -1,0 +1,121 @@
+//! What the player appends in a browser, decoded by ffmpeg as strictly as Chromium does.
+
+use std::time::{Duration, Instant};
+
+use gust_media::transmux::Transmuxer;
+use gust_media::{FragmentAssembler, PlayedPart, PlayerAdapter};
+
+use crate::support::*;
+
+const STRICT_INPUT: &str = "-err_detect explode -xerror -i -";
+
+fn adapt_parts(parts: Vec<PlayedPart>) -> Vec<u8> {
+    let (mut assembler, mut adapter) = (
+        FragmentAssembler::default(),
+        PlayerAdapter::for_browser(true),
+    );
+    let fragments = parts
+        .into_iter()
+        .flat_map(|part| assembler.push_part(part).unwrap());
+    let fragments = fragments.filter_map(|fragment| adapter.adapt_fragment(fragment));
+    let buffers = fragments.flat_map(|fragment| {
+        [
+            fragment.has_new_init.then(|| fragment.init.data.clone()),
+            Some(fragment.encode_boxes()),
+        ]
+    });
+    buffers.flatten().flatten().collect()
+}
+
+#[test]
+fn players_get_silence_in_every_channel_layout_while_audio_is_missing() {
+    for layout in ["mono", "stereo", "5.1", "5.1(side)", "7.1"] {
+        let clip = encode_clip(&format!(
+            "-t 6 -af aformat=channel_layouts={layout},aselect='between(t,0,1)+between(t,3,4)'"
+        ));
+        let [video, audio] = decode_timed_frames(
+            "-i -",
+            &adapt_parts(split_into_parts(&transmux_tags(read_tags(&clip)))),
+        );
+        assert!(
+            audio.is_sorted_by(|first, second| second.0 - first.0 < 50),
+            "{layout}"
+        );
+        assert!(audio.last().unwrap().0 + 150 > video.last().unwrap().0);
+        let expected = decode_frames(&clip).audio;
+        assert!(
+            audio
+                .iter()
+                .map(|(_, hash)| hash)
+                .take(40)
+                .eq(&expected[..40]),
+            "{layout}"
+        );
+    }
+}
+
+/// Returns the parts of `clip`, as it arrives in real time.
+fn publish_in_real_time(clip: &bytes::Bytes) -> Vec<PlayedPart> {
+    let (mut transmuxer, start) = (Transmuxer::new(FRAGMENT_DURATION), Instant::now());
+    for tag in read_tags(clip) {
+        let now = start + Duration::from_millis(tag.timestamp_ms.into());
+        transmuxer.handle_timeout(now);
+        transmuxer.push_tag(tag, now).unwrap();
+    }
+    transmuxer.flush();
+    split_into_parts(&std::iter::from_fn(|| transmuxer.poll_chunk()).collect::<Vec<_>>())
+}
+
+#[test]
+fn a_join_in_any_open_group_of_pictures_decodes_without_an_error() {
+    for parameters in [
+        "bframes=2:b-pyramid=0",
+        "bframes=3",
+        "bframes=3:cabac=0",
+        "bframes=3:b-pyramid=strict:slices=3",
+        "bframes=7:ref=8:weightp=2:deblock=1,1",
+        "bframes=3:interlaced=1",
+    ] {
+        for interval in [29, 30, 31, 32] {
+            let clip = encode_clip(&format!(
+                "-an -s 160x96 -g {interval} -x264-params open-gop=1:b-adapt=0:{parameters}"
+            ));
+            let (parts, expected) = (publish_in_real_time(&clip), decode_frames(&clip).video);
+            let index = 1 + parts[1..].iter().position(|part| part.is_keyframe).unwrap();
+            let actual = decode_input(STRICT_INPUT, &adapt_parts(parts[index..].to_vec())).video;
+            assert!(
+                actual == expected[interval..],
+                "{parameters}, keyframe interval {interval}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_still_picture_is_repeated_exactly_while_audio_continues() {
+    for options in [
+        "-bf 0",
+        "-profile:v baseline",
+        "-x264-params bframes=3:b-adapt=0",
+        "-x264-params bframes=2:b-adapt=0:b-pyramid=0:sps-id=3",
+        "-x264-params bframes=3:b-adapt=0:interlaced=1",
+    ] {
+        for start in ["1", "1.04", "1.07", "1.1"] {
+            let clip = encode_clip(&format!(
+                "-t 6 -s 160x96 -g 999 -vsync vfr -vf select='not(between(t,{start},5))' {options}"
+            ));
+            let file = adapt_parts(publish_in_real_time(&clip));
+            let [video, _] = decode_timed_frames(STRICT_INPUT, &file);
+            assert!(
+                video.is_sorted_by(|first, second| (0..=250).contains(&(second.0 - first.0))),
+                "{options}, from {start} s: {video:?}"
+            );
+            let mut hashes: Vec<_> = video.into_iter().map(|(_, hash)| hash).collect();
+            hashes.dedup();
+            assert!(
+                hashes == decode_frames(&clip).video,
+                "{options}, from {start} s"
+            );
+        }
+    }
+}
