@@ -57,6 +57,12 @@ impl Delegation {
         (self.first_sequence..=self.last_sequence).contains(&sequence)
     }
 
+    /// Returns whether the key signs no video, only seals and vouches, for which it never expires.
+    /// Only the holder of the identity key has such a key.
+    pub fn is_for_statements(&self) -> bool {
+        self.last_sequence == 0
+    }
+
     /// Returns whether the key is too old for live play at `unix_ms`, clock tolerance included.
     pub fn is_expired(&self, unix_ms: u64) -> bool {
         unix_ms / 1000 > self.last_sequence.saturating_add(CLOCK_TOLERANCE_SECONDS)

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::rejection::ensure;
 use crate::{
-    ChannelId, Delegated, Delegation, Hash, Link, MAX_SEQUENCE, Record, Rejection, SessionKey,
-    SessionRecord, Signed,
+    ChannelId, Delegated, Delegation, Hash, Link, MAX_SEQUENCE, NetworkId, Record, Rejection,
+    SessionKey, SessionRecord, Signed,
 };
 
 /// Most segments in one [`Vouch`], which then takes 2.3 KB.
@@ -132,8 +132,14 @@ impl Statement {
             .collect()
     }
 
-    /// Checks that the signatures chain to `channel`. Revocation is not checked.
+    /// Checks that the signatures chain to `channel`, and that a session key names no sequence after
+    /// its expiry. Revocation is not checked.
     pub fn verify(&self, channel: ChannelId) -> Result<(), Rejection> {
+        ensure(
+            self.delegation().is_for_statements()
+                || *self.sequences().end() <= self.delegation().last_sequence,
+            Rejection::OutsideDelegation,
+        )?;
         match self {
             Self::Seal(seal) => seal.verify(channel),
             Self::Vouch(vouch) => vouch.verify(channel),
@@ -162,6 +168,14 @@ impl Statement {
             Self::Seal(seal) => &seal.delegation,
             Self::Vouch(vouch) => &vouch.delegation,
         }
+    }
+
+    /// Returns whether this is a vouch of a session key that has expired at `unix_ms`. It counts if it
+    /// was stored earlier, but nobody may submit it.
+    pub fn is_late_vouch(&self, unix_ms: u64) -> bool {
+        matches!(self, Self::Vouch(_))
+            && !self.delegation().is_for_statements()
+            && self.delegation().is_expired(unix_ms)
     }
 
     /// Returns the serial of that delegation.
@@ -225,6 +239,12 @@ impl StatementSet {
     /// Returns whether the set holds the content of `statement`.
     pub fn contains(&self, statement: &Statement) -> bool {
         self.statements.contains_key(&statement.key())
+    }
+
+    /// Removes the statements whose key is not valid on `network`.
+    pub fn retain_network(&mut self, network: NetworkId) {
+        self.statements
+            .retain(|_, statement| statement.delegation().check_network(network).is_ok());
     }
 
     /// Removes `statement`.

@@ -223,3 +223,24 @@ fn elided_signature_verifies_only_in_memory_and_for_its_signer() {
     let copy = Signed::from_parts(header.content().clone(), *header.signature());
     assert_eq!(copy.verify_signature(signer), Err(Rejection::BadSignature));
 }
+
+#[test]
+fn session_key_cannot_seal_or_vouch_for_a_sequence_after_its_expiry() {
+    let identity = derive_key("identity", 0);
+    let older_key = create_session_key(&identity, 1, 0..=999);
+    for (key, sequence, expected) in [
+        (create_key(), 50, Ok(())),
+        (create_key(), 199, Ok(())),
+        (create_key(), 200, Err(Rejection::OutsideDelegation)),
+        (SessionKey::from_identity(&identity), 200, Ok(())),
+    ] {
+        let last = create_stream(&older_key, sequence..=sequence, 0)[4]
+            .header
+            .link();
+        let mut statements = Statement::sign_vouches(&key, &[last]);
+        statements.push(Statement::sign_seal(&key, last));
+        for statement in statements {
+            assert_eq!(statement.verify(key.delegation.channel), expected);
+        }
+    }
+}

@@ -77,6 +77,7 @@ impl Environment<'_> {
             .check_network(self.control.network_id())?;
         if !self.is_storage_candidate(channel)
             || statement.is_void(self.control.records().floor(channel))
+            || sender.is_some() && statement.is_late_vouch(self.now.unix_ms)
         {
             return Ok(());
         }

@@ -10,6 +10,7 @@ use gust_wire::{Contact, Input, Instant, Now};
 use super::events::EventQueue;
 use super::link::Link;
 use super::pool::Pool;
+use super::revoked_range::RevokedRange;
 use super::timeline::{HOLE_TIMEOUT, Timeline};
 use crate::fetch::{FetchConfig, FetchItem, FetchMode, MissingRange, MissingReason, RangeFetcher};
 use crate::{GapReason, StartAt};
@@ -48,6 +49,7 @@ pub(super) struct Backfill {
     /// No header of a running broadcast arrives, and when that last ended.
     is_outage: bool,
     resumed_at: Instant,
+    revoked_range: RevokedRange,
 }
 
 #[derive(Debug)]
@@ -80,6 +82,7 @@ impl Backfill {
             next_search_at: Instant::default(),
             is_outage: false,
             resumed_at: Instant::default(),
+            revoked_range: RevokedRange::default(),
         }
     }
 
@@ -260,7 +263,18 @@ impl Backfill {
                 fetch.fetcher.set_upload_deadline(now.instant);
                 fetch.fetcher.settle_search();
             }
-            match fetch.fetcher.poll_item(now, &mut pool.outbox)? {
+            let item = fetch.fetcher.poll_item(now, &mut pool.outbox)?;
+            if timeline.is_rewinding()
+                && let Some(position) =
+                    review_revoked(now.instant, &item, fetch, timeline, &mut self.revoked_range)
+                && timeline.return_to(position)
+            {
+                fetch
+                    .fetcher
+                    .retry_from(now, &mut pool.outbox, position.sequence);
+                continue;
+            }
+            match item {
                 // Homes that were cut off hold a shortened copy of the preceding segment. A new search
                 // finds the complete one.
                 FetchItem::Segment(segment)
@@ -337,6 +351,33 @@ impl Backfill {
             awaited_at.map(|time| time + UPLOAD_TIMEOUT * 2),
         )
     }
+}
+
+/// Returns where a rewind searches again for a vouch, before it acts on `item`.
+fn review_revoked(
+    now: Instant,
+    item: &FetchItem,
+    fetch: &Fetch,
+    timeline: &Timeline,
+    revoked_range: &mut RevokedRange,
+) -> Option<Position> {
+    let (sequence, is_revoked, has_successor) = match item {
+        FetchItem::Segment(segment) => (segment.id.sequence, segment.is_revoked, true),
+        FetchItem::Missing(range) => (
+            range.last_sequence,
+            range.reason == MissingReason::Revoked,
+            range.last_sequence < fetch.last_sequence || timeline.window.head().is_some(),
+        ),
+    };
+    if is_revoked {
+        revoked_range.record_skip(now, timeline.next_position()?);
+        return None;
+    }
+    let position = revoked_range.poll_return(now, sequence, has_successor);
+    if matches!(item, FetchItem::Segment(_)) {
+        revoked_range.record_play();
+    }
+    position
 }
 
 /// Skips `range` if it will not arrive, and returns whether it did. The fetch `has_later` sequences.

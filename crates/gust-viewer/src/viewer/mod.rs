@@ -28,6 +28,7 @@ mod raid;
 mod records;
 mod renditions;
 mod replay;
+mod revoked_range;
 mod search;
 mod session;
 mod status;

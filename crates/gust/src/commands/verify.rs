@@ -101,6 +101,9 @@ pub async fn run_verify(args: VerifyArgs) -> anyhow::Result<()> {
         }
     }
     if let Some(config) = &config {
+        contents
+            .restrict_to_network(config.network_id)
+            .map_err(|error| VerificationError(error.to_string()))?;
         add_current_vouches(&mut contents, config).await?;
     }
     let trust = contents

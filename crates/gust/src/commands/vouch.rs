@@ -67,6 +67,10 @@ impl StateDirectoryOption {
 
 pub async fn run_vouch(args: VouchArgs) -> anyhow::Result<()> {
     let key = args.credentials.read_credentials()?.to_statement_key();
+    ensure!(
+        key.delegation.is_for_statements() || !key.delegation.is_expired(get_unix_ms()),
+        "the session key has expired; vouch with the identity key or a newer session key"
+    );
     let is_selected = |sequence, serial| {
         (args.from..=args.to).contains(&sequence) && serial < key.delegation.serial
     };

@@ -45,7 +45,10 @@ impl Node for Uploader {
 /// Stores `parts` on the first `relay_count` relays, sealed where they end.
 pub fn store_parts(cluster: &Cluster, relay_count: usize, parts: &[Part]) {
     let last = &parts[parts.len() - 1].header;
-    let seal = ArchiveMessage::Statement(Statement::sign_seal(&create_key(1, 0), last.link()));
+    let seal = ArchiveMessage::Statement(Statement::sign_seal(
+        &create_key(1, last.position.sequence),
+        last.link(),
+    ));
     let uploads = parts.iter().map(|part| ArchiveMessage::Store {
         part: part.clone(),
         is_final: part.header == *last,
@@ -139,7 +142,10 @@ fn neither_branch_is_fetched_until_a_later_key_vouches_for_one() {
     assert_failure(fork.run_fetch(&[]), 3, "nothing shows which branch");
     assert!(!fork.cluster.path("recording").exists());
     let links = fork.parts.chunks(5).map(|parts| parts[4].header.link());
-    let vouches = Statement::sign_vouches(&create_key(2, 0), &links.collect::<Vec<_>>());
+    let vouches = Statement::sign_vouches(
+        &create_key(2, fork.sequence + 200),
+        &links.collect::<Vec<_>>(),
+    );
     send_messages(
         &fork.cluster,
         1,

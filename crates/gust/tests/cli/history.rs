@@ -6,7 +6,7 @@ use std::process::{Command, Output};
 use std::time::{Duration, UNIX_EPOCH};
 
 use gust_log::SessionKey;
-use gust_log::fixtures::create_stream;
+use gust_log::fixtures::{create_stream, derive_key};
 use gust_net::files::TomlFile;
 
 use crate::forked_fetch::store_parts;
@@ -14,6 +14,7 @@ use crate::harness::{
     Cluster, Process, REVOKE, Signal, TIMEOUT, assert_failure, assert_success, generate_bytes,
     run_fetch, run_verify, send_signal, wait_until,
 };
+use crate::storage::read_metric;
 
 const IDENTITY: &str = "--identity identity.key";
 const NETWORK: &str = "--network network.toml";
@@ -158,6 +159,101 @@ fn revocations_spare_the_streamers_video_and_void_a_thiefs() {
         3,
         "is revoked",
     );
+}
+
+/// Starts a rewind of a revoked show without vouches, and returns once it has downloaded a segment.
+fn start_revoked_rewind(cluster: &Cluster) -> (Show, Process) {
+    // It has no end marker, at which the rewind would stop.
+    let earlier = Show::start(cluster, "earlier", IDENTITY, 61).kill();
+    let line = format!("key vouch {IDENTITY} {NETWORK} --state-directory earlier");
+    assert_success(run_line(cluster, &line));
+    let show = Show::start(cluster, "streamer", IDENTITY, 60).kill();
+    assert_success(cluster.run(REVOKE));
+    let count_served = || {
+        (0..5)
+            .filter_map(|index| read_metric(cluster, index, "served_segments_total"))
+            .sum::<u64>()
+    };
+    let viewer = cluster.spawn_viewer(
+        "rewind",
+        &[
+            "--from",
+            &earlier.get_sequences("published").start().to_string(),
+        ],
+    );
+    wait_until("the earlier show", TIMEOUT, || {
+        viewer
+            .read_stdout()
+            .starts_with(earlier.get_input(*earlier.get_sequences("saved").end()))
+    });
+    let segment_count = [&earlier, &show].map(|show| show.get_sequences("saved").count());
+    wait_until("the revoked segments", TIMEOUT, || {
+        count_served() >= segment_count.iter().sum::<usize>() as u64
+    });
+    (show, viewer)
+}
+
+#[test]
+fn rewind_returns_to_revoked_segments_whose_vouch_follows() {
+    let cluster = Cluster::start(5, 5);
+    let (show, viewer) = start_revoked_rewind(&cluster);
+    let line = format!("key vouch {IDENTITY} {NETWORK} --state-directory streamer");
+    assert_success(run_line(&cluster, &line));
+    let expected = show.get_input(*show.get_sequences("saved").end());
+    wait_until("the vouched segments", TIMEOUT, || {
+        viewer
+            .read_stdout()
+            .windows(expected.len())
+            .any(|bytes| bytes == expected)
+    });
+}
+
+#[test]
+fn rewind_names_a_revocation_as_the_reason_of_its_gap() {
+    let cluster = Cluster::start(5, 5);
+    let (show, mut viewer) = start_revoked_rewind(&cluster);
+    let next = Show::start(&cluster, "next", IDENTITY, 4).finish();
+    assert_eq!(viewer.wait_for_exit(), Some(0));
+    let output = viewer.read_stdout();
+    assert!(output.ends_with(&next.input));
+    assert!(
+        !output
+            .windows(100)
+            .any(|bytes| show.input.starts_with(bytes))
+    );
+    let reasons = Vec::from_iter(
+        viewer
+            .read_events("gap")
+            .iter()
+            .map(|gap| gap["reason"].clone()),
+    );
+    assert_eq!(reasons, ["revoked"]);
+}
+
+#[test]
+fn key_of_another_network_restores_no_revoked_video() {
+    let cluster = Cluster::start(3, 3);
+    delegate_key(&cluster, "stolen.key");
+    let thief = Show::start(&cluster, "thief", "--session-key stolen.key", 2).finish();
+    let stolen = thief.get_sequences("published");
+    assert_success(run_fetch(&cluster, &cluster.channel, &stolen, &[]));
+    assert_success(cluster.run(REVOKE));
+
+    let other = format!(
+        "authorities = [\"{}\"]\nbootstrap = []",
+        derive_key("authority", 0).public_key()
+    );
+    fs::write(cluster.path("other.toml"), other).unwrap();
+    assert_success(run_line(
+        &cluster,
+        &format!("key delegate {IDENTITY} --network other.toml --output other.key"),
+    ));
+    assert_success(run_line(
+        &cluster,
+        "key vouch --session-key other.key --recording recording",
+    ));
+    let verify = run_verify(&cluster, &cluster.channel, &["--network", "network.toml"]);
+    assert_failure(verify, 3, "is revoked");
 }
 
 #[test]

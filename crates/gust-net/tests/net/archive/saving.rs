@@ -245,6 +245,21 @@ fn revoked_segment_is_stored_only_if_an_unrevoked_key_vouches_for_it() {
 }
 
 #[test]
+fn expired_key_cannot_restore_a_revoked_segment() {
+    let mut network = VirtualNetwork::start(3);
+    network.revoke_keys(2);
+    let sequence = START - 3000;
+    let parts = sign_stream(1, sequence..=sequence, 0);
+    for (last_sequence, expected_count) in [(sequence - 1, 0), (sequence, 0), (START + 100, 1)] {
+        let key = create_session_key(&derive_key("channel", 0), 2, sequence - 10..=last_sequence);
+        let vouches = Statement::sign_vouches(&key, &[parts[4].header.link()]);
+        network.send_messages(0, vouches.into_iter().map(ArchiveMessage::Statement));
+        let receipt_count = collect_receipts(&network.store_parts(&[0], &parts)).len();
+        assert_eq!(receipt_count, expected_count, "expiry at {last_sequence}");
+    }
+}
+
+#[test]
 fn stolen_key_cannot_exhaust_a_sequence() {
     let mut network = VirtualNetwork::start(3);
     let mut count_receipts = |serial, variant| {

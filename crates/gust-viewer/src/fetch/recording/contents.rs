@@ -2,7 +2,9 @@
 
 use std::ops::RangeInclusive;
 
-use gust_log::{ChannelControl, ChannelId, Rejection, Statement, StatementSet, VerifiedPart};
+use gust_log::{
+    ChannelControl, ChannelId, NetworkId, Rejection, Statement, StatementSet, VerifiedPart,
+};
 use gust_wire::SegmentId;
 
 /// The segments and signed records of a recording whose signatures and links have verified.
@@ -20,6 +22,8 @@ pub struct RecordingContents {
     pub floor: u64,
     /// The seals and vouches.
     pub statements: StatementSet,
+    /// The networks to which the keys of the parts are restricted, without consecutive repeats.
+    networks: Vec<NetworkId>,
 }
 
 /// Why a recording with valid signatures is not trusted.
@@ -28,6 +32,10 @@ pub struct RecordingContents {
 pub enum TrustError {
     #[error("the recording holds no segments")]
     Empty,
+    #[error(
+        "the signatures are valid, but a key was delegated for another network; pass that network's file"
+    )]
+    WrongNetwork,
     #[error(
         "the signatures are valid, but the key of sequences {} to {} (serial {serial}) is revoked, and the streamer has not vouched for them",
         .sequences.start(), .sequences.end()
@@ -55,12 +63,20 @@ impl RecordingContents {
             control: ChannelControl::new(channel),
             floor: 0,
             statements: StatementSet::default(),
+            networks: Vec::new(),
         }
     }
 
     /// Verifies and adds a seal or vouch.
     pub fn add_statement(&mut self, statement: &Statement) -> Result<bool, Rejection> {
         self.statements.insert(self.control.channel(), statement)
+    }
+
+    /// Fails if a part's key is not valid on `network`, and drops the statements of such keys.
+    pub fn restrict_to_network(&mut self, network: NetworkId) -> Result<(), TrustError> {
+        self.statements.retain_network(network);
+        let is_valid = self.networks.iter().all(|&other| other == network);
+        is_valid.then_some(()).ok_or(TrustError::WrongNetwork)
     }
 
     /// Returns the first and last sequence, unless the recording is empty.
@@ -113,6 +129,9 @@ impl RecordingContents {
         let id = SegmentId::from_last_header(&part.header);
         self.segments.pop_if(|last| last.sequence == id.sequence);
         self.segments.push(id);
+        let network = part.header.delegation.network();
+        self.networks
+            .extend(network.filter(|network| self.networks.last() != Some(network)));
         self.payload_bytes += part.payload.len() as u64;
     }
 }

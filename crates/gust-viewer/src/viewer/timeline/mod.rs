@@ -245,6 +245,7 @@ impl Timeline {
         if let Some(first) = skipped_from {
             let is_restart = header.is_broadcast_start()
                 && self.last.is_some()
+                && self.gap_reason != GapReason::Revoked
                 && header.previous.is_none_or(|link| link.position < first);
             let reason = if is_restart {
                 GapReason::Restart
@@ -319,8 +320,20 @@ impl Timeline {
     pub fn skip_to(&mut self, position: Position, reason: GapReason) {
         if self.next < Some(position) {
             self.next = Some(position);
-            self.gap_reason = reason;
+            // A gap has one reason, and a later skip must not conceal a revocation.
+            if self.gap_reason != GapReason::Revoked || reason == GapReason::Late {
+                self.gap_reason = reason;
+            }
         }
+    }
+
+    /// Undoes the skips since `position`, unless a play or a gap already covers it. Returns whether it did.
+    pub fn return_to(&mut self, position: Position) -> bool {
+        let is_open = self.uncovered <= Some(position) && Some(position) <= self.next;
+        if is_open {
+            (self.next, self.gap_reason) = (Some(position), GapReason::Unavailable);
+        }
+        is_open
     }
 
     /// Skips to `oldest`, the first part that the source holds, if a player has stalled anyway.

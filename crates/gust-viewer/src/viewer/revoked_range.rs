@@ -1,0 +1,53 @@
+//! Makes a rewind return to revoked segments that it skipped, because their vouch may follow.
+//!
+//! A gap is declared only with the next played part, so until then a skip can be undone.
+
+use std::time::Duration;
+
+use gust_log::Position;
+use gust_wire::Instant;
+
+/// A verdict that is older than this is not the basis of a gap.
+const MAX_VERDICT_AGE: Duration = Duration::from_millis(500);
+
+#[derive(Debug, Default)]
+pub(super) struct RevokedRange {
+    /// The first position that the current pass skipped, and the time of its latest skip.
+    pass: Option<(Position, Instant)>,
+    /// The start of the range and when it was first skipped.
+    origin: Option<(Position, Instant)>,
+    /// The item that caused the current pass. It does not cause another.
+    trigger_sequence: Option<u64>,
+}
+
+impl RevokedRange {
+    pub fn record_skip(&mut self, now: Instant, position: Position) {
+        let first = self.pass.map_or(position, |(first, _)| first);
+        self.pass = Some((first, now));
+        self.origin.take_if(|(origin, _)| *origin != first);
+        self.origin.get_or_insert((first, now));
+    }
+
+    /// Takes an item after the range that ends at `sequence`, and returns where to search again first.
+    /// While no later video exists (`has_successor`), passes become rarer, since each is a download.
+    pub fn poll_return(
+        &mut self,
+        now: Instant,
+        sequence: u64,
+        has_successor: bool,
+    ) -> Option<Position> {
+        let (_, started_at) = self.origin?;
+        let delay = MAX_VERDICT_AGE.max((now - started_at) / 4 * u32::from(!has_successor));
+        let is_new = self.trigger_sequence != Some(sequence);
+        let (first, _) = self
+            .pass
+            .take_if(|(_, skipped_at)| is_new && now - *skipped_at >= delay)?;
+        self.trigger_sequence = Some(sequence);
+        Some(first)
+    }
+
+    /// Records that a part after the range is played, which makes its gap final.
+    pub fn record_play(&mut self) {
+        self.pass = None;
+    }
+}
