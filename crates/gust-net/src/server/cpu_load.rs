@@ -11,6 +11,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use crate::schedule::CpuClass;
+
 /// Time constant of the moving average: several fan-out bursts, which come once per part.
 const SMOOTHING_TIME: Duration = Duration::from_millis(600);
 /// Limit on the weight of one busy sample, so that a suspended process does not resume as full.
@@ -58,12 +60,18 @@ impl SchedulerTotals {
 }
 
 /// Adds up the time of a thread's work that cannot be postponed.
+///
+/// Work that takes only spare time is not load. If it were, a raid would make every relay refuse the
+/// viewers that it had just spent that time on. The time between turns (polling, routing, a quota's
+/// throttling) is caused by both kinds, so it counts in proportion to their recent turns.
 pub(super) struct BusyTimer {
     resumed_at: Instant,
     busy_nanos: Arc<AtomicU64>,
     totals: Option<SchedulerTotals>,
-    /// When `totals` were read, and the two kinds of work since then.
+    /// When `totals` were read, and the time outside `poll` since then.
     sampled_at: Instant,
+    awake_time: Duration,
+    /// The durations of recent turns. Each sample halves them.
     urgent_time: Duration,
     deferrable_time: Duration,
 }
@@ -75,46 +83,49 @@ impl BusyTimer {
             busy_nanos: Arc::default(),
             totals: None,
             sampled_at: now,
+            awake_time: Duration::ZERO,
             urgent_time: Duration::ZERO,
             deferrable_time: Duration::ZERO,
         }
     }
 
-    /// Records work that took only spare time. If it were load, a raid would make every relay refuse
-    /// the viewers that it had just spent that time on.
-    pub fn record_deferrable_work(&mut self, start: Instant, end: Instant) {
-        self.deferrable_time += end - start;
-        self.exclude_interval(start, end);
+    pub fn record_turn(&mut self, class: CpuClass, duration: Duration) {
+        match class.is_deferrable() {
+            true => self.deferrable_time += duration,
+            false => self.urgent_time += duration,
+        }
     }
 
     /// Records a call of `poll`. Call this on the thread that the timer measures.
     pub fn record_sleep(&mut self, start: Instant, end: Instant) {
-        self.exclude_interval(start, end);
+        self.record_awake_time(start, end);
         if end - self.sampled_at >= KERNEL_SAMPLE_INTERVAL {
             self.sampled_at = end;
             self.add_unseen_time(SchedulerTotals::read_current_thread());
         }
     }
 
-    /// Counts the time before `start` as busy, and the time from there to `end` as spare.
-    fn exclude_interval(&mut self, start: Instant, end: Instant) {
-        let busy_time = start - std::mem::replace(&mut self.resumed_at, end);
-        self.urgent_time += busy_time;
-        self.add_busy_time(busy_time);
+    /// Counts the time until `sleep_start`. The thread was idle from then until `sleep_end`.
+    fn record_awake_time(&mut self, sleep_start: Instant, sleep_end: Instant) {
+        let awake_time = sleep_start - std::mem::replace(&mut self.resumed_at, sleep_end);
+        self.awake_time += awake_time;
+        self.add_urgent_share(awake_time);
     }
 
-    /// Adds urgent work's share of the busy time that only the kernel saw.
+    /// Adds the busy time that only the kernel saw.
     fn add_unseen_time(&mut self, totals: Option<SchedulerTotals>) {
-        let urgent_time = std::mem::take(&mut self.urgent_time);
-        let seen_time = urgent_time + std::mem::take(&mut self.deferrable_time);
+        let awake_time = std::mem::take(&mut self.awake_time);
         let earlier = std::mem::replace(&mut self.totals, totals);
-        if let Some((totals, earlier)) = totals.zip(earlier).filter(|_| !seen_time.is_zero()) {
-            let unseen_time = totals.compute_busy_time(earlier).saturating_sub(seen_time);
-            self.add_busy_time(unseen_time.mul_f64(urgent_time.div_duration_f64(seen_time)));
+        if let Some((totals, earlier)) = totals.zip(earlier) {
+            self.add_urgent_share(totals.compute_busy_time(earlier).saturating_sub(awake_time));
         }
+        self.urgent_time /= 2;
+        self.deferrable_time /= 2;
     }
 
-    fn add_busy_time(&self, time: Duration) {
+    fn add_urgent_share(&self, time: Duration) {
+        let turn_time = (self.urgent_time + self.deferrable_time).max(Duration::from_nanos(1));
+        let time = time.mul_f64(1.0 - self.deferrable_time.div_duration_f64(turn_time));
         self.busy_nanos.fetch_add(time.as_nanos() as u64, Relaxed);
     }
 
@@ -164,7 +175,7 @@ mod tests {
         let mut gauge = timer.create_gauge();
         let [busy, cycle] = [busy_ms, busy_ms + idle_ms].map(Duration::from_millis);
         for _ in 0..cycle_count {
-            timer.exclude_interval(now + busy, now + cycle);
+            timer.record_awake_time(now + busy, now + cycle);
             now += cycle;
             gauge.update_share(cycle);
         }
@@ -175,6 +186,20 @@ mod tests {
     fn load_converges_to_the_busy_share() {
         assert_eq!(measure_percent(60, 140, 30), 30.0);
         assert_eq!(measure_percent(50, 0, 20), 81.0);
+    }
+
+    #[test]
+    fn time_between_turns_counts_by_the_share_of_urgent_turns() {
+        let (start, period) = (Instant::now(), Duration::from_millis(50));
+        let mut timer = BusyTimer::new(start);
+        let mut gauge = timer.create_gauge();
+        for index in 1..=100 {
+            timer.record_turn(CpuClass::Live, Duration::from_millis(1));
+            timer.record_turn(CpuClass::Join, Duration::from_millis(3));
+            timer.record_awake_time(start + period * index, start + period * index);
+            gauge.update_share(period);
+        }
+        assert_eq!((gauge.get_share() * 100.0).round(), 25.0);
     }
 
     #[test]

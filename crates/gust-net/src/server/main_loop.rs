@@ -144,7 +144,9 @@ impl<N: ServedNode> MainLoop<N> {
             self.run_turns()?;
             let now = self.options.clock.now();
             if (self.node.poll_timeout()).is_some_and(|deadline| deadline <= now.instant) {
+                let start = Instant::now();
                 self.node.handle_timeout(now);
+                self.pool.local.record_timers(start.elapsed());
             }
         }
     }

@@ -200,7 +200,7 @@ impl Worker {
             for slot in abandoned_slots {
                 self.remove_entry(slot, TransportError::Abandoned);
             }
-            self.busy_timer.record_deferrable_work(now, Instant::now());
+            self.busy_timer.record_turn(CpuClass::Join, now.elapsed());
         }
         self.fire_timers(now);
         Ok(is_listener_readable)
@@ -444,10 +444,13 @@ impl Worker {
         let now = Instant::now();
         self.scheduler.charge_time(class, now - start);
         self.metrics.work_nanoseconds[class as usize].add((now - start).as_nanos() as usize);
-        if class.is_deferrable() {
-            self.busy_timer.record_deferrable_work(start, now);
-        }
+        self.busy_timer.record_turn(class, now - start);
         now
+    }
+
+    /// Records that the timers of the thread's owner ran for `duration`.
+    pub fn record_timers(&mut self, duration: Duration) {
+        self.busy_timer.record_turn(CpuClass::Live, duration);
     }
 
     /// Runs one time slice of the reads of `class`, and for `Join` one of handshakes.
