@@ -69,6 +69,9 @@ pub(super) fn check_subscription(
     if is_new_viewer && peer.is_surplus && !is_insisting && scope.subscribers.len() > CROWD_SIZE {
         return Err(ReferralReason::NotCarried);
     }
+    if feed.is_some_and(|feed| feed.is_refused(scope)) {
+        return Err(ReferralReason::Full);
+    }
     let rate = get_rate(scope, feed, peer);
     // A child displaces viewers, which in an overload find no other relay.
     let has_room_for_relay = match scope.load.is_demand_excessive() {
@@ -76,8 +79,12 @@ pub(super) fn check_subscription(
         false => scope.load.has_lasting_room(rate, RELAY_PERCENT),
     };
     let has_capacity = match peer.relay {
-        // Saving depends on the links between homes.
-        Some(relay) if scope.is_home(relay) => true,
+        // Saving depends on the links between homes. A full home feeds one, which feeds the next.
+        Some(relay) if scope.is_home(relay) => {
+            mode < SubscriptionMode::Push
+                || !scope.subscribers.has_pushed_home()
+                || scope.load.has_bandwidth(rate)
+        }
         Some(relay) => {
             has_room_for_relay
                 && (scope.is_within(relay, scope.tier_shape().get_ranks(1).end)
@@ -90,8 +97,7 @@ pub(super) fn check_subscription(
         None if is_new_viewer => has_room_for_viewer(scope, feed, peer, is_insisting),
         None => has_room_for_failover(scope, feed, peer),
     };
-    let is_admitted =
-        has_capacity && has_room_for_unknown_rate(scope, feed) && try_start_feed(scope, feed, true);
+    let is_admitted = has_capacity && try_start_feed(scope, feed, true);
     is_admitted.then_some(()).ok_or(ReferralReason::Full)
 }
 
@@ -124,9 +130,6 @@ pub(super) fn try_start_feed(
 /// mass failover fill the others. So does a relay that has admitted its first request.
 pub(super) fn has_room_for_failover(scope: &Scope, feed: Option<&Feed>, peer: Peer) -> bool {
     let rate = get_rate(scope, feed, peer);
-    if !has_room_for_unknown_rate(scope, feed) {
-        return false;
-    }
     let is_known =
         feed.is_some_and(|feed| feed.is_requester(peer.connection)) || is_sampled(scope, peer);
     if scope.load.is_demand_excessive() {
@@ -223,21 +226,6 @@ fn has_room_for_viewer(scope: &Scope, feed: Option<&Feed>, peer: Peer, is_insist
     )
 }
 
-/// A relay that joins a swarm assumes a rate until it has measured one. It leaves room for three
-/// times as much, since nobody that it has admitted is dropped.
-fn has_room_for_unknown_rate(scope: &Scope, feed: Option<&Feed>) -> bool {
-    let count = scope.subscribers.group_size(Group::PushViewers)
-        + scope.subscribers.group_size(Group::PushRelays);
-    let rates = get_rates(feed);
-    rates.is_measured()
-        || scope.placement.is_home()
-        || count == 0
-        || scope.load.has_room(
-            rates.get_rate(RenditionSet::ALL) * (2 * count as u64 + 3),
-            100,
-        )
-}
-
 /// Bounds the fan-out, whatever the children estimate the audience to be.
 fn has_room_for_child(
     scope: &Scope,
@@ -255,8 +243,12 @@ fn has_room_for_child(
         && (mode < SubscriptionMode::Push || fits_within(push_count, CHILD_PERCENT / 2))
 }
 
+/// Returns the egress to set aside for `peer`. The margin leaves the smallest relay room for one.
 fn get_rate(scope: &Scope, feed: Option<&Feed>, peer: Peer) -> u64 {
-    get_rates(feed).get_rate(scope.subscribers.get_selection(peer.connection))
+    let rates = get_rates(feed);
+    let rate = rates.get_rate(scope.subscribers.get_selection(peer.connection));
+    let limit = rate.max(scope.load.get_capacity_share(50));
+    (rates.compute_reservation(rate, scope.placement.is_home())).min(limit)
 }
 
 fn is_sampled(scope: &Scope, peer: Peer) -> bool {

@@ -38,7 +38,7 @@ impl Channel {
         })
     }
 
-    pub fn measure_usage(&self, subscribers: &Subscribers) -> Usage {
+    pub fn measure_usage(&self, subscribers: &Subscribers, is_home: bool) -> Usage {
         let rates = get_rates(self.feed());
         let sum_rates =
             |group| subscribers.sum_rates(group, |renditions| rates.get_rate(renditions));
@@ -49,8 +49,10 @@ impl Channel {
         let media_rate = sum_rates(Group::PushViewers) + sum_rates(Group::PushRelays);
         Usage {
             deviation_bytes_per_second: rates.compute_deviation(media_rate),
-            bytes_per_second: media_rate
+            bytes_per_second: rates.compute_reservation(media_rate, is_home)
                 + HEADER_BYTES_PER_SECOND * (viewer_count + child_count + standby_count) as u64,
+            leaf_home_count: (is_home && self.feed.is_some() && !subscribers.has_pushed_home())
+                .into(),
             viewer_count,
             child_count,
             ..self.feed().map(Feed::measure_usage).unwrap_or_default()
@@ -59,6 +61,12 @@ impl Channel {
 
     pub fn handle_timeout(&mut self, scope: &mut Scope) {
         self.feed.take_if(|feed| !feed.handle_timeout(scope));
+        // Waiting subscribers would hold capacity, and keep the feed searching.
+        if scope.subscribers.has_demand()
+            && self.feed().is_some_and(|feed| feed.is_unobtainable(scope))
+        {
+            self.refer_subscribers(scope, ReferralReason::Full);
+        }
         if let Some(feed) = &self.feed {
             self.balancer.regroup_viewers(scope, feed);
         }
@@ -284,6 +292,15 @@ impl Channel {
 
     /// Refuses every publisher and subscriber, and stops carrying the channel.
     pub fn drop_feed(&mut self, scope: &mut Scope, reason: ReferralReason) {
+        self.refer_subscribers(scope, reason);
+        if let Some(mut feed) = self.feed.take() {
+            feed.iter_publishers()
+                .for_each(|connection| refuse_publisher(scope, connection, reason));
+            feed.leave_swarm(scope);
+        }
+    }
+
+    fn refer_subscribers(&mut self, scope: &mut Scope, reason: ReferralReason) {
         for (connection, subscriber) in Vec::from_iter(scope.subscribers.iter()) {
             if subscriber.receives_media() || reason == ReferralReason::NotAdmitted {
                 self.refer_subscriber(
@@ -294,11 +311,6 @@ impl Channel {
                     reason,
                 );
             }
-        }
-        if let Some(mut feed) = self.feed.take() {
-            feed.iter_publishers()
-                .for_each(|connection| refuse_publisher(scope, connection, reason));
-            feed.leave_swarm(scope);
         }
     }
 

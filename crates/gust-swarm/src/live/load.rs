@@ -8,6 +8,9 @@ use super::cpu_load::CpuLoad;
 
 /// Share of the capacity up to which new viewers are admitted.
 pub(super) const NEW_VIEWER_PERCENT: u64 = 97;
+/// Limit on the sum of the mean rates, for any kind of subscriber. Above it a queue never drains,
+/// since replies and framing take the rest.
+const MAX_COMMITTED_PERCENT: u64 = 94;
 /// Five headers a second, with their framing.
 pub(super) const HEADER_BYTES_PER_SECOND: u64 = 3000;
 /// Headroom beyond any share of the capacity, so that a small relay can take six viewers at once.
@@ -47,6 +50,8 @@ pub(super) struct Usage {
     pub starting_feed_count: usize,
     /// Feeds whose parts arrive, but late.
     pub delayed_feed_count: usize,
+    /// Channels of which the relay is a home, and pushes to no other home.
+    pub leaf_home_count: usize,
     pub viewer_count: usize,
     pub child_count: usize,
 }
@@ -108,6 +113,7 @@ impl Load {
             active_feed_count,
             starting_feed_count,
             delayed_feed_count,
+            leaf_home_count,
             viewer_count,
             child_count
         );
@@ -160,13 +166,21 @@ impl Load {
 
     /// Returns whether another `rate` keeps the peaks within `percent` of the capacity.
     pub fn has_room(&self, rate: u64, percent: u64) -> bool {
-        self.estimate_peak() + rate <= self.get_capacity_share(percent)
+        self.has_bandwidth(rate) && self.estimate_peak() + rate <= self.get_capacity_share(percent)
+    }
+
+    /// Returns whether the uplink can sustain another `rate`, whatever the peaks and the CPU.
+    pub fn has_bandwidth(&self, rate: u64) -> bool {
+        // A publisher may move its push to any home, which must then feed another.
+        let reserve = self.compute_mean_feed_rate() * u64::from(self.total.leaf_home_count > 0);
+        self.total.bytes_per_second + reserve + rate
+            <= self.get_capacity_share(MAX_COMMITTED_PERCENT)
     }
 
     /// Returns the same without the bursts, up to `SLACK_PERCENT` of them.
     pub fn has_lasting_room(&self, rate: u64, percent: u64) -> bool {
-        let borrowed = self.burst_bytes.min(self.get_capacity_share(SLACK_PERCENT));
-        self.estimate_peak() + rate <= self.get_capacity_share(percent) + borrowed
+        let borrowed = self.burst_bytes * 100 / self.capacity_bytes_per_second.max(1);
+        self.has_room(rate, percent + borrowed.min(SLACK_PERCENT))
     }
 
     /// Returns whether the CPU and the links can take another feed. It `is_requested` if a subscriber
@@ -181,10 +195,7 @@ impl Load {
         } else {
             100
         };
-        let rate = total
-            .fetched_bytes_per_second
-            .checked_div(feed_count as u64)
-            .unwrap_or(0);
+        let rate = self.compute_mean_feed_rate();
         // On average a home sends the other homes as much as it receives.
         let egress = self.estimate_egress_peak() + rate * total.starting_feed_count as u64;
         let min_count = match is_home {
@@ -288,6 +299,11 @@ impl Load {
         let duration_ms =
             self.cache_byte_limit * 1000 / self.total.fetched_bytes_per_second.max(rate).max(1);
         rate * duration_ms / 1000
+    }
+
+    fn compute_mean_feed_rate(&self) -> u64 {
+        let feed_count = self.total.active_feed_count + self.total.starting_feed_count;
+        self.total.fetched_bytes_per_second / feed_count.max(1) as u64
     }
 
     /// Returns the load on the scarcer of bandwidth and CPU, in bytes a second.

@@ -17,7 +17,8 @@ const MIN_REPORTED_PERCENT: u8 = 40;
 const MIN_DRAWN_PERCENT: u64 = 65;
 const REPORT_LIFETIME: Duration = Duration::from_secs(6);
 const REPORT_INTERVAL: Duration = Duration::from_secs(5);
-/// A change by this much, and by a third of the headroom, is reported at once.
+/// A change by this much, and by a third of the headroom, is reported within a second. More often, the
+/// noise of a busy CPU would become a seventh of all messages.
 const SIGNIFICANT_PERCENT: u8 = 3;
 /// A peer counts as delivering for this long after its last prompt announcement.
 const SERVICE_LIFETIME: Duration = Duration::from_millis(1200);
@@ -61,9 +62,9 @@ impl PeerLoads {
     /// Returns this relay's load if a report is due.
     pub fn poll_report(&mut self, now: Instant, load: &Load) -> Option<u8> {
         let (percent, (reported_percent, reported_at)) = (load.compute_percent(), self.own_report);
-        let is_due = now - reported_at >= REPORT_INTERVAL
-            || percent.abs_diff(reported_percent)
-                >= SIGNIFICANT_PERCENT.max(100u8.saturating_sub(percent.max(reported_percent)) / 3);
+        let is_significant = percent.abs_diff(reported_percent)
+            >= SIGNIFICANT_PERCENT.max(100u8.saturating_sub(percent.max(reported_percent)) / 3);
+        let is_due = now - reported_at >= REPORT_INTERVAL / if is_significant { 5 } else { 1 };
         (is_due && percent.max(reported_percent) > MIN_REPORTED_PERCENT).then(|| {
             self.own_report = (percent, now);
             percent

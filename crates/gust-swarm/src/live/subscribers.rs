@@ -83,6 +83,7 @@ pub(super) struct Subscribers {
     viewer_count: u32,
     peak_viewer_count: u32,
     demand_count: u32,
+    pushed_home_count: u32,
     /// Viewer arrivals in the previous and the current surge period.
     arrival_counts: [u32; 2],
     period_started_at: Instant,
@@ -150,6 +151,10 @@ impl Subscribers {
     /// Returns whether a viewer does.
     pub fn has_viewer_demand(&self) -> bool {
         self.group_size(Group::PushViewers) + self.group_size(Group::StandbyViewers) > 0
+    }
+
+    pub fn has_pushed_home(&self) -> bool {
+        self.pushed_home_count > 0
     }
 
     pub fn group_size(&self, group: Group) -> usize {
@@ -297,6 +302,9 @@ impl Subscribers {
         let apply = |count: &mut u32| *count = count.saturating_add_signed(change);
         if subscriber.is_sampled {
             apply(&mut self.viewer_count);
+        }
+        if subscriber.is_home && subscriber.mode == SubscriptionMode::Push {
+            apply(&mut self.pushed_home_count);
         }
         let (Some(group), renditions) = (subscriber.group(), subscriber.renditions) else {
             return;

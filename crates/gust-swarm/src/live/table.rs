@@ -100,7 +100,9 @@ impl ChannelTable {
             subscribers: &mut entry.subscribers,
         };
         let result = update(&mut entry.channel, &mut scope);
-        let usage = entry.channel.measure_usage(&entry.subscribers);
+        let usage = entry
+            .channel
+            .measure_usage(&entry.subscribers, entry.placement.is_home());
         self.load
             .replace_usage(std::mem::replace(&mut entry.usage, usage), usage);
         let earliest = Instant::from_micros(now.as_micros() + 1000);

@@ -14,7 +14,7 @@ use crate::live::subscribers::{Group, Peer};
 /// Waiting requests of one channel. Beyond it a requester asks again.
 const MAX_WAITING_COUNT: usize = 8192;
 /// The load, bursts included, up to which parts before the newest keyframe are sent.
-const MAX_BURST_PERCENT: u64 = 125;
+const MAX_BURST_PERCENT: u8 = 125;
 /// Above this CPU load, standby viewers get one header a segment. A header costs nearly as much
 /// CPU as a small part. See `journal/cpu-overload.md`.
 const MAX_ANNOUNCING_CPU_PERCENT: u64 = 50;
@@ -277,7 +277,7 @@ fn skip_unaffordable(scope: &mut Scope, window: &Window, peer: Peer, first: Posi
         first.sequence + 1 >= keyframe.sequence,
         &mut scope.context.budgets,
     );
-    if scope.load.has_room(0, MAX_BURST_PERCENT)
+    if scope.load.compute_percent() <= MAX_BURST_PERCENT
         && (is_recent || budgets.try_acquire(scope.now, WorkClass::Read, part_count))
     {
         return first;

@@ -125,6 +125,17 @@ impl Feed {
         self.raids.expected_viewer_count().is_some()
     }
 
+    /// Returns whether the relay cannot get the channel, because its parents are full.
+    pub fn is_refused(&self, scope: &Scope) -> bool {
+        !self.is_root(scope) && self.topology.is_refused(scope.now, &self.upstreams)
+    }
+
+    /// Returns whether it has also been starved for so long that its subscribers should ask elsewhere.
+    pub fn is_unobtainable(&self, scope: &Scope) -> bool {
+        let deadline = self.health.starved_at() + EXCHANGE_TIMEOUT;
+        scope.now >= scope.context.budgets.extend_deadline(deadline) && self.is_refused(scope)
+    }
+
     /// Returns whether a request of `connection` has lately been admitted.
     pub fn is_requester(&self, connection: ConnectionId) -> bool {
         self.fanout.is_requester(connection)
@@ -443,7 +454,9 @@ impl Feed {
         if self.upstreams.find(connection).is_some() {
             self.topology
                 .remove_upstream(scope, &mut self.upstreams, connection);
-            self.attach_upstreams(scope);
+            if self.topology.can_replace_immediately() {
+                self.attach_upstreams(scope);
+            }
             self.fetch_missing_parts(scope);
         }
     }
@@ -823,6 +836,7 @@ impl Feed {
     fn get_status(&self, scope: &Scope) -> FeedStatus {
         FeedStatus {
             is_root: self.is_root(scope),
+            is_needed: self.is_needed(scope),
             has_ended: self.latest().is_some_and(|latest| latest.flags.is_end),
             head: self.head().map(|head| head.position).unwrap_or_default(),
             bytes_per_second: self.get_fetched_rate(),

@@ -45,6 +45,15 @@ impl Rates {
             .sum()
     }
 
+    /// Returns the egress to set aside for subscribers that take `rate`. Nobody who has been admitted
+    /// is dropped, so an assumed rate needs a margin, except at a home, whose channel may be offline.
+    pub fn compute_reservation(&self, rate: u64, is_home: bool) -> u64 {
+        match self.is_measured || is_home {
+            true => rate,
+            false => rate * 5 / 2,
+        }
+    }
+
     /// Returns how long `length` bytes of `renditions` last.
     pub fn compute_duration(&self, renditions: RenditionSet, length: u32) -> Duration {
         Duration::from_millis(

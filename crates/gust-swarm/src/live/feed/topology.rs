@@ -37,6 +37,7 @@ const MIN_PARENT_STREAM_COUNT: u64 = 60;
 pub(super) struct FeedStatus {
     /// The channel enters the swarm here, or should.
     pub is_root: bool,
+    pub is_needed: bool,
     pub has_ended: bool,
     pub head: Position,
     pub bytes_per_second: u64,
@@ -52,6 +53,8 @@ pub(super) struct Topology {
     /// The parents of every earlier tier have refused this relay.
     min_tier: usize,
     has_one_refusal: bool,
+    /// Refusals since the feed was last healthy.
+    refusal_count: usize,
     /// The first upstreams have been added. Every later one is a retry.
     is_started: bool,
     roster_generation: u64,
@@ -132,13 +135,9 @@ impl Topology {
             return;
         }
         self.attempted_at = now;
-        // More upstreams cannot help a channel whose viewers have stopped playing.
-        if scope
-            .context
-            .control
-            .records()
-            .is_compromised(scope.channel)
-        {
+        // More upstreams cannot help a channel whose viewers have left or stopped playing.
+        let records = scope.context.control.records();
+        if !status.is_needed || records.is_compromised(scope.channel) {
             return;
         }
         self.attempt_count += 1;
@@ -177,7 +176,8 @@ impl Topology {
                 .is_unresponsive(now, upstream.connection)
         });
         let is_cut_off = unresponsive.count() * 2 >= upstream_count;
-        if is_cut_off || is_near_homes {
+        let is_swarm_full = self.refusal_count >= UPSTREAM_TARGET && !status.is_root;
+        if is_cut_off || is_near_homes && !is_swarm_full {
             self.add_substitutes(scope, upstreams, is_cut_off);
         }
         if self.attempt_count > 2
@@ -202,7 +202,7 @@ impl Topology {
         if now - self.attempted_at.max(self.starved_at) < TRIAL_DURATION {
             return;
         }
-        self.attempt_count = 0;
+        (self.attempt_count, self.refusal_count) = (0, 0);
         for upstream in upstreams
             .iter()
             .filter(|upstream| upstream.kind != UpstreamKind::Passive)
@@ -230,8 +230,23 @@ impl Topology {
         }
     }
 
+    /// Returns whether the parents are full: several have refused, and none has accepted.
+    pub fn is_refused(&self, now: Instant, upstreams: &Upstreams) -> bool {
+        self.refusal_count >= UPSTREAM_TARGET
+            && !upstreams.iter().any(|upstream| {
+                upstream.has_accepted && upstream.kind != UpstreamKind::Passive
+                    || upstreams.is_prompt(now, upstream)
+            })
+    }
+
+    /// Returns whether a lost upstream is replaced at once. After many refusals the search sets the pace.
+    pub fn can_replace_immediately(&self) -> bool {
+        self.refusal_count <= 2 * UPSTREAM_TARGET
+    }
+
     /// Moves one tier down if the parents have no room for more children. One refusal may be a lie.
     pub fn record_refusal(&mut self, scope: &Scope, relay: RelayId) {
+        self.refusal_count += 1;
         let ranks = scope.tier_shape().get_ranks(self.tier.saturating_sub(1));
         if scope.is_within(relay, ranks.end) && !scope.is_within(relay, ranks.start) {
             if self.has_one_refusal {

@@ -290,3 +290,61 @@ fn a_crowd_from_one_link_counts_once_and_does_not_settle_on_its_introducer() {
     };
     assert_eq!([viewers[0], viewers[119]].map(is_told), [false, true]);
 }
+
+#[test]
+fn relay_whose_parents_are_full_refers_its_viewers_and_stops_asking() {
+    let refuse_subscriptions: Filter = |message| {
+        let LiveMessage::Subscribed { channel, .. } = *message else {
+            return None;
+        };
+        *message = LiveMessage::Referral {
+            channel,
+            reason: ReferralReason::Full,
+            relays: Vec::new(),
+            retry_after_ms: 1000,
+        };
+        Some(Duration::ZERO)
+    };
+    let mut network = TestNetwork::new(12);
+    let mut encoder = network.add_encoder(0..5, 0);
+    network.stream_for(&mut encoder, 1);
+    (network.filters).extend((0..11).map(|rank| (rank, refuse_subscriptions)));
+    let viewer = network.add_viewer(11);
+    network.stream_for(&mut encoder, 3);
+    let reason = network.get_referral(viewer).map(|(reason, _)| reason);
+    assert_eq!(reason, Some(ReferralReason::Full));
+    let retry_count = network.relays[11].stats().retries_total;
+    network.stream_for(&mut encoder, 5);
+    let stats = network.relays[11].stats();
+    assert_eq!((stats.retries_total, stats.channel_count), (retry_count, 0));
+}
+
+#[test]
+fn homes_that_cannot_feed_every_other_home_form_a_chain() {
+    let rate = {
+        let mut network = TestNetwork::new(5);
+        let mut encoder = network.add_encoder(0..5, 0);
+        network.stream_for(&mut encoder, 3);
+        network.relays[0].channel_stats()[0].bytes_per_second
+    };
+    // Viewers fill each home, which has room for about eight streams.
+    let bandwidth_mbit = (rate * 8 * 9).div_ceil(1_000_000) as u32;
+    let mut network =
+        TestNetwork::with_settings(5, |settings| settings.bandwidth_mbit = bandwidth_mbit);
+    let mut encoder = network.add_encoder(0..5, 0);
+    network.stream_for(&mut encoder, 3);
+    let viewers: Vec<_> = (0..50).map(|index| network.add_viewer(index % 5)).collect();
+    network.stream_for(&mut encoder, 2);
+    encoder.links.swap(0, 4);
+    network.filters.insert(0, |_| None);
+    network.stream_for(&mut encoder, 10);
+    for relay in &network.relays[1..] {
+        let committed_mbit = relay.stats().committed_bytes_per_second * 8 / 1_000_000;
+        assert!(committed_mbit < bandwidth_mbit.into(), "{committed_mbit}");
+    }
+    for (index, viewer) in viewers.into_iter().enumerate() {
+        if index % 5 > 0 && network.get_referral(viewer).is_none() {
+            assert_eq!(network.get_parts(viewer).last(), encoder.parts.last());
+        }
+    }
+}
