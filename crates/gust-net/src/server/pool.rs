@@ -92,8 +92,9 @@ impl WorkerPool {
     /// Records that the node's thread has had work pending for `backlog`. Returns whether it has
     /// just become too busy for all its connections.
     pub fn record_backlog(&mut self, now: Instant, backlog: Duration) -> bool {
-        let is_busy =
-            backlog >= self.max_local_backlog || self.local_load.get_share() >= MAX_LOCAL_LOAD;
+        // With fewer connections, the cause is one that other threads cannot remove.
+        let is_busy = self.local_connection_count >= self.connections_per_thread
+            && (backlog >= self.max_local_backlog || self.local_load.get_share() >= MAX_LOCAL_LOAD);
         is_busy && std::mem::replace(&mut self.offload_until, now + OFFLOAD_DURATION) <= now
     }
 
