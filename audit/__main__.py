@@ -25,7 +25,7 @@ def parse_arguments() -> argparse.Namespace:
     prepare.add_argument("--client-hosts", nargs="+", required=True, help="at least two")
     prepare.add_argument("--relay-count", type=int, default=40)
     prepare.add_argument("--viewer-count", type=int, default=10, help="for each channel")
-    prepare.add_argument("--seed", type=int, default=1, help="of the `mixed` scenario")
+    prepare.add_argument("--seed", type=int, default=1, help="of `mixed` and `attrition`")
     prepare.add_argument("--base-port", type=int, default=4100, help="two ports follow per relay")
 
     record.add_argument("--host", required=True, help="this host's name in the plan")

@@ -27,11 +27,11 @@ def check_recorder(history: History, findings: Findings) -> None:
         starts = history.list_events(action.name, "action")
         has_run = any(r["kind"] == action.kind and abs(r["time"] - action.time) < 2 for r in starts)
         findings.require(has_run, Severity.VOID, "complete history", action)
-    for kind in ("revoke", "equivocate", "fetch", "status"):
+    for kind in ("revoke", "vouch", "equivocate", "fetch", "status"):
         for action in history.plan.list_actions(kind):
             results = history.list_events(action.name, kind)
             findings.require(bool(results), Severity.TIMELINESS, "command returns", action)
-            if results and kind in ("revoke", "equivocate"):
+            if results and kind in ("revoke", "vouch", "equivocate"):
                 has_succeeded = results[0]["exit_code"] == 0
                 findings.require(has_succeeded, Severity.TIMELINESS, "command returns", results[0])
 
@@ -141,10 +141,22 @@ def check_status(history: History, findings: Findings, action: Action) -> None:
         findings.require(result["exit_code"] == 0, Severity.SAFETY, "proof verifies", result)
 
 
+def measure_goodput(history: History, findings: Findings) -> None:
+    """Samples the bytes that all viewers played in each 10 s of an overload."""
+    for phase in history.plan.phases:
+        if phase.name != "overload":
+            continue
+        plays = [record for record in history.records if record["event"] == "play"]
+        for start in range(int(phase.time), int(phase.end_time), 10):
+            byte_count = sum(play["length"] for play in plays if start <= play["time"] < start + 10)
+            findings.samples["goodput, Mbit/s"].append(byte_count * 8 / 10**7)
+
+
 def check_history(history: History) -> Findings:
     findings = Findings()
     check_recorder(history, findings)
     check_relays(history, findings)
+    measure_goodput(history, findings)
     checks_by_kind = {
         "publish": (check_publisher,),
         "watch": VIEWER_CHECKS,

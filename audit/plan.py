@@ -20,6 +20,8 @@ class Action:
     span: list[int] = field(default_factory=list)
     # Interpreted by the checker: "thief", "surge", or the expected result of a status query.
     label: str = ""
+    # A viewer gets a share link instead of the network file.
+    uses_link: bool = False
 
 
 @dataclass

@@ -10,6 +10,7 @@ import socket
 import subprocess
 import threading
 import time
+import tomllib
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -89,6 +90,8 @@ class Recorder:
             "HOME": str(self.data_directory / name),
             "GUST_NETWORK": str(self.deployment / "network.toml"),
         }
+        if any(word.startswith("gust://") for word in command):
+            del environment["GUST_NETWORK"]
         with (self.output_directory / f"{name}.log").open("ab") as log:
             options.setdefault("stderr", log)
             options.setdefault("stdout", log)
@@ -162,8 +165,15 @@ class Recorder:
         except BrokenPipeError:
             self.write_record(action.name, "input_refused")
 
+    def format_link(self, channel: str) -> str:
+        network = tomllib.loads((self.deployment / "network.toml").read_text())
+        relays = "".join(f"&relay={relay.address}" for relay in self.plan.relays[:5])
+        channel_id, authority = self.plan.channel_ids[channel], network["authorities"][0]
+        return f"gust://{channel_id}?authority={authority}{relays}"
+
     def run_watch(self, action: Action) -> None:
-        command = self.build_command(action, "watch", "{channel}", "--output", "-", *action.options)
+        channel = self.format_link(action.channel) if action.uses_link else "{channel}"
+        command = self.build_command(action, "watch", channel, "--output", "-", *action.options)
         if action.span:
             command += ["--from", self.format_sequence(action.span[0])]
         process, events = self.spawn_client(action, command, stdout=subprocess.PIPE)
@@ -213,6 +223,11 @@ class Recorder:
         words = ["key", "revoke", "--identity", "{identity}", "--state-directory", "{state}"]
         command = self.build_command(action, *words, *action.options)
         self.write_result(action, "revoke", self.run_command(action.name, command))
+
+    def run_vouch(self, action: Action) -> None:
+        words = ["key", "vouch", "--identity", "{identity}", "--state-directory", "{state}"]
+        command = self.build_command(action, *words)
+        self.write_result(action, "vouch", self.run_command(action.name, command))
 
     def run_equivocate(self, action: Action) -> None:
         words = ["equivocate", "--session-key", "{session_key}"]

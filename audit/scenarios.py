@@ -80,6 +80,7 @@ class Builder:
         for index in range(count or self.viewer_count):
             viewers.append(self.add_client(time, "watch", channel, end_time, next(self.clients)))
             viewers[-1].options = ["--lossless"] if index % 3 == 2 else []
+            viewers[-1].uses_link = index % 2 == 1
         return viewers
 
     def add_channel(
@@ -125,10 +126,10 @@ class Builder:
 
 
 def build_outages(builder: Builder) -> None:
-    builder.start_network(250)
+    builder.start_network(290)
     relays, honest = builder.plan.relays, builder.honest
     channels = ["steady0", "steady1", "steady2", "steady3", "paused"]
-    publishers = [builder.add_channel(channel, 215) for channel in channels]
+    publishers = [builder.add_channel(channel, 250) for channel in channels]
     for index, kind in enumerate(("kill", "pause", "starve", "erase")):
         targets = honest[index :: len(honest) // 2][:2]
         builder.add_relay_actions(30 + 2 * index, kind, targets, 45)
@@ -145,16 +146,19 @@ def build_outages(builder: Builder) -> None:
     builder.add_partition(130, 160)
     builder.add_fault(185, "pause", publishers[-1], 195)
     builder.add_phase("pause publisher", 185, 195, True, "paused")
-    builder.add_fault(185, "kill", builder.add_channel("restarted", 215))
-    builder.add_publisher(188, "restarted", 215)
+    builder.add_fault(185, "kill", builder.add_channel("restarted", 250))
+    builder.add_publisher(188, "restarted", 250)
     builder.add_phase("restart publisher", 185, 188, True, "restarted")
     for viewer in builder.add_viewers(175, "steady0", 220, 3):
         builder.add_fault(185, "pause", viewer, 195)
     builder.add_statuses(205, "steady1", "live", honest[:4])
+    builder.add_relay_actions(210, "kill", relays[: len(relays) * 2 // 5])
+    builder.add_relay_actions(230, "start", relays[: len(relays) * 2 // 5])
+    builder.add_phase("loss of 40%", 210, 250, False)
     for channel in builder.plan.channel_ids:
-        for first in range(5, 215, 70):
-            builder.add_fetch(228, channel, first, first + 69)
-        builder.add_statuses(227, channel, "offline", honest[:1])
+        for first in range(5, 250, 70):
+            builder.add_fetch(265, channel, first, first + 69)
+        builder.add_statuses(264, channel, "offline", honest[:1])
 
 
 def build_keys(builder: Builder) -> None:
@@ -180,6 +184,12 @@ def build_keys(builder: Builder) -> None:
         builder.add_fetch(52, channel, 5, 44)
         builder.add_rewind(45, channel, 62)
     builder.add_phase("revoke own key", 40, 55, False, "revoked", "unused-key")
+
+    builder.add_channel("exported", 30, SESSION_KEY)
+    builder.add_client(40, "revoke", "exported")
+    builder.add_client(45, "vouch", "exported")
+    builder.add_fetch(52, "exported", 5, 29)
+    builder.add_rewind(52, "exported", 64)
 
     builder.add_partition(65, 100)
     for channel, key in (("stolen", SESSION_KEY), ("stolen-old", IDENTITY), ("split", SESSION_KEY)):
@@ -231,6 +241,19 @@ def build_shards(builder: Builder) -> None:
         for time in (167, 168, 180):
             builder.add_fetch(time, channel, 5, 39)
     builder.add_rewind(168, "ended", 190)
+
+
+def build_attrition(builder: Builder) -> None:
+    """After the plain copies are released, two relays lose their disks every 31 s."""
+    generator = random.Random(builder.seed)
+    builder.start_network(680)
+    for index in range(8):
+        builder.add_channel(f"ended{index}", 60)
+        builder.add_fetch(630, f"ended{index}", 5, 59)
+    for time in range(200, 620, 31):
+        targets = generator.sample(builder.honest, 2)
+        builder.add_relay_actions(time, "erase", targets)
+        builder.add_relay_actions(time + 5, "start", targets)
 
 
 def build_mixed(builder: Builder) -> None:
@@ -316,6 +339,7 @@ SCENARIOS: dict[str, Callable[[Builder], None]] = {
     "keys": build_keys,
     "copies": build_copies,
     "shards": build_shards,
+    "attrition": build_attrition,
     "mixed": build_mixed,
     "upgrade": build_upgrade,
     "overload": build_overload,
