@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-/// A checked property. `docs/lab.md` defines each one.
+/// A checked property. `docs/properties.md` defines each one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Property {
     /// Authenticity.

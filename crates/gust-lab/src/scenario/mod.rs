@@ -1,7 +1,7 @@
-//! The scenario file. `docs/lab.md` defines every field.
+//! The scenario file. `docs/scenarios.md` defines every field.
 #![allow(
     missing_docs,
-    reason = "the fields mirror the file format, which docs/lab.md defines"
+    reason = "the fields mirror the file format, which docs/scenarios.md defines"
 )]
 
 mod event;
