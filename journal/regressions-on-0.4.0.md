@@ -49,7 +49,8 @@ The first added test had only a version with scripted relays, and the second fau
 | Audio stops | `encoders.test.ts` | Stalled for good | Live |
 | Intra refresh | `encoders.test.ts` | Stalled from 14 s | Live |
 | 5.1(side) audio | `encoders.test.ts` | Never live | Live |
-| A still picture of 8 s | `encoders.test.ts` | Stalled for 5 s | STILL |
+| A still picture of 8 s | `encoders.test.ts` | Stalled for 5 s | Live |
 
+The still picture needs `-max_interleave_delta`: without it ffmpeg sends nothing for 8 s, and both versions stall.
 The freshness faults never showed on real processes. The lab's own faults are in
 [checks-that-can-fail.md](checks-that-can-fail.md).
