@@ -1,12 +1,19 @@
 //! Connections and packets in virtual time, for tests of state machines.
 //!
 //! A test's harness owns the hosts, numbers them, and implements [`NetworkModel`], which says how
-//! long each packet takes. It then passes commands in and takes packets out.
+//! long each packet takes. It then passes commands in and takes packets out. A test of one client
+//! implements [`ScriptedRelays`] instead.
+
+mod client;
+mod queue;
 
 use std::collections::BTreeMap;
 
 use gust_log::RelayId;
 use gust_wire::{CloseReason, Command, ConnectionId, Contact, Input, Instant, Message};
+
+pub use self::client::{ScriptedRelays, create_input, create_welcome};
+pub use self::queue::EventQueue;
 
 /// One end of a connection: a host, and its ID for the connection.
 pub type Endpoint = (usize, ConnectionId);
@@ -36,9 +43,7 @@ pub enum Dial {
 #[derive(Debug, Default)]
 pub struct VirtualNetwork {
     peers: BTreeMap<Endpoint, Endpoint>,
-    /// By arrival time, then by order of sending.
-    packets: BTreeMap<(Instant, u64), Packet>,
-    packet_count: u64,
+    packets: EventQueue<Instant, Packet>,
     accepted_count: u64,
 }
 
@@ -67,14 +72,13 @@ impl VirtualNetwork {
         deadline: Instant,
         is_blocked: impl Fn(&Packet) -> bool,
     ) -> Option<(Instant, Packet)> {
-        let mut arrived = self.packets.range(..=(deadline, u64::MAX));
-        let (&key, _) = arrived.find(|(_, packet)| !is_blocked(packet))?;
-        Some((key.0, self.packets.remove(&key)?))
+        self.packets
+            .pop_matching(deadline, |packet| !is_blocked(packet))
     }
 
     /// Returns the packets in flight, in order of arrival, with their arrival times.
     pub fn iter_packets_mut(&mut self) -> impl Iterator<Item = (Instant, &mut Packet)> {
-        self.packets.iter_mut().map(|(key, packet)| (key.0, packet))
+        self.packets.iter_mut()
     }
 }
 
@@ -142,14 +146,7 @@ pub trait NetworkModel {
     /// Sends `message` from `sender`, unless its connection is closed.
     fn transmit_message(&mut self, sender: Endpoint, message: Message) {
         if let Some((target, connection)) = self.get_network().find_peer(sender) {
-            self.send_packet(
-                sender,
-                target,
-                Input::Message {
-                    connection,
-                    message,
-                },
-            );
+            self.send_packet(sender, target, create_input(connection, message));
         }
     }
 
@@ -178,11 +175,7 @@ pub trait NetworkModel {
             input,
         };
         if let Some(arrival) = self.route_packet(&mut packet) {
-            let network = self.get_network();
-            network.packet_count += 1;
-            network
-                .packets
-                .insert((arrival, network.packet_count), packet);
+            self.get_network().packets.push_event(arrival, packet);
         }
     }
 }

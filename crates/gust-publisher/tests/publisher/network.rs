@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use gust_log::fixtures::{create_relay, derive_key};
 use gust_log::*;
+use gust_testnet::{EventQueue, ScriptedRelays, create_input, create_welcome};
 use gust_wire::*;
 
 use crate::relay::{Behaviour, ScriptedRelay};
@@ -59,8 +60,7 @@ pub struct TestNetwork {
     /// Until then all relays are paused: what is sent to them waits, as it does in a socket.
     pub paused_until: Instant,
     uplink_free_at: Instant,
-    events: BTreeMap<(Instant, u64), Event>,
-    event_count: u64,
+    events: EventQueue<Instant, Event>,
 }
 
 impl TestNetwork {
@@ -100,8 +100,7 @@ impl TestNetwork {
             received_count: 0,
             paused_until: Instant::default(),
             uplink_free_at: Instant::default(),
-            events: BTreeMap::new(),
-            event_count: 0,
+            events: EventQueue::default(),
         }
     }
 
@@ -175,34 +174,23 @@ impl TestNetwork {
         let index = self.connections.get(&connection);
         let delay = index.map_or(ONE_WAY_DELAY, |&index| self.relays[index].delay);
         // No reply overtakes the handshake.
-        let handshake = self.events.iter().find(|(_, event)| {
+        let handshake = self.events.find_time(|event| {
             matches!(event, Event::ToClient(input @ Input::Connected { .. }) if input.connection() == connection)
         });
-        self.schedule_event(
-            handshake.map_or(delay, |((time, _), _)| delay.max(*time - self.now.instant)),
-            Event::ToClient(Input::Message {
-                connection,
-                message: message.into(),
-            }),
-        );
+        let delay = handshake.map_or(delay, |time| delay.max(time - self.now.instant));
+        self.schedule_event(delay, Event::ToClient(create_input(connection, message)));
     }
 
     pub fn schedule_event(&mut self, delay: Duration, event: Event) {
-        self.event_count += 1;
-        self.events.insert(
-            (
-                self.now.instant.max(self.paused_until) + delay,
-                self.event_count,
-            ),
-            event,
-        );
+        let time = self.now.instant.max(self.paused_until) + delay;
+        self.events.push_event(time, event);
     }
 
     /// Drops the client's connections and the messages on them.
     pub fn disconnect_client(&mut self) {
         self.connections.clear();
         self.events
-            .retain(|_, event| matches!(event, Event::Swap(..)));
+            .retain_events(|event| matches!(event, Event::Swap(..)));
         self.relays
             .iter_mut()
             .for_each(|relay| relay.publisher = None);
@@ -213,12 +201,7 @@ impl TestNetwork {
         while let Some(command) = node.poll_command() {
             self.execute_command(command);
         }
-        while let Some(entry) = self
-            .events
-            .first_entry()
-            .filter(|entry| entry.key().0 <= deadline)
-        {
-            let ((instant, _), event) = entry.remove_entry();
+        while let Some((instant, event)) = self.events.pop_event(deadline) {
             self.advance_to(instant);
             match event {
                 Event::ToClient(input) if self.connections.contains_key(&input.connection()) => {
@@ -242,47 +225,38 @@ impl TestNetwork {
         self.now.unix_ms += instant.as_micros() / 1000 - self.now.instant.as_micros() / 1000;
         self.now.instant = instant;
     }
+}
 
-    fn execute_command(&mut self, command: Command) {
-        match command {
-            Command::Connect {
-                connection,
-                contact,
-            } => self.open_connection(connection, &contact),
-            Command::Send {
-                connection,
-                message,
-                ..
-            } => {
-                let transfer_micros =
-                    measure_frame(&message) as u64 * 1_000_000 / self.uplink_bytes_per_second;
-                self.uplink_free_at = self.uplink_free_at.max(self.now.instant)
-                    + Duration::from_micros(transfer_micros);
-                self.sent_messages.push(message.clone());
-                let sent_at = self.now.instant.max(self.paused_until);
-                let mut arrives_at = self.uplink_free_at.max(sent_at);
-                if let Some(&index) = self.connections.get(&connection) {
-                    let relay = &mut self.relays[index];
-                    if matches!(message, Message::Live(LiveMessage::Part(_))) {
-                        let count = std::mem::take(&mut relay.slow_start_round_trip_count);
-                        arrives_at += 2 * count * relay.delay;
-                    }
-                    arrives_at = relay.receives_at.max(arrives_at + relay.delay);
-                    relay.receives_at = arrives_at;
-                }
-                self.schedule_event(arrives_at - sent_at, Event::ToRelay(connection, message));
-            }
-            Command::Close { connection } => drop(self.connections.remove(&connection)),
-            Command::Broadcast { .. } => panic!("clients do not broadcast"),
-        }
+impl ScriptedRelays for TestNetwork {
+    fn iter_relays(&self) -> impl Iterator<Item = &Advertisement> {
+        self.relays.iter().map(|relay| &relay.advertisement)
     }
 
-    fn open_connection(&mut self, connection: ConnectionId, contact: &Contact) {
-        let index = self
-            .relays
-            .iter()
-            .position(|relay| relay.advertisement.address == contact.address)
-            .unwrap();
+    fn handle_send(&mut self, connection: ConnectionId, message: Message) {
+        let transfer_micros =
+            measure_frame(&message) as u64 * 1_000_000 / self.uplink_bytes_per_second;
+        self.uplink_free_at =
+            self.uplink_free_at.max(self.now.instant) + Duration::from_micros(transfer_micros);
+        self.sent_messages.push(message.clone());
+        let sent_at = self.now.instant.max(self.paused_until);
+        let mut arrives_at = self.uplink_free_at.max(sent_at);
+        if let Some(&index) = self.connections.get(&connection) {
+            let relay = &mut self.relays[index];
+            if matches!(message, Message::Live(LiveMessage::Part(_))) {
+                let count = std::mem::take(&mut relay.slow_start_round_trip_count);
+                arrives_at += 2 * count * relay.delay;
+            }
+            arrives_at = relay.receives_at.max(arrives_at + relay.delay);
+            relay.receives_at = arrives_at;
+        }
+        self.schedule_event(arrives_at - sent_at, Event::ToRelay(connection, message));
+    }
+
+    fn handle_close(&mut self, connection: ConnectionId) {
+        self.connections.remove(&connection);
+    }
+
+    fn handle_dial(&mut self, connection: ConnectionId, index: usize) {
         self.connections.insert(connection, index);
         self.dials.push((self.now.instant, index));
         if self.is_refusing {
@@ -292,23 +266,15 @@ impl TestNetwork {
         }
         let relay = &self.relays[index];
         if relay.behaviour != Behaviour::Silent {
-            let welcome = Welcome {
-                advertisement: relay.advertisement.clone(),
-                unix_ms: self
-                    .now
-                    .unix_ms
-                    .saturating_add_signed(relay.clock_offset_ms),
-            };
+            let unix_ms = self
+                .now
+                .unix_ms
+                .saturating_add_signed(relay.clock_offset_ms);
+            let welcome = create_input(connection, create_welcome(&relay.advertisement, unix_ms));
             // The handshake crosses any further distance four times.
             let delay = ONE_WAY_DELAY + 4 * (relay.delay - ONE_WAY_DELAY);
-            let (peer, message) = (contact.id, SessionMessage::Welcome(welcome).into());
-            for input in [
-                Input::Connected { connection, peer },
-                Input::Message {
-                    connection,
-                    message,
-                },
-            ] {
+            let peer = Some(relay.advertisement.id());
+            for input in [Input::Connected { connection, peer }, welcome] {
                 self.schedule_event(delay, Event::ToClient(input));
             }
         }

@@ -6,13 +6,14 @@ use std::sync::LazyLock;
 
 use gust_log::fixtures::{create_relay, create_session_key, create_stream, derive_key};
 use gust_log::{
-    ChannelId, ControlRecord, LogWriter, Part, PartDraft, Position, Rejection, Revocation,
-    SecretKey, SessionKey, Signed,
+    Advertisement, ChannelId, ControlRecord, LogWriter, Part, PartDraft, Position, Rejection,
+    Revocation, SecretKey, SessionKey, Signed,
 };
+use gust_testnet::{EventQueue, ScriptedRelays, create_input, create_welcome};
 use gust_viewer::{Gap, Play, StartAt, Viewer, ViewerConfig, ViewerEvent, ViewerState};
 use gust_wire::{
     CloseReason, Command, ConnectionId, Contact, ControlMessage, Input, Instant, LiveMessage,
-    Message, Network, Node, Now, SessionMessage, Subscription, SubscriptionMode, Welcome,
+    Message, Network, Node, Now, Subscription, SubscriptionMode,
 };
 
 use crate::relay::{Relay, Subscriber};
@@ -42,9 +43,7 @@ pub struct Harness {
     connections: BTreeMap<ConnectionId, (usize, Option<Subscriber>)>,
     /// For each connection with a listing, how many parts of the relay's archive it was told of.
     listed_counts: BTreeMap<ConnectionId, usize>,
-    /// Keyed by arrival time and sending order.
-    in_flight: BTreeMap<(u64, usize), Packet>,
-    packet_count: usize,
+    in_flight: EventQueue<u64, Packet>,
     next_position: Option<Position>,
     may_go_back: bool,
 }
@@ -143,8 +142,7 @@ impl Harness {
             timeout_count: 0,
             listed_counts: BTreeMap::new(),
             connections: BTreeMap::new(),
-            in_flight: BTreeMap::new(),
-            packet_count: 0,
+            in_flight: EventQueue::default(),
             next_position: None,
             may_go_back: false,
         }
@@ -197,12 +195,7 @@ impl Harness {
             self.drain_viewer();
             self.elapsed_ms += STEP_MS;
             self.push_feeds();
-            while let Some(entry) = self
-                .in_flight
-                .first_entry()
-                .filter(|entry| entry.key().0 <= self.elapsed_ms)
-            {
-                let packet = entry.remove();
+            while let Some((_, packet)) = self.in_flight.pop_event(self.elapsed_ms) {
                 self.deliver_packet(packet);
                 self.drain_viewer();
             }
@@ -366,19 +359,11 @@ impl Harness {
                 self.send_packet(index, 0, packet)
             }
             Packet::Handshake(_) => {
-                let advertisement = relay.advertisement.clone();
-                self.viewer.handle_input(
-                    now,
-                    Input::Connected {
-                        connection,
-                        peer: Some(advertisement.id()),
-                    },
-                );
-                let welcome = SessionMessage::Welcome(Welcome {
-                    advertisement,
-                    unix_ms: time_ms,
-                });
-                self.send_packet(index, 0, Packet::ToViewer(connection, welcome.into()));
+                let peer = Some(relay.advertisement.id());
+                let welcome = create_welcome(&relay.advertisement, time_ms);
+                self.viewer
+                    .handle_input(now, Input::Connected { connection, peer });
+                self.send_packet(index, 0, Packet::ToViewer(connection, welcome));
             }
             Packet::ToRelay(_, message) => {
                 if let Message::Archive(gust_wire::ArchiveMessage::List { .. }) = message {
@@ -391,13 +376,8 @@ impl Harness {
             Packet::ToViewer(_, message) => {
                 self.received_part_count +=
                     usize::from(matches!(message, Message::Live(LiveMessage::Part(_))));
-                self.viewer.handle_input(
-                    now,
-                    Input::Message {
-                        connection,
-                        message,
-                    },
-                );
+                self.viewer
+                    .handle_input(now, create_input(connection, message));
             }
         }
     }
@@ -420,14 +400,13 @@ impl Harness {
     }
 
     fn send_packet(&mut self, index: usize, delay_ms: u64, packet: Packet) {
-        self.packet_count += 1;
         let arrival_ms = self.elapsed_ms + self.relays[index].latency_ms + delay_ms;
-        self.in_flight
-            .insert((arrival_ms, self.packet_count), packet);
+        self.in_flight.push_event(arrival_ms, packet);
     }
 
     fn drain_viewer(&mut self) {
         while let Some(command) = self.viewer.poll_command() {
+            self.print_command(&command);
             self.execute_command(command);
         }
         while let Some(event) = self.viewer.poll_event() {
@@ -469,50 +448,6 @@ impl Harness {
         }
     }
 
-    fn execute_command(&mut self, command: Command) {
-        self.print_command(&command);
-        match command {
-            Command::Connect {
-                connection,
-                contact,
-            } => {
-                let mut relays = self.relays.iter();
-                let index = relays
-                    .position(|relay| relay.advertisement.address == contact.address)
-                    .expect("the address is a relay's");
-                self.dialled.push(index);
-                self.connections.insert(connection, (index, None));
-                self.send_packet(
-                    index,
-                    3 * self.relays[index].latency_ms,
-                    Packet::Handshake(connection),
-                );
-            }
-            Command::Send {
-                connection,
-                message,
-                ..
-            } => {
-                if let Some(&(index, _)) = self.connections.get(&connection) {
-                    let mut packets = self.in_flight.iter();
-                    let handshake = packets.find(
-                        |(_, packet)| matches!(packet, Packet::Handshake(id) if *id == connection),
-                    );
-                    let delay_ms = handshake.map_or(0, |((arrival_ms, _), _)| {
-                        arrival_ms.saturating_sub(self.elapsed_ms)
-                    });
-                    self.message_count += 1;
-                    for message in unpack_batch(message) {
-                        self.sent.push((index, message.clone()));
-                        self.send_packet(index, delay_ms, Packet::ToRelay(connection, message));
-                    }
-                }
-            }
-            Command::Close { connection } => drop(self.connections.remove(&connection)),
-            Command::Broadcast { .. } => panic!("a viewer never broadcasts"),
-        }
-    }
-
     /// Plays and gaps must cover consecutive positions. Only a revocation permits going back.
     fn check_order(&mut self, event: &ViewerEvent) {
         let (first, next) = match event {
@@ -534,6 +469,38 @@ impl Harness {
             first == expected || may_go_back && first < expected,
             "expected {expected}, got {event:?}"
         );
+    }
+}
+
+impl ScriptedRelays for Harness {
+    fn iter_relays(&self) -> impl Iterator<Item = &Advertisement> {
+        self.relays.iter().map(|relay| &relay.advertisement)
+    }
+
+    fn handle_dial(&mut self, connection: ConnectionId, index: usize) {
+        self.dialled.push(index);
+        self.connections.insert(connection, (index, None));
+        let delay_ms = 3 * self.relays[index].latency_ms;
+        self.send_packet(index, delay_ms, Packet::Handshake(connection));
+    }
+
+    fn handle_send(&mut self, connection: ConnectionId, message: Message) {
+        let Some(&(index, _)) = self.connections.get(&connection) else {
+            return;
+        };
+        let is_handshake =
+            |packet: &Packet| matches!(packet, Packet::Handshake(id) if *id == connection);
+        let connected_ms = self.in_flight.find_time(is_handshake).unwrap_or(0);
+        let delay_ms = connected_ms.saturating_sub(self.elapsed_ms);
+        self.message_count += 1;
+        for message in unpack_batch(message) {
+            self.sent.push((index, message.clone()));
+            self.send_packet(index, delay_ms, Packet::ToRelay(connection, message));
+        }
+    }
+
+    fn handle_close(&mut self, connection: ConnectionId) {
+        self.connections.remove(&connection);
     }
 }
 

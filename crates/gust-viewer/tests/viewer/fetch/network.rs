@@ -1,6 +1,6 @@
 //! Connects a fetcher to modelled relays, with handshakes, round trips and a shared downlink.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::LazyLock;
 
@@ -9,11 +9,12 @@ use gust_log::{
     Advertisement, BroadcastId, ChannelId, ControlRecord, LogWriter, Part, PartDraft, PartFlags,
     Payload, Revocation, SessionKey, Signed, Statement,
 };
+use gust_testnet::{EventQueue, ScriptedRelays, create_input, create_welcome};
 use gust_viewer::ViewerConfig;
 use gust_viewer::fetch::{FetchConfig, FetchItem, FetchedSegment, RangeFetcher};
 use gust_wire::{
-    Admission, ArchiveMessage, CloseReason, Command, ConnectionId, Contact, ControlMessage, Input,
-    Instant, Message, Network, Now, Outbox, SegmentId, SessionMessage, StorageOrder, Welcome,
+    Admission, ArchiveMessage, CloseReason, ConnectionId, Contact, ControlMessage, Input, Instant,
+    Message, Network, Now, Outbox, SegmentId, StorageOrder,
 };
 
 use super::relay::{Behaviour, ModelRelay};
@@ -60,8 +61,8 @@ pub struct ModelNetwork {
 struct Connection {
     relay_index: usize,
     established_at_ms: u64,
-    /// Each input with its earliest arrival time, in that order.
-    inputs: VecDeque<(u64, Input)>,
+    /// Each input with its earliest arrival time.
+    inputs: EventQueue<u64, Input>,
     /// Bytes of the next inputs that have crossed the downlink.
     transferred_bytes: usize,
     /// The end of the listed range, and the segments that the relay has listed or announced.
@@ -253,22 +254,11 @@ impl ModelNetwork {
                 let message = ArchiveMessage::Stored {
                     channel: get_channel(),
                     id,
-                }
-                .into();
+                };
                 let due_ms = self.time_ms + relay.round_trip_ms / 2;
-                let index = state
+                state
                     .inputs
-                    .partition_point(|&(time_ms, _)| time_ms <= due_ms);
-                state.inputs.insert(
-                    index,
-                    (
-                        due_ms,
-                        Input::Message {
-                            connection,
-                            message,
-                        },
-                    ),
-                );
+                    .push_event(due_ms, create_input(connection, message));
             }
         }
     }
@@ -280,7 +270,7 @@ impl ModelNetwork {
             .map(|due_at| (due_at - convert_to_now(0).instant).as_millis() as u64);
         let events = self.connections.values().flat_map(|connection| {
             let crash_ms = self.relays[connection.relay_index].downtime_ms.start;
-            let arrival_ms = connection.inputs.front().map(|&(time_ms, _)| time_ms);
+            let arrival_ms = connection.inputs.peek_event().map(|(time_ms, _)| time_ms);
             [arrival_ms, (crash_ms > self.time_ms).then_some(crash_ms)]
         });
         events.chain([timer]).flatten().min().unwrap_or(u64::MAX)
@@ -291,8 +281,8 @@ impl ModelNetwork {
         let is_active = |state: &Connection| {
             state
                 .inputs
-                .front()
-                .is_some_and(|&(due_ms, _)| due_ms <= time_ms)
+                .peek_event()
+                .is_some_and(|(due_ms, _)| due_ms <= time_ms)
         };
         let active_count = self
             .connections
@@ -309,9 +299,12 @@ impl ModelNetwork {
                 return false;
             }
             state.transferred_bytes += self.downlink_bytes_per_ms / active_count.max(1);
-            while let Some((_, input)) = state.inputs.pop_front_if(|(due_ms, input)| {
-                *due_ms <= time_ms && measure_input(input) <= state.transferred_bytes
-            }) {
+            while state
+                .inputs
+                .peek_event()
+                .is_some_and(|(_, input)| measure_input(input) <= state.transferred_bytes)
+                && let Some((_, input)) = state.inputs.pop_event(time_ms)
+            {
                 state.transferred_bytes -= measure_input(&input);
                 inputs.push(input);
             }
@@ -322,95 +315,66 @@ impl ModelNetwork {
         });
         inputs
     }
+}
 
-    fn execute_command(&mut self, command: Command) {
-        match command {
-            Command::Connect {
-                connection,
-                contact,
-            } => self.open_connection(connection, &contact),
-            Command::Send {
-                message: Message::Control(ControlMessage::Records(records)),
-                ..
-            } => self.reported_records.extend(records),
-            Command::Send {
-                connection,
-                message,
-                ..
-            } => {
-                let Some(state) = self.connections.get_mut(&connection) else {
-                    return;
-                };
-                let relay = &self.relays[state.relay_index];
-                if let Message::Archive(ArchiveMessage::List { last_sequence, .. }) = message {
-                    state.watch = Some((last_sequence, relay.segments.keys().copied().collect()));
-                }
-                let arrival_ms = self.time_ms.max(state.established_at_ms) + relay.round_trip_ms;
-                for (delay_ms, message) in relay.answer_message(message, &ROSTER) {
-                    let due_ms = arrival_ms + delay_ms;
-                    let index = state
-                        .inputs
-                        .partition_point(|&(time_ms, _)| time_ms <= due_ms);
-                    state.inputs.insert(
-                        index,
-                        (
-                            due_ms,
-                            Input::Message {
-                                connection,
-                                message,
-                            },
-                        ),
-                    );
-                }
-            }
-            Command::Close { connection } => drop(self.connections.remove(&connection)),
-            Command::Broadcast { .. } => panic!("a fetcher does not broadcast"),
-        }
+impl ScriptedRelays for ModelNetwork {
+    fn iter_relays(&self) -> impl Iterator<Item = &Advertisement> {
+        ROSTER.iter()
     }
 
-    fn open_connection(&mut self, connection: ConnectionId, contact: &Contact) {
-        let relay_index = ROSTER
-            .iter()
-            .position(|relay| relay.address == contact.address)
-            .unwrap();
+    fn handle_dial(&mut self, connection: ConnectionId, relay_index: usize) {
         let relay = &self.relays[relay_index];
         self.dials.push(relay_index);
         let established_at_ms = self.time_ms + HANDSHAKE_ROUND_TRIPS * relay.round_trip_ms;
-        let inputs = if relay.behaviour == Behaviour::Silent {
+        let mut inputs = EventQueue::default();
+        if relay.behaviour == Behaviour::Silent {
             return;
         } else if relay.downtime_ms.contains(&self.time_ms) {
             let reason = CloseReason::ConnectFailed;
-            vec![(
+            inputs.push_event(
                 self.time_ms + relay.round_trip_ms,
                 Input::Closed { connection, reason },
-            )]
+            );
         } else {
-            let (advertisement, peer) =
-                (relay.advertisement.clone(), Some(relay.advertisement.id()));
-            let message = SessionMessage::Welcome(Welcome {
-                advertisement,
-                unix_ms: self.now().unix_ms,
-            })
-            .into();
-            vec![
-                (established_at_ms, Input::Connected { connection, peer }),
-                (
-                    established_at_ms + relay.round_trip_ms,
-                    Input::Message {
-                        connection,
-                        message,
-                    },
-                ),
-            ]
-        };
+            let peer = Some(relay.advertisement.id());
+            let welcome = create_welcome(&relay.advertisement, self.now().unix_ms);
+            inputs.push_event(established_at_ms, Input::Connected { connection, peer });
+            inputs.push_event(
+                established_at_ms + relay.round_trip_ms,
+                create_input(connection, welcome),
+            );
+        }
         let state = Connection {
             relay_index,
             established_at_ms,
-            inputs: inputs.into(),
+            inputs,
             transferred_bytes: 0,
             watch: None,
         };
         self.connections.insert(connection, state);
+    }
+
+    fn handle_send(&mut self, connection: ConnectionId, message: Message) {
+        if let Message::Control(ControlMessage::Records(records)) = message {
+            return self.reported_records.extend(records);
+        }
+        let Some(state) = self.connections.get_mut(&connection) else {
+            return;
+        };
+        let relay = &self.relays[state.relay_index];
+        if let Message::Archive(ArchiveMessage::List { last_sequence, .. }) = message {
+            state.watch = Some((last_sequence, relay.segments.keys().copied().collect()));
+        }
+        let arrival_ms = self.time_ms.max(state.established_at_ms) + relay.round_trip_ms;
+        for (delay_ms, message) in relay.answer_message(message, &ROSTER) {
+            state
+                .inputs
+                .push_event(arrival_ms + delay_ms, create_input(connection, message));
+        }
+    }
+
+    fn handle_close(&mut self, connection: ConnectionId) {
+        self.connections.remove(&connection);
     }
 }
 

@@ -1,0 +1,67 @@
+//! Events in virtual time.
+
+use std::collections::BTreeMap;
+
+/// Events in order of time, and then of insertion.
+#[derive(Debug)]
+pub struct EventQueue<Time, Event> {
+    events: BTreeMap<(Time, u64), Event>,
+    event_count: u64,
+}
+
+impl<Time, Event> Default for EventQueue<Time, Event> {
+    fn default() -> Self {
+        Self {
+            events: BTreeMap::new(),
+            event_count: 0,
+        }
+    }
+}
+
+impl<Time: Copy + Ord, Event> EventQueue<Time, Event> {
+    /// Schedules `event` for `time`.
+    pub fn push_event(&mut self, time: Time, event: Event) {
+        self.event_count += 1;
+        self.events.insert((time, self.event_count), event);
+    }
+
+    /// Removes the first event that is due by `deadline`.
+    pub fn pop_event(&mut self, deadline: Time) -> Option<(Time, Event)> {
+        self.pop_matching(deadline, |_| true)
+    }
+
+    /// Removes the first event that is due by `deadline` and matches `predicate`.
+    pub fn pop_matching(
+        &mut self,
+        deadline: Time,
+        predicate: impl Fn(&Event) -> bool,
+    ) -> Option<(Time, Event)> {
+        let mut due = self.events.range(..=(deadline, u64::MAX));
+        let (&key, _) = due.find(|(_, event)| predicate(event))?;
+        Some((key.0, self.events.remove(&key)?))
+    }
+
+    /// Returns the first event, and its time.
+    pub fn peek_event(&self) -> Option<(Time, &Event)> {
+        self.events
+            .first_key_value()
+            .map(|(key, event)| (key.0, event))
+    }
+
+    /// Returns the time of the first event that matches `predicate`.
+    pub fn find_time(&self, predicate: impl Fn(&Event) -> bool) -> Option<Time> {
+        self.events
+            .iter()
+            .find_map(|(key, event)| predicate(event).then_some(key.0))
+    }
+
+    /// Drops the events that do not match `predicate`.
+    pub fn retain_events(&mut self, predicate: impl Fn(&Event) -> bool) {
+        self.events.retain(|_, event| predicate(event));
+    }
+
+    /// Returns the events in order, with their times.
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = (Time, &mut Event)> {
+        self.events.iter_mut().map(|(key, event)| (key.0, event))
+    }
+}
