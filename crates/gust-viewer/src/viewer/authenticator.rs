@@ -61,7 +61,16 @@ impl Authenticator {
         self.records.check_play_allowed(now, pool, timeline)
     }
 
-    pub fn verify_header(&mut self, header: SignedHeader) -> Result<VerifiedHeader, Rejection> {
+    /// Checks no signature that the session has checked before: after a stall, relays repeat seconds of headers.
+    pub fn verify_header(
+        &mut self,
+        header: SignedHeader,
+        timeline: &Timeline,
+    ) -> Result<VerifiedHeader, Rejection> {
+        let mut known = self.witness.iter_neighbours(header.position, timeline);
+        if let Some(known) = known.find(|known| ***known == header) {
+            return Ok(known.clone());
+        }
         self.verifier.verify_header(header)
     }
 

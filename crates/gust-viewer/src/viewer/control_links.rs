@@ -188,6 +188,11 @@ impl Pool {
         self.advance_introduction(now.instant, is_starved);
         self.close_introducers(now.instant);
         let is_urgent = is_starved || is_awaiting_record;
+        // The next dial was timed for a viewer with media.
+        if is_urgent && self.control_links.urgent_since.is_none() {
+            let due_at = now.instant + REDIAL_DELAY.mul_f64(self.rng.f64());
+            self.control_links.next_reconnect_at = self.control_links.next_reconnect_at.min(due_at);
+        }
         let urgent_since = self.control_links.urgent_since.or(Some(now.instant));
         self.control_links.urgent_since = urgent_since.filter(|_| is_urgent);
         if is_awaiting_record {

@@ -405,7 +405,7 @@ impl Session {
                 }
             }
             LiveMessage::Compare(header) => {
-                let header = self.authenticator.verify_header(header)?;
+                let header = self.authenticator.verify_header(header, &self.timeline)?;
                 self.compare_header(context, &header, Relevance::Tip);
             }
             LiveMessage::Subscribed {
@@ -482,7 +482,13 @@ impl Session {
         part: Part,
     ) -> Result<(), Rejection> {
         let now = context.now;
-        let header = self.authenticator.verify_header(part.header.clone())?;
+        let header = self
+            .authenticator
+            .verify_header(part.header.clone(), &self.timeline)?;
+        let part = Part {
+            header: header.to_signed(),
+            ..part
+        };
         let part = (self.authenticator.verify_part(part))
             .inspect_err(|_| self.compare_header(context, &header, Relevance::Unplayable))?;
         self.accept_header(context, index, &header)?;
@@ -506,7 +512,7 @@ impl Session {
         index: usize,
         header: SignedHeader,
     ) -> Result<(), Rejection> {
-        let header = self.authenticator.verify_header(header)?;
+        let header = self.authenticator.verify_header(header, &self.timeline)?;
         self.accept_header(context, index, &header)
     }
 

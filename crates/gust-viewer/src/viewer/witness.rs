@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use gust_log::{ConflictProof, SignedHeader, VerifiedHeader};
+use gust_log::{ConflictProof, Position, SignedHeader, VerifiedHeader};
 use gust_wire::{
     CHECKPOINT_INTERVAL, ChainEnds, ConnectionId, Instant, LiveMessage, MAX_CHAIN_END_COUNT, Now,
     is_checkpoint,
@@ -53,15 +53,24 @@ impl Witness {
         }
     }
 
+    /// Returns the earlier headers that could equal, or conflict with, one at `position`.
+    pub fn iter_neighbours<'a>(
+        &'a self,
+        position: Position,
+        timeline: &'a Timeline,
+    ) -> impl Iterator<Item = &'a VerifiedHeader> {
+        let history = self.history.iter();
+        (timeline.window.iter_neighbours(position))
+            .chain(history.flat_map(move |history| history.iter_neighbours(position)))
+    }
+
     /// Returns the proof of a conflict between `header` and an earlier one that is revoked last.
     pub fn find_conflict(
         &self,
         header: &VerifiedHeader,
         timeline: &Timeline,
     ) -> Option<ConflictProof> {
-        let history = self.history.iter();
-        (timeline.window.iter_neighbours(header.position))
-            .chain(history.flat_map(|history| history.iter_neighbours(header.position)))
+        self.iter_neighbours(header.position, timeline)
             .filter_map(|known| ConflictProof::from_headers(known, header))
             .max_by_key(ConflictProof::lower_serial)
     }

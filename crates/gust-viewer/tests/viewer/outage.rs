@@ -149,3 +149,19 @@ fn many_chain_ends_cost_each_link_one_message_per_round() {
         );
     }
 }
+
+#[test]
+fn viewer_that_loses_its_other_links_after_one_redial_dials_again_within_2_seconds() {
+    let mut harness = Harness::start_live(|config| config.is_pinned = true);
+    harness.kill_relay(4);
+    harness.relays[4].is_frozen = false;
+    harness.dialled.clear();
+    while harness.dialled.is_empty() {
+        harness.run_for(10);
+    }
+    harness.run_for(500);
+    (0..5).for_each(|index| harness.kill_relay(index));
+    harness.dialled.clear();
+    harness.run_for(2000);
+    assert!(!harness.dialled.is_empty());
+}
