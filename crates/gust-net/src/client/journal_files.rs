@@ -70,6 +70,8 @@ impl JournalWriter {
             _ => (self.create_file()?, 0),
         };
         file.write_all(&bytes)?;
+        // The spool removes the segment later, and nothing else can then vouch for it.
+        file.sync_data()?;
         self.file = Some((file, entry_count + 1));
         Ok(())
     }
@@ -90,6 +92,7 @@ impl JournalWriter {
             .map_or(0, |(number, _)| number.saturating_add(1));
         let mut file = File::create_new(self.directory.join(format!("{number:010}.journal")))?;
         file.write_all(&[&MAGIC[..], &[VERSION]].concat())?;
+        OsFileSystem.sync_path(&self.directory)?;
         Ok(file)
     }
 }

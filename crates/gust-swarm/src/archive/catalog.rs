@@ -4,16 +4,19 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use gust_log::{
-    CLOCK_TOLERANCE_SECONDS, ChannelId, ConflictProof, Part, Position, Rejection, SignedHeader,
-    Statement, is_conflict,
+    CLOCK_TOLERANCE_SECONDS, ChannelId, ConflictProof, Part, Rejection, SignedHeader, Statement,
+    is_conflict,
 };
-use gust_wire::{ConnectionId, Digest, Instant, Now, SegmentId, ShardSummary, compute_digest};
+use gust_wire::{
+    ConnectionId, Digest, Instant, Now, SegmentId, Shard, ShardSummary, compute_digest,
+};
 
 use super::disk::{
     DiskError, DiskRequest, DiskResponse, Location, Recovered, StoredSegment, measure_part,
 };
 use super::disk_queue::{DiskClass, DiskQueue};
 use super::index::{Entry, Index, Redundancy, has_variant_capacity};
+use super::markers::{self, Markers};
 use super::reads::{PendingRead, ReadPurpose, Reads};
 use super::settings::{ArchiveSettings, MAX_BUFFERED_BYTES};
 use super::statements::{self, Statements};
@@ -37,6 +40,7 @@ pub struct Catalog {
     statements: Statements,
     disk: DiskQueue,
     reads: Reads,
+    markers: Markers,
     writes: BTreeMap<u64, PendingWrite>,
     next_token: u64,
     queued_bytes: u64,
@@ -100,6 +104,7 @@ impl Catalog {
             statements: Statements::new(recovered.statements),
             disk: DiskQueue::default(),
             reads: Reads::default(),
+            markers: Markers::default(),
             writes: BTreeMap::new(),
             next_token: 0,
             queued_bytes: 0,
@@ -202,9 +207,23 @@ impl Catalog {
         is_due
     }
 
+    /// Applies and stores the marker of a spread block.
+    pub fn write_marker(&mut self, now: Instant, marker: Shard) {
+        self.mark_spread(now, &marker.to_summary());
+        let request = self
+            .markers
+            .start_write(marker, self.read_retention_clock(now));
+        self.request_disk(DiskClass::Background, request);
+    }
+
+    pub fn recover_marker(&mut self, now: Instant, marker: &ShardSummary, location: Location) {
+        self.mark_spread(now, marker);
+        self.markers.insert_marker(marker, location);
+    }
+
     /// Ends the repair of the segments in `block`. Surplus copies still serve recent rewinds for a while.
-    pub fn mark_spread(&mut self, now: Instant, block: &ShardSummary, is_surplus: bool) {
-        let redundancy = match is_surplus {
+    fn mark_spread(&mut self, now: Instant, block: &ShardSummary) {
+        let redundancy = match markers::is_surplus(block) {
             true => Redundancy::Surplus(now + self.settings.expiry_interval() / 3),
             false => Redundancy::Shards,
         };
@@ -378,12 +397,20 @@ impl Catalog {
 
     /// Returns whether only a read can show that no stored header conflicts with `header`.
     pub fn needs_comparison(&self, header: &SignedHeader) -> bool {
-        self.iter_possible_rivals(header).next().is_some()
+        (self.iter_possible_rivals(header).next().is_some()
+            || self.iter_released_rivals(header).next().is_some())
             && !self.header_digests.contains(&compute_digest(header))
     }
 
     /// Compares `header` with the stored segments of its sequence. Returns false if a read exceeds a limit.
     pub fn compare_header(&mut self, header: &SignedHeader) -> bool {
+        for location in Vec::from_iter(self.iter_released_rivals(header)) {
+            match self.markers.start_read(location, header) {
+                Ok(Some(request)) => self.request_disk(DiskClass::Background, request),
+                Ok(None) => {}
+                Err(()) => return false,
+            }
+        }
         let entries: Vec<_> = self.iter_possible_rivals(header).collect();
         entries.into_iter().all(|entry| {
             self.try_read_segment(
@@ -402,8 +429,18 @@ impl Catalog {
                 self.handle_statement_written(now.instant, token, result.ok())
             }
             DiskResponse::Read { token, result } => self.handle_read(token, result),
-            DiskResponse::ShardWritten { .. } | DiskResponse::ShardRead { .. } => {}
+            DiskResponse::ShardWritten { token, result } => {
+                self.markers.finish_write(token, result.ok())
+            }
+            DiskResponse::ShardRead { token, result } => {
+                let (headers, proof) = self.markers.finish_read(token, result.ok());
+                for header in &headers {
+                    self.header_digests.insert(compute_digest(header));
+                }
+                self.events.extend(proof.map(CatalogEvent::Conflict));
+            }
             DiskResponse::Expired { last_file } => {
+                self.markers.expire_files(last_file);
                 for channel in self.index.list_channels() {
                     self.index
                         .remove_entries(channel, |entry| entry.location.file <= last_file);
@@ -585,15 +622,28 @@ impl Catalog {
     }
 
     fn iter_possible_rivals(&self, header: &SignedHeader) -> impl Iterator<Item = Entry> {
-        let Position { sequence, part } = header.position;
         let variants = self
             .index
-            .get_variants(header.channel, sequence)
+            .get_variants(header.channel, header.position.sequence);
+        variants
             .iter()
-            .copied();
-        variants.filter(move |Entry { id, .. }| {
-            (id.is_complete || part <= id.last_part) && id.last_hash != header.hash()
-        })
+            .copied()
+            .filter(|entry| may_conflict(entry.id, header))
+    }
+
+    /// Returns the markers that hold the headers of such segments, once those are released.
+    fn iter_released_rivals(&self, header: &SignedHeader) -> impl Iterator<Item = Location> {
+        let variants = self
+            .markers
+            .iter_variants(header.channel, header.position.sequence);
+        let is_released = |id: SegmentId| {
+            self.index
+                .find_entry(header.channel, id.sequence, id.last_hash)
+                .is_none()
+        };
+        variants
+            .filter(move |&(id, _)| may_conflict(id, header) && is_released(id))
+            .map(|(_, location)| location)
     }
 
     fn load_heads(&mut self, channel: ChannelId) {
@@ -623,6 +673,10 @@ impl Catalog {
         let age = Duration::from_secs((now.unix_ms / 1000).saturating_sub(sequence));
         now.instant + self.settings.retention.saturating_sub(age)
     }
+}
+
+fn may_conflict(id: SegmentId, header: &SignedHeader) -> bool {
+    (id.is_complete || header.position.part <= id.last_part) && id.last_hash != header.hash()
 }
 
 /// Returns whether a segment with `sequence` is past the time in which it should have been saved.

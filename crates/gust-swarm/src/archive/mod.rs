@@ -12,6 +12,7 @@ mod environment;
 mod index;
 mod inventory;
 mod listing;
+mod markers;
 #[cfg(any(test, feature = "fixtures"))]
 mod memory_store;
 mod placement;
@@ -45,7 +46,7 @@ use self::reads::ReadPurpose;
 use self::serve::Get;
 use self::settings::TICK_INTERVAL;
 pub use self::settings::{ArchiveSettings, ArchiveStats, DEFAULT_RETENTION};
-use self::shards::{SegmentRequest, ShardEntry, ShardIndex, Shards, parse_marker};
+use self::shards::{SegmentRequest, ShardEntry, ShardIndex, Shards};
 use crate::ChannelPolicy;
 
 /// The storage state machine of one relay.
@@ -83,8 +84,8 @@ impl Archive {
         let shards = std::mem::take(&mut recovered.shards);
         let mut catalog = Catalog::new(settings.clone(), recovered, now);
         for (summary, location) in shards {
-            if let Some(is_surplus) = parse_marker(&summary) {
-                catalog.mark_spread(now.instant, &summary, is_surplus);
+            if markers::is_marker(&summary) {
+                catalog.recover_marker(now.instant, &summary, location);
                 continue;
             }
             shard_index.insert_entry(ShardEntry {
@@ -104,7 +105,7 @@ impl Archive {
                 repairs: repair::Repairs::new(settings.repair_bytes_per_second),
                 proxy: Default::default(),
                 accepted_peers: FxHashMap::default(),
-                shards: Shards::new(now.instant, &settings),
+                shards: Shards::new(&settings),
             },
             rng: fastrand::Rng::with_seed(settings.seed),
             stats: ArchiveStats::default(),
@@ -518,7 +519,7 @@ impl Protocols {
                     .send_segment(environment, connection, request, token, parts),
                 ReadPurpose::PrepareAudit(audit) => {
                     self.replication
-                        .start_round(environment, channel, audit, &parts)
+                        .start_round(environment, channel, Some(audit), &parts)
                 }
                 ReadPurpose::AnswerAudit { connection, nonce } => {
                     repair::answer_audit(environment, connection, channel, nonce, &parts)

@@ -162,11 +162,13 @@ impl Replication {
             self.channels.remove(&channel);
         }
         let offered: Vec<_> = select_offered(entries, environment.now.instant).collect();
-        if environment
+        if !environment
             .placement
             .is_permitted(environment.control, channel)
-            && let Some(&entry) = environment.rng.choice(offered)
         {
+            return;
+        }
+        if let Some(&entry) = environment.rng.choice(offered) {
             let audit = Audit {
                 sequence: entry.id.sequence,
                 last_hash: entry.id.last_hash,
@@ -178,6 +180,9 @@ impl Replication {
                 entry,
                 ReadPurpose::PrepareAudit(audit),
             );
+        } else {
+            // The statements of spread segments still need their copies.
+            self.start_round(environment, channel, None, &[]);
         }
     }
 
@@ -186,7 +191,7 @@ impl Replication {
         &mut self,
         environment: &mut Environment,
         channel: ChannelId,
-        audit: Audit,
+        audit: Option<Audit>,
         parts: &[Part],
     ) {
         let (now, floor) = (
@@ -208,7 +213,7 @@ impl Replication {
             && state.round.is_none()
             && !blocks.is_empty()
         {
-            let audit = Some(audit).filter(|_| !parts.is_empty());
+            let audit = audit.filter(|_| !parts.is_empty());
             let expected_audit_hash = audit.map(|audit| compute_audit_hash(audit.nonce, parts));
             state.round = Some(Box::new(Round {
                 offer: Offer {

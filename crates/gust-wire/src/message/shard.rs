@@ -4,8 +4,8 @@ use gust_log::{ChannelId, Delegated, Hash, Signed};
 
 use crate::{BlockManifest, Shard, ShardReceipt};
 
-/// Most shards in one `Listing`.
-pub const MAX_SHARD_LISTING_LENGTH: usize = 256;
+/// Most blocks in one `List`.
+pub const MAX_SHARD_LISTING_LENGTH: usize = 32;
 
 define_messages! {
     pub enum ShardMessage {
@@ -20,10 +20,10 @@ define_messages! {
         Get { channel: ChannelId, block: Hash } = 3,
         /// Answers `Get`, without a shard if the relay cannot supply one.
         Data { block: Hash, shard: Option<Box<Shard>> } = 4,
-        /// Between relays: asks for the shards whose blocks start at `first_sequence` or later.
-        List { channel: ChannelId, first_sequence: u64 } = 5,
-        /// Answers `List` with the block and index of the first such shards.
-        Listing { channel: ChannelId, shards: Vec<(Hash, u8)> } = 6,
+        /// Between relays: asks which shard the receiver holds of each block, named by first sequence and hash.
+        List { channel: ChannelId, blocks: Vec<(u64, Hash)> } = 5,
+        /// Answers `List` in the same order, and says whether the relay would store another shard.
+        Listing { channel: ChannelId, indices: Vec<Option<u8>>, has_capacity: bool } = 6,
         /// To the relays with plain copies, from whoever has the receipts: the proof that a block is spread.
         Release { manifest: Delegated<BlockManifest>, receipts: Vec<Signed<ShardReceipt>> } = 7,
     }

@@ -1,46 +1,64 @@
-//! Repair: now and then a holder lists a channel's shards on all other holders, and replaces lost ones.
+//! Repair: a channel's holders take turns to ask its first ranks for a sample of its blocks. If one
+//! lacks too many shards, the holder goes through all blocks and replaces the lost ones.
 //!
-//! Each of a channel's holders does so at its own times and believes no other, so one honest holder
-//! is enough.
+//! A shard beyond those ranks counts as lost, so shards also follow a growing roster. No holder
+//! believes another, so one honest holder is enough.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use gust_log::{Advertisement, ChannelId, Hash};
 use gust_wire::{
     Block, ConnectionId, DATA_SHARD_COUNT, Instant, MAX_MISSING_SHARD_COUNT,
-    MAX_SHARD_LISTING_LENGTH, SHARD_COUNT, ShardMessage,
+    MAX_SHARD_LISTING_LENGTH, SHARD_CANDIDATE_COUNT, SHARD_COUNT, Shard, ShardMessage,
 };
 
 use super::links::{Links, list_candidates};
 use crate::WorkClass;
 use crate::archive::environment::Environment;
+use crate::archive::settings::{REPLICA_TIMEOUT, ROUND_INTERVAL};
 
-/// Audits of one channel by one holder within the retention. All its holders together then list each
-/// block every few minutes.
-const AUDITS_PER_RETENTION: u32 = 6;
-const LISTING_TIMEOUT: Duration = Duration::from_secs(4);
-/// A relay's stores of younger blocks may still be under way. Short retentions scale it down.
-const MIN_AGE: Duration = Duration::from_secs(120);
+/// The shards of a block whose last segment is younger may still be on their way.
+const MIN_AGE: Duration = Duration::from_secs(40);
+/// Blocks in the first request of an audit. A lost disk affects all that precede it.
+const SAMPLE_LENGTH: usize = 4;
+/// Channels that one relay audits at once, and blocks that it repairs at once.
+const MAX_AUDIT_COUNT: usize = 32;
+const MAX_REPAIR_COUNT: usize = 4;
 /// A handshake and a listing, in operations of the budget.
 const OPERATIONS_PER_RELAY: u64 = 10;
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Auditor {
-    interval: Duration,
-    audited_at: Instant,
-    audit: Option<Audit>,
-    /// The blocks that the latest audit found short, with a recipient for each lost shard.
-    repairs: Vec<Repair>,
+    /// The Unix time of the latest tick.
+    ticked_at_seconds: u64,
+    audits: BTreeMap<ChannelId, Audit>,
+    repairs: VecDeque<Repair>,
+}
+
+#[derive(Debug, Default)]
+struct Audit {
+    /// The first sequence and the hash of the blocks that remain to be asked for.
+    blocks: Vec<(u64, Hash)>,
+    /// The sample showed a loss, so `blocks` covers the whole channel.
+    is_exhaustive: bool,
+    query: Option<Query>,
 }
 
 #[derive(Debug)]
-struct Audit {
-    channel: ChannelId,
-    first_sequence: u64,
-    pending: BTreeMap<ConnectionId, Advertisement>,
-    listings: Vec<(Advertisement, BTreeMap<Hash, u8>)>,
+struct Query {
+    blocks: Vec<(u64, Hash)>,
+    /// The candidates in order, each with its answer.
+    relays: Vec<(Advertisement, Option<Answer>)>,
+    /// The index in `relays` of each that owes an answer.
+    pending: BTreeMap<ConnectionId, usize>,
     deadline: Instant,
+}
+
+#[derive(Debug)]
+struct Answer {
+    indices: Vec<Option<u8>>,
+    has_capacity: bool,
 }
 
 #[derive(Debug)]
@@ -48,80 +66,55 @@ struct Repair {
     channel: ChannelId,
     block: Hash,
     lost_indices: Vec<u8>,
-    /// The relays that answered and hold no shard of the block.
+    /// The relays that hold no shard of the block and can take one.
     recipients: Vec<Advertisement>,
 }
 
 impl Auditor {
-    pub fn new(now: Instant, retention: Duration) -> Self {
-        Self {
-            interval: retention / AUDITS_PER_RETENTION,
-            audited_at: now,
-            audit: None,
-            repairs: Vec::new(),
-        }
-    }
-
     pub fn is_awaiting(&self, connection: ConnectionId) -> bool {
-        self.audit
-            .iter()
-            .any(|audit| audit.pending.contains_key(&connection))
+        let mut queries = self.audits.values().flat_map(|audit| &audit.query);
+        queries.any(|query| query.pending.contains_key(&connection))
     }
 
-    /// Audits a random channel, on average once per interval each, unless a repair is in progress.
+    /// Starts to audit the channels in which it is this relay's turn, and advances the other audits.
     pub fn handle_tick(&mut self, environment: &mut Environment, links: &mut Links) {
-        let now = environment.now.instant;
-        if let Some(audit) = self
-            .audit
-            .take_if(|audit| audit.pending.is_empty() || now >= audit.deadline)
-        {
-            self.repairs = audit.plan_repairs(environment, MIN_AGE.min(self.interval));
+        let (now, now_seconds) = (environment.now.instant, environment.now.unix_ms / 1000);
+        let previous_seconds = std::mem::replace(&mut self.ticked_at_seconds, now_seconds);
+        // A relay that is late itself would take the others for lost.
+        if environment.budgets.is_recovering(now) {
+            return self.audits.clear();
         }
-        let elapsed = now - std::mem::replace(&mut self.audited_at, now);
-        let channels = environment.shards.list_channels();
-        let is_due = environment.rng.f64() * self.interval.as_secs_f64()
-            < elapsed.as_secs_f64() * channels.len() as f64;
-        let is_idle =
-            self.audit.is_none() && self.repairs.is_empty() && !environment.budgets.is_late(now);
-        let Some(channel) = environment
-            .rng
-            .choice(channels)
-            .filter(|_| is_due && is_idle)
-        else {
-            return;
-        };
-        let candidates = list_candidates(environment, channel);
-        if !environment.budgets.try_acquire(
-            now,
-            WorkClass::Repair,
-            OPERATIONS_PER_RELAY * candidates.len() as u64,
-        ) {
-            return;
+        for channel in environment.shards.list_channels() {
+            if self.audits.len() < MAX_AUDIT_COUNT
+                && is_turn(environment, channel, previous_seconds)
+            {
+                self.audits.entry(channel).or_insert_with(|| {
+                    let mut blocks = list_blocks(environment, channel);
+                    blocks.drain(..blocks.len().saturating_sub(SAMPLE_LENGTH));
+                    Audit {
+                        blocks,
+                        ..Audit::default()
+                    }
+                });
+            }
         }
-        let pages = environment
-            .shards
-            .get_entries(channel, 0)
-            .chunks(MAX_SHARD_LISTING_LENGTH / 2);
-        let first_sequence = environment
-            .rng
-            .choice(pages)
-            .map_or(0, |page| page[0].first_sequence());
-        let request = ShardMessage::List {
-            channel,
-            first_sequence,
-        };
-        let pending = candidates.into_iter().map(|relay| {
-            (
-                links.send_message(environment, &relay, request.clone()),
-                relay,
-            )
-        });
-        self.audit = Some(Audit {
-            channel,
-            first_sequence,
-            pending: pending.collect(),
-            listings: Vec::new(),
-            deadline: now + LISTING_TIMEOUT,
+        self.audits.retain(|&channel, audit| {
+            if let Some(query) = audit
+                .query
+                .take_if(|query| query.pending.is_empty() || now >= query.deadline)
+            {
+                let repairs = query.plan_repairs(environment, channel);
+                if !repairs.is_empty() && !std::mem::replace(&mut audit.is_exhaustive, true) {
+                    audit.blocks = list_blocks(environment, channel);
+                }
+                self.repairs.extend(repairs);
+            }
+            // Each page is listed just before its repair, so several holders share the work.
+            let is_repairing = self.repairs.iter().any(|repair| repair.channel == channel);
+            if audit.query.is_none() && !is_repairing && !audit.blocks.is_empty() {
+                audit.query = Query::start(environment, links, channel, &mut audit.blocks);
+            }
+            audit.query.is_some() || !audit.blocks.is_empty()
         });
     }
 
@@ -129,98 +122,170 @@ impl Auditor {
         &mut self,
         connection: ConnectionId,
         channel: ChannelId,
-        shards: Vec<(Hash, u8)>,
+        indices: Vec<Option<u8>>,
+        has_capacity: bool,
     ) {
-        if let Some(audit) = self.audit.as_mut().filter(|audit| audit.channel == channel)
-            && let Some(relay) = audit.pending.remove(&connection)
+        if let Some(query) = self
+            .audits
+            .get_mut(&channel)
+            .and_then(|audit| audit.query.as_mut())
+            && indices.len() == query.blocks.len()
+            && let Some(index) = query.pending.remove(&connection)
         {
-            let shards = shards.into_iter().take(MAX_SHARD_LISTING_LENGTH);
-            audit.listings.push((relay, shards.collect()));
+            query.relays[index].1 = Some(Answer {
+                indices,
+                has_capacity,
+            });
         }
     }
 
     pub fn remove_connection(&mut self, connection: ConnectionId) {
-        if let Some(audit) = &mut self.audit {
-            audit.pending.remove(&connection);
+        for query in self.audits.values_mut().flat_map(|audit| &mut audit.query) {
+            query.pending.remove(&connection);
         }
     }
 
-    /// Returns the block that is repaired next.
-    pub fn next_repair(&self) -> Option<(ChannelId, Hash)> {
-        self.repairs
-            .last()
+    /// Returns the blocks that are repaired next.
+    pub fn list_repairs(&self) -> Vec<(ChannelId, Hash)> {
+        let repairs = self.repairs.iter().take(MAX_REPAIR_COUNT);
+        repairs
             .map(|repair| (repair.channel, repair.block))
+            .collect()
     }
 
-    /// Sends the lost shards of that block, if it was restored. Each goes to its own holder if that
+    /// Sends the lost shards of block `hash`, if it was restored. Each goes to its own holder if that
     /// can take it.
     pub fn finish_repair(
         &mut self,
         environment: &mut Environment,
         links: &mut Links,
+        hash: Hash,
         block: Option<Block>,
     ) {
-        let Some(mut repair) = self.repairs.pop() else {
+        let index = self.repairs.iter().position(|repair| repair.block == hash);
+        let Some(mut repair) = index.and_then(|index| self.repairs.remove(index)) else {
             return;
         };
         let mut shards = block
             .and_then(|block| block.to_shards())
             .unwrap_or_default();
         shards.retain(|shard| repair.lost_indices.contains(&shard.index));
-        let find_holder = |recipients: &[Advertisement], shard: &gust_wire::Shard| {
+        let find_holder = |recipients: &[Advertisement], shard: &Shard| {
             let holder = shard.manifest.holders[usize::from(shard.index)];
             recipients.iter().position(|relay| relay.id() == holder)
         };
         shards.sort_by_key(|shard| find_holder(&repair.recipients, shard).is_none());
+        // Holders that repair one block at the same time choose alike, and those of a later cycle do not.
+        let cycle = environment.now.unix_ms / 1000 / ROUND_INTERVAL.as_secs() / SHARD_COUNT as u64;
+        let mut rng = fastrand::Rng::with_seed(cycle << 8 | u64::from(hash.0[0]));
         for shard in shards.into_iter().take(repair.recipients.len()) {
             let index = find_holder(&repair.recipients, &shard)
-                .unwrap_or_else(|| environment.rng.usize(..repair.recipients.len()));
-            let relay = repair.recipients.swap_remove(index);
+                .unwrap_or_else(|| rng.usize(..repair.recipients.len()));
+            let relay = repair.recipients.remove(index);
             environment.stats.repaired_shard_count += 1;
             links.send_message(environment, &relay, ShardMessage::Put(Box::new(shard)));
         }
     }
 }
 
-impl Audit {
-    /// A relay that hears from under half of the holders is probably cut off itself, and plans nothing.
-    fn plan_repairs(self, environment: &Environment, min_age: Duration) -> Vec<Repair> {
-        let newest_sequence = (environment.now.unix_ms / 1000).saturating_sub(min_age.as_secs());
-        let retained = environment.catalog.compute_retained_from(environment.now)..=newest_sequence;
-        let entries = environment
-            .shards
-            .get_entries(self.channel, self.first_sequence)
-            .iter();
-        let summaries = entries
-            .take(MAX_SHARD_LISTING_LENGTH / 2)
-            .map(|entry| &entry.summary);
-        let repairs = summaries.filter_map(|summary| {
-            let claims = self
-                .listings
-                .iter()
-                .filter_map(|(_, shards)| shards.get(&summary.block));
-            let held: BTreeSet<_> = claims.copied().chain([summary.index]).collect();
+impl Query {
+    /// Asks for the last page of `blocks`, if the background budget allows it.
+    fn start(
+        environment: &mut Environment,
+        links: &mut Links,
+        channel: ChannelId,
+        blocks: &mut Vec<(u64, Hash)>,
+    ) -> Option<Self> {
+        let (now, candidates) = (
+            environment.now.instant,
+            list_candidates(environment, channel),
+        );
+        let operation_count = OPERATIONS_PER_RELAY * candidates.len() as u64;
+        if !environment
+            .budgets
+            .try_acquire(now, WorkClass::Repair, operation_count)
+        {
+            return None;
+        }
+        let blocks = blocks.split_off(blocks.len().saturating_sub(MAX_SHARD_LISTING_LENGTH));
+        let send_request = |(index, relay)| {
+            let request = ShardMessage::List {
+                channel,
+                blocks: blocks.clone(),
+            };
+            (links.send_message(environment, relay, request), index)
+        };
+        Some(Self {
+            pending: candidates.iter().enumerate().map(send_request).collect(),
+            relays: candidates.into_iter().map(|relay| (relay, None)).collect(),
+            blocks,
+            deadline: now + REPLICA_TIMEOUT / 2,
+        })
+    }
+
+    fn plan_repairs(self, environment: &Environment, channel: ChannelId) -> Vec<Repair> {
+        let answers = self
+            .relays
+            .iter()
+            .filter_map(|(relay, answer)| Some((relay, answer.as_ref()?)));
+        let is_candidate = self.relays.len() < SHARD_CANDIDATE_COUNT;
+        let plan_repair = |(position, &(first_sequence, block)): (usize, &(u64, Hash))| {
+            let own_index = environment
+                .shards
+                .find_index(channel, first_sequence, block)?;
+            let claims = answers
+                .clone()
+                .filter_map(|(_, answer)| answer.indices[position]);
+            let held: BTreeSet<_> = claims.chain(is_candidate.then_some(own_index)).collect();
             let lost_indices: Vec<_> = (0..SHARD_COUNT as u8)
                 .filter(|index| !held.contains(index))
                 .collect();
-            let lacking = self
-                .listings
-                .iter()
-                .filter(|(_, shards)| !shards.contains_key(&summary.block));
+            let lacking = answers
+                .clone()
+                .filter(|(_, answer)| answer.has_capacity && answer.indices[position].is_none());
             let recipients: Vec<_> = lacking.map(|(relay, _)| relay.clone()).collect();
-            let is_due = (MAX_MISSING_SHARD_COUNT + 1..=SHARD_COUNT - DATA_SHARD_COUNT)
-                .contains(&lost_indices.len())
-                && !recipients.is_empty()
-                && retained.contains(summary.content.sequences().end());
+            // A holder that has lost its rank knows that further shards may lie beyond the candidates.
+            let is_due = lost_indices.len() > MAX_MISSING_SHARD_COUNT
+                && (held.len() >= DATA_SHARD_COUNT || !is_candidate)
+                && !recipients.is_empty();
             is_due.then_some(Repair {
-                channel: self.channel,
-                block: summary.block,
+                channel,
+                block,
                 lost_indices,
                 recipients,
             })
-        });
-        repairs
-            .filter(|_| self.listings.len() >= SHARD_COUNT / 2)
-            .collect()
+        };
+        // A relay that hears from under half of the holders is probably cut off itself.
+        let blocks = self
+            .blocks
+            .iter()
+            .filter(|_| answers.clone().count() >= SHARD_COUNT / 2);
+        blocks.enumerate().filter_map(plan_repair).collect()
     }
+}
+
+/// Returns whether this relay's turn has begun since `previous_seconds`. Each round belongs to the
+/// holder of one shard index, and the channels' rounds are out of phase.
+fn is_turn(environment: &Environment, channel: ChannelId, previous_seconds: u64) -> bool {
+    let phase = u64::from(channel.0[0]);
+    let [previous_round, round] = [previous_seconds, environment.now.unix_ms / 1000]
+        .map(|seconds| (seconds + phase) / ROUND_INTERVAL.as_secs());
+    let oldest = environment.shards.get_entries(channel, 0).first();
+    round != previous_round
+        && oldest.is_some_and(|entry| u64::from(entry.summary.index) == round % SHARD_COUNT as u64)
+}
+
+/// Returns the blocks that are worth a repair, in random order except that the oldest is last.
+fn list_blocks(environment: &mut Environment, channel: ChannelId) -> Vec<(u64, Hash)> {
+    let newest_sequence = (environment.now.unix_ms / 1000).saturating_sub(MIN_AGE.as_secs());
+    let retained = environment.catalog.compute_retained_from(environment.now)..=newest_sequence;
+    let entries = environment.shards.get_entries(channel, 0).iter().rev();
+    let mut blocks: Vec<_> = entries
+        .filter(|entry| retained.contains(entry.summary.content.sequences().end()))
+        .map(|entry| (entry.first_sequence(), entry.summary.block))
+        .collect();
+    if let Some((_, others)) = blocks.split_last_mut() {
+        environment.rng.shuffle(others);
+    }
+    blocks
 }

@@ -59,6 +59,10 @@ impl BlockReader {
         self.segments.iter().all(Option::is_some)
     }
 
+    pub fn iter_parts(&self) -> impl Iterator<Item = &Part> {
+        self.segments.iter().flatten().flatten()
+    }
+
     /// Returns the block, unless the manifest describes other lengths.
     pub fn to_block(&self) -> Option<Block> {
         let segments: Vec<_> = self.segments.iter().flatten().cloned().collect();

@@ -3,11 +3,15 @@
 use std::collections::BTreeMap;
 
 use gust_log::{CLOCK_TOLERANCE_SECONDS, ChannelId, Delegated, Hash, Rejection, SecretKey, Signed};
-use gust_wire::{BlockManifest, ConnectionId, Shard, ShardMessage, ShardReceipt, ShardSummary};
+use gust_wire::{
+    BlockManifest, ConnectionId, Instant, SHARD_COUNT, Shard, ShardMessage, ShardReceipt,
+    ShardSummary,
+};
 
 use super::index::ShardEntry;
 use crate::archive::disk_queue::DiskClass;
 use crate::archive::environment::Environment;
+use crate::archive::settings::ROUND_INTERVAL;
 use crate::archive::{DiskError, DiskRequest, Location};
 
 /// Writes, and reads, that may wait for the disk: 50 MB of the largest shards.
@@ -29,6 +33,8 @@ pub struct Holder {
     writes: BTreeMap<u64, (ShardSummary, Option<ConnectionId>)>,
     reads: BTreeMap<u64, (Hash, Location, Reader)>,
     next_token: u64,
+    /// After a failed write: until when audits are told to send no shards.
+    full_until: Instant,
 }
 
 impl Holder {
@@ -38,7 +44,13 @@ impl Holder {
             writes: BTreeMap::new(),
             reads: BTreeMap::new(),
             next_token: 0,
+            full_until: Instant::default(),
         }
+    }
+
+    pub fn has_capacity(&self, environment: &Environment) -> bool {
+        environment.now.instant >= self.full_until
+            && environment.catalog.accepts_repair(environment.now.instant)
     }
 
     /// Starts to store `shard`. Returns the receipts if they do not have to wait for the disk.
@@ -134,6 +146,8 @@ impl Holder {
                 location,
                 is_recovered: false,
             });
+        } else {
+            self.full_until = environment.now.instant + ROUND_INTERVAL * SHARD_COUNT as u32;
         }
         Some((sender, block, receipts))
     }

@@ -64,6 +64,15 @@ impl ShardIndex {
         entries.rfind(|entry| entry.summary.block == block)
     }
 
+    /// Returns the index of this relay's shard of `block`, which starts at `first_sequence`.
+    pub fn find_index(&self, channel: ChannelId, first_sequence: u64, block: Hash) -> Option<u8> {
+        let entries = self.get_entries(channel, first_sequence).iter();
+        entries
+            .take_while(|entry| entry.first_sequence() == first_sequence)
+            .find(|entry| entry.summary.block == block)
+            .map(|entry| entry.summary.index)
+    }
+
     /// Returns the segments in the blocks of `channel`, in no particular order.
     pub fn iter_segments(&self, channel: ChannelId) -> impl Iterator<Item = SegmentId> + Clone {
         let entries = self.get_entries(channel, 0).iter();

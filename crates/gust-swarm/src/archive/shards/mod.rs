@@ -25,9 +25,9 @@ pub use self::index::{ShardEntry, ShardIndex};
 use self::links::Links;
 use self::rebuild::{Progress, Rebuilder};
 use self::release::Releaser;
-pub use self::release::parse_marker;
 use self::spread::Spreader;
 use super::environment::Environment;
+use super::markers::FIRST_MARKER_TOKEN;
 use super::{ArchiveSettings, DiskResponse};
 use crate::WorkClass;
 
@@ -61,7 +61,7 @@ pub struct Shards {
 }
 
 impl Shards {
-    pub fn new(now: Instant, settings: &ArchiveSettings) -> Self {
+    pub fn new(settings: &ArchiveSettings) -> Self {
         Self {
             links: Links::default(),
             holder: Holder::new(settings.key.clone()),
@@ -69,7 +69,7 @@ impl Shards {
             releaser: Releaser::default(),
             next_read_token: 0,
             rebuilder: Rebuilder::default(),
-            auditor: Auditor::new(now, settings.retention),
+            auditor: Auditor::default(),
             requests: Vec::new(),
             has_changed: false,
         }
@@ -114,8 +114,12 @@ impl Shards {
                     .get_entries(manifest.channel)
                     .is_empty()
                 {
-                    self.releaser
-                        .handle_report(environment.now.instant, manifest, receipts)
+                    self.releaser.handle_report(
+                        environment.now.instant,
+                        Some(connection),
+                        manifest,
+                        receipts,
+                    )
                 }
             }
             ShardMessage::Put(shard) => {
@@ -143,26 +147,27 @@ impl Shards {
                 self.rebuilder
                     .handle_shard(environment, Some(connection), block, shard)?
             }
-            ShardMessage::List {
-                channel,
-                first_sequence,
-            } if is_readable(channel) => {
-                let entries = environment
-                    .shards
-                    .get_entries(channel, first_sequence)
-                    .iter();
-                let shards = entries
-                    .take(MAX_SHARD_LISTING_LENGTH)
-                    .map(|entry| (entry.summary.block, entry.summary.index))
-                    .collect();
-                environment
-                    .outbox
-                    .send_control(connection, ShardMessage::Listing { channel, shards });
+            ShardMessage::List { channel, blocks } if is_readable(channel) => {
+                let blocks = blocks.into_iter().take(MAX_SHARD_LISTING_LENGTH);
+                let listing = ShardMessage::Listing {
+                    channel,
+                    indices: blocks
+                        .map(|(sequence, block)| {
+                            environment.shards.find_index(channel, sequence, block)
+                        })
+                        .collect(),
+                    has_capacity: self.holder.has_capacity(environment),
+                };
+                environment.outbox.send_control(connection, listing);
             }
             ShardMessage::List { .. } => {}
-            ShardMessage::Listing { channel, shards } => {
-                self.auditor.handle_listing(connection, channel, shards)
-            }
+            ShardMessage::Listing {
+                channel,
+                indices,
+                has_capacity,
+            } => self
+                .auditor
+                .handle_listing(connection, channel, indices, has_capacity),
         }
         Ok(())
     }
@@ -192,6 +197,11 @@ impl Shards {
         response: DiskResponse,
     ) -> Option<DiskResponse> {
         match response {
+            DiskResponse::ShardWritten { token, .. } | DiskResponse::ShardRead { token, .. }
+                if token >= FIRST_MARKER_TOKEN =>
+            {
+                return Some(response);
+            }
             DiskResponse::ShardWritten { token, result } => {
                 let (sender, block, receipts) =
                     self.holder.handle_written(environment, token, result)?;
@@ -271,19 +281,20 @@ impl Shards {
                 _ => finished.push((request, Vec::new())),
             }
         }
-        while let Some(block) = self.auditor.next_repair() {
+        for (channel, hash) in self.auditor.list_repairs() {
             let block = match self.rebuilder.poll_block(
                 environment,
                 &mut self.holder,
-                block,
+                (channel, hash),
                 WorkClass::Repair,
             ) {
-                Progress::Pending => break,
+                Progress::Pending => continue,
                 Progress::Done(block) => Some(block),
                 Progress::Failed => None,
             };
             self.auditor
-                .finish_repair(environment, &mut self.links, block);
+                .finish_repair(environment, &mut self.links, hash, block);
+            self.has_changed = true;
         }
         // Sends the first requests of the jobs that have just started.
         self.rebuilder.advance_jobs(environment, &mut self.links);

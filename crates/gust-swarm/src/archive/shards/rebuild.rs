@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use gust_log::{Advertisement, ChannelId, ChannelVerifier, Hash, Part, Rejection};
+use gust_log::{Advertisement, ChannelId, ChannelVerifier, Hash, Part, Rejection, RelayId};
 use gust_wire::{
     Block, ConnectionId, DATA_SHARD_COUNT, Instant, MAX_BLOCK_LENGTH, SegmentDownload, SegmentId,
     Shard, ShardMessage,
@@ -40,6 +40,8 @@ struct Job {
     channel: ChannelId,
     shards: Vec<Shard>,
     unasked: VecDeque<Advertisement>,
+    /// This relay and the candidates.
+    known: Vec<RelayId>,
     /// When each awaited holder was asked. `None` is this relay's disk.
     pending: BTreeMap<Option<ConnectionId>, Instant>,
     deadline: Instant,
@@ -79,10 +81,13 @@ impl Rebuilder {
                 .try_acquire(now, class, measure_operations(MAX_BLOCK_LENGTH))
         {
             let is_reading = holder.read_shard(environment, channel, block, Reader::Rebuild);
+            let candidates = list_candidates(environment, channel);
+            let known = candidates.iter().map(|relay| relay.id());
             let job = Job {
                 channel,
                 shards: Vec::new(),
-                unasked: list_candidates(environment, channel).into(),
+                known: known.chain([environment.placement.own_id()]).collect(),
+                unasked: candidates.into(),
                 pending: is_reading.then_some((None, now)).into_iter().collect(),
                 deadline: now + REBUILD_TIMEOUT,
             };
@@ -135,6 +140,15 @@ impl Rebuilder {
             && job.shards.iter().all(|other| other.index != shard.index)
         {
             shard.verify(environment.control.network_id())?;
+            // The manifest's holders come first, since the roster may have outgrown their ranks.
+            if job.shards.is_empty() {
+                let roster = environment.control.records().roster();
+                let is_new = |holder: &&RelayId| !job.known.contains(holder);
+                let holders = shard.manifest.holders.iter().filter(is_new);
+                for relay in holders.filter_map(|&holder| roster.get(holder)) {
+                    job.unasked.push_front(relay.clone());
+                }
+            }
             job.shards.push(*shard);
         }
         Ok(())

@@ -6,34 +6,40 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use gust_log::{Delegated, HOME_COUNT, Part, Rejection, RelayId, Signed};
-use gust_wire::{Block, BlockManifest, Instant, SHARD_COUNT, Shard, ShardReceipt, ShardSummary};
+use gust_wire::{Block, BlockManifest, ConnectionId, Instant, SHARD_COUNT, ShardReceipt};
 
 use super::block_reader::BlockReader;
 use super::holder::is_acceptable;
 use super::links::list_candidates;
 use super::measure_operations;
 use crate::WorkClass;
-use crate::archive::DiskRequest;
-use crate::archive::disk_queue::DiskClass;
 use crate::archive::environment::Environment;
+use crate::archive::markers::create_marker;
 use crate::archive::settings::ROUND_INTERVAL;
 
 /// One plain copy stays, and another for each shard without a receipt. Beyond this all five stay.
 pub const MAX_UNCONFIRMED_COUNT: usize = 2;
 /// Blocks that wait to be compared: 20 MB.
 const MAX_QUEUE_LENGTH: usize = 4096;
-/// A marker is a shard record without data, with one of these indices. It outlasts a restart.
-const KEPT_MARKER_INDEX: u8 = SHARD_COUNT as u8;
-const SURPLUS_MARKER_INDEX: u8 = KEPT_MARKER_INDEX + 1;
+/// The share of one connection.
+const MAX_REPORTS_PER_SENDER: usize = MAX_QUEUE_LENGTH / 64;
 
 #[derive(Debug, Default)]
 pub struct Releaser {
-    /// Each with the time at which it is due.
-    queue: VecDeque<(Instant, Delegated<BlockManifest>, Vec<Signed<ShardReceipt>>)>,
+    queue: VecDeque<Report>,
     /// The block that is being compared, and whether this relay's copy is surplus.
     job: Option<(BlockReader, bool)>,
     /// The verified stripes of runs that have further ones.
     stripes: VecDeque<(Delegated<BlockManifest>, bool)>,
+}
+
+#[derive(Debug)]
+struct Report {
+    due_at: Instant,
+    /// `None` is this relay.
+    sender: Option<ConnectionId>,
+    manifest: Delegated<BlockManifest>,
+    receipts: Vec<Signed<ShardReceipt>>,
 }
 
 impl Releaser {
@@ -42,12 +48,25 @@ impl Releaser {
     pub fn handle_report(
         &mut self,
         now: Instant,
+        sender: Option<ConnectionId>,
         manifest: Delegated<BlockManifest>,
         receipts: Vec<Signed<ShardReceipt>>,
     ) {
-        if self.queue.len() < MAX_QUEUE_LENGTH && receipts.len() <= SHARD_COUNT {
-            self.queue
-                .push_back((now + ROUND_INTERVAL, manifest, receipts));
+        let queued = self
+            .queue
+            .iter()
+            .filter(|report| sender.is_some() && report.sender == sender);
+        if self.queue.len() < MAX_QUEUE_LENGTH
+            && queued.count() < MAX_REPORTS_PER_SENDER
+            && receipts.len() <= SHARD_COUNT
+        {
+            let due_at = now + ROUND_INTERVAL;
+            self.queue.push_back(Report {
+                due_at,
+                sender,
+                manifest,
+                receipts,
+            });
         }
     }
 
@@ -55,9 +74,9 @@ impl Releaser {
     pub fn advance_job(&mut self, environment: &mut Environment, next_token: &mut u64) {
         let now = environment.now.instant;
         while self.job.is_none()
-            && let Some((due_at, manifest, receipts)) =
-                self.queue.pop_front_if(|report| now >= report.0)
+            && let Some(report) = self.queue.pop_front_if(|report| now >= report.due_at)
         {
+            let manifest = report.manifest.clone();
             let Some(entries) = BlockReader::find_entries(environment, &manifest)
                 .filter(|entries| entries.iter().any(|entry| !entry.is_spread()))
                 .filter(|_| is_acceptable(environment, &manifest))
@@ -69,10 +88,10 @@ impl Releaser {
                 .budgets
                 .try_acquire(now, WorkClass::Repair, operation_count)
             {
-                return self.queue.push_front((due_at, manifest, receipts));
+                return self.queue.push_front(report);
             }
             if let Ok(unconfirmed_count @ ..=MAX_UNCONFIRMED_COUNT) =
-                count_unconfirmed(environment, &manifest, &receipts)
+                count_unconfirmed(environment, &manifest, &report.receipts)
             {
                 let is_surplus = !is_keeper(environment, &manifest, 1 + unconfirmed_count);
                 self.job = BlockReader::start_reads(environment, manifest, &entries, next_token)
@@ -107,28 +126,11 @@ impl Releaser {
         }
         let is_surplus = run.clone().all(|&(_, is_surplus)| is_surplus);
         self.stripes.retain(|(other, _)| !is_same_run(other));
-        let now = environment.now.instant;
-        let marker = Shard {
-            manifest,
-            index: KEPT_MARKER_INDEX + u8::from(is_surplus),
-            path: Vec::new(),
-            data: Default::default(),
-        };
-        let catalog = &mut *environment.catalog;
-        catalog.mark_spread(now, &marker.to_summary(), is_surplus);
-        // Nothing waits for the write. Without it, a restart only restores the plain copies.
-        let request = DiskRequest::WriteShard {
-            token: u64::MAX,
-            clock_seconds: catalog.read_retention_clock(now),
-            shard: Box::new(marker),
-        };
-        catalog.request_disk(DiskClass::Background, request);
+        let marker = create_marker(manifest, is_surplus, reader.iter_parts());
+        environment
+            .catalog
+            .write_marker(environment.now.instant, marker);
     }
-}
-
-/// Returns whether this relay's copy is surplus, or `None` if `summary` is not of a marker.
-pub fn parse_marker(summary: &ShardSummary) -> Option<bool> {
-    (summary.index >= KEPT_MARKER_INDEX).then_some(summary.index == SURPLUS_MARKER_INDEX)
 }
 
 /// Returns the number of shards that lack a valid receipt from a distinct, eligible holder.

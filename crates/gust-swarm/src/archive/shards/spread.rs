@@ -198,7 +198,7 @@ impl Spreader {
                         ShardMessage::Release { manifest, receipts },
                     );
                 }
-                releaser.handle_report(now, manifest, receipts.clone());
+                releaser.handle_report(now, None, manifest, receipts.clone());
             }
             environment
                 .outbox
