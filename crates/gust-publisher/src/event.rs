@@ -31,8 +31,8 @@ pub enum PublisherEvent {
     Spread {
         /// The segments.
         sequences: Vec<u64>,
-        /// The shards with a receipt. Any [`gust_wire::DATA_SHARD_COUNT`] rebuild the block.
-        receipt_count: usize,
+        /// The relays that gave a receipt for their shard. Any [`gust_wire::DATA_SHARD_COUNT`] rebuild the block.
+        holders: Vec<gust_log::RelayId>,
     },
     /// A segment left the spool without being saved.
     Abandoned {

@@ -22,6 +22,8 @@ pub enum Check {
     Fetch,
     /// P4: a cold client fetched a saved segment after one of its honest ackers was lost.
     FetchAfterLoss,
+    /// P4: a cold client fetched a saved segment that only its shards promised.
+    FetchFromShards,
     /// P4: a viewer rewound.
     Rewind,
     /// P6: a node stayed connected to a revocation until its deadline.
@@ -32,7 +34,7 @@ pub enum Check {
 
 impl Check {
     /// Every check, in report order.
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 12] = [
         Self::RevokedKey,
         Self::VouchedPlay,
         Self::RenditionSwitch,
@@ -41,6 +43,7 @@ impl Check {
         Self::RestartMemory,
         Self::Fetch,
         Self::FetchAfterLoss,
+        Self::FetchFromShards,
         Self::Rewind,
         Self::RevocationSpread,
         Self::StreamerGrowth,

@@ -433,6 +433,18 @@ impl Grouper {
                     .get_or_insert(time);
                 *saved_time = time.min(*saved_time);
             }
+            Record::Spread {
+                channel,
+                sequences,
+                holders,
+            } => {
+                let spread = Some((time, holders.into()));
+                for sequence in sequences {
+                    self.get_segment(channel, sequence)
+                        .spread
+                        .clone_from(&spread);
+                }
+            }
             Record::Fetch(fetch) => self.get_channel(fetch.channel).fetches.push((time, *fetch)),
             Record::Fault(fault) => self.add_fault(time, *fault),
             Record::StreamerTraffic { channel, bytes } => self

@@ -24,10 +24,13 @@ pub fn check_rewind(
     });
     let mut waits: Vec<_> = plays.chain([(info.join_time, first_sequence)]).collect();
     waits.sort_unstable();
-    summary.mark_exercised(
-        Check::Rewind,
-        path.covers(info.join_time..info.join_time + bound),
-    );
+    let has_path = path.covers(info.join_time..info.join_time + bound);
+    summary.mark_exercised(Check::Rewind, has_path);
+    if has_path {
+        summary
+            .rewind_start
+            .record(waits.get(1).map(|&(time, _)| time - info.join_time));
+    }
     for (index, &(start_time, sequence)) in waits.iter().enumerate() {
         let window = start_time..start_time + bound;
         let is_late = waits

@@ -15,6 +15,8 @@ use crate::{
 
 /// Saved segments survive the loss of this many relays at once.
 const TOLERATED_LOSS_COUNT: usize = 2;
+/// Shards that restore a segment.
+const DATA_SHARD_COUNT: usize = 8;
 /// Lost copies are rebuilt within this time, after which more relays may be lost.
 const REPAIR_TIME: Time = 30 * SECOND;
 
@@ -165,6 +167,10 @@ fn check_fetch(context: &Context, end_time: Time, fetch: &Fetch, summary: &mut S
     };
     summary.mark_exercised(Check::Fetch, true);
     summary.mark_exercised(Check::FetchAfterLoss, ackers.iter().any(is_lost));
+    let relays = &fetch.bootstrap_relays;
+    let has_copies = is_fetch_promised(context, fetch.site, relays, &ackers, window.clone());
+    let has_shards = is_rebuild_promised(context, fetch.site, relays, segment, window.clone());
+    summary.mark_exercised(Check::FetchFromShards, has_shards && !has_copies);
     let contains_sign = |payloads: Option<&Vec<Digest>>, predicate: &dyn Fn(&Sign) -> bool| {
         payloads.is_some_and(|payloads| {
             list_matching_chains(context, sequence, payloads)
@@ -234,15 +240,7 @@ fn check_fetch(context: &Context, end_time: Time, fetch: &Fetch, summary: &mut S
             .iter()
             .any(|rival| contains_sign(Some(rival), &is_saved));
     let is_wrong = fetch.result.is_ok() && !is_exact && !is_remaining_rival;
-    if is_wrong
-        || is_fetch_promised(
-            context,
-            fetch.site,
-            &fetch.bootstrap_relays,
-            &ackers,
-            window,
-        )
-    {
+    if is_wrong || has_copies || has_shards {
         summary.add_violation(violation);
     } else {
         summary
@@ -315,13 +313,48 @@ pub fn is_play_promised(
         .is_some_and(|time| retained.contains(&time))
         && (is_unrevoked
             || is_vouch_promised(context, viewer.site, header, &ackers, window.clone()))
-        && is_fetch_promised(
+        && (is_fetch_promised(
             context,
             viewer.site,
             &viewer.bootstrap_relays,
             &ackers,
+            window.clone(),
+        ) || is_rebuild_promised(
+            context,
+            viewer.site,
+            &viewer.bootstrap_relays,
+            segment,
             window,
-        )
+        ))
+}
+
+/// Returns whether enough honest holders of the segment's shards kept their disks and are reachable.
+fn is_rebuild_promised(
+    context: &Context,
+    site: SiteIndex,
+    bootstrap_relays: &[RelayIndex],
+    segment: &SegmentLog,
+    window: Range<Time>,
+) -> bool {
+    let Some((time, holders)) = segment
+        .spread
+        .as_ref()
+        .filter(|(time, _)| *time <= window.start)
+    else {
+        return false;
+    };
+    let is_reachable = |relay| {
+        context
+            .topology
+            .compute_reachability(site, relay)
+            .covers(window.clone())
+    };
+    // A receipt can precede the end of spreading by the streamer's attempts.
+    let period = segment.saved_time.unwrap_or(*time)..window.end;
+    let usable = holders
+        .iter()
+        .filter(|&&relay| is_reachable(relay) && has_copy(context, relay, period.clone()));
+    bootstrap_relays.iter().any(|&relay| is_reachable(relay)) && usable.count() >= DATA_SHARD_COUNT
 }
 
 /// Returns whether an unrevoked vouch for the segment that ends in `header` has had the time of a

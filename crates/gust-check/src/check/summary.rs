@@ -113,6 +113,7 @@ pub struct Summary {
     pub unexcused_latency: Distribution,
     pub save: Distribution,
     pub fetch: Distribution,
+    pub rewind_start: Distribution,
     pub revocation: Distribution,
     pub proof: Distribution,
     pub fork_detection: Distribution,
@@ -221,6 +222,7 @@ impl Summary {
         }
         self.save.merge(&other.save);
         self.fetch.merge(&other.fetch);
+        self.rewind_start.merge(&other.rewind_start);
         self.revocation.merge(&other.revocation);
         self.proof.merge(&other.proof);
         self.fork_detection.merge(&other.fork_detection);

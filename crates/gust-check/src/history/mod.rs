@@ -287,6 +287,12 @@ pub enum Record {
         header: Digest,
         slices: Vec<Slice>,
     },
+    /// The streamer has receipts from `holders` for their shards of these segments.
+    Spread {
+        channel: ChannelRank,
+        sequences: Vec<u64>,
+        holders: Vec<RelayIndex>,
+    },
 }
 
 /// The records of one shard, or of a whole run after [`History::merge`].

@@ -221,6 +221,8 @@ fn build_figures(
         ),
         fetch_count,
         rival_fetch_count: summary.get_count(Counter::AmbiguousFetches),
+        rewind_start_p50_ms: summary.rewind_start.get_quantile_ms(0.5),
+        rewind_start_p99_ms: summary.rewind_start.get_quantile_ms(0.99),
         fetch_p99_ms: summary.fetch.get_quantile_ms(0.99),
         saved_lost_share: compute_ratio(summary.get_count(Counter::LostSegments), fetch_count),
         played_bytes,

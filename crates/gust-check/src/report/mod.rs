@@ -98,6 +98,10 @@ pub struct Figures {
     pub fetch_count: u64,
     pub rival_fetch_count: u64,
     pub fetch_p99_ms: Option<f64>,
+    /// From the join of a rewind to its first part.
+    pub rewind_start_p50_ms: Option<f64>,
+    /// The same at the 99th percentile.
+    pub rewind_start_p99_ms: Option<f64>,
     pub saved_lost_share: Option<f64>,
     pub played_bytes: u64,
     pub relay_sent_bytes: u64,

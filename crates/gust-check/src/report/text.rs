@@ -58,6 +58,10 @@ impl Report {
             ),
             ("missing parts", format_share(figures.missing_part_share)),
             ("join p99", format_milliseconds(figures.join_p99_ms)),
+            (
+                "rewind start p99",
+                format_milliseconds(figures.rewind_start_p99_ms),
+            ),
             ("live share", format_share(figures.live_share)),
             (
                 "established live share",

@@ -156,6 +156,30 @@ fn loss_to_a_liar_and_two_crashes_is_counted_but_allowed() {
 }
 
 #[test]
+fn loss_with_eight_honest_shards_violates_p4() {
+    for shard_count in [7, 8] {
+        let mut run = build_fetch(65, Err("not found".into()));
+        run.add_fault(1, None, FaultKind::Malicious { relays: vec![2] });
+        destroy_relays(&mut run, 10, &[0, 1]);
+        // The fixture has few relays, so one stands for several holders.
+        let holders = [vec![0, 1, 2], vec![3; shard_count]].concat();
+        let (channel, sequences) = (CHANNEL, vec![SEQUENCE]);
+        run.add_record(
+            8 * SECOND,
+            Record::Spread {
+                channel,
+                sequences,
+                holders,
+            },
+        );
+        match shard_count {
+            8 => drop(run.assert_violates(P4, "failed")),
+            _ => drop(run.assert_passes()),
+        }
+    }
+}
+
+#[test]
 fn second_fetch_counts_only_after_a_signed_rival_branch() {
     let build_run = |result| {
         let mut run = build_fetch(56, result);

@@ -194,6 +194,20 @@ impl Streamer {
                 recorder.record(time, Record::Saved { channel, sequence });
                 recorder.trace(format_args!("Saved {sequence}"));
             }
+            PublisherEvent::Spread { sequences, holders } => {
+                let holders = holders
+                    .into_iter()
+                    .filter_map(|holder| recorder.environment.find_relay(holder))
+                    .collect();
+                recorder.record(
+                    time,
+                    Record::Spread {
+                        channel,
+                        sequences,
+                        holders,
+                    },
+                );
+            }
             PublisherEvent::Stopped(Err(error)) if !self.is_ended => {
                 let process = format!("{:?}", Party::Streamer(channel));
                 recorder.record(

@@ -429,17 +429,21 @@ impl Spreading {
                         Priority::Bulk,
                     );
                 }
-                let content = self.blocks.remove(index).block.manifest().content.clone();
+                let PendingBlock {
+                    block, receipts, ..
+                } = self.blocks.remove(index);
+                let content = &block.manifest().content;
                 let has_other_stripe = |other: &PendingBlock| {
                     other.block.manifest().content.segments == content.segments
                 };
                 if !self.blocks.iter().any(has_other_stripe) {
                     let sequences: Vec<_> = content.segments.iter().map(|id| id.sequence).collect();
                     self.finished.extend(&sequences);
-                    output.emit_event(PublisherEvent::Spread {
-                        sequences,
-                        receipt_count,
-                    });
+                    let holders = receipts
+                        .iter()
+                        .map(|receipt| block.manifest().holders[usize::from(receipt.index)])
+                        .collect();
+                    output.emit_event(PublisherEvent::Spread { sequences, holders });
                 }
                 continue;
             }

@@ -58,12 +58,9 @@ impl Reporter {
                     json!({"sequence": last.position.sequence, "receipts": receipts}),
                 )
             }
-            PublisherEvent::Spread {
-                sequences,
-                receipt_count,
-            } => (
+            PublisherEvent::Spread { sequences, holders } => (
                 "spread",
-                json!({"sequences": sequences, "receipt_count": receipt_count}),
+                json!({"sequences": sequences, "receipt_count": holders.len()}),
             ),
             PublisherEvent::KeyChanged(delegation) => (
                 "key",
