@@ -79,6 +79,7 @@ fn one_honest_answer_gives_the_true_sample_whatever_colluders_send() {
         for relays in &answers {
             lookup.add_relays(relays, &authorities, 0).unwrap();
         }
+        assert_eq!(lookup.count_confirmations(), 1);
         let expected = answer(&roster);
         assert_eq!(
             lookup.to_contacts(),

@@ -45,6 +45,8 @@ pub(super) struct ControlLinks {
     introducers: Vec<Contact>,
     /// Since when the viewer has been starved or has awaited a record.
     urgent_since: Option<Instant>,
+    /// The search should start again, since it has followed a false sample.
+    has_rejoined: bool,
     /// A sample that the application has yet to put in its peer cache.
     unsaved_sample: Option<Vec<Contact>>,
     /// Bootstrap relays dialled so far. The next index is this count modulo their number.
@@ -79,6 +81,10 @@ impl ControlLinks {
         self.introduction
             .iter_mut()
             .for_each(|introduction| introduction.record_crowd());
+    }
+
+    pub fn take_rejoin(&mut self) -> bool {
+        std::mem::take(&mut self.has_rejoined)
     }
 
     pub fn take_sample(&mut self) -> Option<Vec<Contact>> {
@@ -421,23 +427,42 @@ impl Pool {
         let Some(mut introduction) = self.control_links.introduction.take() else {
             return;
         };
-        introduction.observe_time(now, is_starved && !self.is_isolated(now), &mut self.rng);
+        // Once the sample is confirmed, the silence of all its relays shows an outage, and not colluders.
+        let is_outage = self.is_isolated(now) && introduction.has_enough_answers();
+        introduction.observe_time(now, is_starved && !is_outage, &mut self.rng);
+        let has_moved = introduction.has_moved();
         if let Some(change) = introduction.poll_move(now, &mut self.config, &mut self.rng) {
             self.control_links.introducers.extend(change.last_resorts);
             self.control_links.unsaved_sample = Some(introduction.to_sample());
-            if change.is_rejoin && is_starved {
-                self.begin_session();
+            if change.is_rejoin {
+                self.rejoin(now, has_moved, &introduction);
             }
             self.dial_sample(now);
         }
         while let Some((index, contact)) =
-            introduction.select_introducer(now, |contact| self.is_available(now, contact))
+            introduction.select_introducer(now, |contact| match introduction.is_dial_urgent(now) {
+                true => self.is_dialable(now, contact),
+                false => self.is_available(now, contact),
+            })
         {
             let link = self.open_link(now, contact, None);
             link.is_bootstrap = !introduction.has_moved();
             introduction.record_dial(now, index, link.connection, &mut self.rng);
         }
         self.control_links.introduction = Some(introduction).filter(|state| !state.is_complete());
+    }
+
+    /// Restores the retry budget. If an earlier sample `was_false`, the links that it led to and that have
+    /// delivered nothing are closed, since they would fill the pool and hold up the search.
+    fn rejoin(&mut self, now: Instant, was_false: bool, introduction: &Introduction) {
+        self.begin_session();
+        self.control_links.has_rejoined |= was_false;
+        self.control_links.discovered = Vec::new();
+        let is_useless =
+            |link: &Link| was_false && !link.has_served && !introduction.is_unrefuted(link.address);
+        while let Some(index) = self.links.iter().position(is_useless) {
+            self.close_link(now, index, Duration::ZERO);
+        }
     }
 
     /// Leaves the introducers that supply no media, once most of the sample answers. A starved viewer

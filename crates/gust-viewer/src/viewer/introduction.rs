@@ -18,20 +18,25 @@ use super::link::{AddressKey, REPLY_TIMEOUT};
 use crate::ViewerConfig;
 
 /// Introducers that are dialled at once if a link names only a few. The others follow their first
-/// answer, unless it says that a crowd is joining, or [`SEARCH_STEP_DURATION`] without one.
+/// answer, unless it says that a crowd is joining, or [`SEARCH_STEP_DURATION`] without one. It also
+/// limits the dials in flight once an introducer was busy.
 const FIRST_INTRODUCER_COUNT: usize = 3;
-/// Dials in flight once an introducer was busy, until the first answer.
-const BUSY_INTRODUCER_COUNT: usize = 2;
+/// Dials that a starved viewer makes after its move without waiting for the retry budget, which
+/// colluders may have led it to spend.
+const MAX_URGENT_DIAL_COUNT: usize = MAX_CONTACT_COUNT;
 /// An overloaded relay answers or refuses a dial within this time, so a longer silence shows an outage.
 const HEDGE_DELAY: Duration = Duration::from_millis(1600);
 /// From the first answer to the move, which leaves time for the other answers and for the join.
 const MOVE_DELAY_MS: Range<u64> = 1500..3000;
+/// If even the first answer takes this long, the sample probably has a nearer relay, which refers to
+/// nearer carriers. The viewer then moves as soon as two answers agree.
+const DISTANT_ANSWER_DURATION: Duration = Duration::from_millis(400);
 /// Between the dials of later introducers. One that returns is then heard within 10 s.
 const RETRY_DELAY_MS: Range<u64> = 2000..6000;
 /// Once an introducer was busy, each answer multiplies that delay by this much.
 const BUSY_DELAY_FACTOR: u32 = 3;
-/// Answers beyond the required ones that a starved viewer asks for, since all of those may collude.
-const EXTRA_ANSWER_COUNT: usize = 3;
+/// Confirmations beyond the required answers that a starved viewer asks for, since all those may collude.
+const EXTRA_ANSWER_COUNT: usize = 2;
 /// Addresses after which no more are drawn from the seeds.
 const MAX_INTRODUCER_COUNT: usize = 256;
 
@@ -52,12 +57,16 @@ pub(super) struct Introduction {
     started_at: Option<Instant>,
     /// An introducer has said that many viewers are joining.
     is_crowded: bool,
+    last_answerer: Option<AddressKey>,
+    first_answer_duration: Option<Duration>,
     has_moved: bool,
     move_at: Option<Instant>,
     /// Before the move, when an introducer may be dialled again. After it, when the next one is due.
     next_dial_at: Instant,
-    /// How long the viewer has been starved since its latest dial or answer.
+    /// How long the viewer has been starved since the latest answer.
     starved_duration: Duration,
+    is_starved: bool,
+    urgent_dial_count: usize,
     polled_at: Instant,
 }
 
@@ -65,7 +74,7 @@ pub(super) struct Introduction {
 pub(super) struct Move {
     /// The earlier contacts that are worth a dial in a lasting outage.
     pub last_resorts: Vec<Contact>,
-    /// The viewer's retries so far went to dead introducers, or followed a sample that was false.
+    /// The viewer's search so far went to dead introducers, or followed a sample that was false.
     pub is_rejoin: bool,
 }
 
@@ -103,10 +112,14 @@ impl Introduction {
             required_count,
             started_at: None,
             is_crowded: false,
+            last_answerer: None,
+            first_answer_duration: None,
             has_moved: false,
             move_at: None,
             next_dial_at: Instant::default(),
             starved_duration: Duration::ZERO,
+            is_starved: false,
+            urgent_dial_count: 0,
             polled_at: Instant::default(),
         }))
     }
@@ -122,13 +135,19 @@ impl Introduction {
         let is_asked = |entry: &QueuedContact| entry.has_answered() || self.is_fallback(entry);
         self.has_moved
             && self.move_at.is_none()
-            && (self.introducers.count_answers() >= self.required_count + EXTRA_ANSWER_COUNT
+            && (self.lookup.count_confirmations() >= self.required_count + EXTRA_ANSWER_COUNT
+                || self.has_enough_answers() && self.urgent_dial_count == MAX_URGENT_DIAL_COUNT
                 || self.introducers.iter().all(is_asked))
     }
 
     pub fn has_enough_answers(&self) -> bool {
         self.introducers.count_answers() >= self.required_count
             && self.lookup.count_confirmations() > 0
+    }
+
+    /// Returns whether `address` is the introducer that answered last, or one that has yet to answer.
+    pub fn is_unrefuted(&self, address: AddressKey) -> bool {
+        self.last_answerer == Some(address) || self.find_introducer(address).is_some()
     }
 
     pub fn to_sample(&self) -> Vec<Contact> {
@@ -165,11 +184,17 @@ impl Introduction {
         self.lookup.add_relays(relays, authorities, now.unix_ms)?;
         let is_slow = !self.introducers[index].is_pending(now.instant, HEDGE_DELAY);
         self.introducers.record_answer(index);
+        self.last_answerer = Some(address);
         self.starved_duration = Duration::ZERO;
-        let move_at = match self.has_moved || is_slow || self.introducers.has_busy_relay() {
-            true => now.instant,
-            false => now.instant + Duration::from_millis(rng.u64(MOVE_DELAY_MS)),
-        };
+        let elapsed = now.instant - self.started_at.unwrap_or(now.instant);
+        let is_distant = *self.first_answer_duration.get_or_insert(elapsed)
+            >= DISTANT_ANSWER_DURATION
+            && self.lookup.count_confirmations() > 1;
+        let move_at =
+            match self.has_moved || is_slow || is_distant || self.introducers.has_busy_relay() {
+                true => now.instant,
+                false => now.instant + Duration::from_millis(rng.u64(MOVE_DELAY_MS)),
+            };
         self.move_at = Some(self.move_at.map_or(move_at, |earlier| earlier.min(move_at)));
         Ok(true)
     }
@@ -240,12 +265,13 @@ impl Introduction {
         })
     }
 
-    /// Advances the timers. `is_starved` means that relays answer, and yet no media arrives.
+    /// Advances the timers, and draws more of the seeds' addresses if those drawn are used up.
     pub fn observe_time(&mut self, now: Instant, is_starved: bool, rng: &mut fastrand::Rng) {
         let elapsed = now - std::mem::replace(&mut self.polled_at, now);
         if is_starved && self.started_at.is_some() {
             self.starved_duration += elapsed.min(SEARCH_STEP_DURATION / 4);
         }
+        self.is_starved = is_starved;
         self.started_at.get_or_insert(now);
         for index in 0..self.introducers.len() {
             // A second dial may overtake one that TCP's backoff holds.
@@ -255,7 +281,7 @@ impl Introduction {
             }
         }
         if self.move_at.is_none()
-            && !self.has_moved
+            && (!self.has_moved || self.is_dial_urgent(now))
             && self.introducers.len() < MAX_INTRODUCER_COUNT
             && self.introducers.iter().all(|entry| entry.dial_count() > 0)
         {
@@ -281,7 +307,8 @@ impl Introduction {
         };
         let index = if !self.has_moved {
             (self.introducers).select_missing(now, self.count_missing_answers(now), is_eligible)?
-        } else if self.is_dial_due(now) {
+        } else if self.is_dial_urgent(now) || now >= self.next_dial_at && !self.has_enough_answers()
+        {
             self.introducers.select_next(now, is_eligible)?
         } else {
             return None;
@@ -296,8 +323,8 @@ impl Introduction {
         connection: ConnectionId,
         rng: &mut fastrand::Rng,
     ) {
+        self.urgent_dial_count += usize::from(self.is_dial_urgent(now));
         self.introducers.record_dial(now, index, connection);
-        self.starved_duration = Duration::ZERO;
         if self.has_moved {
             self.schedule_dial(now, rng);
         } else {
@@ -314,9 +341,7 @@ impl Introduction {
         };
         let has_few =
             self.cached.is_empty() && usize::from(self.candidate_count) <= MAX_CONTACT_COUNT;
-        let limit = if self.introducers.has_busy_relay() {
-            BUSY_INTRODUCER_COUNT
-        } else if has_few && is_waiting {
+        let limit = if self.introducers.has_busy_relay() || has_few && is_waiting {
             FIRST_INTRODUCER_COUNT
         } else {
             usize::MAX
@@ -324,11 +349,21 @@ impl Introduction {
         self.required_count.min(limit).saturating_sub(answer_count)
     }
 
-    /// A starved viewer's sample may be all colluders. Each answer that confirms it makes that less likely.
-    fn is_dial_due(&self, now: Instant) -> bool {
-        let step_count = self.lookup.count_confirmations() as u32 + 1;
-        now >= self.next_dial_at && !self.has_enough_answers()
-            || self.starved_duration >= SEARCH_STEP_DURATION * step_count
+    /// Returns whether a starved viewer should ask another introducer now, since its sample may be all
+    /// colluders. Each answer that confirms the sample makes that less likely.
+    pub fn is_dial_urgent(&self, now: Instant) -> bool {
+        let confirmation_count = self.lookup.count_confirmations();
+        let (step_count, width) = match confirmation_count {
+            0 => (0, FIRST_INTRODUCER_COUNT),
+            1 => (2, FIRST_INTRODUCER_COUNT - 1),
+            count => (count as u32 + 1, 1),
+        };
+        let pending = (self.introducers.iter()).filter(|entry| entry.is_pending(now, HEDGE_DELAY));
+        self.has_moved
+            && self.is_starved
+            && self.urgent_dial_count < MAX_URGENT_DIAL_COUNT
+            && self.starved_duration >= SEARCH_STEP_DURATION * step_count
+            && pending.count() < width
     }
 
     fn schedule_dial(&mut self, now: Instant, rng: &mut fastrand::Rng) {

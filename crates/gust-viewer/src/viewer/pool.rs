@@ -252,13 +252,17 @@ impl Pool {
 
     /// Returns whether `contact` may be dialled. A silent link to it stays open meanwhile.
     pub fn is_available(&self, now: Instant, contact: &Contact) -> bool {
+        self.budget.has_capacity(now, 1) && self.is_dialable(now, contact)
+    }
+
+    /// Returns whether `contact` has neither a working link nor a backoff.
+    pub fn is_dialable(&self, now: Instant, contact: &Contact) -> bool {
         let address = AddressKey::new(&contact.address);
         let is_blocking = |link: &Link| {
             link.address == address
                 && !(link.is_replaceable(now) && (link.is_connected() || self.is_resuming(now)))
         };
         !self.links.iter().any(is_blocking)
-            && self.budget.has_capacity(now, 1)
             && self
                 .backoffs
                 .iter()
@@ -318,6 +322,7 @@ impl Pool {
     /// Closes the link at `index`, and does not dial its relay for `backoff`.
     pub fn close_link(&mut self, now: Instant, index: usize, backoff: Duration) {
         let link = self.links.remove(index);
+        self.links.shrink_to_fit();
         self.outbox.close(link.connection);
         let target = self.control_link_target();
         self.control_links.handle_closed(&link, target);

@@ -156,6 +156,9 @@ impl Supply {
 
     /// Adds or drops media links as `health` requires.
     pub fn maintain_links(&mut self, context: &mut Context, health: Health, timeline: &Timeline) {
+        if context.pool.control_links.take_rejoin() {
+            self.search = Search::new(&mut context.pool.rng);
+        }
         let links = &mut Links::new(context, &mut self.delivery, timeline);
         self.search.maintain_links(health, links);
     }

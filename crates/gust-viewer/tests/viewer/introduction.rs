@@ -146,3 +146,50 @@ fn a_viewer_whose_seeds_answer_never_dials_the_relays_of_its_link() {
     assert_eq!(harness.dialled.len(), 5);
     assert!(list_connected(&harness)[0] >= 2);
 }
+
+/// Creates a viewer whose only seed names the first `seed_count` of `relay_count` nearby relays.
+fn create_seeded_viewer(relay_count: u64, seed_count: usize, seed: u8) -> Harness {
+    let mut harness = Harness::new(relay_count, |_| {});
+    let contacts = (harness.relays[..seed_count].iter())
+        .map(|relay| gust_wire::Contact::from_relay(&relay.advertisement));
+    let mut config = ViewerConfig::new(&gust_wire::Network {
+        authorities: [harness.relays[0].advertisement.certificate.authority].into(),
+        ..Default::default()
+    });
+    config.known_peers.seeded.push(contacts.collect());
+    for relay in &mut harness.relays {
+        relay.latency_ms = 20;
+    }
+    harness.viewer = gust_viewer::Viewer::new(config, [seed; 32]);
+    harness
+}
+
+#[test]
+fn a_cold_viewer_is_live_within_7_seconds_while_27_of_30_relays_are_silent() {
+    for seed in 0..40 {
+        let mut harness = create_seeded_viewer(30, 30, seed);
+        for relay in &mut harness.relays[3..] {
+            relay.is_frozen = true;
+        }
+        harness.watch_for(7000);
+        assert_eq!(harness.viewer.state(), ViewerState::Live, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_viewer_whose_five_introducers_collude_asks_a_sixth() {
+    for seed in 0..10 {
+        let mut harness = create_seeded_viewer(40, 20, seed);
+        harness.watch_for(10);
+        let colluder_indices: Vec<_> = harness.dialled.iter().copied().chain(20..28).collect();
+        let sample: Vec<_> = (harness.relays[20..28].iter())
+            .map(|relay| relay.advertisement.clone())
+            .collect();
+        for index in colluder_indices {
+            harness.relays[index].sample = sample.clone();
+            harness.relays[index].parts.clear();
+        }
+        harness.run_for(8000);
+        assert_eq!(harness.viewer.state(), ViewerState::Live, "seed {seed}");
+    }
+}
