@@ -1,7 +1,7 @@
 //! One run: pinned server processes, client tasks on the other cores, and the measured window.
 
 use std::cell::RefCell;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
@@ -123,9 +123,7 @@ impl Harness {
     /// Returns an address for a server. It stays bound, without listening, so that the kernel gives
     /// its port to no other socket before the server has started.
     pub fn reserve_address(&self) -> std::io::Result<SocketAddr> {
-        let socket = TcpSocket::new_v4()?;
-        socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
-        socket.set_reuseaddr(true)?;
+        let socket = crate::process::reserve_port()?;
         let address = socket.local_addr();
         self.reserved_sockets.borrow_mut().push(socket);
         address
@@ -301,4 +299,38 @@ pub(super) fn capture_output(program: &Path, argument: &str) -> anyhow::Result<S
         .output()
         .with_context(|| format!("cannot run {}", program.display()))?;
     Ok(String::from_utf8_lossy(&output.stderr).into())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+    use std::net::{Ipv4Addr, TcpListener, TcpStream};
+
+    use clap::{Args, FromArgMatches};
+
+    use super::*;
+
+    /// With released ports, about 20 of the 2,000 sockets would receive a reserved one.
+    #[test]
+    fn reserved_ports_go_to_no_other_socket_and_their_servers_can_listen() {
+        let directory = TempDir::new().unwrap();
+        let command = CompareOptions::augment_args(clap::Command::new("compare"));
+        let arguments = ["compare", "--output", directory.path().to_str().unwrap()];
+        let options = CompareOptions::from_arg_matches(&command.get_matches_from(arguments));
+        let harness = Harness::new(&options.unwrap(), 1, 1).unwrap();
+        let reserved: HashSet<_> = (0..200)
+            .map(|_| harness.reserve_address().unwrap())
+            .collect();
+        assert_eq!(reserved.len(), 200);
+        for _ in 0..1000 {
+            let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+            let server_address = listener.local_addr().unwrap();
+            let client = TcpStream::connect(server_address).unwrap();
+            assert!(!reserved.contains(&server_address));
+            assert!(!reserved.contains(&client.local_addr().unwrap()));
+        }
+        for address in reserved {
+            TcpListener::bind(address).unwrap();
+        }
+    }
 }

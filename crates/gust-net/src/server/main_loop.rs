@@ -49,8 +49,8 @@ pub(super) struct MainLoop<N> {
     inputs: InputQueue,
     address_limiter: AddressLimiter,
     pool: WorkerPool,
-    /// Since when some class has always had work.
-    busy_since: Option<Instant>,
+    /// The duration of the turns since no class last had work.
+    backlog: Duration,
     client_config: Arc<ClientConfig>,
     runtime: tokio::runtime::Handle,
     handle: ServerHandle<N>,
@@ -102,7 +102,7 @@ impl<N: ServedNode> MainLoop<N> {
             inputs: InputQueue::default(),
             address_limiter: AddressLimiter::default(),
             pool: WorkerPool::new(worker, waker, &options),
-            busy_since: None,
+            backlog: Duration::ZERO,
             client_config: tls::build_client_config(Some(key), true),
             runtime: tokio::runtime::Handle::try_current().map_err(io::Error::other)?,
             options,
@@ -120,7 +120,6 @@ impl<N: ServedNode> MainLoop<N> {
         loop {
             self.route_commands();
             self.wait_for_work()?;
-            self.busy_since.get_or_insert_with(Instant::now);
             while let Ok(request) = self.requests.try_recv() {
                 match request {
                     Request::Task(task) => task(&mut self.node, self.options.clock.now()),
@@ -189,11 +188,7 @@ impl<N: ServedNode> MainLoop<N> {
 
     /// Moves accepted connections to worker threads once this thread has become busy.
     fn offload_connections(&mut self) {
-        let now = Instant::now();
-        if self
-            .pool
-            .record_backlog(now, now - self.busy_since.unwrap_or(now))
-        {
+        if self.pool.record_backlog(Instant::now(), self.backlog) {
             for (&id, route) in &mut self.routes {
                 if route.worker == WorkerIndex::Local && matches!(route.origin, Origin::Accepted(_))
                 {
@@ -223,7 +218,7 @@ impl<N: ServedNode> MainLoop<N> {
             let has_work =
                 |class| self.inputs.has_input(class) || class == CpuClass::Join && can_accept;
             let Some(class) = self.pool.local.select_class(now, can_read, has_work) else {
-                self.busy_since = None;
+                self.backlog = Duration::ZERO;
                 break;
             };
             if class == CpuClass::Join {
@@ -239,7 +234,10 @@ impl<N: ServedNode> MainLoop<N> {
             }
             self.pool.flush_commands()?;
             self.pool.local.write_connections(class);
-            now = self.pool.local.finish_turn(class, now);
+            let start = now;
+            now = self.pool.local.finish_turn(class, start);
+            // A longer turn has waited for a core or a page, and more threads would not prevent that.
+            self.backlog += (now - start).min(POLL_INTERVAL);
         }
         Ok(())
     }
