@@ -45,6 +45,7 @@ impl Channel {
         let [viewer_count, child_count] =
             [Group::PushViewers, Group::PushRelays].map(|group| subscribers.group_size(group));
         let standby_count = subscribers.group_size(Group::StandbyViewers)
+            + subscribers.group_size(Group::ThinnedViewers)
             + subscribers.group_size(Group::StandbyRelays);
         let media_rate = sum_rates(Group::PushViewers) + sum_rates(Group::PushRelays);
         Usage {
@@ -116,6 +117,7 @@ impl Channel {
                 scope.rank_relays(HOME_COUNT);
                 scope.placement.is_home() && scope.is_home(relay)
             }),
+            is_thinned: false,
             start: match subscription.start {
                 Start::Position(position) => position,
                 Start::Keyframe => Position::default(),
@@ -256,6 +258,7 @@ impl Channel {
                 .is_some_and(|subscriber| subscriber.is_sampled),
             is_browser,
             is_home: false,
+            is_thinned: false,
             start: Position::default(),
             renditions,
         };

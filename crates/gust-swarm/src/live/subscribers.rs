@@ -48,6 +48,8 @@ pub(super) struct Subscriber {
     pub is_browser: bool,
     /// It and this relay are both homes of the channel.
     pub is_home: bool,
+    /// A standby viewer that has asked for one header a segment.
+    pub is_thinned: bool,
     /// The lowest position that the subscription covers, or the default.
     pub start: Position,
     pub renditions: RenditionSet,
@@ -61,6 +63,7 @@ pub(super) enum Group {
     /// Other homes, and relays that ask for headers only if the channel enters the swarm here.
     PassiveRelays,
     StandbyViewers,
+    ThinnedViewers,
     PushViewers,
 }
 
@@ -103,6 +106,9 @@ impl Subscriber {
     fn group(self) -> Option<Group> {
         match (self.mode, self.role) {
             (SubscriptionMode::Control, _) => None,
+            (SubscriptionMode::Headers, Role::Viewer) if self.is_thinned => {
+                Some(Group::ThinnedViewers)
+            }
             (SubscriptionMode::Headers, Role::Viewer) => Some(Group::StandbyViewers),
             (SubscriptionMode::Headers, Role::Child) if !self.is_home => Some(Group::StandbyRelays),
             (SubscriptionMode::Headers, _) => Some(Group::PassiveRelays),
@@ -150,7 +156,13 @@ impl Subscribers {
 
     /// Returns whether a viewer does.
     pub fn has_viewer_demand(&self) -> bool {
-        self.group_size(Group::PushViewers) + self.group_size(Group::StandbyViewers) > 0
+        [
+            Group::PushViewers,
+            Group::StandbyViewers,
+            Group::ThinnedViewers,
+        ]
+        .into_iter()
+        .any(|group| self.group_size(group) > 0)
     }
 
     pub fn has_pushed_home(&self) -> bool {
@@ -210,6 +222,24 @@ impl Subscribers {
             ),
             None => drop(self.early_selections.insert(connection, renditions)),
         }
+    }
+
+    /// Sets [`Subscriber::is_thinned`], and returns whether that changed a standby viewer.
+    pub fn set_thinned(
+        &mut self,
+        now: Instant,
+        connection: ConnectionId,
+        is_thinned: bool,
+    ) -> bool {
+        let Some(previous) = self.get(connection) else {
+            return false;
+        };
+        let subscriber = Subscriber {
+            is_thinned,
+            ..previous
+        };
+        self.insert(now, connection, subscriber);
+        subscriber.group() != previous.group()
     }
 
     /// Returns the sampled viewers in any mode, plus those that a surge will add.

@@ -84,6 +84,11 @@ define_messages! {
         /// The codec init that lists the renditions. It precedes a push that starts at a keyframe of
         /// the selected renditions alone. It is valid for the parts whose `init_hash` it matches.
         Manifest { channel: ChannelId, init: Payload } = 30,
+        /// From a viewer to its standby: announce only the first part of each segment, and the end of
+        /// a broadcast. It lasts until `ResumeHeaders` or `Subscribe`.
+        ThinHeaders(ChannelId) = 31,
+        /// Ends `ThinHeaders`. The relay announces its newest part at once, if that is above `head`.
+        ResumeHeaders { channel: ChannelId, head: Position } = 32,
     }
 }
 
@@ -167,6 +172,8 @@ impl LiveMessage {
         match self {
             Self::Subscribe(Subscription { channel, .. })
             | Self::Unsubscribe(channel)
+            | Self::ThinHeaders(channel)
+            | Self::ResumeHeaders { channel, .. }
             | Self::Cancel(PartRange { channel, .. })
             | Self::Cancelled(PartRange { channel, .. })
             | Self::Subscribed { channel, .. }

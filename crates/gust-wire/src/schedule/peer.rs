@@ -203,7 +203,7 @@ impl Peer {
     }
 
     /// Returns the time for a pushed part.
-    pub(super) fn get_push_timeout(&self) -> Duration {
+    pub fn get_push_timeout(&self) -> Duration {
         (self.lateness + self.deviation * 4 + self.estimate.round_trip() / 2)
             .clamp(MIN_PUSH_TIMEOUT, MAX_PUSH_TIMEOUT)
     }

@@ -106,16 +106,17 @@ impl Fanout {
             return;
         }
         self.announced = Some(header.position);
+        let is_essential = header.position.part == 0 || header.flags.is_end;
         // A viewer of a low rendition would spend a tenth of its link on the headers of full parts.
-        let is_thinned = !header.flags.is_end
-            && match scope.load.forecast_cpu_percent() > MAX_ANNOUNCING_CPU_PERCENT {
-                true => header.position.part > 0,
-                false => header.has_full_slices(),
-            };
+        let is_thinned = match scope.load.forecast_cpu_percent() > MAX_ANNOUNCING_CPU_PERCENT {
+            true => !is_essential,
+            false => header.has_full_slices() && !header.flags.is_end,
+        };
         let groups = [
             (Group::StandbyRelays, true),
             (Group::PassiveRelays, is_root),
             (Group::StandbyViewers, !is_thinned),
+            (Group::ThinnedViewers, is_essential),
         ];
         for (group, _) in groups.into_iter().filter(|&(_, is_announced)| is_announced) {
             for renditions in scope.subscribers.list_selections(group) {

@@ -316,6 +316,17 @@ impl Feed {
                 ..
             } if oldest > position => self.upstreams.record_unavailable(sender, oldest),
             LiveMessage::Cancel(range) => self.fanout.cancel_requests(scope, sender, range),
+            LiveMessage::ThinHeaders(_) => {
+                scope.subscribers.set_thinned(scope.now, sender, true);
+            }
+            LiveMessage::ResumeHeaders { head, .. } => {
+                if scope.subscribers.set_thinned(scope.now, sender, false)
+                    && let Some(offered) = self.get_offered_head()
+                    && offered.position > head
+                {
+                    scope.send_control(sender, LiveMessage::Header(offered.to_signed()));
+                }
+            }
             LiveMessage::Challenge { nonce, .. } => {
                 self.challenges.push_nonce(scope, sender, nonce);
                 self.send_challenges(scope);

@@ -12,3 +12,4 @@ mod network;
 mod outage;
 mod renditions;
 mod substitutes;
+mod thinning;
