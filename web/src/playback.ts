@@ -7,13 +7,15 @@ const SEEK_THRESHOLD_SECONDS = 1;
 /** A seek across a still picture passes up to this much media, which is not reported as a gap. */
 const MIN_GAP_SECONDS = 0.5;
 /** Faster playback makes up a smaller backlog, which can take a second on a slow link. */
-const BACKLOG_THRESHOLD_MS = 450;
+const BACKLOG_THRESHOLD_MS = 650;
 /** Bounds the wait for the end of a backlog on a slow path. */
 const BACKLOG_TIMEOUT_MS = 3000;
 /** Starting the decoders takes at least this long, during which the live edge moves on. */
 const START_LEAD_SECONDS = 0.15;
 /** Browsers stop this close to the end of a buffered range, in seconds. */
 const RANGE_END_MARGIN_SECONDS = 0.5;
+/** The frames before a splice may be presented up to this long after it, in seconds. */
+const REORDER_MARGIN_SECONDS = 0.05;
 
 /** Bounds read-ahead while paused or rewound. At 50 Mbit/s it still fits a browser's quota. */
 const MAX_BUFFER_SECONDS = 12;
@@ -158,6 +160,7 @@ export class Playback {
     const isPresentingFrames = (current?.hasVideo ?? this.#hasVideo) && !document.hidden;
     if (this.#hasPlayed && !isPresentingFrames && !video.seeking)
       this.#reportDisplayed(video.currentTime);
+    this.#resumeAfterGap();
     if (now < (this.#backlogDeadlineMs ?? 0) && !this.isBufferFull) return;
     if (this.#buffer?.isStarted === false) this.#startBuffer(this.#buffer);
     if (video.buffered.length === 0 || this.#isPaused) return;
@@ -220,6 +223,22 @@ export class Playback {
       ({ startSeconds, endSeconds }) => Math.min(endSeconds, end) - Math.max(startSeconds, start),
     );
     return overlaps.reduce((sum, overlap) => sum + Math.max(overlap, 0), 0);
+  }
+
+  /**
+   * Seeks to the keyframe after a gap if playback waits just before it. Chromium doubles the audio that
+   * it needs to resume with each underrun, up to 3 s, and only a seek resets that.
+   */
+  #resumeAfterGap(): void {
+    const { buffered, currentTime, readyState, seeking } = this.#video;
+    if (readyState >= HTMLMediaElement.HAVE_FUTURE_DATA || seeking || buffered.length === 0) return;
+    const next = this.#captureTimes.find(
+      ({ gap, startSeconds }) => gap && startSeconds > currentTime,
+    );
+    if (!next || !this.isFollowingEdge || !this.#hasPlayed || this.#isPaused) return;
+    const seconds = next.startSeconds + REORDER_MARGIN_SECONDS;
+    const isNear = next.startSeconds < currentTime + RANGE_END_MARGIN_SECONDS;
+    if (isNear && seconds < buffered.end(buffered.length - 1)) this.#seekTo(seconds);
   }
 
   /** Browsers wait forever at a hole between buffered ranges. */

@@ -20,8 +20,8 @@ const QUEUE_DELAY_MS: i64 = 180;
 const AUDIO_DELAY_MS: i64 = 1500;
 /// The usual delay rises by one part in this many of the elapsed time, to follow a change of path.
 const BASELINE_DRIFT_DIVISOR: i64 = 50;
-/// Time in which a source that was only interrupted delivers most of its backlog.
-const BURST_DURATION: Duration = Duration::from_millis(100);
+/// A part that was announced this recently is simply in flight.
+const TRANSFER_DURATION: Duration = Duration::from_millis(100);
 /// The link must carry this percentage of a rendition's mean rate.
 const HEADROOM_PERCENT: u64 = 140;
 /// Time without a queue before a step up, and for the overlap to show one. Failed steps double the former.
@@ -54,8 +54,8 @@ pub(super) struct Adaptation {
     queue: Option<RateSample>,
     /// The parts since the source missed a deadline, and a second relay was asked.
     race: Option<RateSample>,
-    /// When the source first sent a part in that race.
-    late_source_at: Option<Instant>,
+    /// The source has sent a part in that race.
+    is_source_sending: bool,
     /// When there last was a queue or a step down, or a step up began.
     disturbed_at: Instant,
     probed_at: Instant,
@@ -151,19 +151,17 @@ impl Adaptation {
     }
 
     /// Records that the source has sent a part after missing its deadline.
-    pub fn record_late_source(&mut self, now: Instant) {
-        self.late_source_at.get_or_insert(now);
+    pub fn record_late_source(&mut self) {
+        self.is_source_sending = true;
     }
 
     /// One overdue relay ends a step up. The link is the likely cause if the source is sending and a
     /// second relay does not make up the difference, or if several relays fail.
     pub fn handle_backlog(&mut self, now: Instant, backlog: &Backlog, renditions: &mut Renditions) {
-        if backlog.overdue_count == 0 && backlog.age < BURST_DURATION {
+        if backlog.overdue_count == 0 && backlog.age < TRANSFER_DURATION {
             self.race = None;
         }
-        if self.race.is_none() {
-            self.late_source_at = None;
-        }
+        self.is_source_sending &= self.race.is_some();
         if backlog.overdue_count == 0 && self.race.is_none() || !renditions.is_auto() {
             return;
         }
@@ -174,10 +172,10 @@ impl Adaptation {
         }
         let race = *self.race.get_or_insert(RateSample::new(now));
         let (rate, index) = (race.get_rate(now), renditions.index());
-        let response_time = ((backlog.round_trip + BURST_DURATION) * 2).min(SILENCE_TIMEOUT);
+        let response_time = ((backlog.round_trip + TRANSFER_DURATION) * 2).min(SILENCE_TIMEOUT);
         let is_link_full = backlog.age >= SILENCE_TIMEOUT
             && now - race.started_at >= response_time
-            && (self.late_source_at).is_some_and(|time| now - time >= BURST_DURATION)
+            && self.is_source_sending
             && rate < self.get_rate(index);
         // Two relays that answer promptly may both be withholding.
         let is_link_suspect = is_link_full || backlog.is_queued && backlog.overdue_count > 1;
@@ -286,7 +284,7 @@ impl Adaptation {
         let rate = source.find_delivery_rate(now);
         // The failures say nothing about a link that has become much faster.
         if (rate.zip(self.probed_rate)).is_some_and(|(rate, probed_rate)| rate > probed_rate * 2) {
-            self.failure_count = self.failure_count.min(1);
+            self.failure_count = 0;
         }
         let doublings =
             (self.failure_count).max(self.refusal_count + u32::from(self.refusal_count > 0));
@@ -308,6 +306,9 @@ impl Adaptation {
         // A network that is full has room for one step at most.
         let first = if self.refusal_count > 0 { index - 1 } else { 0 };
         let Some(higher) = (first..index).find(fits).or(is_blind.then_some(index - 1)) else {
+            if !self.has_tried_standby {
+                self.disturbed_at = now;
+            }
             return !std::mem::replace(&mut self.has_tried_standby, true);
         };
         renditions.start_overlap(higher, now + PROBE_INTERVAL);

@@ -149,17 +149,16 @@ impl Delivery {
     pub fn reconnect_suppliers(&mut self, now: Now, pool: &mut Pool) {
         for index in (0..pool.links.len()).rev() {
             let link = &pool.links[index];
-            if (self.find_peer(link)).is_some_and(|peer| peer.miss_count() > 0)
-                || self.scheduler.is_assigned(link.connection)
+            // The reply that ends a push waits behind its parts.
+            let owes_parts = self.scheduler.is_assigned(link.connection)
+                || link.is_carrying() && link.subscription.is_pending();
+            if let Some(relay) = link.advertisement.clone().filter(|_| owes_parts)
+                && !pool.config.is_pinned
+                && pool.has_spare_retry(now.instant)
             {
                 let origin = (!link.is_control()).then_some(link.origin);
-                if let Some(relay) = link.advertisement.clone()
-                    && !pool.config.is_pinned
-                    && pool.has_spare_retry(now.instant)
-                {
-                    pool.close_link(now.instant, index, Duration::ZERO);
-                    pool.dial_relay(now, &relay, origin);
-                }
+                pool.close_link(now.instant, index, Duration::ZERO);
+                pool.dial_relay(now, &relay, origin);
             }
         }
         self.remove_lost_peers(pool);

@@ -81,6 +81,10 @@ impl SubscriptionState {
         self.requested_at
     }
 
+    pub fn is_pending(&self) -> bool {
+        self.is_pending
+    }
+
     pub fn is_insisting(&self) -> bool {
         self.is_insisting
     }

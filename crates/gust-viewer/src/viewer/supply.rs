@@ -254,7 +254,7 @@ impl Supply {
         if (self.delivery.scheduler().source())
             .is_some_and(|source| source.connection() == link.connection && source.is_overdue())
         {
-            self.adaptation.record_late_source(now.instant);
+            self.adaptation.record_late_source();
         }
         self.adaptation
             .record_part(now.instant, &copy, is_new, link.round_trip(), renditions);

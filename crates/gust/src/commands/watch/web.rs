@@ -7,6 +7,7 @@ use axum::response::Redirect;
 use axum::routing::get;
 use gust_net::client::sample_roster;
 use gust_wire::{Contact, ShareLink, Transport, format_seed_list};
+use tower_http::compression::CompressionLayer;
 
 use crate::listener::spawn_http_server;
 use crate::options::add_known_peers;
@@ -72,5 +73,6 @@ pub async fn spawn_player_server(
         let headers = [(CONTENT_TYPE, content_type), (CACHE_CONTROL, "no-cache")];
         router = router.route(&format!("/{name}"), get((headers, content)));
     }
+    let router = router.layer(CompressionLayer::new());
     Ok(spawn_http_server("--web", address, router).await? + "/")
 }
