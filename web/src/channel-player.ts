@@ -41,6 +41,8 @@ export class ChannelPlayer implements Player {
   #displayedSeconds: number | undefined;
   #pauseStartMs: number | undefined;
   #selectedRendition = "auto";
+  /** The qualities whose video this browser cannot decode. */
+  #undecodableRenditions: string[] = [];
   #isBackPressured = false;
   #hasEnded = false;
 
@@ -84,7 +86,7 @@ export class ChannelPlayer implements Player {
       channel: session.channel,
       name: session.name,
       title: session.title,
-      renditions: session.renditions,
+      renditions: session.renditions.filter((name) => !this.#undecodableRenditions.includes(name)),
       rendition: session.rendition,
       selectedRendition: this.#selectedRendition,
       delayMs: session.range?.hasEnded ? undefined : session.lagMs,
@@ -124,7 +126,8 @@ export class ChannelPlayer implements Player {
   /** Selects a quality by name, or `auto`. */
   selectRendition(name: string): void {
     this.#selectedRendition = name;
-    this.#session.updateViewer((viewer) => viewer.selectRendition(name));
+    const undecodable = this.#undecodableRenditions.at(-1);
+    this.#session.updateViewer((viewer) => viewer.selectRendition(name, undecodable));
   }
 
   /** Follows or declines the raid in `status.raidChannel`. */
@@ -208,6 +211,11 @@ export class ChannelPlayer implements Player {
     switch (event.kind) {
       case "fragment":
         return this.#handleFragment(event.fragment);
+      case "renditions":
+        this.#undecodableRenditions = event.types
+          .filter(([, type]) => type.startsWith("video/") && !isVideoSupported(type))
+          .map(([name]) => name);
+        return this.selectRendition(this.#selectedRendition);
       case "flush":
         return this.#playback.discardMedia();
       case "conflict":
@@ -228,12 +236,8 @@ export class ChannelPlayer implements Player {
     const { mimeType } = fragment;
     this.#unsupportedType = undefined;
     if (MediaBuffer.isSupported(mimeType)) return this.#playback.pushFragment(fragment);
-    if (!MediaBuffer.isSupported(mimeType.replace(/,[^"]*/, ""))) {
+    if (!isVideoSupported(mimeType)) {
       this.#unsupportedType = mimeType;
-      // A transcoded rendition is H.264, whatever the source is.
-      const { renditions, rendition } = this.#session.getStatus();
-      const lower = renditions[renditions.indexOf(rendition ?? "") + 1];
-      if (lower && lower !== "audio") this.selectRendition(lower);
     } else if (fragment.init) {
       this.#listener.handleNotice("This browser cannot decode the stream's sound");
       this.#session.updateViewer((viewer) => viewer.removeAudio());
@@ -244,4 +248,9 @@ export class ChannelPlayer implements Player {
     this.#notes.gapCount = (this.#notes.gapCount ?? 0) + 1;
     this.#listener.handleNotice(describeGap(seconds, reason));
   }
+}
+
+/** Ignores the audio codec, which follows the first comma of `mimeType`. */
+function isVideoSupported(mimeType: string): boolean {
+  return MediaBuffer.isSupported(mimeType.replace(/,[^"]*/, ""));
 }

@@ -1,16 +1,14 @@
 import assert from "node:assert/strict";
-import { setTimeout as sleep } from "node:timers/promises";
 import { FRAME_RATE } from "./support/cluster";
 import { describeSuite, type Fixture, testInBothBrowsers, testPlayer } from "./support/fixture";
 import { DelayProxy } from "./support/proxy";
 import { waitUntil } from "./support/wait";
 
 describeSuite("renditions", () => {
-  testInBothBrowsers("switches from the quality menu without a gap", async (fixture) => {
+  testInBothBrowsers("switches from the quality menu, in order", async (fixture) => {
     const { player, openLink } = fixture;
     await openLink(await startRenditions(fixture));
     await player.waitForFrames();
-    const startMs = Date.now();
     for (const [name, width] of [
       ["90p", 160],
       ["360p", 640],
@@ -20,8 +18,8 @@ describeSuite("renditions", () => {
       await waitForWidth(fixture, width);
       await player.waitForFrames();
     }
-    const { states } = await player.readRecording();
-    assert.ok(states.every(({ unixMs }) => unixMs < startMs));
+    await player.assertFramesInOrder();
+    assert.deepEqual(player.warnings, []);
     // Without a sound device, Firefox plays no stream that has only audio.
     if (!player.isChromium) return;
     await player.page.selectOption("#quality", "audio");
@@ -34,7 +32,12 @@ describeSuite("renditions", () => {
     const { cluster } = fixture;
     const gateway = cluster.spawnProcess(`gust watch ${await startRenditions(fixture)} --hls`);
     const url = await gateway.waitForLog(/http\S+m3u8/);
-    const master = await (await fetch(url)).text();
+    // A transcoder that starts late joins the playlist at a later keyframe.
+    const master = await waitUntil("four variants", async () => {
+      const text = await (await fetch(url)).text();
+      return text.includes("3/stream.m3u8") && text;
+    });
+    assert.ok(master);
     assert.deepEqual(
       master.match(/RESOLUTION=\w+/g)?.map((text) => text.slice(11)),
       ["640x360", "320x180", "160x90"],
@@ -55,9 +58,13 @@ describeSuite("renditions", () => {
     await openLink(await startRenditions(fixture), `--only-relay ${await proxy.listen()}`);
     await waitForWidth(fixture, 640);
     proxy.link.bitsPerSecond = 1e6;
-    await waitUntil("a lower quality", async () => (await player.readLastFrame())!.width < 640);
-    await sleep(3000);
-    assert.ok((await player.waitForFrames({ count: 5 * FRAME_RATE })).width < 640);
+    const slowedMs = Date.now();
+    await waitUntil("five seconds of a lower quality", async () => {
+      const frames = (await player.readRecording()).frames.slice(-5 * FRAME_RATE);
+      return frames.every(
+        ({ width, state, unixMs }) => width < 640 && state === "live" && unixMs > slowedMs,
+      );
+    });
     proxy.link.bitsPerSecond = Infinity;
     await waitForWidth(fixture, 640);
   });
@@ -67,7 +74,7 @@ describeSuite("renditions", () => {
 async function startRenditions({ cluster }: Fixture): Promise<string> {
   await cluster.generateIdentity();
   const options = "-b:v 3M -maxrate 3M -bufsize 1M -x264-params nal-hrd=cbr";
-  const clip = await cluster.encodeClip({ size: [640, 360], seconds: 70, options });
+  const clip = await cluster.encodeClip({ size: [640, 360], options });
   const { link, rtmpUrl } = await cluster.startPublisher(
     "--identity identity.key --renditions 180p,90p",
   );

@@ -62,6 +62,12 @@ impl Manifest {
         renditions.position(|rendition| rendition.name.eq_ignore_ascii_case(name))
     }
 
+    /// Returns the index of the last rendition with video, or else of the last.
+    pub fn find_lowest_video(&self) -> usize {
+        let video = (self.renditions.iter()).rposition(|rendition| rendition.height > 0);
+        video.unwrap_or(self.renditions.len() - 1)
+    }
+
     fn is_valid(&self) -> bool {
         (1..=MAX_RENDITION_COUNT).contains(&self.renditions.len())
             && self

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use gust_log::{NetworkId, PublicKey};
+use gust_log::{Manifest, NetworkId, PublicKey};
 use gust_wire::{Contact, KnownPeers, Network, Transport};
 
 /// With a fifth of the relays malicious, 0.03% of viewers draw five malicious ones.
@@ -62,6 +62,8 @@ pub enum RenditionChoice {
     /// The highest that the link and the relays carry. [`Playback::Lossless`] gets `Highest` instead.
     #[default]
     Auto,
+    /// Like `Auto`, among those below the one with this name, which the application cannot decode.
+    AutoBelow(String),
     /// The first of the manifest.
     Highest,
     /// The lowest that has video.
@@ -70,6 +72,19 @@ pub enum RenditionChoice {
     Name(String),
     /// Like `Highest`, but each part carries every rendition.
     All,
+}
+
+impl RenditionChoice {
+    /// Returns the highest rendition of `manifest` that this choice allows, unless it names a missing one.
+    pub fn find_index(&self, manifest: &Manifest) -> Option<usize> {
+        let lowest_video = manifest.find_lowest_video();
+        match self {
+            Self::Auto | Self::Highest | Self::All => Some(0),
+            Self::AutoBelow(name) => Some((manifest.find_index(name)? + 1).min(lowest_video)),
+            Self::Lowest => Some(lowest_video),
+            Self::Name(name) => manifest.find_index(name),
+        }
+    }
 }
 
 impl From<&str> for RenditionChoice {

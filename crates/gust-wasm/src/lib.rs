@@ -10,8 +10,10 @@ mod seek;
 use std::collections::VecDeque;
 
 use gust_log::{ChannelId, ControlRecord, Rejection};
-use gust_media::PlayedPart;
-use gust_viewer::{Play, Playback, StartAt, Viewer, ViewerConfig, ViewerEvent};
+use gust_media::{InitSegment, PlayedPart};
+use gust_viewer::{
+    Play, Playback, PlayedRendition, RenditionChoice, StartAt, Viewer, ViewerConfig, ViewerEvent,
+};
 use gust_wire::{
     CloseReason, Command, ConnectionId, FrameError, Input, Instant, KnownPeers, LinkError, Message,
     Node, Now, PROTOCOL_NAME, ShareLink, Transport, decode_frame, encode_frame, parse_seed_list,
@@ -50,7 +52,7 @@ pub struct BrowserViewer {
     seek: Option<Seek>,
     /// The viewer forgets the range for a round trip at each seek.
     range: Option<Range>,
-    rendition: Option<String>,
+    rendition: Option<PlayedRendition>,
     is_video: bool,
     is_audio_removed: bool,
     outputs: VecDeque<Output>,
@@ -126,10 +128,14 @@ impl BrowserViewer {
         Ok(self.restart_session(StartAt::Sequence(sequence as u64))?)
     }
 
-    /// Selects a quality by name, or `auto`.
+    /// Selects a quality by name, or `auto`, which stays below the quality `undecodable_name`.
     #[wasm_bindgen(js_name = selectRendition)]
-    pub fn select_rendition(&mut self, name: &str) {
-        self.viewer.set_rendition(read_clocks(), name.into());
+    pub fn select_rendition(&mut self, name: &str, undecodable_name: Option<String>) {
+        let choice = match (name.into(), undecodable_name) {
+            (RenditionChoice::Auto, Some(name)) => RenditionChoice::AutoBelow(name),
+            (choice, _) => choice,
+        };
+        self.viewer.set_rendition(read_clocks(), choice);
     }
 
     /// Omits the audio from the next keyframe on.
@@ -260,7 +266,8 @@ impl BrowserViewer {
             lag_ms: self.viewer.lag_ms(read_clocks()),
             range: self.range,
             renditions: renditions.map(|rendition| rendition.name.clone()).collect(),
-            rendition: self.rendition.clone(),
+            rendition: (self.rendition.as_ref())
+                .map(|played| played.get_description().name.clone()),
             is_seeking: self.seek.is_some(),
         })
     }
@@ -353,10 +360,18 @@ impl BrowserViewer {
 
     fn handle_play(&mut self, play: &Play) -> Result<(), Rejection> {
         let (header, part) = (&play.part.header, PlayedPart::from(play));
-        self.rendition = play
-            .rendition
-            .as_ref()
-            .map(|played| played.get_description().name.clone());
+        let previous = std::mem::replace(&mut self.rendition, play.rendition.clone());
+        if let Some(PlayedRendition { manifest, .. }) = &play.rendition
+            && previous.is_none_or(|previous| previous.manifest != *manifest)
+        {
+            let types = manifest.renditions.iter().filter_map(|rendition| {
+                let init = InitSegment::parse(rendition.init.clone()).ok()?;
+                Some((rendition.name.clone(), init.mime_type))
+            });
+            self.outputs.push_back(Output::Renditions {
+                types: types.collect(),
+            });
+        }
         let has_media = !part.payload.is_empty();
         match self
             .seek

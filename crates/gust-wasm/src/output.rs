@@ -24,6 +24,8 @@ pub enum Output {
     Close { connection: u32 },
     /// Play this verified fragment after the previous one.
     Fragment { fragment: Fragment },
+    /// The name and MIME type of each quality, highest first.
+    Renditions { types: Vec<(String, String)> },
     /// Show no further frame of the fragments so far.
     Flush,
     /// The content of a conflict proof file, for `gust verify`.

@@ -17,6 +17,8 @@ use crate::scenario::Behaviour;
 const REORDER_DELAY: Duration = Duration::from_millis(300);
 /// Ten times the default part length.
 const DRIP_INTERVAL: Duration = Duration::from_secs(2);
+/// The rate of a throttled connection: 1 Mbit/s.
+const THROTTLE_BYTES_PER_SECOND: u32 = 125_000;
 /// Parts that would drip later than this are dropped, to bound memory.
 const MAX_DRIP_BACKLOG: Duration = Duration::from_secs(30);
 
@@ -94,10 +96,16 @@ impl Attack {
             Some(Behaviour::Withhold) => None,
             Some(Behaviour::Reorder) => Some(now + REORDER_DELAY * self.rng.random_range(0..=2)),
             Some(Behaviour::Delay) => Some(now + self.settings.delay),
-            Some(Behaviour::Drip) if get_part(message).is_some() => {
+            Some(slow @ (Behaviour::Drip | Behaviour::Throttle))
+                if let Some(part) = get_part(message) =>
+            {
+                let interval = match slow {
+                    Behaviour::Drip => DRIP_INTERVAL,
+                    _ => Duration::from_secs(part.payload.len() as u64) / THROTTLE_BYTES_PER_SECOND,
+                };
                 let time = self.drip_times.entry(connection).or_insert(now);
                 (*time < now + MAX_DRIP_BACKLOG).then(|| {
-                    *time = now.max(*time) + DRIP_INTERVAL;
+                    *time = now.max(*time) + interval;
                     *time
                 })
             }

@@ -207,6 +207,7 @@ pub enum Behaviour {
     WithholdLater,
     ForceLowQuality,
     SwapRenditions,
+    Throttle,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -172,7 +172,7 @@ fn properties_hold_when_the_busiest_relays_turn_malicious() {
     for behaviour in Behaviour::value_variants() {
         let has_renditions = matches!(
             behaviour,
-            Behaviour::ForceLowQuality | Behaviour::SwapRenditions
+            Behaviour::ForceLowQuality | Behaviour::SwapRenditions | Behaviour::Throttle
         );
         let report = simulate_attack(
             behaviour.to_possible_value().unwrap().get_name(),

@@ -289,7 +289,8 @@ impl Adaptation {
         let doublings =
             (self.failure_count).max(self.refusal_count + u32::from(self.refusal_count > 0));
         let interval = (PROBE_INTERVAL * (1 << doublings.min(5))).min(MAX_PROBE_INTERVAL);
-        if index == 0
+        let highest = renditions.get_highest_index();
+        if index <= highest
             || renditions.next_index().is_some()
             || now - self.disturbed_at < interval.mul_f64(1.0 + jitter)
         {
@@ -304,7 +305,11 @@ impl Adaptation {
             })
         };
         // A network that is full has room for one step at most.
-        let first = if self.refusal_count > 0 { index - 1 } else { 0 };
+        let first = if self.refusal_count > 0 {
+            index - 1
+        } else {
+            highest
+        };
         let Some(higher) = (first..index).find(fits).or(is_blind.then_some(index - 1)) else {
             if !self.has_tried_standby {
                 self.disturbed_at = now;

@@ -139,7 +139,7 @@ impl Delivery {
             age: (wants.first()).map_or(Duration::ZERO, |want| now - want.announced_at),
             overdue_count: self.scheduler.count_overdue_pushes(),
             is_queued: now - self.queued_at < SILENCE_TIMEOUT * 2
-                || sources.clone().filter(|link| link.is_idle()).count() < 2,
+                || (sources.clone()).any(|link| link.is_silent_for(now, link.round_trip() * 2)),
             round_trip: sources.map(Link::round_trip).max().unwrap_or_default(),
         }
     }

@@ -74,7 +74,18 @@ impl Renditions {
     }
 
     pub fn is_auto(&self) -> bool {
-        self.choice == RenditionChoice::Auto && self.manifest().is_some()
+        matches!(
+            self.choice,
+            RenditionChoice::Auto | RenditionChoice::AutoBelow(_)
+        ) && self.manifest().is_some()
+    }
+
+    /// Returns the highest rendition that the choice allows.
+    pub fn get_highest_index(&self) -> usize {
+        (self
+            .manifest()
+            .and_then(|manifest| self.choice.find_index(manifest)))
+        .unwrap_or(0)
     }
 
     /// Returns whether the stream is known to lack the rendition that was chosen by name.
@@ -165,7 +176,7 @@ impl Renditions {
         // Audio alone is a last resort, which only the adaptation chooses.
         let index = manifest.as_ref().map_or(self.index, |manifest| {
             (name.and_then(|name| manifest.find_index(name)))
-                .unwrap_or(self.index.min(find_lowest_video(manifest)))
+                .unwrap_or(self.index.min(manifest.find_lowest_video()))
         });
         (self.init, self.switch) = (Some((init_hash, manifest)), None);
         if let Some(index) = self.find_chosen_index(index) {
@@ -183,11 +194,12 @@ impl Renditions {
 
     /// Returns the last rendition with video.
     pub fn find_lowest_video(&self) -> Option<usize> {
-        self.manifest().map(|manifest| find_lowest_video(manifest))
+        self.manifest().map(|manifest| manifest.find_lowest_video())
     }
 
     /// Changes to rendition `index` without a gap, at the cost of one round trip.
     pub fn switch_at_keyframe(&mut self, index: usize) {
+        let index = index.max(self.get_highest_index());
         self.switch = (index != self.index).then_some(Switch {
             index,
             overlaps_until: None,
@@ -257,21 +269,10 @@ impl Renditions {
 
     /// Returns the index for the choice, which is `auto_index` if that is left to the adaptation.
     fn find_chosen_index(&self, auto_index: usize) -> Option<usize> {
-        let manifest = self.manifest()?;
-        Some(match &self.choice {
-            RenditionChoice::Auto => auto_index,
-            RenditionChoice::Highest | RenditionChoice::All => 0,
-            RenditionChoice::Lowest => find_lowest_video(manifest),
-            RenditionChoice::Name(name) => manifest.find_index(name).unwrap_or(0),
-        })
+        self.manifest()?;
+        Some(
+            self.get_highest_index()
+                .max(if self.is_auto() { auto_index } else { 0 }),
+        )
     }
-}
-
-/// Returns the last rendition with video, or else the last.
-fn find_lowest_video(manifest: &Manifest) -> usize {
-    let video = manifest
-        .renditions
-        .iter()
-        .rposition(|rendition| rendition.height > 0);
-    video.unwrap_or(manifest.renditions.len() - 1)
 }

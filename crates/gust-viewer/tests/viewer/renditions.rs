@@ -87,6 +87,30 @@ fn auto_joins_at_low_video_and_reaches_the_highest_without_a_gap() {
 }
 
 #[test]
+fn auto_stays_below_a_rendition_that_cannot_be_decoded() {
+    let choice = RenditionChoice::AutoBelow("1080p".into());
+    let mut harness = create_player(&[1080, 720, 360, 0], choice);
+    harness.watch_for(20_000);
+    assert_eq!(list_played(&harness), [2, 1]);
+}
+
+#[test]
+fn source_that_ignores_a_step_up_is_replaced() {
+    let mut harness = create_player(&[720, 360], RenditionChoice::Auto);
+    harness.relays[0].filter = Some(Box::new(|mut message| {
+        if let Message::Live(LiveMessage::Part(part)) = &mut message
+            && let Some(lowered) = part.select_renditions(RenditionSet::from_index(1))
+        {
+            *part = lowered;
+        }
+        vec![(0, message)]
+    }));
+    harness.watch_for(20_000);
+    assert_uninterrupted(&harness);
+    assert_eq!(list_played(&harness), [1, 0]);
+}
+
+#[test]
 fn choice_holds_and_changes_without_a_gap() {
     let mut harness = create_player(&[1080, 720, 360, 0], "720P".into());
     harness.watch_for(5000);

@@ -6,9 +6,11 @@ use std::path::PathBuf;
 
 use anyhow::{Context, bail};
 use clap::Args;
+use gust_log::Manifest;
 use gust_log::{ChannelId, ConflictProof, ControlRecord, PROOF_FILE_MAGIC};
-use gust_media::OutputWriter;
+use gust_media::{OutputWriter, PlayedPart};
 use gust_net::client::{exchange_statements, query_status};
+use gust_viewer::RenditionChoice;
 use gust_viewer::fetch::{
     FetchConfig, RecordingContents, RecordingError, RecordingReader, StatementExchange,
 };
@@ -35,6 +37,14 @@ pub struct VerifyArgs {
     /// Extract a recording's payload to this file, or - for standard output, if all of it verifies
     #[arg(long, value_name = "FILE")]
     output: Option<PathBuf>,
+    /// Extract this quality of a stream that has several: highest, lowest or a name such as 360p
+    #[arg(
+        long,
+        value_name = "NAME",
+        default_value = "highest",
+        requires = "output"
+    )]
+    rendition: String,
     /// Write --output although a key is revoked or compromised, to check the video before `gust key vouch`. The exit code is still 3
     #[arg(long, requires = "output")]
     review: bool,
@@ -90,6 +100,7 @@ pub async fn run_verify(args: VerifyArgs) -> anyhow::Result<()> {
         BufReader::new(progress.wrap_read(input)),
         channel,
         writer.as_mut(),
+        &args.rendition.as_str().into(),
     )?;
     progress.finish_and_clear();
     if let Some(status) = &status {
@@ -205,9 +216,11 @@ fn read_recording(
     input: impl Read,
     channel: ChannelId,
     mut writer: Option<&mut OutputWriter>,
+    choice: &RenditionChoice,
 ) -> anyhow::Result<RecordingContents> {
     let mut reader = RecordingReader::new(input, channel).map_err(classify_error)?;
-    let mut next_position = None;
+    let (mut next_position, mut index) = (None, 0);
+    let (mut names, mut is_found) = (Vec::new(), !matches!(choice, RenditionChoice::Name(_)));
     while let Some(part) = reader.read_part().map_err(classify_error)? {
         let Some(writer) = &mut writer else { continue };
         let position = part.header.position;
@@ -217,9 +230,23 @@ fn read_recording(
         {
             writer.handle_gap();
         }
+        if let Some(init) = &part.init {
+            let manifest = Manifest::from_init(init).ok().flatten();
+            let found = (manifest.as_ref()).and_then(|manifest| choice.find_index(manifest));
+            (index, is_found) = (found.unwrap_or(0), is_found || found.is_some());
+            if let Some(manifest) = manifest {
+                names = Vec::from_iter(manifest.renditions.into_iter().map(|entry| entry.name));
+            }
+        }
         writer
-            .write_part((&part).into())
+            .write_part(PlayedPart::from_rendition(&part, index))
             .context("cannot write the payload")?;
+    }
+    if !is_found {
+        bail!(UsageError(format!(
+            "--rendition names none of the recording's renditions, which are [{}]",
+            names.join(", ")
+        )));
     }
     Ok(reader.into_contents())
 }

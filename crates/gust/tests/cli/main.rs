@@ -13,6 +13,7 @@ mod key_files;
 mod network;
 mod publish;
 mod relay;
+mod renditions;
 mod storage;
 mod trust;
 mod upgrade;

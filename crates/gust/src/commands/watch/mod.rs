@@ -1,5 +1,6 @@
 //! `gust watch`: writes a channel's verified payload in order.
 
+mod codec_lock;
 mod hls;
 mod output;
 mod report;
@@ -13,6 +14,7 @@ use gust_log::MAX_SEQUENCE;
 use gust_net::client::Watcher;
 use gust_viewer::{Playback, StartAt, ViewerEvent, ViewerState};
 
+use self::codec_lock::CodecLock;
 use self::hls::HlsOutput;
 use self::output::{Output, WriteOutcome};
 use self::report::Reporter;
@@ -79,6 +81,9 @@ pub async fn run_watch(args: WatchArgs) -> anyhow::Result<()> {
         }
         choice => choice,
     };
+    let is_switching = config.rendition == gust_viewer::RenditionChoice::Auto
+        && config.playback != Playback::Lossless;
+    let mut codec_lock = is_switching.then(CodecLock::default);
     let mut watcher = Watcher::new(config)?;
     if let Some(cache) = open_peer_cache(&link.network) {
         watcher.set_peer_cache(cache);
@@ -99,7 +104,14 @@ pub async fn run_watch(args: WatchArgs) -> anyhow::Result<()> {
             hls.handle_event(&event);
         }
         match event {
-            ViewerEvent::Play(play) => output.start_write(&play),
+            ViewerEvent::Play(play) => {
+                if let Some(choice) =
+                    (codec_lock.as_mut()).and_then(|lock| lock.update_choice(&play))
+                {
+                    watcher.set_rendition(choice);
+                }
+                output.start_write(&play)
+            }
             ViewerEvent::Gap(_) | ViewerEvent::Flush => output.handle_gap(),
             ViewerEvent::State(ViewerState::Ended) => {
                 if let Some(hls) = &hls {

@@ -12,6 +12,7 @@ mod faults;
 mod keys;
 mod partitions;
 mod record;
+mod renditions;
 mod sessions;
 
 use std::path::Path;
