@@ -35,6 +35,11 @@ pub enum OutputError {
         "the stream changed from {0} to {1}, which one MP4 track cannot hold; save the two ranges separately"
     )]
     ChangedCodec(String, String),
+    /// One broadcast is video, and another is not.
+    #[error(
+        "the range holds both video and a byte stream, which one file cannot hold; save them separately"
+    )]
+    MixedPayloads,
 }
 
 /// Writes to a file, pipe or terminal. In a file, a track that starts late is added to the header.
@@ -87,13 +92,15 @@ impl OutputWriter {
     pub fn finish_output(self) -> Result<(), OutputError> {
         let OutputAssembler {
             error,
-            has_video_payload,
+            has_video_part,
+            has_other_payload,
             header,
             ..
         } = self.assembler;
         match error {
             Some(error) => Err(error),
-            None if has_video_payload && header.is_none() => Err(OutputError::NoKeyframe),
+            None if has_other_payload && header.is_some() => Err(OutputError::MixedPayloads),
+            None if has_video_part && header.is_none() => Err(OutputError::NoKeyframe),
             None => Ok(()),
         }
     }
@@ -105,7 +112,8 @@ pub struct OutputAssembler {
     assembler: FragmentAssembler,
     /// The stream has a codec init that is not MP4.
     has_foreign_init: bool,
-    has_video_payload: bool,
+    has_video_part: bool,
+    has_other_payload: bool,
     layout: TrackLayout,
     header: Option<Bytes>,
     /// Replaces the header that was returned, and has its size.
@@ -121,9 +129,10 @@ impl OutputAssembler {
             self.has_foreign_init = init.get(4..8) != Some(b"ftyp");
         }
         if !part.needs_init || self.has_foreign_init {
+            self.has_other_payload |= !part.payload.is_empty();
             return vec![part.payload];
         }
-        self.has_video_payload |= !part.payload.is_empty();
+        self.has_video_part = true;
         let mut buffers = Vec::new();
         match self.assembler.push_part(part) {
             Ok(fragments) => fragments
@@ -140,17 +149,17 @@ impl OutputAssembler {
     }
 
     fn append_fragment(&mut self, mut fragment: Fragment, buffers: &mut Vec<Bytes>) {
+        let track_count = self.layout.count_tracks();
         if let Err(error) = self.layout.conform_fragment(&mut fragment) {
             self.report_error(error);
         }
-        if fragment.has_new_init {
+        if self.layout.count_tracks() > track_count {
             let header = self
                 .layout
                 .encode_header(self.header.as_ref().map(Bytes::len));
             match self.header.replace(header.clone()) {
                 None => buffers.push(header),
-                Some(previous) if previous != header => self.header_update = Some(header),
-                Some(_) => {}
+                Some(_) => self.header_update = Some(header),
             }
         }
         if fragment.video.is_some() || fragment.audio.is_some() {
@@ -178,20 +187,27 @@ struct TrackLayout {
 }
 
 impl TrackLayout {
+    fn count_tracks(&self) -> usize {
+        self.video.iter().chain(&self.audio).count()
+    }
+
     /// Declares the new tracks of `fragment`, and rewrites its runs for the declared tracks. An
     /// error names a run that was removed.
     fn conform_fragment(&mut self, fragment: &mut Fragment) -> Result<(), OutputError> {
         let source = fragment.init.clone();
-        if self.is_extensible || (self.video.is_none() && self.audio.is_none()) {
+        if self.count_tracks() < if self.is_extensible { 2 } else { 1 } {
             let used_ids =
                 [&self.video, &self.audio].map(|track| track.as_ref().map(|track| track.id));
-            let clone_track = |track: &Option<Track>| {
+            // ffmpeg cannot read a video track without a picture, so a file waits for a sample.
+            let clone_track = |track: &Option<Track>, run: &Option<Run>| {
+                let is_needed = run.is_some() || !self.is_extensible;
                 track
                     .clone()
-                    .filter(|track| !used_ids.contains(&Some(track.id)))
+                    .filter(|track| is_needed && !used_ids.contains(&Some(track.id)))
             };
-            self.video = self.video.take().or_else(|| clone_track(&source.video));
-            self.audio = self.audio.take().or_else(|| clone_track(&source.audio));
+            let video = clone_track(&source.video, &fragment.video);
+            let audio = clone_track(&source.audio, &fragment.audio);
+            (self.video, self.audio) = (self.video.take().or(video), self.audio.take().or(audio));
         }
         let video_result = convert_run(
             &mut fragment.video,

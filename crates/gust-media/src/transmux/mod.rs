@@ -154,6 +154,9 @@ impl Transmuxer {
             self.warnings
                 .add_warning(TransmuxWarning::DifferentTimeBases);
         }
+        if self.timeline.has_withheld_track(now) {
+            self.warnings.add_warning(TransmuxWarning::WithheldTrack);
+        }
         if self.fragmenter.has_stuck_timestamps() {
             self.warnings.add_warning(TransmuxWarning::StuckTimestamps);
         }

@@ -89,6 +89,10 @@ pub enum TransmuxWarning {
         "the video's timestamps do not advance, so its frame rate is assumed and it may drift from the audio"
     )]
     StuckTimestamps,
+    #[error(
+        "the encoder sent nothing while one track paused, so viewers stalled; in ffmpeg, add -max_interleave_delta 500000"
+    )]
+    WithheldTrack,
 }
 
 /// The warnings of one connection. Each kind is reported once.

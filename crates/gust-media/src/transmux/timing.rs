@@ -36,6 +36,8 @@ pub(super) struct Timeline {
     /// The highest time of any track.
     progress_ms: i64,
     has_different_bases: bool,
+    /// When messages resumed after seconds without any.
+    resumed_at: Option<Instant>,
 }
 
 /// The last tag of a track.
@@ -51,6 +53,16 @@ struct TrackTime {
 impl Timeline {
     pub fn has_different_bases(&self) -> bool {
         self.has_different_bases
+    }
+
+    /// Returns whether a burst after seconds of silence has put one track seconds ahead of the other.
+    pub fn has_withheld_track(&self, now: Instant) -> bool {
+        let ([Some(first), Some(second)], Some(resumed_at)) = (self.tracks, self.resumed_at) else {
+            return false;
+        };
+        let lead_ms = (first.time_ms - second.time_ms).abs();
+        measure_ms(resumed_at, now) < MAX_SKEW_MS
+            && (MAX_FORWARD_STEP_MS..MAX_INTERLEAVING_MS).contains(&lead_ms)
     }
 
     /// Returns the time of a further video track, which follows the clock of the main one.
@@ -77,7 +89,7 @@ impl Timeline {
         self.tracks[kind as usize].is_some_and(|last| {
             let time_ms = timestamp_ms.wrapping_add(last.offset);
             let step_ms = i64::from(time_ms.wrapping_sub(last.time_ms as u32) as i32);
-            let waited_ms = now.saturating_duration_since(last.received_at).as_millis() as i64;
+            let waited_ms = measure_ms(last.received_at, now);
             self.is_only_track(kind) && step_ms > waited_ms + MAX_SKEW_MS
         })
     }
@@ -88,6 +100,15 @@ impl Timeline {
     }
 
     pub fn map_timestamp(&mut self, kind: TagKind, timestamp_ms: u32, now: Instant) -> u64 {
+        let last_arrival = self
+            .tracks
+            .iter()
+            .flatten()
+            .map(|last| last.received_at)
+            .max();
+        if last_arrival.is_some_and(|last| measure_ms(last, now) > MAX_FORWARD_STEP_MS) {
+            self.resumed_at = Some(now);
+        }
         let own = self.tracks[kind as usize];
         let (earliest_ms, expected_ms, latest_ms) = match own.or(self.tracks[1 - kind as usize]) {
             None => {
@@ -96,7 +117,7 @@ impl Timeline {
                 (self.start_ms, self.start_ms, self.start_ms)
             }
             Some(last) => {
-                let waited_ms = now.saturating_duration_since(last.received_at).as_millis() as i64;
+                let waited_ms = measure_ms(last.received_at, now);
                 let elapsed_ms = waited_ms.max(self.progress_ms - last.progress_ms);
                 let current_ms = last.time_ms + elapsed_ms;
                 match own {
@@ -154,6 +175,10 @@ impl Timeline {
         });
         time_ms.max(0) as u64
     }
+}
+
+fn measure_ms(start: Instant, end: Instant) -> i64 {
+    end.saturating_duration_since(start).as_millis() as i64
 }
 
 /// Assigns video decode times in milliseconds.

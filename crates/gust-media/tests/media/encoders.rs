@@ -4,9 +4,9 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use gust_media::OutputAssembler;
 use gust_media::transmux::TagKind::{Audio, Video};
-use gust_media::transmux::{Tag, TagKind, Transmuxer};
+use gust_media::transmux::{Tag, TagKind, TransmuxWarning, Transmuxer};
+use gust_media::{OutputAssembler, PlayedPart};
 
 use crate::support::*;
 
@@ -471,6 +471,36 @@ fn an_output_that_lacks_media_is_an_error() {
 }
 
 #[test]
+fn a_file_is_readable_or_an_error() {
+    let tags = read_tags(&encode_clip(""));
+    let select_parts = |is_kept: &dyn Fn(&Tag) -> bool| {
+        split_into_parts(&transmux_tags(
+            tags.iter().filter(|tag| is_kept(tag)).cloned().collect(),
+        ))
+    };
+    // Each track is declared, and one has no frame.
+    for (kind, expected) in [(Video, (0, 174)), (Audio, (120, 0))] {
+        let (file, result) = write_file(&select_parts(&|tag| !is_frame(tag, kind)));
+        assert_eq!(result, Ok(()));
+        let frames = decode_frames(&file);
+        assert_eq!((frames.video.len(), frames.audio.len()), expected);
+    }
+    let video = select_parts(&|_| true);
+    let empty = PlayedPart {
+        payload: Bytes::new(),
+        ..video[0].clone()
+    };
+    assert!(write_file(&[empty]).1.unwrap_err().contains("no keyframe"));
+    let text = vec![PlayedPart {
+        payload: "text".into(),
+        ..PlayedPart::default()
+    }];
+    for parts in [[&text[..], &video].concat(), [&video[..], &text].concat()] {
+        assert!(write_file(&parts).1.unwrap_err().contains("byte stream"));
+    }
+}
+
+#[test]
 fn a_join_in_an_open_group_of_pictures_decodes_cleanly() {
     let clip = encode_clip("-x264-params open-gop=1:b-adapt=0 -g 32");
     let parts = split_into_parts(&transmux_tags(read_tags(&clip)));
@@ -577,6 +607,23 @@ fn a_picture_that_is_sent_before_its_time_is_dated_by_its_successor() {
     assert!(chunks.last().unwrap().media_time > Duration::from_secs(10));
     for chunk in chunks {
         assert!((chunk.captured_at - start).abs_diff(chunk.media_time) < FRAGMENT_DURATION);
+    }
+}
+
+#[test]
+fn the_streamer_is_told_that_the_encoder_withholds_a_track() {
+    for (options, is_warned) in [("-vf select='not(between(t,1,6))'", true), ("", false)] {
+        let (mut transmuxer, start) = (Transmuxer::new(FRAGMENT_DURATION), Instant::now());
+        for tag in read_tags(&encode_clip(&format!("-t 8 -bf 0 -vsync vfr {options}"))) {
+            let arrival_ms = match tag.timestamp_ms {
+                1000..6000 => 6000,
+                time_ms => time_ms,
+            };
+            let now = start + Duration::from_millis(arrival_ms.into());
+            transmuxer.push_tag(tag, now).unwrap();
+        }
+        let expected = is_warned.then_some(TransmuxWarning::WithheldTrack);
+        assert_eq!(transmuxer.poll_warning(), expected);
     }
 }
 

@@ -42,7 +42,7 @@ pub async fn run_player_command(command: PlayerCommand) -> anyhow::Result<()> {
         .count();
     eprintln!(
         "Wrote the player to {}, with {} relays of which {browser_count} serve browsers.\n\
-         Viewers open https://HOST/PATH/#LINK. Add https://HOST/PATH/{SEED_LIST_NAME} to `seeds` in network.toml.",
+         In network.toml, set `player` to https://HOST/PATH/ and add https://HOST/PATH/{SEED_LIST_NAME} to `seeds`.",
         output.display(),
         (contacts.len() - browser_count).max(browser_count),
     );

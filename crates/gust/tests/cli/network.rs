@@ -112,6 +112,26 @@ fn a_closed_network_carries_granted_channels_and_admits_a_new_relay() {
 }
 
 #[test]
+fn a_network_with_a_player_gives_links_that_open_in_a_browser() {
+    let directory = TempDir::new().unwrap();
+    let directory = directory.path();
+    let output = run_line(directory, "network init --player watch.example.org");
+    assert_failure(output, 2, "expected an https://");
+    let port = reserve_port();
+    let address = port.local_addr().unwrap();
+    let init = format!(
+        "network init --bootstrap {address},ws://{address} --player https://example.org/a/"
+    );
+    assert_success(run_line(directory, &init));
+    let channel = assert_success(run_line(directory, "key generate --output identity.key"));
+    let publisher = spawn_line(directory, "publisher", PUBLISH);
+    let expected = format!("Share link: https://example.org/a/#gust://{channel}?");
+    wait_until("the link", TIMEOUT, || {
+        publisher.read_stderr().contains(&expected)
+    });
+}
+
+#[test]
 fn commands_never_overwrite_a_key_and_name_a_wrong_file() {
     let directory = TempDir::new().unwrap();
     let directory = directory.path();

@@ -12,7 +12,7 @@ use std::path::PathBuf;
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use gust_net::files::{Overwrite, TomlFile, write_atomically};
-use gust_wire::{Admission, Contact, Network, Seed};
+use gust_wire::{Admission, Contact, Network, PlayerAddress, Seed};
 
 use crate::authority::Authority;
 use crate::options::NetworkOption;
@@ -61,6 +61,9 @@ pub struct InitArgs {
     /// A source of many relay addresses: a DNS name as HOST:PORT, or the URL of a list. Repeatable
     #[arg(long, value_name = "SEED")]
     seed: Vec<Seed>,
+    /// Where the files of `gust player export` are served. Share links then open in a browser
+    #[arg(long, value_name = "URL", value_parser = |text: &str| PlayerAddress::try_from(text.to_owned()))]
+    player: Option<PlayerAddress>,
     /// Carry any channel without a grant. Anyone who can reach the relays can fill their disks
     #[arg(long)]
     open: bool,
@@ -128,6 +131,7 @@ fn create_network(args: InitArgs) -> anyhow::Result<()> {
     }
     network.bootstrap.extend(args.bootstrap);
     network.seeds.extend(args.seed);
+    network.player = args.player.or(network.player);
     if args.open {
         network.admission = Admission::Open;
     }
