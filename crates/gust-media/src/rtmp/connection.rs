@@ -10,14 +10,12 @@ use tokio::time::{sleep, timeout};
 
 use super::transcoder::Transcoders;
 use super::{IngestConfig, IngestEvent, Session, SessionError, SessionEvent};
-use crate::transmux::{STILL_TIMEOUT, TransmuxError, Transmuxer};
+use crate::transmux::{PROCESS_TIMEOUT_FACTOR, STILL_TIMEOUT, TransmuxError, Transmuxer};
 
 /// Encoders present the stream key within a few round trips.
 const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// Bounds a write to a client that does not read, and the wait for a client to close.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(1);
-/// Bounds the wait for the transcoders' last pictures.
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 const READ_BUFFER_SIZE: usize = 32 << 10;
 
 /// Why a connection was closed.
@@ -41,6 +39,8 @@ pub(super) struct Connection {
     session: Session,
     transmuxer: Transmuxer,
     transcoders: Transcoders,
+    /// Bounds the wait for the transcoders' last pictures.
+    drain_timeout: Duration,
     events: mpsc::Sender<IngestEvent>,
 }
 
@@ -52,7 +52,7 @@ impl Connection {
         events: mpsc::Sender<IngestEvent>,
     ) -> Self {
         let mut transmuxer = Transmuxer::new(config.fragment_duration);
-        transmuxer.set_transcoded_heights(&config.transcoded_heights);
+        transmuxer.configure_renditions(&config.transcoded_heights, config.rendition_timeout);
         Self {
             socket,
             address,
@@ -60,6 +60,7 @@ impl Connection {
             session: Session::new(&config.stream_key),
             transmuxer,
             transcoders: Transcoders::new(config.fragment_duration),
+            drain_timeout: config.rendition_timeout * PROCESS_TIMEOUT_FACTOR,
             events,
         }
     }
@@ -86,7 +87,7 @@ impl Connection {
     pub async fn forward_stream(mut self, stop: oneshot::Receiver<()>) {
         self.emit_event(IngestEvent::Connected(self.address)).await;
         let error = self.transmux_until(stop).await.err();
-        let _ = timeout(DRAIN_TIMEOUT, self.drain_transcoders()).await;
+        let _ = timeout(self.drain_timeout, self.drain_transcoders()).await;
         self.transmuxer.flush();
         self.emit_chunks().await;
         let reason = error.as_ref().map(ToString::to_string);

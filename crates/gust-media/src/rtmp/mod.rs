@@ -38,6 +38,9 @@ pub struct IngestConfig {
     pub fragment_duration: Duration,
     /// The heights of the renditions that a local ffmpeg adds.
     pub transcoded_heights: Vec<u16>,
+    /// A fragment is published without a rendition that is this late, normally
+    /// [`DEFAULT_RENDITION_TIMEOUT`](crate::transmux::DEFAULT_RENDITION_TIMEOUT).
+    pub rendition_timeout: Duration,
 }
 
 /// What happened at the RTMP server. Events of consecutive encoders never interleave.

@@ -29,7 +29,8 @@ use fragmenter::Fragmenter;
 pub(crate) use fragmenter::STILL_TIMEOUT;
 pub use fragmenter::StreamFormat;
 use picture::PictureKind;
-pub use renditions::MediaChunk;
+pub(crate) use renditions::PROCESS_TIMEOUT_FACTOR;
+pub use renditions::{DEFAULT_RENDITION_TIMEOUT, MediaChunk};
 use renditions::{RenditionMuxer, TrackSource};
 use report::Warnings;
 pub use report::{TransmuxError, TransmuxWarning};
@@ -96,7 +97,8 @@ impl Transmuxer {
     }
 
     /// Makes the stream wait for transcoded renditions of these heights, if they are below the source's.
-    pub(crate) fn set_transcoded_heights(&mut self, heights: &[u16]) {
+    pub(crate) fn configure_renditions(&mut self, heights: &[u16], timeout: Duration) {
+        self.muxer.set_timeout(timeout);
         self.transcoded_heights = heights.to_vec();
     }
 

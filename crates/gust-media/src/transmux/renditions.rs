@@ -15,7 +15,9 @@ use super::timing::VideoClock;
 use crate::mp4::{Run, Sample, encode_fragment};
 
 /// A cut is published without a track that is this late.
-const TRACK_TIMEOUT: Duration = Duration::from_millis(1500);
+pub const DEFAULT_RENDITION_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A transcoder may take this many timeouts to start, and to finish.
+pub(crate) const PROCESS_TIMEOUT_FACTOR: u32 = 3;
 /// Nothing waits for such a track again for this long, and a stream goes no longer without a keyframe
 /// in all its renditions.
 const RETRY_INTERVAL_MS: u64 = 10_000;
@@ -61,6 +63,8 @@ pub(super) struct RenditionMuxer {
     cuts: VecDeque<Cut>,
     /// When the oldest cut began to wait.
     waiting_since: Option<Instant>,
+    /// `None` is the default.
+    timeout: Option<Duration>,
     /// Presentation minus decode time at the main track's last sync picture.
     main_delay_ms: i32,
     /// The renditions of the manifest in `init`, with their own inits.
@@ -101,6 +105,10 @@ struct PendingPicture {
 }
 
 impl RenditionMuxer {
+    pub fn set_timeout(&mut self, timeout: Duration) {
+        self.timeout = Some(timeout);
+    }
+
     /// Makes cuts wait for the track `source`. Returns `false` if there are too many.
     pub fn declare_track(&mut self, source: TrackSource) -> bool {
         let has_space =
@@ -147,15 +155,21 @@ impl RenditionMuxer {
                 .as_ref()
                 .map(|run| Span::new(run, self.main_delay_ms));
             if let Some((span, now)) = span.zip(now) {
-                let is_overdue = now
-                    .saturating_duration_since(*self.waiting_since.get_or_insert(now))
-                    >= TRACK_TIMEOUT;
+                let waited = now.saturating_duration_since(*self.waiting_since.get_or_insert(now));
+                let timeout = self.timeout.unwrap_or(DEFAULT_RENDITION_TIMEOUT);
                 for (source, track) in self
                     .tracks
                     .iter_mut()
                     .filter(|(_, track)| track.is_awaited(span))
                 {
-                    if !is_overdue && self.cuts.len() < MAX_WAITING_CUTS {
+                    let is_starting =
+                        cut.sequence_number == 1 && matches!(source, TrackSource::Transcoder(_));
+                    let factor = if is_starting {
+                        PROCESS_TIMEOUT_FACTOR
+                    } else {
+                        1
+                    };
+                    if waited < timeout * factor && self.cuts.len() < MAX_WAITING_CUTS {
                         return;
                     }
                     track.ignored_until_ms = span.end_ms + RETRY_INTERVAL_MS;

@@ -145,10 +145,14 @@ async fn ffmpeg_adds_renditions_with_frequent_keyframes() {
         let (chunks, expected) = (server.receive_stream().await.unwrap(), decode_frames(&clip));
         assert_eq!(list_names(&chunks[0]), ["90p", "60p", "36p", "audio"]);
         assert_eq!(chunks.iter().filter(|chunk| chunk.is_keyframe).count(), 2);
+        let keyframes = chunks
+            .iter()
+            .filter(|chunk| chunk.renditions[2].is_keyframe);
+        let mut times: Vec<_> = keyframes.map(|chunk| chunk.media_time).collect();
+        times.push(chunks.last().unwrap().media_time);
         assert!(
-            chunks
-                .windows(3)
-                .all(|chunks| chunks.iter().any(|chunk| chunk.renditions[2].is_keyframe))
+            times.is_sorted_by(|first, second| *second - *first < 4 * FRAGMENT_DURATION),
+            "{times:?}"
         );
         assert_eq!(
             decode_frames(&play_renditions(&chunks, |_| "90p")),

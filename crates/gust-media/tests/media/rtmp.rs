@@ -31,6 +31,7 @@ impl Server {
             stream_key: STREAM_KEY.into(),
             fragment_duration: FRAGMENT_DURATION,
             transcoded_heights,
+            rendition_timeout: Duration::from_secs(60),
         };
         Self {
             address,

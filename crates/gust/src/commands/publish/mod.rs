@@ -14,6 +14,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 use clap::{ArgGroup, Args, value_parser};
 use gust_log::{ChannelId, ChannelProfile};
 use gust_media::rtmp::IngestConfig;
+use gust_media::transmux::DEFAULT_RENDITION_TIMEOUT;
 use gust_net::DriverOptions;
 use gust_net::client::{OpenError, Publication};
 use gust_publisher::{
@@ -162,6 +163,7 @@ async fn open_source(
             stream_key,
             fragment_duration: args.part_duration,
             transcoded_heights: rtmp::check_renditions(&args.renditions).await?,
+            rendition_timeout: DEFAULT_RENDITION_TIMEOUT,
         };
         return rtmp::start_rtmp(address, config).await;
     }
