@@ -125,6 +125,9 @@ impl Input {
     }
 }
 
+/// Commands for which an empty [`Outbox`] keeps room.
+const IDLE_COMMAND_CAPACITY: usize = 4;
+
 /// A node's queue of commands, and the source of its outbound connection IDs.
 #[derive(Debug, Default)]
 pub struct Outbox {
@@ -186,6 +189,10 @@ impl Outbox {
 
     /// Removes the oldest command.
     pub fn poll_command(&mut self) -> Option<Command> {
+        // One burst would otherwise set a client's memory for good.
+        if self.commands.is_empty() {
+            self.commands.shrink_to(IDLE_COMMAND_CAPACITY);
+        }
         self.commands.pop_front()
     }
 }

@@ -42,6 +42,10 @@ impl WorkMeter {
     /// Precedes a call that handles `input`, or else a timeout.
     pub fn begin_call(&mut self, time: Time, input: Option<&Input>) -> Call {
         while time >= self.current_end_time {
+            if self.samples.len() == self.samples.capacity() {
+                // Doubling would leave gigabytes unused among a million viewers.
+                self.samples.reserve_exact(self.samples.len() / 8 + 4);
+            }
             self.samples.push(std::mem::take(&mut self.current));
             self.current_end_time += SECOND;
         }

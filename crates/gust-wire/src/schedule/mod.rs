@@ -65,6 +65,7 @@ impl Scheduler {
     /// Forgets the other peers and their assignments.
     pub fn retain_peers(&mut self, is_kept: impl Fn(ConnectionId) -> bool) {
         self.peers.retain(|peer| is_kept(peer.connection()));
+        self.peers.shrink_to_fit();
         self.assignments
             .retain(|assignment| is_kept(assignment.connection));
     }

@@ -7,9 +7,9 @@ use super::connection::Connection;
 use crate::prefetch::prefetch_value;
 
 /// A viewer holds about seven connections.
-const MIN_SLOT_COUNT: usize = 12;
+const MIN_SLOT_COUNT: usize = 9;
 
-/// Open addressing with linear probing, at most three quarters full.
+/// Open addressing with linear probing, at most seven eighths full.
 #[derive(Default)]
 pub(super) struct ConnectionTable {
     slots: Box<[Option<(ConnectionId, Connection)>]>,
@@ -36,7 +36,7 @@ impl ConnectionTable {
     }
 
     pub fn insert(&mut self, id: ConnectionId, connection: Connection) {
-        if 4 * self.length >= 3 * self.slots.len() {
+        if 8 * (self.length + 1) > 7 * self.slots.len() {
             self.resize_slots();
         }
         let replaced = self.slots[self.find_slot(id)].replace((id, connection));
@@ -56,7 +56,7 @@ impl ConnectionTable {
             let target = self.find_slot(entry.0);
             self.slots[target] = Some(entry);
         }
-        if self.slots.len() > MIN_SLOT_COUNT.max(3 * self.length) {
+        if self.slots.len() > MIN_SLOT_COUNT.max(7 * self.length / 4) {
             self.resize_slots();
         }
         Some(connection)
@@ -67,7 +67,7 @@ impl ConnectionTable {
     }
 
     fn resize_slots(&mut self) {
-        let slots = (0..MIN_SLOT_COUNT.max(2 * self.length))
+        let slots = (0..MIN_SLOT_COUNT.max(4 * (self.length + 1) / 3))
             .map(|_| None)
             .collect();
         for (id, connection) in std::mem::replace(self, Self { slots, length: 0 }).into_entries() {

@@ -28,6 +28,8 @@ const URGENT_DURATION: Duration = Duration::from_secs(5);
 const SLOW_STEP_WINDOW: Duration = Duration::from_secs(3);
 /// Longest time for which a slow search keeps a link that delivers nothing.
 const MAX_IDLE_DURATION: Duration = Duration::from_secs(30);
+/// Differences in round trip below this are not worth a dial.
+const NEARER_MARGIN: Duration = Duration::from_millis(10);
 /// Time for the relays to restore a feed, before the viewer asks others to fetch the channel.
 const RESTORE_TIMEOUT_MS: Range<u64> = 1500..3000;
 
@@ -216,6 +218,27 @@ impl Search {
             }
             self.add_link(links, overdue);
         }
+        if links.timeline.last_header().is_none() {
+            self.dial_nearer_carrier(links);
+        }
+    }
+
+    /// Follows the referral of a relay that is much nearer than every viable link. Relays name carriers
+    /// near themselves, and a join takes about five round trips to its source.
+    fn dial_nearer_carrier(&mut self, links: &mut Links) {
+        let pool = &*links.pool;
+        let get_round_trip = |link: &Link| match pool.find_index(link.origin) {
+            Some(index) if !link.is_connected() => pool.links[index].round_trip(),
+            _ => link.round_trip(),
+        };
+        let viable = pool.filter_links(|link| links.is_viable(link));
+        let nearest = viable.map(|(_, link)| get_round_trip(link)).min();
+        let is_nearer = |link: &Link| Some(link.round_trip() * 2 + NEARER_MARGIN) < nearest;
+        let origins: Vec<_> = (pool.filter_links(|link| link.is_control() && is_nearer(link)))
+            .map(|(_, link)| link.origin)
+            .collect();
+        self.referrals
+            .dial_relay(links, |origin| origins.contains(&origin));
     }
 
     fn begin_slow_step(&mut self, links: &mut Links) -> bool {
