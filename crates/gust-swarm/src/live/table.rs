@@ -21,7 +21,8 @@ const MAX_CHANNEL_COUNT: usize = 65_536;
 
 #[derive(Debug)]
 pub(super) struct ChannelTable {
-    entries: FxHashMap<ChannelId, Entry>,
+    /// Boxed, since up to half of a hash table is empty.
+    entries: FxHashMap<ChannelId, Box<Entry>>,
     /// One for each feed.
     timers: BTreeSet<(Instant, ChannelId)>,
     header_batch: HeaderBatch,
@@ -51,7 +52,7 @@ impl ChannelTable {
     }
 
     pub fn get(&self, id: ChannelId) -> Option<&Entry> {
-        self.entries.get(&id)
+        self.entries.get(&id).map(Box::as_ref)
     }
 
     pub fn get_feed(&self, id: ChannelId) -> Option<&Feed> {

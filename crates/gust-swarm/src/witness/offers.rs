@@ -82,6 +82,7 @@ impl OfferQueue {
         self.wanted_count = is_wanted.iter().filter(|&&is_wanted| is_wanted).count();
         let mut flags = is_wanted[..std::mem::take(&mut self.offered_count)].iter();
         self.items.retain(|_| *flags.next().unwrap_or(&true));
+        self.items.shrink_to(2 * self.items.len() + BRACKET_LENGTH);
         self.thinned_length = 0;
     }
 

@@ -283,7 +283,8 @@ impl Introduction {
         if self.move_at.is_none()
             && (!self.has_moved || self.is_dial_urgent(now))
             && self.introducers.len() < MAX_INTRODUCER_COUNT
-            && self.introducers.iter().all(|entry| entry.dial_count() > 0)
+            && (self.introducers.iter())
+                .all(|entry| entry.dial_count() > 0 || self.is_fallback(entry))
         {
             let transport = self.lookup.transport();
             for contact in self.seeds.order_contacts(&[], transport, rng) {
