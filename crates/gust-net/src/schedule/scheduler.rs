@@ -41,9 +41,9 @@ impl CpuClass {
         match self {
             Self::Control => 100,
             Self::Live => 86,
-            Self::Join => 8,
-            Self::Bulk => 4,
-            Self::Background => 2,
+            Self::Join => 11,
+            Self::Bulk => 2,
+            Self::Background => 1,
         }
     }
 }
@@ -105,7 +105,7 @@ mod tests {
         );
         assert_eq!(
             measure_percentages(&mut scheduler, |class| class != CpuClass::Control),
-            [0, 86, 8, 4, 2]
+            [0, 86, 11, 2, 1]
         );
         assert_eq!(scheduler.select_class(|_| true), Some(CpuClass::Control));
         assert_eq!(scheduler.select_class(|_| false), None);
@@ -116,6 +116,6 @@ mod tests {
         let mut scheduler = CpuScheduler::default();
         scheduler.charge_time(CpuClass::Live, Duration::from_secs(60));
         let percentages = measure_percentages(&mut scheduler, |class| class != CpuClass::Control);
-        assert_eq!(percentages, [0, 86, 8, 4, 2]);
+        assert_eq!(percentages, [0, 86, 11, 2, 1]);
     }
 }

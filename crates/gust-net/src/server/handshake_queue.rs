@@ -6,11 +6,12 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 /// Once the oldest client has waited this long, the newest goes first. In arrival order an
-/// overloaded relay would answer every client just after its timeout (1.5 s for a viewer).
+/// overloaded relay would answer every client just after it had given up.
 const MAX_FIFO_DELAY: Duration = Duration::from_millis(250);
 
 /// A client that has waited this long is told that the relay is busy, before its own timeout.
-const MAX_DELAY: Duration = Duration::from_secs(1);
+/// Waiting is free, while a refusal costs a fifth of a handshake and brings a redial.
+const MAX_DELAY: Duration = Duration::from_secs(3);
 
 /// Slots with the arrival time of their first bytes.
 type Waiters = BTreeSet<(Instant, usize)>;
@@ -101,6 +102,6 @@ mod tests {
 
     #[test]
     fn client_near_its_timeout_gets_no_handshake() {
-        assert!(list_started_slots(1100).is_empty());
+        assert!(list_started_slots(3100).is_empty());
     }
 }

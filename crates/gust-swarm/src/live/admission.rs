@@ -149,8 +149,11 @@ pub(super) fn check_selection(
     renditions: RenditionSet,
 ) -> Result<(), usize> {
     let (rates, old_rate) = (get_rates(feed), get_rate(scope, feed, peer));
-    let fits =
-        |rate: u64| rate <= old_rate || scope.load.has_room(rate - old_rate, UPGRADE_PERCENT);
+    let fits = |rate: u64| {
+        rate <= old_rate
+            || scope.load.has_room(rate - old_rate, UPGRADE_PERCENT)
+                && scope.load.forecast_cpu_percent() < UPGRADE_PERCENT
+    };
     let is_pushed = scope
         .subscribers
         .get(peer.connection)

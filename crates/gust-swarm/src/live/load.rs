@@ -164,9 +164,12 @@ impl Load {
         self.received_bytes > self.get_capacity_share(100 - SLACK_PERCENT)
     }
 
-    /// Returns whether another `rate` keeps the peaks within `percent` of the capacity.
+    /// Returns whether another `rate` keeps the peaks within `percent` of the uplink, and the CPU has
+    /// room. The CPU needs no further headroom: a viewer that it refuses costs a feed elsewhere.
     pub fn has_room(&self, rate: u64, percent: u64) -> bool {
-        self.has_bandwidth(rate) && self.estimate_peak() + rate <= self.get_capacity_share(percent)
+        self.has_bandwidth(rate)
+            && self.estimate_egress_peak() + rate <= self.get_capacity_share(percent)
+            && self.forecast_cpu_percent() < percent.max(NEW_VIEWER_PERCENT)
     }
 
     /// Returns whether the uplink can sustain another `rate`, whatever the peaks and the CPU.

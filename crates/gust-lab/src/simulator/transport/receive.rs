@@ -31,7 +31,7 @@ const WINDOW_PROBE_INTERVAL: Time = 10 * SECOND;
 /// The real server's limits. Once the oldest client has waited for the first time, the newest goes
 /// first. A client that has waited for the second, or exceeds the connection limit, is refused.
 const MAX_FIFO_DELAY: Time = 250 * MILLISECOND;
-const MAX_HANDSHAKE_DELAY: Time = SECOND;
+const MAX_HANDSHAKE_DELAY: Time = 3 * SECOND;
 const MAX_CONNECTION_COUNT: usize = 100_000;
 
 #[derive(Default)]
@@ -158,7 +158,9 @@ impl Transport {
     }
 
     pub(super) fn receive_hello(&mut self, scheduler: &mut Scheduler, remote: Remote) {
-        if self.is_keeping_up(scheduler.now) {
+        // Writes are committed only a little ahead, so their backlog does not show in the idle time.
+        let is_writing = self.is_egress_scheduled && self.cpu.get_idle_time() > scheduler.now;
+        if self.is_keeping_up(scheduler.now) && !is_writing {
             self.cpu.set_deferrable(true);
             self.answer_hello(scheduler, remote, false);
         } else {

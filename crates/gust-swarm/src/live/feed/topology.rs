@@ -177,7 +177,10 @@ impl Topology {
         });
         let is_cut_off = unresponsive.count() * 2 >= upstream_count;
         let is_swarm_full = self.refusal_count >= UPSTREAM_TARGET && !status.is_root;
-        if is_cut_off || is_near_homes && !is_swarm_full {
+        // After an outage of every relay, the publisher is on its way back to the same homes.
+        let is_premature = scope.context.budgets.is_recovering(now)
+            && self.attempt_count <= ATTEMPTS_PER_DOUBLING + 1;
+        if !is_premature && (is_cut_off || is_near_homes && !is_swarm_full) {
             self.add_substitutes(scope, upstreams, is_cut_off);
         }
         if self.attempt_count > 2

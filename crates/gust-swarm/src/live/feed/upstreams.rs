@@ -303,7 +303,7 @@ impl Upstreams {
             .filter(|best| best.lateness() + MIN_GAIN < source.lateness())
             .map(Peer::connection)
             && !self.scheduler.is_assigned(best)
-            && !scope.context.budgets.is_late(now)
+            && !scope.context.budgets.is_recovering(now)
             && scope.context.budgets.try_speculative_retry(now)
         {
             self.trial_count += 1;
