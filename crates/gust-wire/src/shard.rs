@@ -8,6 +8,7 @@ use gust_log::{
     ChannelId, Delegated, Hash, MAX_SEQUENCE, NetworkId, NonceTree, Part, PathStep, Record,
     Rejection, RelayId, SessionKey, SessionRecord, Statement, compute_root,
 };
+use reed_solomon_simd::ReedSolomonEncoder;
 use serde::{Deserialize, Serialize};
 
 use crate::SegmentId;
@@ -180,7 +181,7 @@ impl Block {
                 holders: holders.to_vec(),
                 statements: std::mem::take(&mut statements),
                 length: bytes.len() as u32,
-                root: encode_shards(bytes).1.root(),
+                root: encode_shards(bytes, |_, _| {}).root(),
             }),
             bytes: bytes.clone(),
         };
@@ -233,12 +234,15 @@ impl Block {
 
     /// Returns whether the manifest commits to the shards of these bytes.
     pub fn matches_manifest(&self) -> bool {
-        encode_shards(&self.bytes).1.root() == self.manifest.root
+        encode_shards(&self.bytes, |_, _| {}).root() == self.manifest.root
     }
 
     /// Returns all shards in order, or `None` if the manifest commits to other bytes.
     pub fn to_shards(&self) -> Option<Vec<Shard>> {
-        let (pieces, tree) = encode_shards(&self.bytes);
+        let mut pieces = Vec::new();
+        let tree = encode_shards(&self.bytes, |data, shared| {
+            pieces.push(shared.unwrap_or_else(|| Bytes::copy_from_slice(data)))
+        });
         let to_shard = |(index, data)| Shard {
             manifest: self.manifest.clone(),
             index,
@@ -282,7 +286,9 @@ impl Shard {
 }
 
 fn encode_stripes(segments: &[Vec<Part>]) -> Vec<Bytes> {
-    let bytes = postcard::to_vec(segments).expect("parts contain only types that postcard encodes");
+    let mut bytes = Vec::with_capacity(postcard::serialized_size(segments).unwrap_or(0));
+    postcard::to_extend(segments, &mut bytes)
+        .expect("parts contain only types that postcard encodes");
     let bytes = Bytes::from(bytes);
     let stripes = bytes.chunks(MAX_BLOCK_LENGTH);
     stripes.map(|stripe| bytes.slice_ref(stripe)).collect()
@@ -293,26 +299,34 @@ fn measure_shard(block_length: usize) -> usize {
     block_length.div_ceil(DATA_SHARD_COUNT).next_multiple_of(64)
 }
 
-fn encode_shards(bytes: &[u8]) -> (Vec<Bytes>, NonceTree) {
+/// Passes each shard of `bytes` to `visit` in order, and returns their tree. An original shard is a
+/// slice of `bytes`, unless it is padded.
+fn encode_shards(bytes: &Bytes, mut visit: impl FnMut(&[u8], Option<Bytes>)) -> NonceTree {
+    const VALID: &str = "the shard counts are supported, and the length is even and positive";
     let shard_length = measure_shard(bytes.len());
-    let mut padded = bytes.to_vec();
-    padded.resize(shard_length * DATA_SHARD_COUNT, 0);
-    let originals = padded.chunks(shard_length);
-    let recovery = reed_solomon_simd::encode(
-        DATA_SHARD_COUNT,
-        SHARD_COUNT - DATA_SHARD_COUNT,
-        originals.clone(),
-    )
-    .expect("the shard counts are supported, and the length is even and positive");
-    let pieces: Vec<_> = originals
-        .map(Bytes::copy_from_slice)
-        .chain(recovery.into_iter().map(Bytes::from))
-        .collect();
-    let leaves = (0..)
-        .zip(&pieces)
-        .map(|(index, data)| hash_leaf(index, data));
-    let tree = NonceTree::new(leaves.collect()).expect("a block has shards");
-    (pieces, tree)
+    let recovery_count = SHARD_COUNT - DATA_SHARD_COUNT;
+    let mut encoder =
+        ReedSolomonEncoder::new(DATA_SHARD_COUNT, recovery_count, shard_length).expect(VALID);
+    let mut leaves = Vec::new();
+    let mut add_shard = |data: &[u8], shared| {
+        leaves.push(hash_leaf(leaves.len() as u8, data));
+        visit(data, shared);
+    };
+    for index in 0..DATA_SHARD_COUNT {
+        let [start, end] = [index, index + 1].map(|index| bytes.len().min(index * shard_length));
+        let mut data = bytes.slice(start..end);
+        if data.len() < shard_length {
+            data = [&data[..], &vec![0; shard_length - data.len()]]
+                .concat()
+                .into();
+        }
+        encoder.add_original_shard(&data).expect(VALID);
+        add_shard(&data, Some(data.clone()));
+    }
+    for data in encoder.encode().expect(VALID).recovery_iter() {
+        add_shard(data, None);
+    }
+    NonceTree::new(leaves).expect("a block has shards")
 }
 
 /// The input has 33 bytes and that of an inner node 64, so neither passes for the other.

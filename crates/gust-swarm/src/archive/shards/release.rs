@@ -1,12 +1,12 @@
 //! Releases the plain copies that a spread block makes surplus.
 //!
-//! A relay believes neither the spreader nor the manifest's signer. It verifies the receipts, checks
-//! the holders against its own roster, and encodes its own copy to compare the Merkle root.
+//! A relay believes neither the spreader nor a session key. It verifies the receipts, checks the
+//! holders against its own roster, and encodes its own copy to compare the Merkle root.
 
 use std::collections::{BTreeSet, VecDeque};
 
 use gust_log::{Delegated, HOME_COUNT, Part, Rejection, RelayId, Signed};
-use gust_wire::{Block, BlockManifest, ConnectionId, Instant, SHARD_COUNT, ShardReceipt};
+use gust_wire::{BlockManifest, ConnectionId, Instant, SHARD_COUNT, ShardReceipt};
 
 use super::block_reader::BlockReader;
 use super::holder::is_acceptable;
@@ -106,13 +106,16 @@ impl Releaser {
         let Some((reader, is_surplus)) = self.job.take_if(is_read) else {
             return;
         };
-        let Some(manifest) = reader
-            .to_block()
-            .filter(Block::matches_manifest)
-            .map(|block| block.manifest().clone())
-        else {
+        // A stolen session key can commit to other bytes. The identity key is the streamer.
+        let manifest = reader.manifest().clone();
+        let is_trusted = manifest.delegation.is_for_statements() && reader.is_intact();
+        if !is_trusted
+            && !reader
+                .to_block()
+                .is_some_and(|block| block.matches_manifest())
+        {
             return;
-        };
+        }
         let is_same_run = |other: &Delegated<BlockManifest>| {
             (other.serial(), &other.content.segments)
                 == (manifest.serial(), &manifest.content.segments)
