@@ -22,10 +22,6 @@ use super::repair::{Repairs, SEGMENT_OPERATION_COUNT};
 use super::settings::{REPLICA_TIMEOUT, ROUND_INTERVAL};
 use crate::WorkClass;
 
-/// Plain copies that repair maintains, for a comparison with the erasure code.
-static COPY_COUNT: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-    std::env::var("GUST_COPY_COUNT").map_or(HOME_COUNT, |count| count.parse().unwrap())
-});
 /// Consecutive passed audits after which a relay that failed one counts as a copy again.
 const PROBATION_AUDIT_COUNT: u8 = 3;
 /// Copies that count although they failed a test download. The other three outlast two crashes, and
@@ -332,7 +328,7 @@ impl Replication {
                 .placement
                 .get_order(roster, channel, order_length);
             targets = choose_targets(order.iter().filter(|relay| is_available(relay)));
-            if targets.len() == *COPY_COUNT
+            if targets.len() == HOME_COUNT
                 && count_domains(targets.iter().map(|relay| relay.domain())) >= SAVED_DOMAIN_COUNT
             {
                 break;
@@ -507,15 +503,15 @@ fn choose_targets<'a>(candidates: impl Iterator<Item = &'a Advertisement>) -> Ve
     for candidate in candidates {
         targets.push(candidate.clone());
         if targets.len() - count_domains(targets.iter().map(|relay| relay.domain()))
-            > *COPY_COUNT - SAVED_DOMAIN_COUNT
+            > HOME_COUNT - SAVED_DOMAIN_COUNT
         {
             fallbacks.extend(targets.pop());
         }
-        if targets.len() == *COPY_COUNT {
+        if targets.len() == HOME_COUNT {
             break;
         }
     }
     targets.append(&mut fallbacks);
-    targets.truncate(*COPY_COUNT);
+    targets.truncate(HOME_COUNT);
     targets
 }
