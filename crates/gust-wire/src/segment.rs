@@ -1,7 +1,8 @@
 //! Segment identifiers, and verification of a segment that arrives part by part.
 
 use gust_log::{
-    ChannelVerifier, Continuity, Hash, Link, Part, Position, Rejection, SignedHeader, VerifiedPart,
+    ChannelVerifier, Continuity, Hash, Link, Part, Position, Rejection, RenditionSet, SignedHeader,
+    VerifiedPart,
 };
 use serde::{Deserialize, Serialize};
 
@@ -46,14 +47,21 @@ impl SegmentId {
 #[derive(Debug)]
 pub struct SegmentDownload {
     id: SegmentId,
+    renditions: RenditionSet,
     parts: Vec<VerifiedPart>,
 }
 
 impl SegmentDownload {
     /// Starts the download of segment `id`.
     pub fn new(id: SegmentId) -> Self {
+        Self::with_renditions(id, RenditionSet::ALL)
+    }
+
+    /// The same for a download that needs only `renditions`.
+    pub fn with_renditions(id: SegmentId, renditions: RenditionSet) -> Self {
         Self {
             id,
+            renditions,
             parts: Vec::new(),
         }
     }
@@ -70,7 +78,10 @@ impl SegmentDownload {
         verifier: &mut ChannelVerifier,
         part: Part,
     ) -> Result<Option<Vec<VerifiedPart>>, Rejection> {
-        let part = verifier.verify_part(part)?;
+        let part = verifier.verify_partial_part(part)?;
+        if !part.renditions().is_superset(self.renditions) {
+            return Err(Rejection::AlteredPayload);
+        }
         let header = &part.header;
         if header.position != Position::new(self.id.sequence, self.parts.len() as u16) {
             return Err(Rejection::Replayed);

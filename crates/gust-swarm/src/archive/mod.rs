@@ -412,6 +412,7 @@ impl Protocols {
                 channel,
                 sequence,
                 last_hash,
+                renditions,
             } => {
                 let class = if is_repair {
                     DiskClass::Background
@@ -427,6 +428,7 @@ impl Protocols {
                         channel,
                         sequence,
                         last_hash,
+                        renditions,
                     },
                 );
             }

@@ -115,6 +115,7 @@ impl Repairs {
             channel: download.channel,
             sequence: id.sequence,
             last_hash: id.last_hash,
+            renditions: gust_log::RenditionSet::ALL,
         };
         outbox.send_control(download.connection, message);
         self.downloads.insert(request, download);

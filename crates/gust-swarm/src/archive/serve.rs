@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use gust_log::{ChannelId, Hash, MAX_PART_LENGTH, Part};
+use gust_log::{ChannelId, Hash, MAX_PART_LENGTH, Part, RenditionSet};
 use gust_wire::{ArchiveMessage, ConnectionId, Instant, MAX_PENDING_GETS, Priority};
 
 use super::disk_queue::DiskClass;
@@ -48,6 +48,7 @@ struct Reader {
 struct Transfer {
     token: u64,
     length: u64,
+    renditions: RenditionSet,
     started_at: Instant,
 }
 
@@ -57,6 +58,7 @@ pub(super) struct Get {
     pub channel: ChannelId,
     pub sequence: u64,
     pub last_hash: Hash,
+    pub renditions: RenditionSet,
 }
 
 impl Reader {
@@ -182,10 +184,16 @@ impl Readers {
                 .outbox
                 .send_control(connection, ArchiveMessage::NotHeld { request });
             self.handle_received(environment, connection, token);
-        } else if self.connections.contains_key(&connection) {
+        } else if let Some(reader) = self.connections.get(&connection) {
+            let transfer = reader
+                .transfers
+                .iter()
+                .find(|transfer| transfer.token == token);
+            let renditions = transfer.map_or(RenditionSet::ALL, |transfer| transfer.renditions);
             environment.stats.served_count += 1;
             let priority = self.choose_priority(connection, token);
             for part in parts {
+                let part = part.select_renditions(renditions).unwrap_or(part);
                 environment.outbox.send(
                     connection,
                     ArchiveMessage::Data { request, part },
@@ -272,6 +280,7 @@ impl Readers {
                 channel,
                 sequence,
                 last_hash,
+                renditions,
             }) = reader.queue.pop_front_if(|_| is_open)
             else {
                 break;
@@ -314,6 +323,7 @@ impl Readers {
             reader.transfers.push_back(Transfer {
                 token,
                 length,
+                renditions,
                 started_at,
             });
             self.unacknowledged_bytes += length;
@@ -339,6 +349,7 @@ mod tests {
             .map(|token| Transfer {
                 token,
                 length: 100,
+                renditions: RenditionSet::ALL,
                 started_at,
             })
             .into();

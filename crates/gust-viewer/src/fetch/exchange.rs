@@ -60,13 +60,13 @@ impl StatementExchange {
         };
         let mut holders = self.search.holders().iter().enumerate();
         !self.needs_retry()
-            && !self.search.is_searching()
+            && !self.search.answers().is_searching()
             && holders.all(|(index, holder)| !holder.is_usable() || is_done(index))
     }
 
     /// Returns whether any relay has answered.
     pub fn has_answer(&self) -> bool {
-        self.search.count_synchronized() > 0
+        self.search.answers().count_synchronized() > 0
     }
 
     /// Returns the verified statements that the relays sent.
@@ -82,6 +82,7 @@ impl StatementExchange {
         count_domains(domains)
             >= self
                 .search
+                .answers()
                 .count_known_domains()
                 .clamp(1, SAVED_DOMAIN_COUNT)
     }
@@ -90,6 +91,7 @@ impl StatementExchange {
     pub fn list_previous_sequences(&self) -> BTreeSet<u64> {
         let first_sequence = *self.search.config().sequences.start();
         self.search
+            .answers()
             .iter_previous_claimed()
             .filter(|&sequence| sequence < first_sequence)
             .collect()
@@ -97,8 +99,8 @@ impl StatementExchange {
 
     fn needs_retry(&self) -> bool {
         self.retry_deadline.is_some()
-            && self.search.count_busy(Instant::default()) > 0
-            && !(self.search.has_home_quorum() && self.is_saved())
+            && self.search.answers().count_busy(Instant::default()) > 0
+            && !(self.search.answers().has_home_quorum() && self.is_saved())
     }
 
     fn is_stored(&self, upload: &Upload) -> bool {
@@ -109,7 +111,11 @@ impl StatementExchange {
     fn continue_listings(&mut self, now: Instant) {
         self.search.send_requests(now, &mut self.outbox);
         let sequences = self.search.config().sequences.clone();
-        let first_sequence = self.search.find_first_unlisted().max(*sequences.start());
+        let first_sequence = self
+            .search
+            .answers()
+            .find_first_unlisted()
+            .max(*sequences.start());
         if first_sequence <= *sequences.end() {
             self.search.set_sequences(first_sequence..=*sequences.end());
             self.search.send_requests(now, &mut self.outbox);

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use gust_log::{
-    Advertisement, ChannelControl, ControlRecord, Part, Rejection, RelayId, SAVED_DOMAIN_COUNT,
+    Advertisement, ChannelControl, ControlRecord, Part, Rejection, RelayId, RenditionSet,
+    SAVED_DOMAIN_COUNT,
 };
 use gust_wire::{ArchiveMessage, Contact, Input, Instant, Now, Outbox, SegmentId};
 
@@ -67,12 +68,12 @@ impl RangeFetcher {
 
     /// Returns whether a relay has recently said that it is busy.
     pub fn is_busy(&self, now: Instant) -> bool {
-        self.search.count_busy(now - 2 * RESPONSE_TIMEOUT) > 0
+        self.search.answers().count_busy(now - 2 * RESPONSE_TIMEOUT) > 0
     }
 
     /// Returns whether the unreachable relays could together have saved a segment.
     pub fn may_be_partitioned(&self) -> bool {
-        self.search.may_be_partitioned()
+        self.search.answers().may_be_partitioned()
     }
 
     /// Returns the revocation floor and conflict proof that the relays reported.
@@ -99,6 +100,11 @@ impl RangeFetcher {
     /// Returns the next relay that sent something invalid. Each is reported once.
     pub fn poll_rejection(&mut self) -> Option<(Option<RelayId>, Rejection)> {
         self.search.poll_rejection()
+    }
+
+    /// Asks only for `renditions` from now on. A fetch starts with all, which a recording needs.
+    pub fn set_renditions(&mut self, renditions: RenditionSet) {
+        self.downloads.set_renditions(renditions);
     }
 
     /// Polls the relays until `deadline` for segments that are absent or partial, because the
@@ -128,7 +134,7 @@ impl RangeFetcher {
     /// Drops the relays that are slow to send the next item, until the next search. If most relays
     /// say that they are busy, none is to blame.
     pub fn drop_stalled_holders(&mut self, now: Now, outbox: &mut Outbox) {
-        if !self.search.is_overloaded(now.instant) {
+        if !self.search.answers().is_overloaded(now.instant) {
             let mut awaited = self.window.list_awaited(&self.search, true);
             awaited.retain(|&id| !self.downloads.is_arriving(now.instant, id));
             for index in self.downloads.list_owing(&awaited, now.instant) {
@@ -264,7 +270,9 @@ impl RangeFetcher {
         }
         let interval = match self.downloads.is_empty() {
             false => Some(POLL_INTERVAL / 4),
-            true => (needs_polling || self.search.is_searching()).then_some(POLL_INTERVAL / 2),
+            true => {
+                (needs_polling || self.search.answers().is_searching()).then_some(POLL_INTERVAL / 2)
+            }
         };
         self.next_tick_at = interval.map(|interval| self.next_tick_at.unwrap_or(now + interval));
     }
@@ -344,7 +352,7 @@ impl RangeFetcher {
     /// Relays that say they are busy are waited for longer than silent ones.
     fn compute_retry_deadline(&self, now: Instant) -> Instant {
         let duration = self.search.config().retry_duration;
-        let is_busy = self.search.is_overloaded(now);
+        let is_busy = self.search.answers().is_overloaded(now);
         self.released_at
             + if is_busy {
                 BUSY_TIMEOUT.max(duration * 20)
@@ -374,7 +382,7 @@ impl RangeFetcher {
             .iter()
             .any(shows_more_parts)
             || judge.find_voucher(segment.id.sequence) > segment.voucher_serial
-            || self.search.may_be_partitioned();
+            || self.search.answers().may_be_partitioned();
         Some(if is_unreachable {
             MissingReason::Unreachable
         } else {
@@ -387,7 +395,7 @@ impl RangeFetcher {
         let next_sequence = evidence
             .next
             .map_or(u64::MAX, |next| next.position.sequence);
-        let end_sequence = next_sequence.min(self.search.find_first_unanswered());
+        let end_sequence = next_sequence.min(self.search.answers().find_first_unanswered());
         evidence.explain_range(*remaining.start(), (end_sequence - 1).min(*remaining.end()))
     }
 
@@ -416,12 +424,12 @@ impl RangeFetcher {
     fn has_current_records(&self, now: Instant) -> bool {
         let search = &self.search;
         let is_late = now >= search.start().0 + SEARCH_DELAY;
-        let has_quorum = || search.count_synchronized() >= SAVED_DOMAIN_COUNT;
+        let has_quorum = || search.answers().count_synchronized() >= SAVED_DOMAIN_COUNT;
         self.window.has_previous()
             || search.is_settled()
             || match search.config().mode {
                 FetchMode::Playback => is_late || has_quorum(),
-                _ => has_quorum() && (is_late || !search.is_awaiting_bootstrap()),
+                _ => has_quorum() && (is_late || !search.answers().is_awaiting_bootstrap()),
             }
     }
 
@@ -499,7 +507,7 @@ impl RangeFetcher {
                 && (now < self.upload_deadline
                     || self.search.is_settled()
                     || now >= started_at.max(self.waiting_since) + SEARCH_DELAY
-                    || first_sequence == cursor && self.search.count_settled_homes() >= 2)
+                    || first_sequence == cursor && self.search.answers().count_settled_homes() >= 2)
     }
 
     /// Returns whether a segment that the window lacks may yet be stored, or a holder may return. A
@@ -522,7 +530,7 @@ impl RangeFetcher {
         let age_seconds = (self.started_at.unix_ms / 1000).checked_sub(cursor);
         let is_catching_up = || {
             self.search.config().mode != FetchMode::Playback
-                && self.search.has_unsynchronized_home()
+                && self.search.answers().has_unsynchronized_home()
         };
         let is_too_early = || {
             now < self.started_at.instant + Duration::from_secs(LIVE_SEQUENCE_COUNT)

@@ -176,7 +176,7 @@ impl Window {
             .slots
             .range(sequence..)
             .find(|(_, slot)| !slot.branches.is_empty());
-        let claimed = search.find_next_claimed(sequence);
+        let claimed = search.answers().find_next_claimed(sequence);
         claimed
             .into_iter()
             .chain(downloaded.map(|(&sequence, _)| sequence))
@@ -291,9 +291,9 @@ impl Window {
             next: next.map(FetchedSegment::first_header),
             is_next_revoked: next.is_some_and(|next| !judge.has_valid_prefix(next)),
             vouched,
-            retained_from_sequence: search.estimate_retained_from(),
-            has_home_quorum: search.has_home_quorum(),
-            may_be_partitioned: search.may_be_partitioned(),
+            retained_from_sequence: search.answers().estimate_retained_from(),
+            has_home_quorum: search.answers().has_home_quorum(),
+            may_be_partitioned: search.answers().may_be_partitioned(),
             start_sequence,
         }
     }

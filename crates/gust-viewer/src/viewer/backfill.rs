@@ -305,9 +305,19 @@ impl Backfill {
                 }
             }
         }
-        fetch
+        let saved = fetch
             .parts
-            .pop_front_if(|saved| timeline.is_due(now.instant, &saved.part.header))
+            .pop_front_if(|saved| timeline.is_due(now.instant, &saved.part.header))?;
+        let renditions = timeline.renditions.get_saved_selection(&saved.part);
+        // The choice or the manifest has changed. The next fetch starts with every rendition.
+        if !saved.part.renditions().is_superset(renditions) {
+            self.stop_fetch(pool);
+            return None;
+        }
+        if timeline.is_rewinding() && saved.part.header.rendition_count() > 0 {
+            fetch.fetcher.set_renditions(renditions);
+        }
+        Some(saved)
     }
 
     /// Returns whether headers have just resumed after an outage.

@@ -107,6 +107,16 @@ impl Renditions {
         }
     }
 
+    /// Returns what a rewind needs of `part` and of those after it.
+    pub fn get_saved_selection(&self, part: &Part) -> RenditionSet {
+        match self.get_selection().filter(|_| self.has_init(part)) {
+            Some(selection) => selection.union(RenditionSet::from_index(
+                self.next_index().unwrap_or(self.index),
+            )),
+            None => RenditionSet::ALL,
+        }
+    }
+
     /// Returns whether `part` has the rendition that plays.
     pub fn is_playable(&self, part: &Part) -> bool {
         match self.choice {

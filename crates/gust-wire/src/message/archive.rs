@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use gust_log::{Advertisement, ChannelId, Hash, Part, RelayId, Signed, Statement, StorageReceipt};
+use gust_log::{
+    Advertisement, ChannelId, Hash, Part, RelayId, RenditionSet, Signed, Statement, StorageReceipt,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::SegmentId;
@@ -45,6 +47,8 @@ define_messages! {
             channel: ChannelId,
             sequence: u64,
             last_hash: Hash,
+            /// What each part must carry. A relay may send more.
+            renditions: RenditionSet,
         } = 5,
         /// One part of the answer to `Get`.
         Data { request: u32, part: Part } = 6,
@@ -163,6 +167,7 @@ pub enum FetchMessage {
         channel: ChannelId,
         sequence: u64,
         last_hash: Hash,
+        renditions: RenditionSet,
     },
     Data {
         request: u32,
@@ -213,7 +218,7 @@ macro_rules! impl_fetch_conversions {
 impl_fetch_conversions! {
     List { channel, first_sequence, last_sequence },
     Listing(listing),
-    Get { request, channel, sequence, last_hash },
+    Get { request, channel, sequence, last_hash, renditions },
     Data { request, part },
     Sent { token },
     Received { token },

@@ -392,6 +392,7 @@ fn reader_that_never_acknowledges_gets_one_window() {
             channel: header.channel,
             sequence: START,
             last_hash: header.hash(),
+            renditions: gust_log::RenditionSet::ALL,
         }),
     );
     let refused_count = replies
@@ -441,6 +442,7 @@ fn waiting_reader_is_told_of_the_delay_and_of_new_segments_and_can_cancel() {
         channel,
         sequence,
         last_hash,
+        renditions: gust_log::RenditionSet::ALL,
     });
     let list = ArchiveMessage::List {
         channel,

@@ -188,6 +188,7 @@ fn corrupt_record_is_fetched_elsewhere_and_repaired() {
         channel: header.channel,
         sequence: header.position.sequence,
         last_hash: header.hash(),
+        renditions: gust_log::RenditionSet::ALL,
     };
     assert_eq!(
         network.send_messages(order[0], [get.clone()]),

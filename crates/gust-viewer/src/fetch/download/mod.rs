@@ -7,8 +7,10 @@ mod pipeline;
 
 use std::time::Duration;
 
-use gust_log::{ChannelVerifier, HOME_COUNT, Part, Rejection, VerifiedHeader, VerifiedPart};
-use gust_wire::{ArchiveMessage, Instant, Outbox, SegmentId};
+use gust_log::{
+    ChannelVerifier, HOME_COUNT, Part, Rejection, RenditionSet, VerifiedHeader, VerifiedPart,
+};
+use gust_wire::{ArchiveMessage, Instant, Outbox, SegmentDownload, SegmentId};
 
 pub use self::pipeline::BUSY_TIMEOUT;
 use self::pipeline::Pipeline;
@@ -37,6 +39,7 @@ pub struct Downloads {
     verifier: ChannelVerifier,
     assumed_interval: Duration,
     next_request: u32,
+    renditions: RenditionSet,
     /// In units of one over [`MAX_WASTED_PARTS`] parts. While it is negative, repeats need a far larger gain.
     waste_allowance: i32,
     /// Until then, needed parts have arrived at [`SATURATION_BYTES_PER_SECOND`].
@@ -77,10 +80,16 @@ impl Downloads {
                     3
                 },
             next_request: 0,
+            renditions: RenditionSet::ALL,
             waste_allowance: MAX_WASTED_PARTS.pow(2),
             saturated_until: Instant::default(),
             paced_at: Instant::default(),
         }
+    }
+
+    /// Sets the renditions that later requests ask for.
+    pub fn set_renditions(&mut self, renditions: RenditionSet) {
+        self.renditions = renditions;
     }
 
     /// Follows the holders of `search`, and drops those whose downloads have failed.
@@ -95,7 +104,8 @@ impl Downloads {
             .filter_map(Pipeline::measured_interval);
         let best_interval = measured.fold(self.assumed_interval, Duration::min);
         // A viewer cannot wait for every relay that claims a segment and says that it is busy.
-        let excuses_busy = search.config().mode != FetchMode::Playback || search.is_overloaded(now);
+        let excuses_busy =
+            search.config().mode != FetchMode::Playback || search.answers().is_overloaded(now);
         for (index, pipeline) in self.pipelines.iter_mut().enumerate() {
             pipeline.assume_interval(best_interval);
             let holder = &search.holders()[index];
@@ -137,7 +147,7 @@ impl Downloads {
                     && !pipeline.is_slow(now, self.assumed_interval)
             });
         let allows_rebuild = urgency != Urgency::Prefetch
-            || !has_plain_copy && search.count_settled_homes() + 1 >= HOME_COUNT;
+            || !has_plain_copy && search.answers().count_settled_homes() + 1 >= HOME_COUNT;
         let mut candidates: Vec<_> = std::iter::zip(&self.pipelines, search.holders())
             .enumerate()
             .filter(|(_, (pipeline, holder))| {
@@ -171,7 +181,11 @@ impl Downloads {
             if self.pipelines[index].has_capacity(now, urgency != Urgency::Prefetch) {
                 let request = self.next_request;
                 self.next_request = request.wrapping_add(1);
-                self.pipelines[index].start_download(now, request, id);
+                self.pipelines[index].start_download(
+                    now,
+                    request,
+                    SegmentDownload::with_renditions(id, self.renditions),
+                );
                 let (channel, sequence, last_hash) =
                     (self.verifier.channel(), id.sequence, id.last_hash);
                 search.send_message(
@@ -182,6 +196,7 @@ impl Downloads {
                         channel,
                         sequence,
                         last_hash,
+                        renditions: self.renditions,
                     },
                 );
             }
@@ -220,7 +235,7 @@ impl Downloads {
             return Ok(None);
         };
         // A part caches its verification, so the download's own check costs almost nothing.
-        let part = self.verifier.verify_part(part)?;
+        let part = self.verifier.verify_partial_part(part)?;
         let parts =
             self.pipelines[index].push_part(now, &mut self.verifier, request, part.to_part())?;
         let limit = MAX_WASTED_PARTS.pow(2);

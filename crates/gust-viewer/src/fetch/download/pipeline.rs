@@ -167,13 +167,14 @@ impl Pipeline {
         }
     }
 
-    pub fn start_download(&mut self, now: Instant, request: u32, id: SegmentId) {
+    pub fn start_download(&mut self, now: Instant, request: u32, segment: SegmentDownload) {
+        let id = segment.id();
         if self.is_empty() {
             (self.progressed_at, self.started_at) = (now, now + self.round_trip);
         }
         self.downloads.push_back(Download {
             request,
-            segment: SegmentDownload::new(id),
+            segment,
             received_count: 0,
             requested_at: now,
             due_at: now + self.estimate_delay(now, id),

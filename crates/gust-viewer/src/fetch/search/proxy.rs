@@ -4,7 +4,9 @@
 //! a single connection, a pinned viewer would get a fifth of the rate of one that dials five
 //! holders, and a hedged request would queue behind the downloads that it should overtake.
 
-use gust_wire::{ConnectionId, Contact, Outbox};
+use gust_wire::{ArchiveMessage, CloseReason, ConnectionId, Contact, Input, Message, Outbox};
+
+use super::holder::Holder;
 
 #[derive(Debug, Default)]
 pub(super) struct ProxyConnections {
@@ -48,4 +50,41 @@ impl ProxyConnections {
         let index = (holder_index % (self.extra.len() + 1)).checked_sub(1)?;
         Some(self.extra[index])
     }
+}
+
+/// Returns the index of the holder that `input` concerns, and unwraps what a proxy forwarded.
+pub(super) fn route_input(holders: &[Holder], input: Input) -> Option<(usize, Input)> {
+    let (connection, mut holders) = (input.connection(), holders.iter());
+    let (relay, input) = match input {
+        Input::Message {
+            message: Message::Archive(ArchiveMessage::Proxied { relay, message }),
+            ..
+        } => {
+            let message = Message::Archive((*message).into());
+            (
+                relay,
+                Input::Message {
+                    connection,
+                    message,
+                },
+            )
+        }
+        Input::Message {
+            message: Message::Archive(ArchiveMessage::ProxyFailed { relay }),
+            ..
+        } => {
+            let reason = CloseReason::Disconnected;
+            (relay, Input::Closed { connection, reason })
+        }
+        input => {
+            return Some((
+                holders.position(|holder| holder.connection == Some(connection))?,
+                input,
+            ));
+        }
+    };
+    let index = holders.position(|holder| {
+        holder.proxy == Some(connection) && holder.contact.id == Some(relay) && holder.is_usable()
+    })?;
+    Some((index, input))
 }
