@@ -61,11 +61,6 @@ impl Downlink {
         self.prompt_count == FULL_LINK_PART_COUNT && now - self.saturated_at < REQUEST_LIFETIME
     }
 
-    /// Returns whether the link shows no sign of a queue.
-    pub fn is_idle(&self, now: Instant) -> bool {
-        self.paced_at < now && now - self.saturated_at >= MAX_CREDIT
-    }
-
     /// Extends the `deadline` of a transfer that began at `started_at`, to `pause` after the link was
     /// last busy. `progressed_at` is when its own peer last delivered.
     pub fn extend_deadline(

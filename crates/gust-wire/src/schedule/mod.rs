@@ -32,8 +32,7 @@ const SLACK: Duration = Duration::from_millis(100);
 const SLOW_START_ROUND_TRIP_COUNT: u32 = 6;
 /// Retries that requests leave for finding a source, which matters more than a skipped part.
 const REQUEST_RESERVE: u64 = 2;
-/// A standby that is on average this much earlier than the source gets a trial. It bounds what a
-/// source gains by delivering just inside its deadline.
+/// A peer that is expected this much earlier overtakes a push that has yet to deliver.
 const MIN_GAIN: Duration = Duration::from_millis(170);
 /// A source with this many more misses than a standby is replaced although it delivers.
 const MAX_MISS_COUNT: u8 = 2;
@@ -48,9 +47,6 @@ pub struct Scheduler {
     downlink: Downlink,
     /// Until when duplicates are expected, because they were in flight at a cancellation.
     draining_until: Instant,
-    trial_count: u8,
-    /// When a push last started or won.
-    pushed_at: Instant,
 }
 
 impl Scheduler {
@@ -269,12 +265,6 @@ impl Scheduler {
             });
         }
         assignment.kind = Kind::Push;
-        if self
-            .source()
-            .is_some_and(|source| source.connection() != connection)
-        {
-            self.pushed_at = now;
-        }
         let is_reliable = self.downlink.is_full(now)
             || self.source().is_some_and(|source| source.miss_count() == 0);
         // The earlier parts of a replaced source that is sending are probably in flight.
@@ -397,7 +387,7 @@ impl Scheduler {
             .extend_deadline(deadline, started_at, assignment.progressed_at, pause)
     }
 
-    /// Appoints a source, hedges one that is overdue, or tries a better one.
+    /// Appoints a source, or hedges one that is overdue.
     fn assign_pushes(
         &mut self,
         now: Instant,
@@ -424,17 +414,13 @@ impl Scheduler {
         };
         let is_unreliable = source.miss_count() >= best.miss_count().saturating_add(MAX_MISS_COUNT);
         let hedge_count = want.map_or(0, |want| self.count_due_hedges(now, want, best, is_idle));
-        let is_trial_due = hedge_count == 0
-            && self.iter_pushes().count() == 1
-            && self.is_trial_due(now, source, best, is_unreliable);
         // A source that is sending would stay ahead of a peer that starts where it is.
         let is_sending = want.is_some_and(|want| {
             source.has_delivered_since(want.announced_at.max(now - MAX_CREDIT))
         });
-        if is_trial_due || hedge_count > 0 && (is_unreliable || is_sending) {
+        if hedge_count > 0 && (is_unreliable || is_sending) {
             if budget.try_acquire(now) {
-                self.trial_count = self.trial_count.saturating_add(is_trial_due.into());
-                let start = demand.edge.filter(|_| is_trial_due || is_sending);
+                let start = demand.edge.filter(|_| is_sending);
                 self.start_trial(
                     now,
                     candidates[0],
@@ -479,21 +465,6 @@ impl Scheduler {
             .iter_pushes()
             .filter(|push| push.is_overdue && is_idle(push.connection));
         withheld.count().max(1)
-    }
-
-    /// Each trial quadruples the interval to the next, since on a slow link headers are always earlier.
-    fn is_trial_due(&self, now: Instant, source: &Peer, best: &Peer, is_unreliable: bool) -> bool {
-        let interval = REQUEST_LIFETIME * 4u32.pow(self.trial_count.min(3).into());
-        // Distance alone is no reason: every receiver would move to the near peers and fill them.
-        let distance =
-            (source.estimate().round_trip()).saturating_sub(best.estimate().round_trip()) / 2;
-        let gain = MIN_GAIN * (1 + u32::from(!best.is_warm())) + distance;
-        now - self.pushed_at >= interval
-            && best.is_announcing(now)
-            && best.is_sampled()
-            && best.miss_count() == 0
-            && self.downlink.is_idle(now)
-            && (is_unreliable || source.get_excess_lateness() > best.lateness() + gain)
     }
 
     /// Requests the wants that no push will bring. Returns when a skipped part is next due.
@@ -575,7 +546,6 @@ impl Scheduler {
         self.assignments
             .push(Assignment::new(now, connection, kind, positions));
         self.actions.push_back((connection, Action::Push(start)));
-        self.pushed_at = now;
     }
 
     fn cancel_assignments(&mut self, now: Instant, is_cancelled: impl Fn(&Assignment) -> bool) {

@@ -5,7 +5,6 @@ use std::time::Duration;
 use gust_log::Position;
 
 use super::demand::Arrival;
-use super::downlink::get_transfer_limit;
 use super::estimate::PeerEstimate;
 use crate::{ConnectionId, Instant};
 
@@ -34,8 +33,6 @@ pub struct Peer {
     received_at: Instant,
     /// When a part last sampled its delivery rate.
     sampled_at: Option<Instant>,
-    /// The interval between its last two parts that arrived faster than the stream.
-    transfer_time: Duration,
     /// When it last sent a part that was missing.
     delivered_at: Option<Instant>,
     /// Smoothed delay of its messages after each part's first announcement, and the mean deviation.
@@ -58,7 +55,6 @@ impl Peer {
             head: None,
             received_at: Instant::default(),
             sampled_at: None,
-            transfer_time: Duration::ZERO,
             delivered_at: None,
             lateness: Duration::ZERO,
             deviation: MIN_PUSH_TIMEOUT / 4,
@@ -100,9 +96,6 @@ impl Peer {
         self.estimate
             .record_delivery(arrival.length.into(), was_queued.then_some(interval));
         self.sampled_at = was_queued.then_some(now).or(self.sampled_at);
-        if interval < get_transfer_limit(arrival.duration) {
-            self.transfer_time = interval;
-        }
         self.is_warm = true;
         if arrival.is_new {
             (self.delivered_at, self.is_overdue) = (Some(now), false);
@@ -190,16 +183,6 @@ impl Peer {
     pub(super) fn has_delivered_since(&self, time: Instant) -> bool {
         self.delivered_at
             .is_some_and(|delivered_at| delivered_at > time)
-    }
-
-    /// Returns whether the peer's lateness rests on enough headers to compare it.
-    pub(super) fn is_sampled(&self) -> bool {
-        self.sample_count >= 2
-    }
-
-    /// Returns the lateness that the receiver's own link cannot explain.
-    pub(super) fn get_excess_lateness(&self) -> Duration {
-        self.lateness.saturating_sub(self.transfer_time)
     }
 
     /// Returns the time for a pushed part.
