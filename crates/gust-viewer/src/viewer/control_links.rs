@@ -12,7 +12,7 @@ use gust_wire::{
 
 use super::introduction::Introduction;
 use super::link::{AddressKey, Link, REPLY_TIMEOUT};
-use super::pool::{Pool, REDIAL_DELAY, REJECTION_BACKOFF};
+use super::pool::{DIAL_BURST, Pool, REDIAL_DELAY, REJECTION_BACKOFF};
 use crate::ViewerConfig;
 
 /// An idle link is pinged with every third checkpoint. The two in between reveal a restarted relay.
@@ -41,7 +41,7 @@ const MAX_DISCOVERED_COUNT: usize = 8;
 pub(super) struct ControlLinks {
     /// Present while further introducers may be asked.
     introduction: Option<Box<Introduction>>,
-    /// The replaced bootstrap relays. They are dialled again only in a lasting outage.
+    /// The replaced bootstrap relays. They are dialled again only in a partition or an outage.
     introducers: Vec<Contact>,
     /// Since when the viewer has been starved or has awaited a record.
     urgent_since: Option<Instant>,
@@ -221,6 +221,7 @@ impl Pool {
         while (has_untried || !self.is_isolated(now.instant))
             && self.count_links(is_usable) < target
             && self.has_spare_retry(now.instant)
+            && self.has_spare_dial(now.instant)
             && self.add_control_link(now)
         {}
         self.control_links.urgent_count *= usize::from(is_starved);
@@ -265,8 +266,6 @@ impl Pool {
                 let turn = redialled.iter().position(|&other| other == address);
                 (turn, self.count_links(|link| link.address == address))
             });
-        let target = self.control_link_target();
-        let is_cut_off = self.count_links(|link| link.is_unresponsive(now.instant)) * 2 > target;
         let mut interval = REDIAL_DELAY;
         if let Some(contact) = chosen.cloned() {
             self.control_links
@@ -276,7 +275,10 @@ impl Pool {
             (link.is_bootstrap, link.has_served) = (is_bootstrap, !is_bootstrap);
             self.control_links.urgent_count += 1;
             // A partition may have left only relays that have no link, so each gets an early first dial.
-            interval = if is_urgent && is_cut_off && self.control_links.urgent_count < target * 2 {
+            interval = if is_urgent
+                && self.is_cut_off(now.instant)
+                && self.control_links.urgent_count < DIAL_BURST as usize
+            {
                 REDIAL_DELAY / 2
             } else if is_urgent {
                 URGENT_RECONNECT_INTERVAL
@@ -286,6 +288,11 @@ impl Pool {
         }
         self.control_links.next_reconnect_at =
             now.instant + interval.mul_f64(0.6 + 0.8 * self.rng.f64());
+    }
+
+    /// Returns whether most relays have fallen silent, as in a partition. Busy or restarted ones answer.
+    fn is_cut_off(&self, now: Instant) -> bool {
+        self.count_links(|link| link.is_unresponsive(now)) * 2 > self.control_link_target()
     }
 
     /// Returns the bootstrap relays and earlier sources to reconnect to. If `is_urgent`, they include
@@ -312,7 +319,7 @@ impl Pool {
         let is_lasting =
             (self.control_links.urgent_since).is_some_and(|since| now - since >= RECONNECT_PERIOD);
         // A crowd that is only starved must not return to the few relays that introduced it.
-        let is_cut_off = is_lasting && self.is_isolated(now);
+        let is_cut_off = is_urgent && self.is_cut_off(now) || is_lasting && self.is_isolated(now);
         let introducers = self.control_links.introducers.iter().filter(|_| is_cut_off);
         let mut contacts: Vec<Contact> = Vec::new();
         for contact in bootstrap.cloned().chain(relays).chain(introducers.cloned()) {
@@ -455,7 +462,7 @@ impl Pool {
     /// Restores the retry budget. If an earlier sample `was_false`, the links that it led to and that have
     /// delivered nothing are closed, since they would fill the pool and hold up the search.
     fn rejoin(&mut self, now: Instant, was_false: bool, introduction: &Introduction) {
-        self.begin_session();
+        self.begin_session(now);
         self.control_links.has_rejoined |= was_false;
         self.control_links.discovered = Vec::new();
         let is_useless =

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use gust_log::{ControlRecord, Rejection, RelayId};
 use gust_wire::Instant;
 
+use super::display::is_placeholder;
 use crate::{Gap, GapReason, Play, ViewerEvent, ViewerState};
 
 /// Capacity kept after a burst. Steady playback queues one event at a time.
@@ -18,6 +19,8 @@ pub(super) struct EventQueue {
     pub now: Instant,
     /// While set, events that are ordered with the media stay queued and the others overtake them.
     pub is_paused: bool,
+    /// The application has read a gap, and no media since.
+    has_read_gap: bool,
 }
 
 impl EventQueue {
@@ -50,6 +53,9 @@ impl EventQueue {
         if let ViewerEvent::Play(play) = &mut event {
             play.lag_ms += (self.now - queued_at).as_millis() as u64;
         }
+        if is_output(&event) {
+            self.has_read_gap = matches!(event, ViewerEvent::Gap(_));
+        }
         Some(event)
     }
 
@@ -70,11 +76,14 @@ impl EventQueue {
         lengths.sum()
     }
 
-    /// Returns whether an unread gap precedes the oldest unread part.
+    /// Returns whether a gap lies between the media that was read and the next that will be.
     pub fn has_gap_before_play(&self) -> bool {
         let mut events = self.events.iter().map(|(_, event)| event);
-        let first = events.find(|event| is_media_event(event));
-        matches!(first, Some(ViewerEvent::Gap(_)))
+        self.has_read_gap
+            || matches!(
+                events.find(|event| is_output(event)),
+                Some(ViewerEvent::Gap(_))
+            )
     }
 
     /// Replaces each unread part of a key below `floor` by a gap.
@@ -113,4 +122,12 @@ fn is_media_event(event: &ViewerEvent) -> bool {
         event,
         ViewerEvent::Play(_) | ViewerEvent::Gap(_) | ViewerEvent::State(ViewerState::Ended)
     )
+}
+
+/// Returns whether `event` is a gap, or a part with media.
+fn is_output(event: &ViewerEvent) -> bool {
+    match event {
+        ViewerEvent::Play(play) => !is_placeholder(&play.part.header),
+        event => matches!(event, ViewerEvent::Gap(_)),
+    }
 }

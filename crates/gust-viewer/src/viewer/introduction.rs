@@ -253,13 +253,12 @@ impl Introduction {
                 is_rejoin: kept.count() * 2 < replaced.len(),
             });
         }
-        let is_kept = |(index, entry): &(usize, &QueuedContact)| {
-            *index < self.required_count || self.seeds.seeded.is_empty() || self.is_fallback(entry)
-        };
         let dial_counts = self.introducers.iter().map(QueuedContact::dial_count);
         Some(Move {
-            last_resorts: (self.introducers.iter().enumerate().filter(is_kept))
-                .map(|(_, entry)| entry.contact().clone())
+            last_resorts: self
+                .introducers
+                .iter()
+                .map(|entry| entry.contact().clone())
                 .collect(),
             is_rejoin: dial_counts.map(usize::from).sum::<usize>() > self.required_count * 2,
         })

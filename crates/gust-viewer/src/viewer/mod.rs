@@ -112,7 +112,7 @@ impl Viewer {
         for record in control.to_records() {
             self.events.push_record(record);
         }
-        self.pool.begin_session();
+        self.pool.begin_session(now.instant);
         let (pool, events) = (&mut self.pool, &mut self.events);
         let context = &mut Context { now, pool, events };
         let session = Session::start(context, control, timeline, start, raid, is_query);

@@ -15,6 +15,9 @@ const MAX_EXTRA_LINK_COUNT: usize = 11;
 /// sends. The burst covers one join.
 const RETRY_RATE: u64 = 1;
 const RETRY_BURST: u64 = 32;
+/// Dials of one rejoin. A handshake costs a relay far more than a message, so only a join may spend the
+/// whole burst on them.
+pub(super) const DIAL_BURST: u64 = 13;
 /// Retries that a search leaves for hedges, challenges and known relays.
 const RETRY_RESERVE: u64 = 4;
 /// Delay before a relay whose connection failed is dialled again.
@@ -40,6 +43,9 @@ pub(super) struct Pool {
     /// Disconnected relays that once delivered parts, the oldest first.
     former_sources: Vec<Advertisement>,
     budget: RetryBudget,
+    /// The share of `budget` for dials, which applies from `joined_at` on.
+    dial_budget: RetryBudget,
+    joined_at: Instant,
     local_health: LocalHealth,
     /// Since when no relay has been responsive.
     isolated_since: Option<Instant>,
@@ -62,6 +68,8 @@ impl Pool {
             control_links,
             former_sources: Vec::new(),
             budget: RetryBudget::new(RETRY_RATE, RETRY_BURST),
+            dial_budget: RetryBudget::new(RETRY_RATE, DIAL_BURST),
+            joined_at: Instant::default(),
             local_health: LocalHealth::default(),
             isolated_since: None,
             resumed_at: Instant::default(),
@@ -118,7 +126,8 @@ impl Pool {
     }
 
     /// Restores the budget for a join that the application asked for.
-    pub fn begin_session(&mut self) {
+    pub fn begin_session(&mut self, now: Instant) {
+        self.joined_at = now + REPLY_TIMEOUT;
         self.budget = RetryBudget::new(RETRY_RATE, RETRY_BURST);
     }
 
@@ -252,7 +261,16 @@ impl Pool {
 
     /// Returns whether `contact` may be dialled. A silent link to it stays open meanwhile.
     pub fn is_available(&self, now: Instant, contact: &Contact) -> bool {
-        self.budget.has_capacity(now, 1) && self.is_dialable(now, contact)
+        self.budget.has_capacity(now, 1) && self.has_dials(now, 1) && self.is_dialable(now, contact)
+    }
+
+    /// Returns whether a dial would leave the reserve for known relays untouched.
+    pub fn has_spare_dial(&self, now: Instant) -> bool {
+        self.has_dials(now, RETRY_RESERVE)
+    }
+
+    fn has_dials(&self, now: Instant, count: u64) -> bool {
+        now < self.joined_at || self.dial_budget.has_capacity(now, count)
     }
 
     /// Returns whether `contact` has neither a working link nor a backoff.
@@ -277,6 +295,9 @@ impl Pool {
     ) -> &mut Link {
         let address = AddressKey::new(&contact.address);
         self.try_retry(now);
+        if now >= self.joined_at {
+            self.dial_budget.try_acquire(now);
+        }
         let connection = self.outbox.connect(contact);
         let origin = origin.unwrap_or(connection);
         self.links.reserve_exact(1);

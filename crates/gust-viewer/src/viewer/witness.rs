@@ -178,7 +178,7 @@ pub(super) fn show_broken_link(header: &VerifiedHeader, pool: &mut Pool, timelin
 
 /// Colluders can choose the relays that referrals name, so the guarantee rests on the others.
 fn is_recipient(link: &Link) -> bool {
-    link.advertisement.is_some() && (link.is_control() || link.has_served)
+    link.subscription.has_answered() && (link.is_control() || link.has_served)
 }
 
 fn create_show(mut headers: Vec<SignedHeader>) -> Option<LiveMessage> {

@@ -2,7 +2,8 @@
 
 use gust_log::fixtures::create_session_key;
 use gust_log::{
-    FreshnessStatement, Link, LogWriter, PartDraft, PartFlags, Position, Rejection, SessionKey,
+    FreshnessStatement, Link, LogWriter, PartDraft, PartFlags, Payload, Position, Rejection,
+    SessionKey,
 };
 use gust_viewer::{Playback, ViewerEvent, ViewerState, ViewerWarning};
 use gust_wire::{LiveMessage, Message};
@@ -227,6 +228,42 @@ fn live_does_not_overtake_an_unread_gap() {
     harness.run_for(100);
     assert_eq!(harness.list_gaps().len(), 1);
     assert_eq!(harness.viewer.state(), ViewerState::Live);
+}
+
+#[test]
+fn live_does_not_overtake_the_media_behind_a_gap_and_empty_parts() {
+    let mut harness = Harness::new(5, |_| {});
+    harness.set_parts(&create_parts(1, 0..=22, 0));
+    let first = create_parts(2, 30..=30, 0).remove(0);
+    let (mut writer, key) = (LogWriter::new(first.header.broadcast, None), create_key(2));
+    let parts = (30_000..40_000).step_by(200).map(|time_ms| {
+        let draft = PartDraft {
+            flags: PartFlags {
+                is_keyframe: time_ms == 30_400,
+                is_last: time_ms % 1000 == 800,
+                ..Default::default()
+            },
+            capture_time_ms: BASE * 1000 + time_ms,
+            payload: Payload::new(vec![0; usize::from(time_ms >= 30_400)]),
+            init: Some(Payload::new(vec![0])),
+        };
+        writer.append_part(&key, draft).unwrap()
+    });
+    harness.set_parts(&[harness.relays[0].parts.clone(), parts.collect()].concat());
+    harness.watch_for(9000);
+    harness.viewer.set_paused(harness.now(), true);
+    harness.run_for(2500);
+    harness.viewer.set_paused(harness.now(), false);
+    let mut events = std::iter::from_fn(|| harness.viewer.poll_event());
+    assert!(events.any(|event| matches!(event, ViewerEvent::Gap(_))));
+    assert!(
+        events
+            .any(|event| matches!(event, ViewerEvent::Play(play) if play.part.payload.is_empty()))
+    );
+    // The reader blocks here.
+    harness.viewer.set_paused(harness.now(), true);
+    harness.run_for(500);
+    assert_eq!(harness.viewer.state(), ViewerState::Stalled);
 }
 
 /// Signs each freshness statement again with `leaked`, 15 s earlier.
