@@ -113,3 +113,17 @@ The report names 30 of the affected viewers. Of those, 27 ran on those five host
 The run was not repeated. A next attempt should replace the machines whose tunnels stay closed before it starts the load, and keep `history.bin`.
 
 The committed `machines-1000.toml` has its original `part_ms = 1000` again, because 334 ms parts give P5 more slack. The two-core runs above used 334.
+
+## Sizing the third attempt
+
+Real processes on one-core machines, with link bootstrap and round trips of 80 to 170 ms between sites. One run each.
+
+| Commit | Relays, load hosts | Raiders for each relay | Relay CPU at the peak | Generator lateness p99 | Latency p99 | Join p99 | Verdict |
+|---|---|---|---|---|---|---|---|
+| 6721160 | 20, 29 | 125 | 25 to 94%, typically 45% | | 1,335 ms | 1,417 ms | Passed |
+| 6721160 | 20, 29 | 250 | 52 to 100% | 221 ms | | | Void, with 99.69% live |
+| ea5d453 | 40, 59 | 75 | 34% on average, at most 88% | 6 ms | 1,237 ms | 1,253 ms | Passed |
+
+A relay's 999 tunnels take about a third of one core, which no trial includes. The scenario therefore has 75 raiders for each relay, a raid of 30,000 in place of 150,000. It gained a fault at the peak: the raided channel's two busiest relays pause, and 20 lose power. The revocation moved from 4 s to 11 s after the fork, because the deadline for branches to meet could not be missed before.
+
+One set of 1,000 machines was started and then lost to an interruption before any load ran. That cost 234 core-hours, of which the start alone took 162. The procedure was then made one unattended sequence, and the third row above is its rehearsal. It starts 32 spare relay machines, sends a datagram over every link each 15 s, and leaves out machines until no link is silent, since replacing them takes minutes.
