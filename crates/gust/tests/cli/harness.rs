@@ -340,10 +340,15 @@ impl Cluster {
 
     /// Returns the HTTP response, headers included, from a relay's admin address.
     pub fn request_admin(&self, index: usize, path: &str) -> std::io::Result<String> {
-        let mut stream = std::net::TcpStream::connect(&self.relays[index].admin_address)?;
-        stream.write_all(format!("GET {path} HTTP/1.0\r\nHost: localhost\r\n\r\n").as_bytes())?;
-        std::io::read_to_string(stream)
+        request_path(&self.relays[index].admin_address, path)
     }
+}
+
+/// Returns the HTTP response for `path` of the server at `address`.
+pub fn request_path(address: &str, path: &str) -> std::io::Result<String> {
+    let mut stream = std::net::TcpStream::connect(address)?;
+    stream.write_all(format!("GET {path} HTTP/1.0\r\nHost: localhost\r\n\r\n").as_bytes())?;
+    std::io::read_to_string(stream)
 }
 
 impl Drop for Cluster {

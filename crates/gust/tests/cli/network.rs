@@ -64,6 +64,21 @@ pub fn start_relay(directory: &Path, name: &str, port: &TcpSocket) -> Process {
     relay
 }
 
+/// Waits until each of `relays` is ready and knows all the others. Until then, a submission finds too
+/// few failure domains.
+pub fn wait_for_rosters(relays: &[Process]) {
+    let expected = format!("\ngust_roster_relays {}\n", relays.len());
+    let is_complete = |relay: &Process| {
+        let addresses: Value = serde_json::from_slice(&relay.read_stdout()).ok()?;
+        let [metrics, readiness] = ["/metrics", "/readyz"]
+            .map(|path| request_path(addresses["admin_address"].as_str()?, path).ok());
+        Some(metrics?.contains(&expected) && readiness?.contains(" 200 "))
+    };
+    wait_until("complete rosters", TIMEOUT, || {
+        relays.iter().all(|relay| is_complete(relay) == Some(true))
+    });
+}
+
 #[test]
 fn a_closed_network_carries_granted_channels_and_admits_a_new_relay() {
     let directory = TempDir::new().unwrap();
@@ -76,8 +91,9 @@ fn a_closed_network_carries_granted_channels_and_admits_a_new_relay() {
             ports[0].local_addr().unwrap()
         ),
     ));
-    let _relays =
+    let relays =
         [0, 1, 2].map(|index| start_relay(directory, &format!("operator-{index}"), &ports[index]));
+    wait_for_rosters(&relays);
     let channel = assert_success(run_line(directory, "key generate --output identity.key"));
     assert_failure(run_line(directory, PUBLISH), 1, "grant");
 

@@ -9,7 +9,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 use crate::harness::*;
-use crate::network::{reserve_port, run_line, spawn_line, start_relay};
+use crate::network::{reserve_port, run_line, spawn_line, start_relay, wait_for_rosters};
 
 #[test]
 fn a_viewer_of_two_networks_cannot_mark_a_channel_that_streams_to_both() {
@@ -93,6 +93,7 @@ fn a_new_authority_key_voids_the_leaked_one_and_keeps_every_revocation() {
     let mut relays = Vec::from(
         [0, 1, 2].map(|index| start_relay(directory, &format!("operator-{index}"), &ports[index])),
     );
+    wait_for_rosters(&relays);
     let [honest, intruder] = ["honest", "intruder"]
         .map(|name| assert_success(run(&format!("key generate --output {name}.key"))));
     let online = "--network network.toml --authority authority.key";
@@ -139,6 +140,7 @@ fn a_new_authority_key_voids_the_leaked_one_and_keeps_every_revocation() {
         ));
     }
     relays.push(start_relay(directory, "operator-3", &ports[3]));
+    wait_for_rosters(&relays);
     let publish = "publish --network network.toml --synthetic --duration 1s --identity";
     assert_success(run(
         "network submit reissued/records.toml --network network.toml",
