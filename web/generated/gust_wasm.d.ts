@@ -3,7 +3,7 @@
 /**
  * A network command or a playback event.
  */
-export type Output = { kind: "connect"; connection: number; url: string; protocol: string } | { kind: "send"; connection: number; frame: Uint8Array<ArrayBuffer> } | { kind: "close"; connection: number } | { kind: "fragment"; fragment: Fragment } | { kind: "flush" } | { kind: "conflict"; proof: Uint8Array<ArrayBuffer> } | { kind: "rejected"; reason: string } | { kind: "raid"; channel: string };
+export type Output = { kind: "connect"; connection: number; url: string; protocol: string } | { kind: "send"; connection: number; frame: Uint8Array<ArrayBuffer> } | { kind: "close"; connection: number } | { kind: "fragment"; fragment: Fragment } | { kind: "renditions"; types: [string, string][] } | { kind: "flush" } | { kind: "conflict"; proof: Uint8Array<ArrayBuffer> } | { kind: "rejected"; reason: string } | { kind: "raid"; channel: string };
 
 /**
  * A recording or clip whose signatures are valid.
@@ -166,9 +166,9 @@ export class BrowserViewer {
      */
     seekTo(sequence: number, is_backward: boolean): void;
     /**
-     * Selects a quality by name, or `auto`.
+     * Selects a quality by name, or `auto`, which stays below the quality `undecodable_name`.
      */
-    selectRendition(name: string): void;
+    selectRendition(name: string, undecodable_name?: string | null): void;
     /**
      * Stops or resumes the output of fragments. Revocations keep arriving.
      */
@@ -209,7 +209,7 @@ export interface InitOutput {
     readonly browserviewer_pollOutput: (a: number) => [number, number, number];
     readonly browserviewer_removeAudio: (a: number) => void;
     readonly browserviewer_seekTo: (a: number, b: number, c: number) => [number, number];
-    readonly browserviewer_selectRendition: (a: number, b: number, c: number) => void;
+    readonly browserviewer_selectRendition: (a: number, b: number, c: number, d: number, e: number) => void;
     readonly browserviewer_setPaused: (a: number, b: number) => void;
     readonly browserviewer_watchChannel: (a: number, b: number, c: number) => [number, number];
     readonly normalizeLink: (a: number, b: number) => [number, number, number, number];

@@ -143,13 +143,23 @@ export class BrowserViewer {
         }
     }
     /**
-     * Selects a quality by name, or `auto`.
+     * Selects a quality by name, or `auto`, which stays below the quality `undecodable_name`.
      * @param {string} name
+     * @param {string | null} [undecodable_name]
      */
-    selectRendition(name) {
-        const ptr0 = passStringToWasm0(name, wasm.__wbindgen_malloc, wasm.__wbindgen_realloc);
-        const len0 = WASM_VECTOR_LEN;
-        wasm.browserviewer_selectRendition(this.__wbg_ptr, ptr0, len0);
+    selectRendition(name, undecodable_name) {
+        let ptr0, len0, ptr1, len1;
+        try {
+            ptr0 = passStringToWasm0(name, wasm.__wbindgen_malloc, wasm.__wbindgen_realloc);
+            len0 = WASM_VECTOR_LEN;
+            ptr1 = isLikeNone(undecodable_name) ? 0 : passStringToWasm0(undecodable_name, wasm.__wbindgen_malloc, wasm.__wbindgen_realloc);
+            len1 = WASM_VECTOR_LEN;
+        } catch (e) {
+            if (ptr1) { wasm.__wbindgen_free(ptr1, len1 * 1, 1); }
+            if (ptr0) { wasm.__wbindgen_free(ptr0, len0 * 1, 1); }
+            throw e;
+        }
+        wasm.browserviewer_selectRendition(this.__wbg_ptr, ptr0, len0, ptr1, len1);
     }
     /**
      * Stops or resumes the output of fragments. Revocations keep arriving.
