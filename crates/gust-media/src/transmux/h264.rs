@@ -41,7 +41,8 @@ impl H264Parser {
     /// Adds a sequence header: an `AVCDecoderConfigurationRecord`, or NAL units with start codes.
     pub fn push_config(&mut self, data: Bytes) -> Result<(), TransmuxError> {
         let mut units = Vec::new();
-        if let [1, _, _, _, length_size, ..] = data[..] {
+        // Some records state version 0. No start code has a profile in its second byte.
+        if let [0 | 1, 1..=255, _, _, length_size, ..] | [1, 0, _, _, length_size, ..] = data[..] {
             self.length_size = Some(usize::from(length_size & 3) + 1);
             // Whatever is missing from a truncated record may follow in the stream.
             let _ = read_record_units(data.slice(5..), &mut units);
@@ -68,7 +69,13 @@ impl H264Parser {
         is_flagged_keyframe: bool,
         warnings: &mut Warnings,
     ) -> Result<Picture, TransmuxError> {
-        let mut units = self.split_units(data)?;
+        let mut units = match (self.split_units(data.clone()), &data[..]) {
+            // A sequence header with the packet type of a frame.
+            (Err(_), [1, _, _, _, 0xfc..=0xff, 0xe1..=0xff, ..]) => {
+                self.push_config(data).map(|()| Vec::new())?
+            }
+            (result, _) => result?,
+        };
         let Some(first_slice) = units
             .iter()
             .position(|unit| matches!(get_type(unit), NAL_SLICE..=NAL_IDR_SLICE))
@@ -83,6 +90,9 @@ impl H264Parser {
         let Some(active_sets) = self.list_active_sets(header.picture_set_id) else {
             return Ok(Picture::from_kind(PictureKind::Unconfigured));
         };
+        if has_several_frames(&slices, &active_sets[0]) {
+            warnings.add_warning(TransmuxWarning::SeveralPictures);
+        }
         let mut units = std::mem::take(&mut self.prefix);
         self.prefix_size = 0;
         let is_recovery_point = units.iter().any(|unit| has_recovery_point(unit));
@@ -210,6 +220,17 @@ impl SliceStart {
             picture_set_id: bits.read_golomb()?,
         })
     }
+}
+
+fn has_several_frames(units: &[Bytes], sequence_set: &[u8]) -> bool {
+    let picture_count = (units.iter())
+        .filter(|unit| matches!(get_type(unit), NAL_SLICE | NAL_IDR_SLICE))
+        .filter(|unit| SliceStart::parse(unit).is_some_and(|slice| slice.first_macroblock == 0))
+        .count();
+    picture_count > 1
+        && SequenceSet::parse(sequence_set).is_some_and(|set| {
+            !set.has_colour_planes && picture_count > 1 + usize::from(set.allows_fields)
+        })
 }
 
 fn read_record_units(mut record: Bytes, units: &mut Vec<Bytes>) -> Result<(), TransmuxError> {

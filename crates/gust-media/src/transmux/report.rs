@@ -63,6 +63,10 @@ pub enum TransmuxWarning {
     MissingConfig(&'static str),
     #[error("the video does not start with a keyframe; it is skipped until one arrives")]
     MissingKeyframe,
+    #[error(
+        "the encoder puts several frames in one video message, so all but the first lack a timestamp and players may drop them; send one frame in each message"
+    )]
+    SeveralPictures,
     #[error("the encoder sent a malformed {0} message, which was skipped")]
     MalformedTag(&'static str),
     #[error(

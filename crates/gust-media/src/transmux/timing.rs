@@ -250,13 +250,17 @@ impl VideoClock {
 pub(super) struct AudioClock {
     /// The decode time and duration of the last frame.
     last_frame: Option<(u64, u64)>,
+    last_stated_time: u64,
 }
 
 impl AudioClock {
     /// `stated_time` and `duration` are in samples at `sample_rate`.
     pub fn assign_time(&mut self, stated_time: u64, sample_rate: u32, duration: u64) -> u64 {
         let max_drift = MAX_AUDIO_DRIFT_MS * u64::from(sample_rate) / 1000;
+        // A repeated timestamp comes from a coarse or stuck clock, and shows no drift.
+        let is_repeated = std::mem::replace(&mut self.last_stated_time, stated_time) == stated_time;
         let time = match self.last_frame {
+            Some((time, length)) if is_repeated => time + length,
             Some((time, length)) if stated_time + max_drift < time + length => {
                 time + shorten_duration(length)
             }

@@ -182,7 +182,14 @@ fn every_nal_unit_framing_is_accepted() {
 #[test]
 fn parameter_sets_are_found_wherever_they_are() {
     type Edit = fn(&mut Vec<Tag>, Tag);
-    let edits: [Edit; 5] = [
+    let edits: [Edit; 7] = [
+        |tags, config| tags.insert(0, replace_body(&config, &[b"\x17\x01", &config.body[2..]])),
+        |tags, config| {
+            tags.insert(
+                0,
+                replace_body(&config, &[b"\x17\0\0\0\0\0", &config.body[6..]]),
+            )
+        },
         |tags, config| tags.insert(20, config),
         |tags, config| {
             tags.insert(
@@ -565,6 +572,26 @@ fn timestamps_may_be_coarse_or_jitter() {
     let (chunks, warnings) = transmux_with_warnings(tags);
     assert!(warnings.contains("timestamps do not advance"), "{warnings}");
     assert_eq!(decode_chunks(&chunks).video.len(), 120);
+}
+
+#[test]
+fn audio_needs_no_timestamps() {
+    for step_ms in [1000, u32::MAX] {
+        assert_carried("-bf 0", |tags| {
+            shift_timestamps(tags, |tag| {
+                i32::from(tag.kind == Audio) * -((tag.timestamp_ms % step_ms) as i32)
+            })
+        });
+    }
+}
+
+#[test]
+fn the_streamer_is_told_of_several_frames_in_one_message() {
+    let tags = map_frames(read_tags(&encode_clip("-g 1")), Video, |tag| {
+        vec![replace_body(&tag, &[&tag.body, &tag.body[5..]])]
+    });
+    let (_, warnings) = transmux_with_warnings(tags);
+    assert!(warnings.contains("several frames"), "{warnings}");
 }
 
 #[test]
