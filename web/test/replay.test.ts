@@ -16,6 +16,29 @@ describeSuite("replay", () => {
     await assertReplay(fixture);
   });
 
+  testPlayer("replays video that waited for the start of the broadcast", async (fixture) => {
+    const { cluster } = fixture;
+    await cluster.generateIdentity();
+    const clip = await cluster.encodeClip({ seconds: 2 * SHOW_SECONDS });
+    // The second publisher waits for the end of the first.
+    const first = cluster.spawnProcess(
+      "gust publish --network network.toml --identity identity.key --state-directory first --synthetic",
+    );
+    await first.waitForLog(/Live from/);
+    const { link, publisher, rtmpUrl } = await cluster.startPublisher();
+    cluster.startEncoder(clip, rtmpUrl);
+    await publisher.waitForLog(/encoder connected/);
+    await sleep(2000);
+    await first.stop("SIGINT");
+    await publisher.waitForLog(/Live from/);
+    await publisher.waitForLog(/encoder disconnected/);
+    await publisher.stop("SIGINT");
+    await fixture.openLink(link);
+    await fixture.player.page.getByRole("button", { name: "Replay" }).click();
+    const { target } = await fixture.player.waitForRewind();
+    assert.ok(target.index < FRAME_RATE, `the replay starts at frame ${target.index}`);
+  });
+
   testPlayer("plays and replays over https and wss", async (fixture) => {
     const { cluster, player } = fixture;
     await cluster.runCommand(`openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes

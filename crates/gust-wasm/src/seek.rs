@@ -53,8 +53,9 @@ impl Seek {
             }
             return self.cross_outage(Some(keyframe_ms));
         }
-        let time_ms = header.capture_time_ms;
-        if time_ms <= self.target_ms && !header.flags.is_end {
+        // The timeline counts sequences, and input that waited was captured before its sequence.
+        let time_ms = (header.capture_time_ms).max(header.position.sequence.saturating_mul(1000));
+        if time_ms < self.target_ms && !header.flags.is_end {
             self.media_time_ms = has_media.then_some(time_ms).or(self.media_time_ms);
             return SeekStep::Preroll;
         }
