@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::io::{Read, Write};
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpStream};
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
@@ -44,7 +44,7 @@ impl Installation {
             admin_listen: loopback,
             ..RelayConfig::default()
         };
-        config.browser.listen = Some(find_free_address());
+        config.browser.listen = Some(reserve_address());
         let config_path = directory.path().join("relay.toml");
         assert_eq!(
             initialize_relay(&config_path, &config).unwrap(),
@@ -109,11 +109,12 @@ impl Drop for Program {
     }
 }
 
-fn find_free_address() -> SocketAddr {
-    TcpListener::bind("127.0.0.1:0")
-        .unwrap()
-        .local_addr()
-        .unwrap()
+/// Binds a port without listening until the process exits, so that no other test is given it.
+fn reserve_address() -> SocketAddr {
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    socket.set_reuseaddr(true).unwrap();
+    Box::leak(Box::new(socket)).local_addr().unwrap()
 }
 
 #[track_caller]
@@ -284,7 +285,7 @@ async fn acme_certificate_is_obtained_and_survives_a_restart() {
     let mut installation = Installation::create(0, &[]);
     let pebble_root = installation.issue_certificate();
     let address = installation.config.browser.listen.unwrap();
-    let (acme_address, management_address) = (find_free_address(), find_free_address());
+    let (acme_address, management_address) = (reserve_address(), reserve_address());
     let pebble_config = serde_json::json!({ "pebble": {
         "listenAddress": acme_address, "managementListenAddress": management_address,
         "certificate": "chain.pem", "privateKey": "key.pem",
@@ -338,7 +339,7 @@ async fn browser_reaches_the_relay_through_the_documented_nginx_location() {
         "127.0.0.1:4102",
         &installation.config.browser.listen.unwrap().to_string(),
     );
-    let proxy_address = find_free_address();
+    let proxy_address = reserve_address();
     let temporary_paths = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"]
         .map(|name| format!("{name}_temp_path {name};"))
         .concat();
