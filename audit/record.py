@@ -336,7 +336,8 @@ class Recorder:
                 self.run_erase(action)
 
     def run_erase_if_holder(self, action: Action) -> None:
-        """Erases a relay whose disk holds plain frames of the source `action.options[0]`."""
+        """Erases, at `action.end_time`, a relay that holds plain frames of `action.options[0]`."""
         paths = (self.data_directory / action.name).glob("segments/*.segments")
         if any(action.options[0].encode() in path.read_bytes() for path in paths):
+            self.sleep_until(action.end_time)
             self.run_erase(action)

@@ -243,6 +243,21 @@ def build_shards(builder: Builder) -> None:
     builder.add_rewind(168, "ended", 190)
 
 
+def build_vouches(builder: Builder) -> None:
+    """Revoked and vouched video must outlast every relay that ever held a plain copy."""
+    builder.start_network(235)
+    for channel, key in (("automatic", IDENTITY), ("late", SESSION_KEY)):
+        source = builder.add_channel(channel, 40, key)
+        builder.add_client(70, "revoke", channel)
+        for relay in builder.honest:
+            action = Action(50, relay.host, "erase_if_holder", relay.name, "", 200, [source.name])
+            builder.plan.actions.append(action)
+        for time in (190, 202, 215):
+            builder.add_fetch(time, channel, 5, 39)
+        builder.add_rewind(203, channel, 225)
+    builder.add_client(75, "vouch", "late")
+
+
 def build_attrition(builder: Builder) -> None:
     """After the plain copies are released, two relays lose their disks every 31 s."""
     generator = random.Random(builder.seed)
@@ -339,6 +354,7 @@ SCENARIOS: dict[str, Callable[[Builder], None]] = {
     "keys": build_keys,
     "copies": build_copies,
     "shards": build_shards,
+    "vouches": build_vouches,
     "attrition": build_attrition,
     "mixed": build_mixed,
     "upgrade": build_upgrade,
