@@ -1,4 +1,4 @@
-"""Workloads and fault schedules. In every scenario a fifth of the relays turn malicious."""
+"""Workloads and fault schedules. Except in `domain`, a fifth of the relays turn malicious."""
 
 import random
 from collections.abc import Callable, Sequence
@@ -258,6 +258,20 @@ def build_vouches(builder: Builder) -> None:
     builder.add_client(75, "vouch", "late")
 
 
+def build_domain(builder: Builder) -> None:
+    """One failure domain has all relays but four, and loses its disks after copies are released."""
+    relays = builder.plan.relays
+    del relays[26:]
+    for relay in relays[4:]:
+        relay.address = relay.address.replace(relay.host, relays[4].host, 1)
+        relay.host, relay.is_malicious = relays[4].host, False
+    builder.start_network(245)
+    builder.add_relay_actions(200, "erase", relays[4:])
+    for index in range(3):
+        builder.add_channel(f"ended{index}", 40)
+        builder.add_fetch(202, f"ended{index}", 5, 39)
+
+
 def build_attrition(builder: Builder) -> None:
     """After the plain copies are released, two relays lose their disks every 31 s."""
     generator = random.Random(builder.seed)
@@ -355,6 +369,7 @@ SCENARIOS: dict[str, Callable[[Builder], None]] = {
     "copies": build_copies,
     "shards": build_shards,
     "vouches": build_vouches,
+    "domain": build_domain,
     "attrition": build_attrition,
     "mixed": build_mixed,
     "upgrade": build_upgrade,
