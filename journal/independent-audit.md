@@ -56,7 +56,7 @@ a thief's part after its revocation.
 4. **Recoveries over 5 s in `mixed`:** 12 of 360 viewers, all but one by under 1 s. The longest was
    9.2 s, for a thief's viewer after a partition.
 
-## The repeat
+## The first repeat
 
 | Finding | On 7e709d4 |
 |---|---|
@@ -72,6 +72,39 @@ a thief's part after its revocation.
 | Revocation at a viewer, and mark after a fork | 2.1, 1.2 |
 | Fetch after the loss of every plain holder and three other relays | 1.6 |
 | Time not live during the rolling restart | 0 |
+
+## Forty relay machines
+
+Each relay now has its own machine of two cores. Eight machines of six cores run the clients, and the round trip is
+50 to 60 ms. Up to five scenarios share the machines, whose speeds can differ by a factor of two.
+
+The history of a run at c6bc898 was lost, so its figures are as its recorder's author reported them, and its client
+machines and delays are unknown. The last viewer was live 5.0, 4.8 and 5.9 s after three restarts of all relays, 3.2 s
+after a pause, 2.2 s after a partition, and at once after a loss of 40%. It found:
+
+5. **Stale video was `live`.** After a gap, an empty idle part made a pipe viewer say `live` before any new media.
+
+At ea5d453, `keys`, `mixed` (seed 3), `copies`, `shards`, `vouches` and `upgrade` passed. `outages` and `overload`
+were safe, and missed timeliness:
+
+- After a restart of all relays, 4 of 240 viewers needed over 5 s, and the last 8.3 s. After starvation one needed 6.3 s.
+- In the overload, goodput was 239 Mbit/s and established viewers were not live for 0.8% of their time. When demand
+  fell, 20 of 24 waiting viewers were not live within 5 s. The power cut came 1.2 s early, which voids that part.
+
+## Reading the storage changes
+
+Reading suggested five ways to lose released segments. Each was tried with the `gust` command at ea5d453, on one machine.
+
+| Attempt | Result |
+|---|---|
+| Renditions, segments of several stripes, 5 s keys and a killed publisher; then release, revocation, a restart and the loss of all their homes (14 of 30 relays) | Exact bytes and frames |
+| A vouch made after spreading; then the loss of every home | Fetched |
+| A publisher that is killed and never returns, a revocation, and the loss of every home | Every spread segment fetched |
+| The same as the second on separate machines, with malicious relays: `vouches` | Passed |
+| One domain has 22 of 26 relays and loses its disks: `domain` | **Finding 6** |
+
+6. **Saved video was lost with one failure domain**, in two of three channels, while honest ackers were running.
+   They had released their copies for shards that were nearly all in that domain.
 
 ## Errors of the recorder
 

@@ -139,11 +139,11 @@ if it flags it. `gust fetch` still refuses that branch, and the checker still re
 ## Since 0.4.0
 
 A model that had made none of the changes read them, from `cf5a3b9` through `7e709d4`. The verdicts come from
-reading alone: no test was run, and nothing was restored. The review is incomplete; see [what was not read](#not-read).
+reading alone: no test was run, and nothing was restored.
 
 ### Looser, and not justified
 
-These are open.
+All four have [since been restored](#restored).
 
 | Change | Why it is not as strict | Correction |
 |---|---|---|
@@ -191,11 +191,65 @@ These are open.
 | `smoke.toml`, `viewers-over-cpu.toml`, `channels-over-cpu.toml` | Stricter |
 | The simulator's CPU model and start times | The regression seeds no longer replay the runs for which they were kept |
 
-### Not read
+### Read later
 
-The shared test harnesses and scripted relays; the inline unit tests of gust-media, gust-net, gust-swarm and
-gust-publisher; the changed tests of gust-media, gust-store and gust-wire, and `cli/network.rs`; the replacement for
-`later_part_does_not_replace_a_source_…`; the lab's malicious behaviours; the fuzz targets; and the other browser
-tests. The author of `encoders.test.ts`, which is new, reports narrowing it to the cases that pass: a still of 2 s
-instead of 8 s, fewer cases in Firefox, and no assertion on gaps. That is **looser**, and the removed cases should be
-presumed to fail.
+Another model read what that review had left out. It read each hunk that removes or changes a line.
+
+| Change | Verdict |
+|---|---|
+| The scripted relays of publisher and fetcher; the networks of the archive, control and live tests; the lab's malicious behaviours | As strict or stricter. Delays, partitions and pauses are modelled as before |
+| `malformed` shortens a frame instead of extending it, and a padded frame is no error | Accepted: trailing fields are now valid |
+| Refusals of HEVC, AV1, Opus, further tracks and aggregate messages | Replaced by tests that they are carried. Another test still requires an unsupported codec's name |
+| Video may catch up at 18 ms a frame, not 28 | **Looser**, and accepted. Times must still rise and converge |
+| The `flv_tag` fuzz target allows a part without a fragment | **Looser**, and accepted. It still requires that every part assembles without an error |
+| Unit tests of the newcomer throttle and of `RepairBudget` deleted | Accepted: deleted with their code |
+| `later_part_does_not_replace_a_source_…` became a unit test of the scheduler | **Looser**, and accepted: the rule is tested, but not through a whole viewer |
+| Browser waits of 60 s, not 40, and tests of 300 s, not 180 | Accepted. No promise bounds them |
+
+## Since `6721160`
+
+A model that made none of the product's changes read each change to an existing test, harness or scenario. It wrote
+the restorations of the first table itself, except the last two.
+
+### Restored
+
+| Test | Now | Evidence |
+|---|---|---|
+| Six outage files of `scenarios/resilience/` | Their earlier total CPU and bandwidth, on the 24 or 25 relays that shards need | Simulated, they recover in 0 to 3.6 s at 34% CPU |
+| `pause-busy.toml` | 71% CPU, measured. The goal says 70%; the loosened file took 63%, and the earlier capacity would now take about 80% | Recovers in 3.9 s |
+| `outage-small.toml` | Judged from 4 s again, except the 2 s of starvation before the pause (`live_exempt_s`) | **The old file was wrong.** With it 1 of 6 real runs failed, and every miss was media captured from 11.8 to 12.0 s by relays with a fiftieth of a core, which the pause then froze. Timeliness needs capacity. All other time is judged as before |
+| `isolated_viewer_share` | Over 0.05% fails P6. Viewers that the scenario itself eclipses or cuts off do not count | `viewer_with_any_honest_connection_…` |
+| Four publisher tests (`paths.rs`) | The same outcomes and limits, now of the whole publisher | As strict. The case of a silent new push home was not restated |
+| `encoders.test.ts` | Stills of 8 s, B-frames, B-pyramids and a bound on gaps, in both browsers | Stricter than before it was narrowed, except that a gap of up to 3 s is allowed |
+
+### The bound on work
+
+The design allows "1.5 times its healthy rate per admitted viewer and channel, refusals aside, plus one rejoin and what a
+background budget grants from spare capacity", in any fault.
+
+| Point | Verdict |
+|---|---|
+| Malicious relays did not end the healthy period | Looser. Fixed, unless they start before a healthy rate can be measured |
+| A relay that loses subscribers keeps the bound of its healthy load | Kept. Without it, returning relays rose from 0.60 to 1.38 (`region-loss`) and from 0.70 to 1.16 (`restart`) while staying under their healthy bound: an idle subscriber counts like one that is pushed to, and a relay has fixed costs |
+| The rate is the node's own or its role's, whichever is higher | Kept. Ten seconds of one viewer miss its periodic messages, and a later joiner has no rate of its own |
+| Background work counts only above 95% CPU | As designed. A viewer's fork messages are foreground, and count |
+| The dial budgets are copied constants | They match the product's rates |
+
+### Other changes
+
+| Change | Verdict |
+|---|---|
+| `wide-storage.toml`: 6 colluders instead of 12, and 12 channels instead of 20 (`9382dd3`) | **Looser, and not needed.** Restored; it passes with the later and larger crash |
+| P4 also requires a segment that has eight honest shards | Stricter |
+| `cli/wide_storage.rs`: total disk use instead of the shards' size, and a restart of every home | Stricter |
+| `cli/forked_fetch.rs`: the sealing and vouching keys cover the present | As strict. An expired key's statements are now refused |
+| The viewer's, fetcher's and publisher's harnesses use gust-testnet | As strict. The delays are the same |
+| Browser: a `live` label counts until the page's timers last ran, not until the label changed | **Looser**, and accepted. A frozen page can change no label, and each frame is still judged when it is shown |
+| Browser: a pause may be followed by further gaps of under 4 s; dropped frames count as played; a wait for `live` replaces one assertion | **Looser**, and accepted. They measured the machine's speed. Order, the pause's own gap and its length are still asserted |
+| Browser: a change of quality keeps frames in order, instead of causing no change of state | **Looser**, and accepted. Tests of the viewer and of gust-media require a switch without a gap, in virtual time |
+| Keyframes of a transcoded rendition: under four fragment durations apart, instead of in every three chunks | Accepted. The number of chunks depended on the transcoder's speed |
+| The CPU classes' shares, and a handshake's wait of 3 s instead of 1 s | As strict, for new constants |
+| `throttle` is exempt from "changed nothing" | As strict for every earlier behaviour |
+| The vectors of `Archive.Get` | Regenerated for an appended field, before `gust.3` was released |
+| `machines-1000.toml`: 30,000 raiders instead of 150,000, and relay failures at the peak (`dce7342`) | **Not comparable.** It is sized for its hosts, and says nothing about the larger raid |
+| Closed-network tests wait for complete rosters (`5bfbfd3`); operator tests keep their ports (`fd39141`) | As strict. Only the setup changed |
