@@ -19,6 +19,8 @@ const PROBE_PICTURE_COUNT: usize = 4;
 const FRAGMENTS_PER_KEYFRAME: f64 = 2.0;
 /// The rate of 360p, and the exponent with which it grows with the height: 720p gets 2.4 Mbit/s.
 const REFERENCE_RATE: (f64, f64) = (700_000.0, 1.8);
+/// Below this rate the frequent keyframes leave so few bits that changed blocks keep their old content.
+const MIN_RATE: u32 = 200_000;
 const FLV_HEADER_SIZE: usize = 13;
 
 /// Fails unless `ffmpeg` is on the `PATH` and can encode H.264.
@@ -119,6 +121,7 @@ impl Transcoders {
 
 fn spawn_ffmpeg(height: u16, frame_rate: f64, keyframe_interval: f64) -> io::Result<Child> {
     let rate = (REFERENCE_RATE.0 * (f64::from(height) / 360.0).powf(REFERENCE_RATE.1)) as u32;
+    let rate = rate.max(MIN_RATE);
     // Each option before `-i` removes a delay. The timestamps pass through unchanged.
     let arguments = format!(
         "-v error -probesize 32 -analyzeduration 1 -fpsprobesize 0 -thread_type slice -copyts -f mp4 -i - \
