@@ -31,3 +31,23 @@ timed both tracks with one clock. And a browser stops as soon as one declared tr
   decode order, and only that one can be extended. Not solved; a pause of 3 s plays.
 - hls.js joining 14 s into a 25 s group of pictures showed 8 to 32 frames in 36 s. With `EXT-X-START`
   at a keyframe and a playlist that reaches back to it, 364.
+
+## Inputs that the design had not seen
+
+A model wrote 69 further inputs of 10 s each and sent them to real processes. For each, the files of
+`gust watch`, `gust verify --output` and `gust export` were compared with the source by frame hash and
+time. Of these, 60 matched within 70 ms. Chromium then played 36 of the inputs, and stayed live in 33.
+
+| Input | First result | Now |
+|---|---|---|
+| Audio whose timestamps are all 0 | 1.3 s out of sync, no warning | In sync |
+| A sequence header of version 0, or sent as a frame | No video, with a warning | Carried |
+| Two pictures in a message | Half the frames, as from ffmpeg's decoder; no warning | A warning. The second has no timestamp |
+| Several raw AAC frames in a message | Files match; Chromium shows one frame; no warning | A warning. Splitting them needs a full AAC parser |
+| Video whose timestamps are all 0 | 1.6 s out of sync, with a warning | The same |
+| A step of +2 s or -0.8 s in the timestamps (three inputs) | Every frame, at the stated times | The same: a step is not distinguishable from a pause |
+| One picture at time 0, then a distant clock, with B-frames | 299 of 300 frames | The same |
+| Video sent 3 s after its audio | Files match; Chromium decodes 82 frames and stalls | The same |
+
+The original still picture, sent by ffmpeg without `-max_interleave_delta`, stalls the player for 4 s:
+ffmpeg sends nothing in that time. The streamer is told which option to add.

@@ -90,6 +90,10 @@ impl Fragmenter {
         self.video_clock.is_stuck()
     }
 
+    pub fn has_sparse_audio(&self) -> bool {
+        self.audio_clock.is_sparse()
+    }
+
     pub fn has_picture(&self) -> bool {
         self.last_picture_ms.is_some()
     }

@@ -162,6 +162,9 @@ impl Transmuxer {
         if self.fragmenter.has_stuck_timestamps() {
             self.warnings.add_warning(TransmuxWarning::StuckTimestamps);
         }
+        if self.fragmenter.has_sparse_audio() {
+            self.warnings.add_warning(TransmuxWarning::SparseAudio);
+        }
         if let Err(TransmuxError::Truncated(_)) = result {
             self.warnings
                 .add_warning(TransmuxWarning::MalformedTag(get_kind_name(tag.kind)));

@@ -94,6 +94,10 @@ pub enum TransmuxWarning {
     )]
     StuckTimestamps,
     #[error(
+        "audio messages are further apart than one frame lasts, so browsers may not play the stream; check the encoder's sample rate, and send one AAC frame in each message"
+    )]
+    SparseAudio,
+    #[error(
         "the encoder sent nothing while one track paused, so viewers stalled; in ffmpeg, add -max_interleave_delta 500000"
     )]
     WithheldTrack,

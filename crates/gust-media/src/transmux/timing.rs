@@ -24,6 +24,8 @@ const MAX_FRAME_DURATION_MS: u64 = 250;
 const RATE_DECAY: f64 = 0.97;
 /// Audio stays contiguous while it is this close to its timestamps, which is not noticeable.
 const MAX_AUDIO_DRIFT_MS: u64 = 60;
+/// Jitter does not delay this many audio frames in a row.
+const MAX_SHORT_FRAME_COUNT: u64 = 25;
 
 /// Removes wraparound, clock resets and a difference between the bases of the tracks. Tracks whose
 /// clocks jump alike get the same offset, which keeps them synchronized.
@@ -251,12 +253,25 @@ pub(super) struct AudioClock {
     /// The decode time and duration of the last frame.
     last_frame: Option<(u64, u64)>,
     last_stated_time: u64,
+    /// Consecutive frames that covered much less than the step of their timestamps.
+    short_frame_count: u64,
 }
 
 impl AudioClock {
+    /// Returns whether the frames persistently leave much of their time uncovered.
+    pub fn is_sparse(&self) -> bool {
+        self.short_frame_count > MAX_SHORT_FRAME_COUNT
+    }
+
     /// `stated_time` and `duration` are in samples at `sample_rate`.
     pub fn assign_time(&mut self, stated_time: u64, sample_rate: u32, duration: u64) -> u64 {
         let max_drift = MAX_AUDIO_DRIFT_MS * u64::from(sample_rate) / 1000;
+        let is_short = stated_time > self.last_stated_time + duration * 3 / 2;
+        self.short_frame_count = if is_short {
+            self.short_frame_count + 1
+        } else {
+            0
+        };
         // A repeated timestamp comes from a coarse or stuck clock, and shows no drift.
         let is_repeated = std::mem::replace(&mut self.last_stated_time, stated_time) == stated_time;
         let time = match self.last_frame {

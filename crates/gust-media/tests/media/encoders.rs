@@ -592,6 +592,19 @@ fn the_streamer_is_told_of_several_frames_in_one_message() {
     });
     let (_, warnings) = transmux_with_warnings(tags);
     assert!(warnings.contains("several frames"), "{warnings}");
+
+    let mut first: Option<Tag> = None;
+    let tags = map_frames(read_tags(&encode_clip("")), Audio, |tag| {
+        match first.take() {
+            Some(first) => vec![replace_body(&first, &[&first.body, &tag.body[2..]])],
+            None => {
+                first = Some(tag);
+                Vec::new()
+            }
+        }
+    });
+    let (_, warnings) = transmux_with_warnings(tags);
+    assert!(warnings.contains("one AAC frame"), "{warnings}");
 }
 
 #[test]
