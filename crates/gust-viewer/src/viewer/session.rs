@@ -240,6 +240,7 @@ impl Session {
         let deadlines = [
             state_deadline,
             part_deadline,
+            self.supply.update_standby(context, &self.timeline),
             get_silence_deadline(now, &self.timeline),
             self.raids.report_at(),
             self.backfill.poll_timeout(now.instant),
@@ -560,7 +561,7 @@ impl Session {
         let link = &mut context.pool.links[index];
         let head = self
             .supply
-            .record_header(now.instant, link, position, &self.timeline);
+            .record_header(now.instant, link, position, &mut self.timeline);
         // A relay's first header can make it the source, and is followed by a challenge.
         if head == Some(None) {
             self.request_maintenance();

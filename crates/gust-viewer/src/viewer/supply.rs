@@ -1,11 +1,14 @@
 //! Keeps a session supplied: finds relays, assigns parts to them, chooses the rendition, and asks for
 //! freshness proofs.
 
+mod thinning;
+
 use std::time::Duration;
 
 use gust_log::{Advertisement, ChannelId, Position, RenditionSet, VerifiedPart};
 use gust_wire::{ConnectionId, Instant, Now, ReferralReason, SubscriptionMode};
 
+use self::thinning::Thinning;
 use super::adaptation::Adaptation;
 use super::backfill::Backfill;
 use super::challenge::Challenger;
@@ -25,6 +28,7 @@ pub(super) struct Supply {
     adaptation: Adaptation,
     search: Search,
     challenger: Challenger,
+    thinning: Thinning,
     /// Only headers are requested, for a status query.
     is_query: bool,
 }
@@ -41,6 +45,7 @@ impl Supply {
             adaptation: Adaptation::default(),
             search: Search::new(&mut context.pool.rng),
             challenger: Challenger::new(context.now.instant),
+            thinning: Thinning::new(channel),
             is_query,
         }
     }
@@ -147,6 +152,17 @@ impl Supply {
         {
             self.delivery.start_trial(now, pool, connection, timeline);
         }
+    }
+
+    /// Thins or resumes the standby's headers, and returns when that is next due.
+    pub fn update_standby(
+        &mut self,
+        context: &mut Context,
+        timeline: &Timeline,
+    ) -> Option<Instant> {
+        let (now, scheduler) = (context.now.instant, self.delivery.scheduler());
+        (self.thinning).update_standby(now, scheduler, timeline, context.pool);
+        self.thinning.poll_timeout()
     }
 
     pub fn send_challenges(&mut self, context: &mut Context, timeline: &Timeline) {
@@ -278,11 +294,14 @@ impl Supply {
         now: Instant,
         link: &mut Link,
         position: Position,
-        timeline: &Timeline,
+        timeline: &mut Timeline,
     ) -> Option<Option<(Position, Instant)>> {
         link.subscription.record_header();
         let head = self.delivery.find_peer(link).map(|peer| peer.head());
         self.delivery.record_header(now, link, position, timeline);
+        if let Some(announced_at) = self.thinning.find_announcement_time(now, link, position) {
+            timeline.window.backdate_header(position, announced_at);
+        }
         head
     }
 

@@ -28,7 +28,7 @@ pub(super) struct Slot {
     /// A copy of the header's position, so that searches follow no pointers.
     pub position: Position,
     pub header: VerifiedHeader,
-    /// When any relay first sent this header.
+    /// When any relay first sent this header, or a thinned standby would have.
     pub seen_at: Instant,
     pub delivery: Option<HeldPart>,
 }
@@ -71,6 +71,14 @@ impl Window {
         self.slots.insert(index, slot);
         if self.slots.len() - self.part_count > MAX_HEADER_COUNT {
             self.evict_header(index);
+        }
+    }
+
+    /// Sets [`Slot::seen_at`] at `position` to `seen_at`, if that is earlier.
+    pub fn backdate_header(&mut self, position: Position, seen_at: Instant) {
+        let index = self.find_index(position);
+        if let Some(slot) = (self.slots.get_mut(index)).filter(|slot| slot.position == position) {
+            slot.seen_at = slot.seen_at.min(seen_at);
         }
     }
 

@@ -57,8 +57,8 @@ fn steady_state_has_one_source_one_standby_and_no_duplicates() {
     assert_eq!(harness.dialled.len(), 5);
     assert_eq!(harness.received_part_count, harness.list_plays().len());
     assert!(harness.timeout_count - timeout_count <= 45);
-    // Each idle relay gets six checkpoints and two pings.
-    assert!(harness.sent.len() - sent_count <= 24);
+    // Each idle relay gets six checkpoints and two pings, and the standby one `ThinHeaders`.
+    assert!(harness.sent.len() - sent_count <= 25);
 }
 
 #[test]

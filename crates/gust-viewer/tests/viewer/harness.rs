@@ -112,6 +112,7 @@ impl Harness {
                 sample: roster.iter().rev().cloned().collect(),
                 is_frozen: false,
                 is_paused: false,
+                ignores_thinning: false,
                 selection: Default::default(),
                 filter: None,
             });

@@ -20,4 +20,5 @@ mod relay;
 mod renditions;
 mod stall_reasons;
 mod starvation;
+mod thinning;
 mod witness;

@@ -41,6 +41,8 @@ pub struct Relay {
     pub is_frozen: bool,
     /// Sends nothing, and keeps its input until it resumes.
     pub is_paused: bool,
+    /// Sends every header regardless of `ThinHeaders`.
+    pub ignores_thinning: bool,
     /// The renditions that the viewer has selected.
     pub selection: Cell<RenditionSet>,
     pub filter: Option<Filter>,
@@ -51,6 +53,7 @@ pub struct Subscriber {
     pub subscription: Subscription,
     /// Parts captured before this time have been sent or skipped.
     sent_until_ms: u64,
+    is_thinned: bool,
 }
 
 impl Relay {
@@ -67,6 +70,20 @@ impl Relay {
             Message::Live(LiveMessage::SelectRenditions { renditions, .. }) => {
                 self.selection.set(renditions);
                 Vec::new()
+            }
+            Message::Live(LiveMessage::ThinHeaders(_)) => {
+                subscriber
+                    .iter_mut()
+                    .for_each(|subscriber| subscriber.is_thinned = true);
+                Vec::new()
+            }
+            Message::Live(LiveMessage::ResumeHeaders { channel, head }) => {
+                subscriber
+                    .iter_mut()
+                    .for_each(|subscriber| subscriber.is_thinned = false);
+                let newest = self.iter_held(time_ms, channel).last();
+                let missed = newest.filter(|part| part.header.position > head);
+                Vec::from_iter(missed.map(|part| LiveMessage::Header(part.header.clone()).into()))
             }
             Message::Live(LiveMessage::Unsubscribe(_)) => {
                 *subscriber = None;
@@ -227,6 +244,7 @@ impl Relay {
         *subscriber = Some(Subscriber {
             subscription,
             sent_until_ms: self.get_horizon_ms(time_ms),
+            is_thinned: false,
         });
         replies
     }
@@ -270,6 +288,14 @@ impl Relay {
             .filter(|part| part.header.capture_time_ms >= sent_until_ms)
             .filter_map(|part| match mode {
                 SubscriptionMode::Control => None,
+                SubscriptionMode::Headers
+                    if subscriber.is_thinned
+                        && !self.ignores_thinning
+                        && part.header.position.part > 0
+                        && !part.header.flags.is_end =>
+                {
+                    None
+                }
                 SubscriptionMode::Headers => Some(LiveMessage::Header(part.header.clone()).into()),
                 SubscriptionMode::Push => Some(LiveMessage::Part(part.clone()).into()),
             })
