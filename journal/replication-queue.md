@@ -42,3 +42,25 @@ Seeds 8000 to 8047, unseen by both. The relays and viewers also changed between 
 - Overloaded homes forward late, which looks like withholding. After 15 s of CPU starvation 23 of 30 channels suspected a home, and most kept up to four extra homes for ten minutes. Suspicions are now dropped if four links were slow at the time. Four colluders can feign that, and then keep only their delay score.
 - After an outage, input that had been held back went out with four headers and up to three copies for each part: 1,632 messages in 10 s against a bound of 795. Stale parts now go once, and announcements are limited.
 - Segments that the live edge skipped waited up to 5 s for receipts that could not come, which stalled lossless viewers. They are offered at once.
+
+## One budget for messages
+
+The queue bounded bytes, but not messages. Traces of the publishers over their bound on work showed four causes.
+
+| Cause | Change |
+|---|---|
+| A raid adds 20 freshness answers a second, and each substitute five headers, to a healthy 27 messages | Everything but a part's first copy shares 30 messages a second. Headers other than a segment's last get what is left |
+| Parts that were all 100 ms late caused five pings each | One round a second, until a deadline passes |
+| A refused publisher verified the same advertisement at every redial | It compares it with the one that it dialled |
+| Two colluding homes could have spent the new budget with challenges | Five answers a second for each home, down from twelve |
+
+The worst publisher relative to its bound, simulated, on seeds 101 to 106, which were not used for tuning:
+
+| Scenario | Messages, before | After | Signature checks, before | After |
+|---|---|---|---|---|
+| `viewers-over-cpu` | 0.96 to 1.20 | 0.83 to 0.92 | | |
+| `channels-over-cpu` | 0.91 to 1.06 | 0.89 to 0.95 | 1.03 to 1.12 | 0.63 to 0.66 |
+| `partition` | 0.93 to 1.05 | 0.85 to 0.93 | | |
+| `raid` | 0.93 to 1.15 | 0.81 to 0.88 | | |
+
+The changes were not measured apart. The cost is that homes hear of a withheld part later during a raid. The viewers' p99 in `raid` was 1 to 3% higher on five seeds, and 17% on one. On 18 unlike scenarios that pause the first relay inside a raid it was better on five and worse on four. Two of those missed their live share, against one before.

@@ -20,7 +20,8 @@ use gust_log::{
     count_domains,
 };
 use gust_wire::{
-    Command, Contact, IngestMessage, Input, Instant, LocalHealth, Node, Now, RetryBudget, Transport,
+    Command, Contact, IngestMessage, Input, Instant, LocalHealth, Node, Now, Priority, RetryBudget,
+    Transport,
 };
 
 use self::broadcast::Broadcast;
@@ -509,6 +510,10 @@ impl Node for Publisher {
     }
 
     fn poll_command(&mut self) -> Option<Command> {
-        self.output.outbox.poll_command()
+        let command = self.output.outbox.poll_command()?;
+        if matches!(command, Command::Send { priority, .. } if priority == Priority::Control) {
+            self.queue.charge_message(self.last_call.instant);
+        }
+        Some(command)
     }
 }

@@ -102,10 +102,10 @@ impl Publisher {
         }
         match message {
             Message::Session(SessionMessage::Welcome(welcome)) if !home.is_accepted() => {
-                welcome.verify(
-                    self.discovery.directory.authorities(),
-                    Some(home.relay.id()),
-                )?;
+                if welcome.advertisement != home.relay {
+                    let authorities = self.discovery.directory.authorities();
+                    welcome.verify(authorities, Some(home.relay.id()))?;
+                }
                 self.discovery
                     .clock_check
                     .add_sample(now.instant, home.opened_at(), &welcome);

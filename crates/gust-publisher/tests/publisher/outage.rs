@@ -223,3 +223,31 @@ fn homes_that_forward_nothing_just_after_an_outage_keep_no_substitutes() {
     assert!(list_publisher_links(&encoder).len() <= HOME_COUNT + 1);
     encoder.assert_lossless_finish();
 }
+
+#[test]
+fn answers_to_the_challenges_of_a_raid_displace_headers() {
+    let mut encoder = Encoder::start();
+    encoder.stream_for(5);
+    let healthy_work = measure_work(&mut encoder, 10);
+    encoder.network.sent_messages.clear();
+    let (channel, nonce) = (encoder.publisher.channel(), gust_log::Hash::default());
+    for _ in 0..10 {
+        for index in 0..4 * HOME_COUNT {
+            let challenge = LiveMessage::Challenge { channel, nonce };
+            encoder
+                .network
+                .send_to_publisher(index % HOME_COUNT, challenge);
+        }
+        encoder.stream_for(1);
+    }
+    let messages = &encoder.network.sent_messages;
+    let is_answer =
+        |message: &&Message| matches!(message, Message::Live(LiveMessage::Freshness { .. }));
+    assert_eq!(messages.iter().filter(is_answer).count(), 40 * HOME_COUNT);
+    assert!(
+        messages.len() <= healthy_work * 3 / 2,
+        "{} messages",
+        messages.len()
+    );
+    encoder.assert_lossless_finish();
+}

@@ -14,8 +14,8 @@ const TAKEOVER_DURATION: Duration = Duration::from_millis(1500);
 /// Added to the score for each group of five by which a relay follows the homes. The swarm does
 /// not look for a substitute until it misses parts.
 pub(super) const SUBSTITUTE_PENALTY: Duration = Duration::from_secs(1);
-/// Challenges and header requests answered per second: three times what an honest home sends.
-const QUERY_RATE: u64 = 12;
+/// Challenges answered per second. An honest home sends four, and each answer displaces a header.
+const QUERY_RATE: u64 = 5;
 
 /// One link to a home or substitute.
 #[derive(Debug)]
@@ -68,7 +68,7 @@ impl Home {
             round_trip: (connected_at.unwrap_or(now) - opened_at) / 2,
             has_sent_receipt: false,
             is_draining: false,
-            query_limit: TokenBucket::new(QUERY_RATE, QUERY_RATE),
+            query_limit: TokenBucket::new(QUERY_RATE, 2 * QUERY_RATE),
         }
     }
 

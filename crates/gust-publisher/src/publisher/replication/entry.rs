@@ -1,9 +1,10 @@
 //! One recent part: who was sent it, who holds it, and who passed it on.
 
 use gust_log::{HOME_COUNT, Part};
-use gust_wire::{ConnectionId, Instant, LiveMessage, Outbox, Priority, TokenBucket};
+use gust_wire::{ConnectionId, Instant, LiveMessage, Outbox, Priority};
 use smallvec::SmallVec;
 
+use super::message_budget::MessageBudget;
 use crate::publisher::homes::{Home, Homes};
 
 /// A shorter part is announced only by the last header of its segment. Headers to ten homes would
@@ -137,26 +138,27 @@ impl Entry {
         outbox.send(connection, message, Priority::Relay);
     }
 
-    /// The last header of a segment is always sent, and the others within `limit`.
+    /// The last header of a segment is always sent, and the others within `budget`.
     pub fn send_headers(
         &mut self,
         now: Instant,
-        limit: &mut TokenBucket,
+        budget: &mut MessageBudget,
         homes: &mut Homes,
         outbox: &mut Outbox,
     ) {
         self.is_announced = true;
         let is_small = self.part.payload.len() < SMALL_PART_LENGTH;
-        if !self.part.header.flags.is_last
-            && (is_small || self.is_stale || !limit.try_acquire(now, 1))
-        {
-            return;
-        }
         // The substitutes that were dialled during an outage are about to be dropped again.
         let is_for_all = self.part.header.flags.is_last || !homes.is_recovering(now);
         let mut ranks: SmallVec<[_; 16]> = homes.iter_responsive(now).map(Home::rank).collect();
         ranks.sort_unstable();
         let surplus_rank = ranks.get(HOME_COUNT).filter(|_| !is_for_all);
+        let recipient_count = surplus_rank.map_or(ranks.len(), |_| HOME_COUNT);
+        if !self.part.header.flags.is_last
+            && (is_small || self.is_stale || !budget.has_room(now, recipient_count))
+        {
+            return;
+        }
         for home in homes.iter_accepted_mut() {
             if home.is_responsive(now)
                 && surplus_rank.is_none_or(|&rank| home.rank() < rank)
@@ -166,6 +168,7 @@ impl Entry {
                     home.await_answer(now);
                 }
                 self.send_header(home, outbox);
+                budget.charge_message(now);
             }
         }
     }

@@ -8,17 +8,19 @@
 
 mod budget;
 mod entry;
+mod message_budget;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use gust_log::{Link, Part, Position, RelayId, SignedHeader};
-use gust_wire::{ConnectionId, Instant, Outbox, TokenBucket};
+use gust_wire::{ConnectionId, Instant, Outbox};
 use smallvec::SmallVec;
 
 pub(super) use self::budget::{CopyBudget, CopyClass};
 use self::entry::{Entry, Transfer};
+use self::message_budget::MessageBudget;
 use super::homes::{Home, Homes};
 use crate::disk::measure_part;
 
@@ -39,8 +41,6 @@ const MAX_ACTIVE_COUNT: usize = 3;
 const MIN_WINDOW_BYTES: usize = 512 * 1024;
 /// Above that, the window is what the link acknowledged in this time, which exceeds a round trip.
 const WINDOW_DURATION: Duration = Duration::from_millis(400);
-/// Parts that are announced each second.
-const HEADER_RATE: u64 = 20;
 
 /// The recent parts, and who holds them.
 #[derive(Debug, Default)]
@@ -50,7 +50,7 @@ pub(super) struct ReplicationQueue {
     /// The home that gets each new part, and since when.
     primary: Option<(ConnectionId, Instant)>,
     budget: CopyBudget,
-    header_limit: HeaderLimit,
+    messages: MessageBudget,
     /// How long the latest part took to reach a second home. If all homes are overloaded, the next
     /// is as slow as the last, and must not be replaced for that.
     forwarding_time: Duration,
@@ -67,16 +67,6 @@ pub(super) struct ReplicationQueue {
     /// Live delivery last resumed at this sequence, and left the earlier ones to the spool.
     resumed_sequence: u64,
     is_window_full: bool,
-}
-
-/// Limits the announcements, since in a burst of parts one header does the work of all.
-#[derive(Debug)]
-struct HeaderLimit(TokenBucket);
-
-impl Default for HeaderLimit {
-    fn default() -> Self {
-        Self(TokenBucket::new(HEADER_RATE, HEADER_RATE / 4))
-    }
 }
 
 /// When one link last did something with a part.
@@ -105,7 +95,10 @@ impl ReplicationQueue {
             let substitutes = homes
                 .iter_responsive(now)
                 .filter(|home| home.lacks_standing());
-            substitutes.for_each(|home| entry.send_header(home, outbox));
+            for home in substitutes {
+                entry.send_header(home, outbox);
+                self.messages.charge_message(now);
+            }
         }
         self.entries.push_back(entry);
         let queued_bytes: u64 = self
@@ -140,6 +133,11 @@ impl ReplicationQueue {
 
     pub fn budget_mut(&mut self) -> &mut CopyBudget {
         &mut self.budget
+    }
+
+    /// Counts a message that is sent for another purpose, so that it displaces an optional header.
+    pub fn charge_message(&mut self, now: Instant) {
+        self.messages.charge_message(now);
     }
 
     /// Returns whether new payloads should wait. In an outage they do not: they go to the spool.
@@ -275,13 +273,16 @@ impl ReplicationQueue {
             {
                 self.entries[index].send_payload(now, home, outbox);
                 self.budget.record_sent(now, byte_count);
+                if self.entries[index].transfers().len() > 1 {
+                    self.messages.charge_message(now);
+                }
             }
             // A header starts each home's failover timer. It is therefore held back while its payload
             // queues behind others, or every burst would make four homes request a copy.
             let entry = &mut self.entries[index];
             let is_due = |first: &Transfer| !is_queued || now - first.sent_at >= WINDOW_DURATION;
             if !entry.is_announced() && entry.transfers().first().is_some_and(is_due) {
-                entry.send_headers(now, &mut self.header_limit.0, homes, outbox);
+                entry.send_headers(now, &mut self.messages, homes, outbox);
             }
             is_queued = !entry.is_held() || !entry.is_announced();
         }
@@ -307,7 +308,7 @@ impl ReplicationQueue {
     }
 
     fn check_deadlines(&mut self, now: Instant, homes: &mut Homes, outbox: &mut Outbox) {
-        let mut silent_since = None;
+        let (mut silent_since, mut is_overdue) = (None, false);
         let mut misses = BTreeMap::new();
         for entry in self
             .entries
@@ -323,8 +324,10 @@ impl ReplicationQueue {
                     if now >= expected_at + SIGNIFICANT_DELAY {
                         silent_since.get_or_insert(expected_at);
                     }
+                    let deadline = expected_at + STEP_TIMEOUT * (1 << self.stall_count.min(2));
+                    is_overdue |= now >= deadline;
                     // While every home is silent, the fault is the uplink's or everyone's.
-                    now >= expected_at + STEP_TIMEOUT * (1 << self.stall_count.min(2))
+                    now >= deadline
                         && homes.iter_responsive(now).any(|peer| {
                             peer.connection != home.connection
                                 && peer.has_answered_since(expected_at)
@@ -338,9 +341,9 @@ impl ReplicationQueue {
             }
         }
         // A failover then chooses among the running homes. Their acknowledgements do not tell, since
-        // the most distant home's arrive last.
+        // the most distant home's arrive last. Parts that are all slightly late cost one round a second.
         if let Some(silent_since) = silent_since {
-            let pause = MAX_DELAY * u32::from(homes.is_recovering(now));
+            let pause = MAX_DELAY * u32::from(!is_overdue || homes.is_recovering(now));
             let homes = homes.iter_accepted_mut();
             homes.for_each(|home| home.send_ping(now, silent_since.min(now - pause), outbox));
         }
