@@ -161,7 +161,7 @@ fn homes_keep_their_copies_unless_distinct_holders_confirm_the_right_shards() {
     let cases: [(&str, Edit, usize, usize); 8] = [
         ("complete", |_| {}, 24, 1),
         ("one receipt missing", |_| {}, 23, 2),
-        ("two missing", |_| {}, 22, 3),
+        ("two missing", |_| {}, 22, 5),
         ("three missing", |_| {}, 21, 5),
         ("other root", |manifest| manifest.root.0[0] ^= 1, 24, 5),
         ("other length", |manifest| manifest.length -= 1, 24, 5),

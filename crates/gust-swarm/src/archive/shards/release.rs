@@ -17,8 +17,9 @@ use crate::archive::environment::Environment;
 use crate::archive::markers::create_marker;
 use crate::archive::settings::ROUND_INTERVAL;
 
-/// One plain copy stays, and another for each shard without a receipt. Beyond this all five stay.
-pub const MAX_UNCONFIRMED_COUNT: usize = 2;
+/// One plain copy stays, or two if a shard has no receipt. Beyond this all five stay. A colluding
+/// spreader chooses which shards are missing; `journal/wide-storage.md` has the calculation.
+pub const MAX_UNCONFIRMED_COUNT: usize = 1;
 /// Blocks that wait to be compared: 20 MB.
 const MAX_QUEUE_LENGTH: usize = 4096;
 /// The share of one connection.
@@ -160,13 +161,17 @@ fn count_unconfirmed(
     Ok(SHARD_COUNT - receipts.iter().filter(is_valid).count())
 }
 
-/// The homes take turns, so that they share the disk space and the readers.
+/// The homes take turns, so that they share the disk space and the readers. A pair of keepers is
+/// always the same, or any two colluding homes could form it.
 fn is_keeper(environment: &mut Environment, manifest: &BlockManifest, keeper_count: usize) -> bool {
     let roster = environment.control.records().roster();
     let order = environment
         .placement
         .get_order(roster, manifest.channel, HOME_COUNT);
-    let first_rank = usize::from(manifest.content.segments[0].last_hash.0[0]);
+    let first_rank = match keeper_count {
+        1 => usize::from(manifest.content.segments[0].last_hash.0[0]),
+        _ => 0,
+    };
     (first_rank..first_rank + keeper_count)
         .filter_map(|rank| order.get(rank % HOME_COUNT))
         .any(|relay| relay.id() == environment.placement.own_id())
