@@ -104,7 +104,27 @@ Reading suggested five ways to lose released segments. Each was tried with the `
 | One domain has 22 of 26 relays and loses its disks: `domain` | **Finding 6** |
 
 6. **Saved video was lost with one failure domain**, in two of three channels, while honest ackers were running.
-   They had released their copies for shards that were nearly all in that domain.
+   They had released their copies for shards that were nearly all in that domain. 0.4.0 passes.
+
+## Video, and an overloaded machine
+
+At 5c235fa, an RTMP stream stayed live and its highest rendition whole while its transcoder was paused, starved or killed.
+
+7. **A pause of the publisher silently removed the media up to the next keyframe** from the output of `gust verify`,
+   which exited 0: 6 or 12 of 1,050 frames, in all 8 runs.
+
+`mixed` then ran with the unseen seeds 6 and 7 on one machine whose load exceeded its cores. The recorder was up to
+0.9 s late, so lags just over 5 s and timeliness cannot be judged. Both runs failed:
+
+- Finding 5 recurred twice, for under 0.1 s, although ea5d453 had a fix. That fix covered unread media, and not
+  media that had yet to arrive.
+- Five fetches and three rewinds left out saved segments as `revoked`, and said so. Each ran between a revocation and
+  the arrival of its vouch: seven before `gust key revoke` had returned, and one 0.7 s after a partition healed.
+  P1 requires that, and every later fetch and rewind was whole, so these are not violations. The checker does not see
+  when a vouch arrives and still reports them.
+
+8. **Input that had waited was `live` at an age of 9 s**, in five channels whose publisher had been paused. The likely
+   cause is a [known limit](input-age.md): the starved source wrote its backlog with pauses.
 
 ## Errors of the recorder
 
