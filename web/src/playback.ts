@@ -226,14 +226,14 @@ export class Playback {
   }
 
   /**
-   * Seeks to the keyframe after a gap if playback waits just before it. Chromium doubles the audio that
-   * it needs to resume with each underrun, up to 3 s, and only a seek resets that.
+   * Seeks to the keyframe after a gap or switch if playback waits just before it. Chromium doubles the
+   * audio that it needs to resume with each underrun, up to 3 s, and only a seek resets that.
    */
   #resumeAfterGap(): void {
     const { buffered, currentTime, readyState, seeking } = this.#video;
     if (readyState >= HTMLMediaElement.HAVE_FUTURE_DATA || seeking || buffered.length === 0) return;
     const next = this.#captureTimes.find(
-      ({ gap, startSeconds }) => gap && startSeconds > currentTime,
+      ({ gap, hasNewInit, startSeconds }) => (gap || hasNewInit) && startSeconds > currentTime,
     );
     if (!next || !this.isFollowingEdge || !this.#hasPlayed || this.#isPaused) return;
     const seconds = next.startSeconds + REORDER_MARGIN_SECONDS;

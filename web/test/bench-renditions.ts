@@ -6,8 +6,10 @@ import { Cluster } from "./support/cluster";
 import { launchBrowser, PlayerPage } from "./support/player-page";
 import { waitUntil } from "./support/wait";
 
-const [steadySeconds = 300, cycleCount = 3] = process.argv.slice(2).map(Number);
+const [steadySeconds = 300, cycleCount = 5, joinCount = 5] = process.argv.slice(2).map(Number);
 const SOURCE_WIDTH = 1280;
+/** A longer interval between two frames is a freeze. */
+const MIN_FREEZE_MS = 150;
 
 const cluster = new Cluster();
 const runCommands = async (...commands: string[]) => {
@@ -45,18 +47,38 @@ try {
   await setRate(1.5);
   await sleep(4000);
 
-  const player = await PlayerPage.create(browser);
+  const joinChannel = async () => {
+    const player = await PlayerPage.create(browser);
+    const startMs = Date.now();
+    await player.page.goto(url);
+    await player.waitForFrames({ count: 1 });
+    const { frames, states } = await player.readRecording();
+    const liveMs = Math.max(
+      states.find(({ state }) => state === "live")!.unixMs,
+      frames[0]!.unixMs,
+    );
+    console.log(`cold join at 1.5 Mbit/s: live with a picture after ${liveMs - startMs} ms`);
+    return { player, liveMs };
+  };
+  for (let index = 1; index < joinCount; index++) {
+    await (await joinChannel()).player.page.context().close();
+    await sleep(1000 * Math.random());
+  }
+  const { player, liveMs } = await joinChannel();
   const describeInterval = async (startMs: number) => {
+    // Reading the recording takes a while, which is no freeze.
+    const endMs = Date.now();
     const { frames, states } = await player.readRecording();
     const times = [
       startMs,
-      ...frames.map(({ unixMs }) => unixMs).filter((time) => time > startMs),
-      Date.now(),
+      ...frames.map(({ unixMs }) => unixMs).filter((time) => time > startMs && time < endMs),
+      endMs,
     ];
-    const freezeMs = Math.max(...times.slice(1).map((time, index) => time - times[index]!));
+    const intervals = times.slice(1).map((time, index) => time - times[index]!);
+    const freezes = intervals.filter((interval) => interval > MIN_FREEZE_MS);
     const changes = states.filter(({ unixMs }) => unixMs > startMs).map(({ state }) => state);
     const { rendition, delayMs } = await player.readStatus();
-    return `longest freeze ${freezeMs} ms, state changes [${changes.join()}], then ${rendition} at ${delayMs} ms`;
+    return `freezes [${freezes.join()}] ms, state changes [${changes.join()}], then ${rendition} at ${delayMs} ms`;
   };
   const waitForFullQuality = (startMs: number) =>
     waitUntil("full quality", async () => {
@@ -64,15 +86,11 @@ try {
       return frame?.width === SOURCE_WIDTH && frame.unixMs > startMs;
     });
 
-  let startMs = Date.now();
-  await player.page.goto(url);
-  const first = await player.waitForFrames({ count: 1 });
-  console.log(`join at 1.5 Mbit/s: verified live after ${first.unixMs - startMs} ms`);
   await sleep(steadySeconds * 1000);
-  console.log(`${steadySeconds} s at 1.5 Mbit/s: ${await describeInterval(first.unixMs)}`);
+  console.log(`${steadySeconds} s at 1.5 Mbit/s: ${await describeInterval(liveMs)}`);
   for (let cycle = 0; cycle < cycleCount; cycle++) {
     await setRate(20);
-    startMs = Date.now();
+    let startMs = Date.now();
     await waitForFullQuality(startMs);
     console.log(`rise to 20 Mbit/s: full quality after ${Date.now() - startMs} ms`);
     await sleep(5000 + 700 * cycle);

@@ -3,6 +3,7 @@
 mod compare;
 mod explore;
 mod lossless_recovery;
+mod renditions;
 mod scenario_file;
 mod simulator;
 mod test_doubles;

@@ -119,7 +119,7 @@ impl Channel {
             }),
             is_thinned: false,
             start: match subscription.start {
-                Start::Position(position) => position,
+                Start::Position(position) | Start::KeyframeFrom(position) => position,
                 Start::Keyframe => Position::default(),
             },
             renditions: scope.subscribers.get_selection(connection),

@@ -2,7 +2,8 @@
 //!
 //! It steps down when two relays together deliver too slowly, or when parts keep arriving late and with
 //! no headroom. It steps up by downloading a higher rendition beside the playing one, and gives that up
-//! at the first sign of a queue. See `journal/rendition-switching.md`.
+//! at the first sign of a queue. A source may be what limits the quality, so other relays are tried.
+//! See `journal/rendition-switching.md`.
 
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use gust_wire::Instant;
 use gust_wire::schedule::Peer;
 
 use super::clock::to_millis;
-use super::link::SILENCE_TIMEOUT;
+use super::link::{AddressKey, SILENCE_TIMEOUT};
 use super::renditions::Renditions;
 
 /// Parts that are this much later than usual are queued. At twice this, the link may be too slow.
@@ -26,8 +27,13 @@ const TRANSFER_DURATION: Duration = Duration::from_millis(100);
 const HEADROOM_PERCENT: u64 = 140;
 /// Time without a queue before a step up, and for the overlap to show one. Failed steps double the former.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
-/// Longest such interval. After it, a step is tried even if the delivery rate advises against it.
+/// Longest such interval.
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(32);
+/// A step is tried this often against the advice of the delivery rate. On a full link it freezes the picture.
+const BLIND_PROBE_INTERVAL: Duration = Duration::from_secs(240);
+/// Other sources that are tried promptly when the quality is limited. Later ones are two
+/// `MAX_PROBE_INTERVAL`s apart.
+const PROMPT_TRIAL_COUNT: usize = 3;
 /// The renditions' mean rates cover between half of this and all of it.
 const RATE_SPAN_MS: i64 = 16_000;
 
@@ -39,7 +45,7 @@ pub(super) struct Backlog {
     pub overdue_count: usize,
     /// A relay's reply has lately been slow, as if it had queued on the viewer's link.
     pub is_queued: bool,
-    /// The longest round trip to those relays.
+    /// The longest round trip to those relays, without queueing.
     pub round_trip: Duration,
 }
 
@@ -61,15 +67,22 @@ pub(super) struct Adaptation {
     probed_at: Instant,
     /// The source's delivery rate at `probed_at`, or the link's at a later step down.
     probed_rate: Option<u64>,
-    /// When a relay last sent advice or another rendition, which explains its miss.
-    refused_at: Option<Instant>,
+    /// The source's last two delivery rates, and when the later was noted.
+    rates: [Option<u64>; 2],
+    sampled_at: Instant,
+    /// When a relay last sent advice or another rendition, or a step up failed. Each explains a miss.
+    explained_at: Option<Instant>,
     /// Steps up that the link, and that a relay, has defeated since the last success.
     failure_count: u32,
     refusal_count: u32,
-    /// A low delivery rate has been seen from more than one relay.
-    has_tried_standby: bool,
-    /// The source has left the higher rendition out of an overlap.
-    is_overlap_ignored: bool,
+    /// The relays that have lately sent parts, the latest first.
+    suppliers: [AddressKey; PROMPT_TRIAL_COUNT + 1],
+    /// Other sources that were tried since the highest rendition last played.
+    trial_count: usize,
+    /// When the last was tried, or a step down ended a race.
+    tried_at: Instant,
+    /// A step up has just failed.
+    has_step_failed: bool,
     needs_reconnect: bool,
 }
 
@@ -78,6 +91,9 @@ pub(super) struct Adaptation {
 struct RateSample {
     started_at: Instant,
     byte_count: u64,
+    /// Those that came at over twice the rendition's rate, and when the last part arrived.
+    burst_byte_count: u64,
+    received_at: Instant,
 }
 
 impl RateSample {
@@ -85,7 +101,22 @@ impl RateSample {
         Self {
             started_at,
             byte_count: 0,
+            burst_byte_count: 0,
+            received_at: started_at,
         }
+    }
+
+    fn record_part(&mut self, now: Instant, length: u64, rendition_rate: u64) {
+        let interval = now - std::mem::replace(&mut self.received_at, now);
+        self.byte_count += length;
+        if interval.as_millis() as u64 * rendition_rate * 2 < length * 1000 {
+            self.burst_byte_count += length;
+        }
+    }
+
+    /// Returns whether the link was mostly idle, so that any delay arose before it.
+    fn is_bursty(&self) -> bool {
+        self.burst_byte_count * 3 > self.byte_count
     }
 
     fn get_rate(&self, now: Instant) -> u64 {
@@ -103,11 +134,12 @@ impl Adaptation {
         round_trip: Duration,
         renditions: &mut Renditions,
     ) {
+        let rendition_rate = self.get_rate(renditions.index());
         for sample in self.queue.iter_mut().chain(&mut self.race) {
-            sample.byte_count += part.payload.len() as u64;
+            sample.record_part(now, part.payload.len() as u64, rendition_rate);
         }
         if !renditions.is_playable(part) {
-            self.refused_at = Some(now);
+            self.explained_at = Some(now);
         }
         if !is_new
             || !renditions.is_auto()
@@ -122,7 +154,7 @@ impl Adaptation {
             && now - self.probed_at >= PROBE_INTERVAL
         {
             renditions.cancel_switch();
-            (self.is_overlap_ignored, self.disturbed_at) = (true, now);
+            (self.has_step_failed, self.disturbed_at) = (true, now);
             self.refusal_count += 1;
         }
         // One lost packet, or one round of slow start, delays a part by a round trip.
@@ -139,7 +171,12 @@ impl Adaptation {
         }
         let (rate, index) = (queue.get_rate(now), renditions.index());
         let lowest_video = renditions.find_lowest_video().unwrap_or(index);
-        if index < lowest_video && !self.fits_link(index, rate) {
+        if queue.is_bursty() {
+            // The streamer is late, and a lower rendition would be as late.
+            if elapsed >= PROBE_INTERVAL {
+                (self.queue, self.baseline) = (None, None);
+            }
+        } else if index < lowest_video && !self.fits_link(index, rate) {
             let fitting = (index + 1..lowest_video).find(|&index| self.fits_link(index, rate));
             self.step_down(now, fitting.unwrap_or(lowest_video), rate, renditions);
         } else if elapsed >= PROBE_INTERVAL {
@@ -150,41 +187,64 @@ impl Adaptation {
         }
     }
 
+    /// Records that the relay at `address` has sent a part.
+    pub fn record_supplier(&mut self, address: AddressKey) {
+        let index = self.suppliers.iter().position(|&other| other == address);
+        self.suppliers[..=index.unwrap_or(PROMPT_TRIAL_COUNT)].rotate_right(1);
+        self.suppliers[0] = address;
+    }
+
+    /// Returns 0 for a relay that has not lately sent parts, and more the more recently it has.
+    pub fn get_recency(&self, address: AddressKey) -> usize {
+        let index = self.suppliers.iter().position(|&other| other == address);
+        index.map_or(0, |index| self.suppliers.len() - index)
+    }
+
+    /// Returns whether relays have lately refused a higher rendition, so the network may be full.
+    pub fn is_refused(&self) -> bool {
+        self.refusal_count > 0
+    }
+
     /// Records that the source has sent a part after missing its deadline.
     pub fn record_late_source(&mut self) {
         self.is_source_sending = true;
     }
 
     /// One overdue relay ends a step up. The link is the likely cause if the source is sending and a
-    /// second relay does not make up the difference, or if several relays fail.
-    pub fn handle_backlog(&mut self, now: Instant, backlog: &Backlog, renditions: &mut Renditions) {
+    /// second relay does not make up the difference, or if several relays fail. Returns when that is judged.
+    pub fn handle_backlog(
+        &mut self,
+        now: Instant,
+        backlog: &Backlog,
+        renditions: &mut Renditions,
+    ) -> Option<Instant> {
         if backlog.overdue_count == 0 && backlog.age < TRANSFER_DURATION {
             self.race = None;
         }
         self.is_source_sending &= self.race.is_some();
         if backlog.overdue_count == 0 && self.race.is_none() || !renditions.is_auto() {
-            return;
+            return None;
         }
         self.abort_step_up(now, renditions);
-        if (self.refused_at).is_some_and(|time| now - time < PROBE_INTERVAL) {
+        if (self.explained_at).is_some_and(|time| now - time < PROBE_INTERVAL) {
             // Advice counts only from a relay that delivers.
-            return renditions.cancel_switch();
+            renditions.cancel_switch();
+            return None;
         }
         let race = *self.race.get_or_insert(RateSample::new(now));
         let (rate, index) = (race.get_rate(now), renditions.index());
         let response_time = ((backlog.round_trip + TRANSFER_DURATION) * 2).min(SILENCE_TIMEOUT);
-        let is_link_full = backlog.age >= SILENCE_TIMEOUT
-            && now - race.started_at >= response_time
-            && self.is_source_sending
-            && rate < self.get_rate(index);
+        let due_at = (race.started_at + response_time)
+            .max(now + SILENCE_TIMEOUT.saturating_sub(backlog.age));
+        let is_link_full = now >= due_at && self.is_source_sending && rate < self.get_rate(index);
         // Two relays that answer promptly may both be withholding.
         let is_link_suspect = is_link_full || backlog.is_queued && backlog.overdue_count > 1;
         if is_link_suspect || backlog.overdue_count > 2 {
             let lowest_video = renditions.find_lowest_video().unwrap_or(index);
             self.step_down(now, lowest_video, rate, renditions);
             self.needs_reconnect &= is_link_suspect;
-            self.has_tried_standby = true;
         }
+        Some(due_at).filter(|&due_at| due_at > now)
     }
 
     /// Returns, once, whether a step down has left much of the higher rendition in socket buffers.
@@ -194,10 +254,11 @@ impl Adaptation {
 
     /// Records advice to lower the quality, whether or not it is followed.
     pub fn record_advice(&mut self, now: Instant) {
-        self.refused_at = Some(now);
+        self.explained_at = Some(now);
     }
 
-    /// Changes to rendition `index` if that is a lower one, on a link of `link_rate`.
+    /// Changes to rendition `index` if that is a lower one. While `link_rate` carries the playing
+    /// rendition, the change waits for a keyframe and leaves no gap.
     fn step_down(
         &mut self,
         now: Instant,
@@ -208,13 +269,20 @@ impl Adaptation {
         if index <= renditions.index() {
             return;
         }
-        let backlog_bytes = self.get_rate(renditions.index()) * QUEUE_DELAY_MS as u64 * 2 / 1000;
-        self.needs_reconnect = backlog_bytes > MAX_PART_LENGTH as u64;
-        renditions.switch_now(index);
+        let rate = self.get_rate(renditions.index());
+        if link_rate < rate {
+            self.needs_reconnect = rate * QUEUE_DELAY_MS as u64 * 2 / 1000 > MAX_PART_LENGTH as u64;
+            renditions.switch_now(index);
+        } else if renditions.next_index() == Some(index) {
+            return;
+        } else {
+            renditions.switch_at_keyframe(index);
+        }
         if now - self.probed_at < MAX_PROBE_INTERVAL / 4 {
             self.failure_count += 1;
         }
-        (self.queue, self.race) = (None, None);
+        (self.queue, self.race, self.tried_at) = (None, None, now);
+        self.rates = [Some(link_rate); 2];
         self.probed_rate = Some(link_rate.max(self.get_rate(index)));
     }
 
@@ -225,6 +293,8 @@ impl Adaptation {
             .is_some_and(|index| index < renditions.index())
         {
             renditions.cancel_switch();
+            self.has_step_failed = true;
+            self.explained_at = Some(now);
             self.failure_count += 1;
         }
     }
@@ -275,13 +345,13 @@ impl Adaptation {
             self.disturbed_at = now;
             return false;
         }
-        if std::mem::take(&mut self.is_overlap_ignored) {
+        if std::mem::take(&mut self.has_step_failed) && self.is_trial_due(now) {
             return true;
         }
         if now - self.disturbed_at >= MAX_PROBE_INTERVAL * 2 {
             (self.failure_count, self.refusal_count) = (0, 0);
         }
-        let rate = source.find_delivery_rate(now);
+        let rate = self.confirm_rate(now, source.find_delivery_rate(now));
         // The failures say nothing about a link that has become much faster.
         if (rate.zip(self.probed_rate)).is_some_and(|(rate, probed_rate)| rate > probed_rate * 2) {
             self.failure_count = 0;
@@ -290,6 +360,9 @@ impl Adaptation {
             (self.failure_count).max(self.refusal_count + u32::from(self.refusal_count > 0));
         let interval = (PROBE_INTERVAL * (1 << doublings.min(5))).min(MAX_PROBE_INTERVAL);
         let highest = renditions.get_highest_index();
+        if index <= highest && now - self.probed_at >= MAX_PROBE_INTERVAL / 4 {
+            self.trial_count = 0;
+        }
         if index <= highest
             || renditions.next_index().is_some()
             || now - self.disturbed_at < interval.mul_f64(1.0 + jitter)
@@ -298,7 +371,8 @@ impl Adaptation {
         }
         // A sender paces a low rendition, so a rate well above it is only a lower bound.
         let is_blind = rate.is_none_or(|rate| rate > self.get_rate(index) * 5 / 2)
-            || now - self.disturbed_at >= MAX_PROBE_INTERVAL;
+            || now - self.disturbed_at >= MAX_PROBE_INTERVAL
+                && now - self.probed_at >= BLIND_PROBE_INTERVAL;
         let fits = |&higher: &usize| {
             rate.is_some_and(|rate| {
                 self.fits_link(higher, rate) && self.get_rate(higher) + self.get_rate(index) <= rate
@@ -311,14 +385,55 @@ impl Adaptation {
             highest
         };
         let Some(higher) = (first..index).find(fits).or(is_blind.then_some(index - 1)) else {
-            if !self.has_tried_standby {
-                self.disturbed_at = now;
-            }
-            return !std::mem::replace(&mut self.has_tried_standby, true);
+            return self.is_trial_due(now);
         };
         renditions.start_overlap(higher, now + PROBE_INTERVAL);
         (self.probed_at, self.disturbed_at, self.probed_rate) = (now, now, rate);
         false
+    }
+
+    fn is_trial_due(&self, now: Instant) -> bool {
+        self.trial_count < PROMPT_TRIAL_COUNT || now - self.tried_at >= MAX_PROBE_INTERVAL * 2
+    }
+
+    /// Records that another source is being tried.
+    pub fn record_trial(&mut self, now: Instant) {
+        (self.tried_at, self.disturbed_at) = (now, now);
+        self.trial_count += 1;
+    }
+
+    /// Returns whether a new source has yet to show if it carries a higher rendition. A slow relay wins
+    /// any trial at a low one, so advice to move would undo the test.
+    pub fn is_testing_source(&self, now: Instant, renditions: &Renditions) -> bool {
+        renditions.is_auto()
+            && renditions.index() > renditions.get_highest_index()
+            && !self.is_refused()
+            && now - self.tried_at < MAX_PROBE_INTERVAL / 4
+    }
+
+    /// Ends a step up whose two renditions together exceed the `delivery_rate`. A small excess takes
+    /// longer than the overlap to show as a queue.
+    pub fn check_overlap(
+        &mut self,
+        now: Instant,
+        delivery_rate: Option<u64>,
+        renditions: &mut Renditions,
+    ) {
+        if let Some((higher, rate)) = renditions.next_index().zip(delivery_rate)
+            && now - self.probed_at >= PROBE_INTERVAL
+            && rate < self.get_rate(higher) + self.get_rate(renditions.index())
+        {
+            self.abort_step_up(now, renditions);
+        }
+    }
+
+    /// Returns the lower of `rate` and the previous one. A retransmission releases many parts at once,
+    /// which inflates a single estimate.
+    fn confirm_rate(&mut self, now: Instant, rate: Option<u64>) -> Option<u64> {
+        if now - self.sampled_at >= PROBE_INTERVAL / 2 {
+            (self.rates, self.sampled_at) = ([self.rates[1], rate], now);
+        }
+        rate.map(|rate| self.rates[0].unwrap_or(rate).min(rate))
     }
 
     /// Returns how much later than usual a part that was captured at `capture_ms` has arrived.

@@ -32,12 +32,15 @@ pub(super) struct Delivery {
     queued_at: Instant,
     /// The renditions to request, unless the stream has only one.
     selection: Option<RenditionSet>,
+    /// The parts before their next keyframe would not play.
+    is_awaiting_keyframe: bool,
 }
 
 impl Delivery {
     pub fn new(channel: ChannelId, timeline: &Timeline) -> Self {
         Self {
             selection: timeline.renditions.get_selection(),
+            is_awaiting_keyframe: false,
             channel,
             scheduler: Scheduler::default(),
             useless_since: None,
@@ -82,6 +85,7 @@ impl Delivery {
     /// Tells the relays that send parts of a change of renditions, and requests again what it made unplayable.
     pub fn update_selection(&mut self, now: Now, pool: &mut Pool, timeline: &mut Timeline) {
         let selection = timeline.renditions.get_selection();
+        self.is_awaiting_keyframe = timeline.is_awaiting_keyframe();
         if std::mem::replace(&mut self.selection, selection) != selection {
             for index in 0..pool.links.len() {
                 if self.scheduler.is_assigned(pool.links[index].connection) {
@@ -140,7 +144,7 @@ impl Delivery {
             overdue_count: self.scheduler.count_overdue_pushes(),
             is_queued: now - self.queued_at < SILENCE_TIMEOUT * 2
                 || (sources.clone()).any(|link| link.is_silent_for(now, link.round_trip() * 2)),
-            round_trip: sources.map(Link::round_trip).max().unwrap_or_default(),
+            round_trip: sources.map(Link::min_round_trip).max().unwrap_or_default(),
         }
     }
 
@@ -364,7 +368,11 @@ impl Delivery {
         let subscription = Subscription {
             channel: self.channel,
             mode,
-            start: start.map_or(Start::Keyframe, Start::Position),
+            start: match start {
+                None => Start::Keyframe,
+                Some(position) if self.is_awaiting_keyframe => Start::KeyframeFrom(position),
+                Some(position) => Start::Position(position),
+            },
             is_insisting,
             is_browser: pool.config.transport == Transport::WebSocket,
         };

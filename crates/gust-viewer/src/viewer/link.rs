@@ -16,7 +16,7 @@ pub(super) const REPLY_TIMEOUT: Duration = Duration::from_secs(4);
 pub(super) const SILENCE_TIMEOUT: Duration = Duration::from_millis(450);
 
 /// A hash of a relay's address, which identifies the relay before its key is known.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct AddressKey(u64);
 
 #[derive(Debug)]
@@ -47,6 +47,7 @@ pub(super) struct Link {
     /// When the dial or the oldest request was sent that no message has followed.
     asked_at: Option<Instant>,
     estimate: PeerEstimate,
+    min_round_trip_ms: u16,
     /// The relay's wall clock minus the monotonic clock.
     clock_offset_ms: Option<i64>,
 }
@@ -83,6 +84,7 @@ impl Link {
             active_at: now,
             asked_at: Some(now),
             estimate: PeerEstimate::new(Duration::ZERO),
+            min_round_trip_ms: u16::MAX,
             clock_offset_ms: None,
         }
     }
@@ -105,6 +107,7 @@ impl Link {
     }
 
     pub fn record_round_trip(&mut self, sample: Duration) {
+        self.min_round_trip_ms = sample.min(self.min_round_trip()).as_millis() as u16;
         self.estimate.record_round_trip(sample);
     }
 
@@ -134,6 +137,11 @@ impl Link {
 
     pub fn round_trip(&self) -> Duration {
         self.estimate.round_trip()
+    }
+
+    /// Returns the round trip without any queue on the viewer's link.
+    pub fn min_round_trip(&self) -> Duration {
+        Duration::from_millis(self.min_round_trip_ms.into()).min(self.round_trip())
     }
 
     pub fn dialled_at(&self) -> Instant {

@@ -224,6 +224,11 @@ impl Renditions {
         });
     }
 
+    /// Returns whether play has changed rendition, and has yet to reach a keyframe of the new one.
+    pub fn needs_keyframe(&self) -> bool {
+        self.needs_keyframe
+    }
+
     pub fn cancel_switch(&mut self) {
         self.switch = None;
     }

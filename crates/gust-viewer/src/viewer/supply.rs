@@ -107,13 +107,14 @@ impl Supply {
         timeline: &mut Timeline,
         backfill: &mut Backfill,
     ) -> Option<Instant> {
-        let (now, pool) = (context.now, &mut *context.pool);
+        let now = context.now;
         if is_maintenance_due && let Some(source) = self.delivery.scheduler().source() {
-            let jitter = pool.rng.f64();
+            let jitter = context.pool.rng.f64();
             if (self.adaptation).step_up(now.instant, source, jitter, &mut timeline.renditions) {
-                self.try_standby(now, pool, timeline);
+                self.try_other_source(context, timeline);
             }
         }
+        let pool = &mut *context.pool;
         self.apply_rendition(now, pool, timeline);
         if !is_maintenance_due && timeline.find_awaited(now).is_none() {
             return None;
@@ -130,10 +131,11 @@ impl Supply {
             .delivery
             .assign_parts(now, &wants, saved_until, pool, timeline);
         let backlog = self.delivery.measure_backlog(now.instant, &wants, pool);
-        self.adaptation
-            .handle_backlog(now.instant, &backlog, &mut timeline.renditions);
+        let due_at =
+            self.adaptation
+                .handle_backlog(now.instant, &backlog, &mut timeline.renditions);
         self.apply_rendition(now, pool, timeline);
-        deadline
+        deadline.into_iter().chain(due_at).min()
     }
 
     fn apply_rendition(&mut self, now: Now, pool: &mut Pool, timeline: &mut Timeline) {
@@ -143,14 +145,29 @@ impl Supply {
         self.delivery.update_selection(now, pool, timeline);
     }
 
-    /// Moves the push to a standby, since the source may be what limits the quality.
-    fn try_standby(&mut self, now: Now, pool: &mut Pool, timeline: &Timeline) {
-        let is_ready = |link: &&Link| link.is_standby() && link.is_idle() && link.is_carrying();
-        if self.delivery.scheduler().is_settled()
-            && let Some(connection) = pool.links.iter().find(is_ready).map(|link| link.connection)
-            && pool.try_retry(now.instant)
+    /// Moves the push to a relay that has not lately sent parts, since the source may be what limits the
+    /// quality. Colluders can supply the source and the standby, but cannot choose the control links.
+    fn try_other_source(&mut self, context: &mut Context, timeline: &Timeline) {
+        let (now, pool) = (context.now.instant, &mut *context.pool);
+        // A full network has no room for a feed that serves one viewer.
+        let candidates = pool.links.iter().filter(|link| {
+            !link.is_source()
+                && link.is_idle()
+                && link.subscription.may_request(now, true)
+                && (link.subscription.is_carrier() || !self.adaptation.is_refused())
+        });
+        let best = candidates.min_by_key(|link| {
+            let recency = self.adaptation.get_recency(link.address);
+            (recency, !link.is_standby(), !link.subscription.is_carrier())
+        });
+        if let Some(relay) = best.and_then(|link| link.advertisement.clone())
+            && let Some(index) = pool.find_source()
+            && pool.try_retry(now)
         {
-            self.delivery.start_trial(now, pool, connection, timeline);
+            self.search.cancel_regroup();
+            let links = &mut Links::new(context, &mut self.delivery, timeline);
+            self.search.begin_regroup(index, &[relay], links);
+            self.adaptation.record_trial(now);
         }
     }
 
@@ -187,6 +204,12 @@ impl Supply {
         relays: &[Advertisement],
         timeline: &Timeline,
     ) {
+        if self
+            .adaptation
+            .is_testing_source(context.now.instant, &timeline.renditions)
+        {
+            return;
+        }
         let links = &mut Links::new(context, &mut self.delivery, timeline);
         self.search.begin_regroup(index, relays, links);
     }
@@ -241,7 +264,7 @@ impl Supply {
                 &mut timeline.renditions,
             )
         {
-            self.try_standby(now, pool, timeline);
+            self.try_other_source(context, timeline);
         }
     }
 
@@ -272,6 +295,9 @@ impl Supply {
         {
             self.adaptation.record_late_source();
         }
+        let rate =
+            (self.delivery.find_peer(link)).and_then(|peer| peer.find_delivery_rate(now.instant));
+        self.adaptation.check_overlap(now.instant, rate, renditions);
         self.adaptation
             .record_part(now.instant, &copy, is_new, link.round_trip(), renditions);
         if renditions.lacks_choice() && !lacked_choice {
@@ -279,6 +305,7 @@ impl Supply {
                 .events
                 .push(ViewerEvent::Warning(ViewerWarning::UnknownRendition));
         }
+        self.adaptation.record_supplier(link.address);
         link.has_served |= is_new;
         link.has_delivered |= is_new;
         // A part without the playing rendition is no delivery.

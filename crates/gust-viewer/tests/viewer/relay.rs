@@ -215,7 +215,7 @@ impl Relay {
             );
         } else {
             let first = match subscription.start {
-                Start::Position(position) => position,
+                Start::Position(position) | Start::KeyframeFrom(position) => position,
                 Start::Keyframe => head
                     .as_ref()
                     .and_then(|head| head.keyframe)

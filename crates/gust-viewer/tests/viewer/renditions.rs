@@ -10,11 +10,17 @@ use crate::harness::{BASE, Harness, get_channel};
 /// Returns a player of a stream with renditions of these `heights`, 0 being audio. All but the first
 /// have a keyframe every 400 ms.
 fn create_player(heights: &[u16], choice: RenditionChoice) -> Harness {
-    create_player_until(heights, choice, u64::MAX)
+    create_player_with(heights, choice, u64::MAX, 1)
 }
 
-/// The same for a stream that has no renditions from capture time `end_ms` on.
-fn create_player_until(heights: &[u16], choice: RenditionChoice, end_ms: u64) -> Harness {
+/// The same for a stream that has no renditions from capture time `end_ms` on, and signs
+/// `burst_size` parts at a time.
+fn create_player_with(
+    heights: &[u16],
+    choice: RenditionChoice,
+    end_ms: u64,
+    burst_size: usize,
+) -> Harness {
     let mut harness = Harness::new(5, |config| {
         (config.playback, config.rendition) = (Playback::Paced, choice)
     });
@@ -28,13 +34,15 @@ fn create_player_until(heights: &[u16], choice: RenditionChoice, end_ms: u64) ->
         renditions: renditions.collect(),
     }
     .to_init();
-    harness.set_drafts((10_000..70_000).step_by(200).map(|time_ms| {
+    let times = (10_000..70_000).step_by(200);
+    let slices = times.flat_map(|time_ms| (0..burst_size).map(move |offset| (time_ms, offset)));
+    harness.set_drafts(slices.map(|(time_ms, offset)| {
         let chunks = heights
             .iter()
             .enumerate()
             .map(|(index, &height)| RenditionChunk {
                 data: vec![0; 1 + usize::from(height)].into(),
-                is_keyframe: time_ms % if index == 0 { 2000 } else { 400 } == 0,
+                is_keyframe: offset == 0 && time_ms % if index == 0 { 2000 } else { 400 } == 0,
             });
         PartDraft {
             payload: match time_ms < end_ms {
@@ -43,8 +51,8 @@ fn create_player_until(heights: &[u16], choice: RenditionChoice, end_ms: u64) ->
             },
             init: (time_ms < end_ms).then(|| Payload::new(init.clone())),
             flags: PartFlags {
-                is_keyframe: time_ms % 2000 == 0,
-                is_last: time_ms % 1000 == 800,
+                is_keyframe: offset == 0 && time_ms % 2000 == 0,
+                is_last: offset + 1 == burst_size && time_ms % 1000 == 800,
                 ..Default::default()
             },
             capture_time_ms: BASE * 1000 + time_ms,
@@ -107,6 +115,20 @@ fn source_that_ignores_a_step_up_is_replaced() {
     }));
     harness.watch_for(20_000);
     assert_uninterrupted(&harness);
+    assert_eq!(list_played(&harness), [1, 0]);
+}
+
+#[test]
+fn late_streamer_does_not_lower_the_quality() {
+    let mut harness = create_player_with(&[720, 360, 0], RenditionChoice::Auto, u64::MAX, 4);
+    harness.watch_for(8000);
+    for _ in 0..10 {
+        for relay in &mut harness.relays {
+            relay.feed_delay_ms += 200;
+        }
+        harness.run_for(400);
+    }
+    harness.run_for(4000);
     assert_eq!(list_played(&harness), [1, 0]);
 }
 
@@ -180,7 +202,7 @@ fn source_that_sends_a_lower_rendition_is_replaced() {
 
 #[test]
 fn part_that_is_overtaken_by_another_init_keeps_its_manifest() {
-    let mut harness = create_player_until(&[720, 360], "360p".into(), 16_000);
+    let mut harness = create_player_with(&[720, 360], "360p".into(), 16_000, 1);
     for relay in &mut harness.relays {
         relay.filter = Some(Box::new(|message| {
             let is_delayed = matches!(&message, Message::Live(LiveMessage::Part(part))

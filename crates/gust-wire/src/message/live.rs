@@ -151,6 +151,8 @@ pub enum Start {
     Keyframe,
     /// This position. If it is no longer in memory: `Unavailable`, then the later parts that are.
     Position(Position),
+    /// The same, without the held parts before the first keyframe of the selected renditions.
+    KeyframeFrom(Position),
 }
 
 /// Why a relay sends a subscriber elsewhere.

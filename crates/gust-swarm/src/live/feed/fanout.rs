@@ -146,6 +146,16 @@ impl Fanout {
     ) -> Option<Position> {
         let first = match start {
             Start::Position(position) => skip_unaffordable(scope, window, peer, position),
+            Start::KeyframeFrom(position) => {
+                let renditions = scope.subscribers.get_selection(peer.connection);
+                let mut position = skip_unaffordable(scope, window, peer, position);
+                while let Some(slot) = window.get(position)
+                    && !slot.header().is_keyframe_of(renditions)
+                {
+                    position = slot.header().next_position();
+                }
+                position
+            }
             Start::Keyframe => prepare_entry(scope, window, peer)?,
         };
         if window.is_evicted(first) {

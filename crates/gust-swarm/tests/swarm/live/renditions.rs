@@ -110,6 +110,32 @@ fn held_part_that_lacks_a_requested_rendition_is_fetched_again() {
 }
 
 #[test]
+fn push_from_a_keyframe_omits_the_parts_before_it() {
+    let mut network = TestNetwork::new(1);
+    let mut encoder = add_encoder(&mut network);
+    for is_keyframe in [true, false, true] {
+        let mut chunks = LENGTHS.map(|length| RenditionChunk {
+            data: vec![1; length].into(),
+            is_keyframe,
+        });
+        encoder.payload = Payload::take_renditions(&mut chunks);
+        network.stream_for(&mut encoder, 1);
+    }
+    let viewer = network.connect_client(0);
+    select_rendition(&mut network, viewer, 2);
+    let subscription = Subscription {
+        channel: network.channel,
+        mode: SubscriptionMode::Push,
+        start: Start::KeyframeFrom(encoder.parts[6].header.position),
+        is_insisting: true,
+        is_browser: false,
+    };
+    network.send_message(viewer, LiveMessage::Subscribe(subscription));
+    network.stream_for(&mut encoder, 1);
+    network.assert_received(viewer, &select_parts(&encoder.parts[10..], 2));
+}
+
+#[test]
 fn parents_that_send_another_rendition_are_replaced() {
     let send_lowest: Filter = |message| {
         if let LiveMessage::Part(part) = message {

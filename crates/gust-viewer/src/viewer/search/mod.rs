@@ -88,6 +88,10 @@ impl Search {
         self.referrals.remove_referrer(referrer);
     }
 
+    pub fn cancel_regroup(&mut self) {
+        self.regroup = None;
+    }
+
     pub fn is_regrouping(&self) -> bool {
         self.regroup.is_some()
     }

@@ -371,7 +371,8 @@ impl Timeline {
         } else if let Some(start) = self.find_next_broadcast(now.instant, next, following) {
             self.skip_to(start, GapReason::Restart);
         } else if let Some(entry) = self
-            .find_held_keyframe(now, following)
+            .find_switch_keyframe(next)
+            .or_else(|| self.find_held_keyframe(now, following))
             .or_else(|| self.find_skip_target(now, next))
             && entry > next
         {
@@ -448,6 +449,23 @@ impl Timeline {
         let later =
             slots.filter(|slot| broadcast != last.broadcast && slot.header.broadcast == broadcast);
         later.map(|slot| slot.seen_at).min()
+    }
+
+    /// Returns whether live play continues only at a keyframe of a new rendition.
+    pub fn is_awaiting_keyframe(&self) -> bool {
+        self.renditions.needs_keyframe()
+            && self.renditions.manifest().is_some()
+            && self.last.is_some()
+            && !self.is_lossless()
+    }
+
+    /// Returns that keyframe, once its part is held.
+    fn find_switch_keyframe(&self, next: Position) -> Option<Position> {
+        let last = self.last.as_ref().filter(|_| self.is_awaiting_keyframe())?;
+        let keyframe = self.window.iter_from(next).find(|slot| {
+            slot.header.broadcast == last.broadcast && self.renditions.is_keyframe(&slot.header)
+        })?;
+        keyframe.delivery.is_some().then_some(keyframe.position)
     }
 
     /// Returns the first held keyframe if a player has waited too long for the parts up to `following`.
