@@ -26,17 +26,19 @@ timed both tracks with one clock. And a browser stops as soon as one declared tr
 - Intra refresh: no frame for a late joiner. A recovery point with a count of 0, or a leading IDR
   picture, each gave 84 frames in 2.5 s. The recovery point is nine constant bytes, so it was chosen.
 - Open GOP: dropping the leading pictures plays without B-pyramid. With it, a later picture fails to
-  decode, even after a leading IDR picture. Not solved: the streamer is warned.
+  decode, even after a leading IDR picture. The player now removes the operations that release pictures
+  from before the join, and it plays.
 - A still picture of 8 s with B-frames stalled for 0.8 s: the picture on display is not the last in
-  decode order, and only that one can be extended. Not solved; a pause of 3 s plays.
+  decode order, and only that one can be extended. The player now repeats the picture with skipped
+  macroblocks, and stays live.
 - hls.js joining 14 s into a 25 s group of pictures showed 8 to 32 frames in 36 s. With `EXT-X-START`
   at a keyframe and a playlist that reaches back to it, 364.
 
 ## Inputs that the design had not seen
 
-A model wrote 69 further inputs of 10 s each and sent them to real processes. For each, the files of
+A model wrote 71 further inputs of 10 s each and sent them to real processes. For each, the files of
 `gust watch`, `gust verify --output` and `gust export` were compared with the source by frame hash and
-time. Of these, 60 matched within 70 ms. Chromium then played 36 of the inputs, and stayed live in 33.
+time. Of these, 62 matched within 70 ms. Chromium then played 36 of the inputs, and stayed live in 33.
 
 | Input | First result | Now |
 |---|---|---|

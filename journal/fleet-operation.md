@@ -15,3 +15,5 @@ A denied, expired or cut-off relay looked healthy. A renewed certificate needed 
 ## Results
 
 Real processes: ten relays, one of them a paused bootstrap relay. `gust network grant --file` with 30,000 channels took 15.0 s, and 2 s later all nine running relays held every grant. `gust network list` took 0.4 s. Signing them offline took 5.8 s and submitting that file 14.6 s. One run each.
+
+A later run with five relays, one of them paused, took 18.7 s.
