@@ -138,6 +138,9 @@ pub struct FragmentAssembler {
     buffer: BytesMut,
     pushed_size: u64,
     is_keyframe_buffered: bool,
+    /// A part since the last fragment had the discontinuity flag.
+    is_discontinuity_pending: bool,
+    last_sequence_number: u32,
     splicer: Splicer,
 }
 
@@ -157,10 +160,7 @@ impl FragmentAssembler {
     }
 
     fn append_part(&mut self, part: PlayedPart) -> Result<Vec<Fragment>, Mp4Error> {
-        if part.is_discontinuity {
-            self.entry_time = None;
-            self.splicer.request_splice();
-        }
+        self.is_discontinuity_pending |= part.is_discontinuity;
         if part.is_keyframe && (!part.payload.is_empty() || part.init.is_some()) {
             self.start_keyframe(part.init)?;
         }
@@ -204,6 +204,14 @@ impl FragmentAssembler {
         let offset = self.pushed_size - self.buffer.len() as u64;
         let source = self.buffer.split_to(length).freeze();
         let (sequence_number, mut runs) = decode_fragment(&source)?;
+        // A publisher that was paused flags a new broadcast, which continues the encoder's fragments.
+        let previous = std::mem::replace(&mut self.last_sequence_number, sequence_number);
+        if std::mem::take(&mut self.is_discontinuity_pending)
+            && sequence_number != previous.wrapping_add(1)
+        {
+            self.entry_time = None;
+            self.splicer.request_splice();
+        }
         if runs
             .iter()
             .any(|run| init.find_track(run.track_id).is_none())

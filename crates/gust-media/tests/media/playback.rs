@@ -76,6 +76,18 @@ fn a_restart_with_reset_timestamps_continues_the_timeline() {
 }
 
 #[test]
+fn a_new_broadcast_of_the_same_encoder_loses_no_frame() {
+    let (parts, _) = create_stream();
+    let expected = write_parts(&mut OutputAssembler::default(), &parts);
+    for index in 1..parts.len() {
+        let mut flagged = parts.clone();
+        flagged[index].is_discontinuity = true;
+        let output = write_parts(&mut OutputAssembler::default(), &flagged);
+        assert!(output == expected, "flag at part {index}");
+    }
+}
+
+#[test]
 fn the_mime_type_names_each_track() {
     for (options, expected) in [
         ("-t 0.2", r#"video/mp4; codecs="avc1.64000b,mp4a.40.2""#),
