@@ -180,14 +180,29 @@ impl Connection {
             + self.unwritten.capacity()
     }
 
-    /// Returns the alert record that tells the peer of a read's `error`, if one can be sent now.
+    /// Returns the last bytes for the peer after a read's `error`, if any can be sent now.
     pub fn take_alert(&mut self, error: &TransportError) -> Option<Vec<u8>> {
+        let is_protocol_error = matches!(
+            error,
+            TransportError::WebSocket(_) | TransportError::Frame(_)
+        );
+        let message = (is_protocol_error && self.websocket.is_some() && self.is_established())
+            .then_some(websocket::ERROR_MESSAGE);
         match &mut self.encryption {
             Encryption::Handshaking(handshake) => handshake.take_alert(),
-            Encryption::Established(records) if self.unwritten.is_empty() => {
-                records.seal_alert(error)
+            _ if !self.unwritten.is_empty() || self.phase == Phase::Finished => None,
+            Encryption::Disabled => message.map(Vec::from),
+            Encryption::Established(records)
+                if is_protocol_error || matches!(error, TransportError::ClosedByPeer) =>
+            {
+                let mut output = Vec::new();
+                if let Some(message) = message {
+                    records.seal(&message, &mut output).ok()?;
+                }
+                records.seal_close_notify(&mut output).ok()?;
+                Some(output)
             }
-            _ => None,
+            Encryption::Established(records) => records.seal_alert(error),
         }
     }
 

@@ -27,6 +27,8 @@ const MAX_HEADER_LENGTH: usize = 14;
 
 /// A close message with status 1000, normal closure.
 pub(super) const CLOSE_MESSAGE: [u8; 4] = [FINAL | CLOSE, 2, 0x03, 0xe8];
+/// A close message with status 1002, protocol error.
+pub(super) const ERROR_MESSAGE: [u8; 4] = [FINAL | CLOSE, 2, 0x03, 0xea];
 
 /// Appends the header of a binary message of `length` bytes.
 pub(super) fn append_binary_header(length: usize, output: &mut Vec<u8>) {
@@ -225,6 +227,8 @@ fn build_upgrade_response(request: &httparse::Request<'_, '_>) -> Option<Vec<u8>
         list_header_values(request, name).any(|value| value.eq_ignore_ascii_case(expected))
     };
     let is_upgrade = request.method == Some("GET")
+        && request.version == Some(1)
+        && list_header_values(request, "host").next().is_some()
         && has_value("upgrade", "websocket")
         && has_value("connection", "upgrade")
         && has_value("sec-websocket-version", "13");
@@ -308,6 +312,9 @@ fn parse_header(bytes: &[u8]) -> Result<Option<(Fragment, usize)>, TransportErro
     let opcode = first & !FINAL;
     match opcode {
         BINARY | CONTINUATION => {}
+        CLOSE if length == 1 => {
+            return Err(TransportError::WebSocket("a close status is truncated"));
+        }
         CLOSE | PING | PONG if first & FINAL != 0 && length <= MAX_CONTROL_PAYLOAD => {}
         _ => {
             return Err(TransportError::WebSocket(

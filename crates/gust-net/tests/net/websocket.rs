@@ -114,11 +114,45 @@ async fn plain_http_request_is_told_to_upgrade() {
     assert!(head.ends_with(&format!("Content-Length: {}", body.len())));
 }
 
+#[tokio::test]
+async fn an_upgrade_needs_http_1_1_and_a_host() {
+    let server = ProbeServer::start(ServerOptions::default());
+    for (start, expected) in [
+        ("1.1\r\nHost: relay", b"101"),
+        ("1.0\r\nHost: relay", b"426"),
+        ("1.1", b"426"),
+    ] {
+        let mut stream = TcpStream::connect(server.websocket_address).unwrap();
+        let request = format!(
+            "GET / HTTP/{start}\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n\
+             Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n"
+        );
+        stream.write_all(request.as_bytes()).unwrap();
+        let mut status_line = [0; 12];
+        stream.read_exact(&mut status_line).unwrap();
+        assert!(status_line.ends_with(expected), "{start}");
+    }
+}
+
+#[tokio::test]
+async fn a_protocol_error_is_answered_with_status_1002() {
+    let server = ProbeServer::start(ServerOptions::default());
+    // A text message, and a close message of one byte.
+    for bytes in [b"\x81\x81\0\0\0\0a", b"\x88\x81\0\0\0\0a"] {
+        let mut browser = connect_browser(&server, "192.0.2.1");
+        browser.get_mut().write_all(bytes).unwrap();
+        let Message::Close(Some(frame)) = browser.read().unwrap() else {
+            panic!("expected a close message");
+        };
+        assert_eq!(u16::from(frame.code), 1002);
+    }
+}
+
 #[test]
 fn decoder_is_independent_of_read_boundaries_and_survives_corruption() {
     let expected: Vec<u8> = (0..=255).collect();
     let mut stream = b"GET / HTTP/1.1\r\nupgrade: WebSocket\r\nConnection: keep-alive, Upgrade\r\n\
-        Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n"
+        Host: relay\r\nSec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n"
         .to_vec();
     for payload in [&expected[..5], &[], &expected[5..]] {
         let mut frame = Frame::message(payload.to_vec(), OpCode::Data(Data::Binary), true);
