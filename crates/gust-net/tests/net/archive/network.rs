@@ -137,12 +137,22 @@ impl VirtualNetwork {
     }
 
     pub fn add_relays(&mut self, count: usize, quota_bytes: u64) {
+        self.add_relays_in_domains(count, quota_bytes, |index| index % 5);
+    }
+
+    /// `get_domain` maps the index of a relay to that of its domain.
+    pub fn add_relays_in_domains(
+        &mut self,
+        count: usize,
+        quota_bytes: u64,
+        get_domain: fn(usize) -> usize,
+    ) {
         let indices = self.hosts.len()..self.hosts.len() + count;
         for index in indices.clone() {
             let (key, advertisement) = create_relay(
                 &derive_key("authority", 0),
                 index as u64,
-                &format!("d{}", index % 5),
+                &format!("d{}", get_domain(index)),
                 1000,
             );
             self.records

@@ -236,3 +236,26 @@ fn released_segments_outlast_two_lost_disks_every_30_seconds() {
     }
     assert_eq!(collect_parts(&network.fetch_range(SEQUENCES)), parts);
 }
+
+#[test]
+fn homes_keep_their_copies_if_the_shards_would_not_outlast_two_domains() {
+    let one_large_domain: fn(usize) -> usize = |index| index.min(4);
+    for get_domain in [one_large_domain, |index| index % 3] {
+        let mut network = VirtualNetwork::start(3);
+        network.add_relays_in_domains(27, u64::MAX, get_domain);
+        network.run_for_seconds(10);
+        let (order, parts) = (network.get_order(), sign_stream(1, SEQUENCES, 0));
+        network.store_parts(&order[..HOME_COUNT], &parts);
+        let (manifest, index_mask) = (sign_block(&network, 1, &parts).manifest().clone(), u32::MAX);
+        network.send_messages(
+            order[0],
+            [ShardMessage::Spread {
+                manifest,
+                index_mask,
+            }],
+        );
+        network.run_for_seconds(130);
+        assert_eq!(count_shards(&network), SHARD_COUNT as u64);
+        assert_eq!(count_copies(&network), HOME_COUNT);
+    }
+}

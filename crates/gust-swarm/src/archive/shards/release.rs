@@ -3,14 +3,16 @@
 //! A relay believes neither the spreader nor a session key. It verifies the receipts, checks the
 //! holders against its own roster, and encodes its own copy to compare the Merkle root.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use gust_log::{Delegated, HOME_COUNT, Part, Rejection, RelayId, Signed};
-use gust_wire::{BlockManifest, ConnectionId, Instant, SHARD_COUNT, ShardReceipt};
+use gust_log::{Delegated, HOME_COUNT, Part, Rejection, SAVED_DOMAIN_COUNT, Signed};
+use gust_wire::{
+    BlockManifest, ConnectionId, DATA_SHARD_COUNT, Instant, SHARD_CANDIDATE_COUNT, SHARD_COUNT,
+    ShardReceipt,
+};
 
 use super::block_reader::BlockReader;
 use super::holder::is_acceptable;
-use super::links::list_candidates;
 use super::measure_operations;
 use crate::WorkClass;
 use crate::archive::environment::Environment;
@@ -20,6 +22,9 @@ use crate::archive::settings::ROUND_INTERVAL;
 /// One plain copy stays, or two if a shard has no receipt. Beyond this all five stay. A colluding
 /// spreader chooses which shards are missing; `journal/wide-storage.md` has the calculation.
 pub const MAX_UNCONFIRMED_COUNT: usize = 1;
+/// Confirmed shards outside the two largest domains. A save outlasts the loss of two domains, so the
+/// shards must too, with two to spare.
+const MIN_SURVIVING_COUNT: usize = DATA_SHARD_COUNT + 2;
 /// Blocks that wait to be compared: 20 MB.
 const MAX_QUEUE_LENGTH: usize = 4096;
 /// The share of one connection.
@@ -91,10 +96,10 @@ impl Releaser {
             {
                 return self.queue.push_front(report);
             }
-            if let Ok(unconfirmed_count @ ..=MAX_UNCONFIRMED_COUNT) =
-                count_unconfirmed(environment, &manifest, &report.receipts)
+            if let Ok(Some(keeper_count)) =
+                count_confirmed(environment, &manifest, &report.receipts).map(count_keepers)
             {
-                let is_surplus = !is_keeper(environment, &manifest, 1 + unconfirmed_count);
+                let is_surplus = !is_keeper(environment, &manifest, keeper_count);
                 self.job = BlockReader::start_reads(environment, manifest, &entries, next_token)
                     .map(|reader| (reader, is_surplus));
             }
@@ -137,28 +142,45 @@ impl Releaser {
     }
 }
 
-/// Returns the number of shards that lack a valid receipt from a distinct, eligible holder.
-fn count_unconfirmed(
+/// Returns for each domain the number of shards with a valid receipt from a distinct, eligible holder.
+fn count_confirmed(
     environment: &mut Environment,
     manifest: &Delegated<BlockManifest>,
     receipts: &[Signed<ShardReceipt>],
-) -> Result<usize, Rejection> {
+) -> Result<Vec<usize>, Rejection> {
     let (channel, block) = (manifest.channel, manifest.hash());
     manifest
         .delegation
         .check_network(environment.control.network_id())?;
     manifest.verify(channel)?;
-    let candidates = list_candidates(environment, channel);
-    let mut eligible: BTreeSet<RelayId> = candidates.iter().map(|relay| relay.id()).collect();
-    eligible.insert(environment.placement.own_id());
-    let is_valid = |receipt: &&Signed<ShardReceipt>| {
-        let holder = manifest.holders.get(usize::from(receipt.index));
-        receipt.block == block
-            && holder.is_some_and(|&holder| {
-                receipt.verify_signature(holder).is_ok() && eligible.remove(&holder)
-            })
-    };
-    Ok(SHARD_COUNT - receipts.iter().filter(is_valid).count())
+    let roster = environment.control.records().roster();
+    let order = (environment.placement).get_order(roster, channel, SHARD_CANDIDATE_COUNT);
+    let mut eligible: BTreeMap<_, _> = (order.iter().take(SHARD_CANDIDATE_COUNT))
+        .map(|relay| (relay.id(), relay.domain()))
+        .collect();
+    let mut domain_counts = BTreeMap::<_, usize>::new();
+    for receipt in receipts.iter().filter(|receipt| receipt.block == block) {
+        if let Some(&holder) = manifest.holders.get(usize::from(receipt.index))
+            && receipt.verify_signature(holder).is_ok()
+            && let Some(domain) = eligible.remove(&holder)
+        {
+            *domain_counts.entry(domain).or_default() += 1;
+        }
+    }
+    Ok(domain_counts.into_values().collect())
+}
+
+/// Returns how many plain copies stay, given the confirmed shards of each domain, or `None` for all.
+fn count_keepers(mut domain_counts: Vec<usize>) -> Option<usize> {
+    domain_counts.sort_unstable();
+    let unconfirmed_count = SHARD_COUNT - domain_counts.iter().sum::<usize>();
+    let surviving_count: usize = domain_counts
+        .iter()
+        .rev()
+        .skip(SAVED_DOMAIN_COUNT - 1)
+        .sum();
+    (unconfirmed_count <= MAX_UNCONFIRMED_COUNT && surviving_count >= MIN_SURVIVING_COUNT)
+        .then_some(1 + unconfirmed_count)
 }
 
 /// The homes take turns, so that they share the disk space and the readers. A pair of keepers is
