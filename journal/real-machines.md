@@ -127,3 +127,21 @@ Real processes on one-core machines, with link bootstrap and round trips of 80 t
 A relay's 999 tunnels take about a third of one core, which no trial includes. The scenario therefore has 75 raiders for each relay, a raid of 30,000 in place of 150,000. It gained a fault at the peak: the raided channel's two busiest relays pause, and 20 lose power. The revocation moved from 4 s to 11 s after the fork, because the deadline for branches to meet could not be missed before.
 
 One set of 1,000 machines was started and then lost to an interruption before any load ran. That cost 234 core-hours, of which the start alone took 162. The procedure was then made one unattended sequence, and the third row above is its rehearsal. It starts 32 spare relay machines, sends a datagram over every link each 15 s, and leaves out machines until no link is silent, since replacing them takes minutes.
+
+## The third attempt: no result
+
+When the rehearsed procedure was ready, 1,000 machines were refused: at most 500 were available. The scenario was halved (200 relays, 299 load hosts, a raid of 15,000) and tried at fd39141 on 500 one-core machines.
+
+The link check found no silent link, and 498 of the 499 hosts joined the coordinator. One load host did not, and the coordinator waits for all, so no load ran in the four minutes allowed. That machine kept reporting whole links and an idle CPU. Its log was not collected, so the cause is unknown. The fault was the procedure's: it started each host once, and released the machines unattended. A next attempt should restart a host that exits before the run starts, and collect its log.
+
+Simulated at the same commit, one run each:
+
+| | `machines-1000` | Halved |
+|---|---|---|
+| Verdict | Passed | Failed: live share, and streamer growth of 1.54 |
+| Latency p99, with 1 s parts | 1,401 ms | 3,129 ms |
+| Join p99 | 975 ms | 1,024 ms |
+| Live share | 99.998% | 99.444% |
+| Revocation, proof | 362, 143 ms | 261, 362 ms |
+
+In the halved run, the median viewer's latency rose by 1.8 s for one second when the relays failed at the peak. So the whole raided channel waited, probably for a failover at its homes. That was not traced.
