@@ -1,24 +1,48 @@
 # What a relay's CPU is spent on
 
-**Goal.** 1.9 CPU-seconds for each GB delivered in `gust-lab bench`. **Missed:** 3.9 to 5.8, against 4.1 for 0.4.0. These are
-real processes, in unpaired runs on a machine whose other load varied widely, so they show neither a gain nor a loss.
-[relay-io.md](relay-io.md) has the system calls and the thread experiments.
+**Goal.** 1.9 CPU-seconds for each GB delivered in `gust-lab bench`. **Missed:** about 3.4. [baseline.md](baseline.md) has the paired runs, and
+[relay-io.md](relay-io.md) the experiments with writes. Figures are from real processes. "Idle" is an otherwise idle 32-vCPU AMD EPYC VM.
+
+## Roofline
+
+Idle, 7948b89, with `--duration 15s` for `bench`. The floor is one encrypted write per part, on a core that seldom sleeps.
+
+| Workload | CPU-s/GB | What it adds |
+|---|---|---|
+| `compare`: `gust` (at cbcb1f7) | 0.61 to 0.76 | The floor |
+| `compare`: `gust-all-connections` | 0.81 | Standby and control connections, five copies |
+| `bench --channels 1` | 2.24, 2.30, 2.29 | Ten unpinned relays, joins inside the window, the lab's recording; not separated |
+| `bench` | 3.82, 3.35, 3.37 | 29 more channels |
+| `bench --viewers 200` | 14.9, 15.6, 15.1 | |
+
+The last two rows take 1.7 and 0.86 cores. A line through them gives 0.75 cores, or 1.5 s/GB, for ingesting, relaying and storing 30 channels, and
+1.9 s/GB for each added viewer. The goal thus needs both terms almost halved, or free channels.
 
 ## Profile
 
-One relay sends 1,178 parts and 1,517 headers a second, and receives 865 messages.
-
-| Share of CPU (the rows overlap) | |
+| Share of CPU, idle | |
 |---|---|
-| Worker threads, which encrypt and write | 36% |
-| `sendto` | 25% |
-| `epoll_wait` and context switches | 12 to 15% |
-| The swarm's state machine | 10% |
-| The segment writer | 9% |
-| AES | 4% |
+| `sendto`, with the receiver's TCP processing and wake-up | 27% |
+| `epoll_wait` and context switches | 9% |
+| AES-GCM | 8% |
+| The segment writer, with `fdatasync` | 5% |
+| Signatures and key exchange | At least 5% |
+| `recvfrom` | 4% |
+| `memmove` | 3% |
+| The rest, mostly user code | No function over 1.5% |
 
-The cost is in writes and wakeups, not in bytes or decisions. A free state machine would gain a tenth. More than half of the
-messages are headers, mostly for standbys, and each costs about as much as a small part.
+| Thousands of messages in 19 s of load, all relays, shared Xeon VM | Sent | Received |
+|---|---|---|
+| Parts | 287 | 26 |
+| Headers | 216 | 112 |
+| Checkpoints that viewers show | | 46 |
+| Subscriptions and their replies | 26 | 30 |
+| Acknowledgements to publishers | 27 | |
+| Challenges and freshness proofs | 22 | 22 |
+| Pings, pongs and digests | 13 | 13 |
+
+There were 575,000 writes, of which parts are half, and 22,000 handshakes, including those before the load. In `gust-browser` parts are 81% of the writes.
+Idle links are 2% of the writes, so we left them. A channel with few viewers is not nearly free: with 200 viewers, relays receive 4.7 headers for each part.
 
 ## Options
 
@@ -26,9 +50,16 @@ messages are headers, mostly for standbys, and each costs about as much as a sma
 |---|---|---|---|
 | Every header at once | 5.41 | | |
 | Headers between homes wait up to 100 ms, and a link writes those of all its channels together | 4.43 | CPU 4 to 5% lower; latency within noise | **Chosen** |
-| Also thin every standby's headers, at any load | 4.28 | CPU 6.5% lower; p99 worse on 13 seeds, from 1,270 to 1,434 ms | Rejected: a standby's header is how a viewer notices a withheld part. Only a busy relay thins them |
+| Also thin every standby's headers, at any load | 4.28 | CPU 6.5% lower; p99 worse on 13 seeds, from 1,270 to 1,434 ms | Rejected: a standby's header is how a viewer notices a withheld part. A busy relay thins them, and so does one whose viewer asks |
 
-In two alternating pairs, never starting worker threads cost 5.07 and 5.06 against 5.85 and 5.67. The thresholds for
-starting them were left alone, since the machine's load may have triggered them and a raid needs the threads.
+Homes get each header from the publisher too, so their copies matter only when it fails.
 
-Homes get each header from the publisher too, so their copies matter only when it fails. Idle links still exchange pings.
+| Later attempts, alternating runs | Before | After | Decision |
+|---|---|---|---|
+| The viewer thins a near standby ([standby-headers.md](standby-headers.md)), idle | 3.72, 3.41, 3.61 | 3.41, 3.31, 3.29 | **Chosen** |
+| Drop synced pages with `posix_fadvise`, so that the writer reuses them; idle, scratch build | 3.41, 3.31, 3.29 | 3.41, 3.56, 3.39 | No gain |
+| Fat LTO and one codegen unit, against the flat profile; idle | 3.82, 3.35, 3.37 | 3.21, 3.41, 3.44 | No gain |
+| Never start worker threads, shared VM | 5.85, 5.67 | 5.07, 5.06 | Rejected: a raid needs them |
+
+4ad4619 and ff81709 instead remove two false triggers of the threads: the slow first handshake of a process, and one wait for a core. Neither was
+timed by itself. With them no worker thread started in six idle runs. On a machine with a load average of 19 to 41, six to ten of the ten relays still started some.
