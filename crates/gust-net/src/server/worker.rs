@@ -463,7 +463,8 @@ impl Worker {
 
     /// Returns the slot to handshake next, or the vacant slot of a client that was refused.
     fn pop_handshake(&mut self, now: Instant) -> Option<usize> {
-        if let Some(slot) = self.run_queues.handshakes.pop_expired(now) {
+        let (slot, is_expired) = self.run_queues.handshakes.pop(now)?;
+        if is_expired {
             self.entries[slot]
                 .stream
                 .iter_mut()
@@ -471,7 +472,6 @@ impl Worker {
             self.remove_entry(slot, TransportError::HandshakeBacklog);
             return Some(slot);
         }
-        let slot = self.run_queues.handshakes.pop(now)?;
         self.entries[slot].read_state = ReadState::Scheduled;
         Some(slot)
     }
