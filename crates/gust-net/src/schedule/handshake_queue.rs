@@ -43,6 +43,8 @@ impl HandshakeClass {
 #[derive(Debug)]
 pub struct HandshakeQueue<I, C> {
     waiters: [BTreeSet<(I, C)>; HandshakeClass::ALL.len()],
+    /// Whether each class's latest turn was a refusal.
+    has_refused: [bool; HandshakeClass::ALL.len()],
     next_index: usize,
 }
 
@@ -50,6 +52,7 @@ impl<I, C> Default for HandshakeQueue<I, C> {
     fn default() -> Self {
         Self {
             waiters: Default::default(),
+            has_refused: Default::default(),
             next_index: 0,
         }
     }
@@ -73,8 +76,8 @@ impl<I: Copy + Ord + Sub<Output = Duration>, C: Copy + Ord> HandshakeQueue<I, C>
         }
     }
 
-    /// Returns the next client, and whether it has waited so long that it is to be refused. A refusal
-    /// takes its class's turn, so a backlog of them cannot stop the handshakes of another class.
+    /// Returns the next client, and whether it has waited so long that it is to be refused. Refusals
+    /// take at most every second turn of a class, so a backlog of them cannot stop its handshakes.
     pub fn pop(&mut self, now: I) -> Option<(C, bool)> {
         let index = (self.next_index..self.waiters.len())
             .chain(0..self.next_index)
@@ -82,11 +85,13 @@ impl<I: Copy + Ord + Sub<Output = Duration>, C: Copy + Ord> HandshakeQueue<I, C>
         self.next_index = index + 1;
         let waiters = &mut self.waiters[index];
         let delay = now - waiters.first()?.0;
-        let (_, client) = match (MAX_FIFO_DELAY..MAX_DELAY).contains(&delay) {
-            true => waiters.pop_last()?,
-            false => waiters.pop_first()?,
+        let is_refusal_due = delay >= MAX_DELAY && !self.has_refused[index];
+        let (arrival, client) = match delay < MAX_FIFO_DELAY || is_refusal_due {
+            true => waiters.pop_first()?,
+            false => waiters.pop_last()?,
         };
-        Some((client, delay >= MAX_DELAY))
+        self.has_refused[index] = now - arrival >= MAX_DELAY;
+        Some((client, self.has_refused[index]))
     }
 }
 
@@ -132,5 +137,14 @@ mod tests {
         assert_eq!(queue.pop(now), Some((0, true)));
         queue.push(now, 100, FirstConnection);
         assert_eq!(queue.pop(now), Some((100, false)));
+    }
+
+    #[test]
+    fn handshakes_alternate_with_the_refusals_of_their_class() {
+        let (mut queue, start) = (HandshakeQueue::default(), Instant::now());
+        let now = start + MAX_DELAY;
+        (0..6).for_each(|slot| queue.push(if slot < 4 { start } else { now }, slot, Ordinary));
+        let slots: Vec<_> = std::iter::from_fn(|| Some(queue.pop(now)?.0)).collect();
+        assert_eq!(slots, [0, 5, 1, 4, 2, 3]);
     }
 }
