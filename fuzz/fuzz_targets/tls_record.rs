@@ -21,7 +21,6 @@ use std::sync::{Arc, LazyLock};
 
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use gust_fuzz::FIXTURE;
-use gust_net::schedule;
 use gust_wire::{Message, Priority, SessionMessage, encode_frame};
 use rustls::crypto::cipher;
 use rustls::{ClientConfig, ClientConnection, ConnectionTrafficSecrets, ServerConfig};
@@ -32,7 +31,7 @@ const READ_LENGTH: usize = 29;
 const TAG_LENGTH: usize = 16;
 
 static CLIENT_CONFIG: LazyLock<Arc<ClientConfig>> =
-    LazyLock::new(|| tls::build_client_config(None, schedule::HandshakeClass::Ordinary));
+    LazyLock::new(|| tls::build_client_config(None, false));
 static SERVER_CONFIG: LazyLock<Arc<ServerConfig>> =
     LazyLock::new(|| tls::build_relay_server_config(&FIXTURE.relays[0].0));
 

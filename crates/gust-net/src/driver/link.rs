@@ -12,15 +12,15 @@ use rustls::ClientConfig;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Sleep, sleep};
 
-use crate::schedule::HandshakeClass;
 use crate::transport::{
     Buffers, Connection, HANDSHAKE_TIMEOUT, LINGER_TIMEOUT, TransportError, tls,
 };
 use crate::{ByteStream, Dialer};
 
-/// Indexed by [`HandshakeClass`].
-static CLIENT_CONFIGS: LazyLock<[Arc<ClientConfig>; HandshakeClass::ALL.len()]> =
-    LazyLock::new(|| HandshakeClass::ALL.map(|class| tls::build_client_config(None, class)));
+/// Without and with a claim to priority.
+static CLIENT_CONFIGS: LazyLock<[Arc<ClientConfig>; 2]> = LazyLock::new(|| {
+    [false, true].map(|has_priority| tls::build_client_config(None, has_priority))
+});
 
 thread_local! {
     static BUFFERS: RefCell<Buffers> = RefCell::new(Buffers::new());
@@ -48,9 +48,9 @@ impl Link {
         id: ConnectionId,
         contact: &Contact,
         dialer: &Dialer<Box<dyn ByteStream>>,
-        class: HandshakeClass,
+        has_priority: bool,
     ) -> Result<Self, TransportError> {
-        let config = Arc::clone(&CLIENT_CONFIGS[class as usize]);
+        let config = Arc::clone(&CLIENT_CONFIGS[usize::from(has_priority)]);
         let address = contact.address.to_string();
         Ok(Self {
             id,

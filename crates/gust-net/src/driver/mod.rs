@@ -11,7 +11,6 @@ use std::task::{Context, Poll};
 use gust_wire::{Command, ConnectionId, Input, Instant, Node, Now, Priority};
 use tokio::time::{Sleep, sleep};
 
-use crate::schedule::HandshakeClass;
 use crate::transport::{OutgoingFrame, PushOutcome, TransportError, socket};
 use crate::{ByteStream, Clock, Dialer, SystemClock};
 use link::Link;
@@ -250,12 +249,7 @@ impl<N: Node> Driver<N> {
                 Command::Connect {
                     connection,
                     contact,
-                } => match Link::dial(
-                    connection,
-                    &contact,
-                    &self.dialer,
-                    self.classify_handshake(),
-                ) {
+                } => match Link::dial(connection, &contact, &self.dialer, self.has_priority) {
                     Ok(link) => self.links.push(link),
                     Err(error) => {
                         error.log_closure(&contact.address);
@@ -318,12 +312,6 @@ impl<N: Node> Driver<N> {
             Err(error) => link.error = Some(error),
         }
         None
-    }
-
-    fn classify_handshake(&self) -> HandshakeClass {
-        let is_open =
-            |link: &Link| link.connection.is_established() && !link.connection.is_closing();
-        HandshakeClass::classify_client(self.has_priority, self.links.iter().any(is_open))
     }
 
     fn find_link(&mut self, id: ConnectionId) -> Option<&mut Link> {

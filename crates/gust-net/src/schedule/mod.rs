@@ -2,10 +2,8 @@
 //!
 //! Nothing here performs I/O, so the simulator uses it too. See `journal/server-scheduling.md`.
 
-mod handshake_queue;
 mod input_queue;
 mod scheduler;
 
-pub use handshake_queue::{HandshakeClass, HandshakeQueue};
 pub use input_queue::{InputQueue, QueuedInput};
 pub use scheduler::{CpuClass, CpuScheduler};

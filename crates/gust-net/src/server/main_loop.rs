@@ -20,7 +20,7 @@ use super::worker::{POLL_INTERVAL, TIME_SLICE, WAKER_TOKEN, Worker, WorkerComman
 use super::{
     Listener, ServedNode, ServerHandle, ServerLimits, ServerLoad, ServerOptions, TransportMetrics,
 };
-use crate::schedule::{CpuClass, HandshakeClass, InputQueue, QueuedInput};
+use crate::schedule::{CpuClass, InputQueue, QueuedInput};
 use crate::transport::{Connection, OutgoingFrame, TransportError, tls};
 
 /// Shortest interval between samples of the CPU load.
@@ -103,7 +103,7 @@ impl<N: ServedNode> MainLoop<N> {
             address_limiter: AddressLimiter::default(),
             pool: WorkerPool::new(worker, waker, &options),
             backlog: Duration::ZERO,
-            client_config: tls::build_client_config(Some(key), HandshakeClass::Priority),
+            client_config: tls::build_client_config(Some(key), true),
             runtime: tokio::runtime::Handle::try_current().map_err(io::Error::other)?,
             options,
             handle,

@@ -7,7 +7,8 @@ use gust_wire::Priority;
 use slab::Slab;
 
 use super::entry::{Entry, PeerKind, ReadState, WriteQueue};
-use crate::schedule::{CpuClass, HandshakeClass, HandshakeQueue};
+use super::handshake_queue::HandshakeQueue;
+use crate::schedule::CpuClass;
 use crate::transport::{PRIORITIES, tls};
 
 /// The `ClientHello` of a native client is about 220 bytes long.
@@ -21,7 +22,7 @@ const SORT_INTERVAL: Duration = Duration::from_millis(50);
 pub(super) struct RunQueues {
     /// Indexed by `CpuClass`, up to `Join`. Each slot has the time at which it was queued.
     reads: [VecDeque<(usize, Instant)>; 3],
-    pub handshakes: HandshakeQueue<Instant, usize>,
+    pub handshakes: HandshakeQueue,
     writes: [VecDeque<usize>; PRIORITIES.len() + 1],
     /// When to sort the viewers' write queue, unless it is empty before.
     sort_time: Option<Instant>,
@@ -34,12 +35,12 @@ impl RunQueues {
         let Some(Ok(length)) = entry.stream.as_ref().map(|stream| stream.peek(&mut prefix)) else {
             return;
         };
-        let class = tls::parse_handshake_class(&prefix[..length]);
-        if class == HandshakeClass::Priority {
+        let has_priority = tls::claims_priority(&prefix[..length]);
+        if has_priority {
             (entry.peer_kind, entry.is_newcomer) = (PeerKind::PriorityClient, false);
         }
         entry.read_state = ReadState::AwaitingHandshake(now);
-        self.handshakes.push(now, slot, class);
+        self.handshakes.push(now, slot, has_priority);
     }
 
     /// Any message from a relay may be a control record, so its connection is read in that class.

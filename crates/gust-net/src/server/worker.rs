@@ -463,8 +463,7 @@ impl Worker {
 
     /// Returns the slot to handshake next, or the vacant slot of a client that was refused.
     fn pop_handshake(&mut self, now: Instant) -> Option<usize> {
-        let (slot, is_expired) = self.run_queues.handshakes.pop(now)?;
-        if is_expired {
+        if let Some(slot) = self.run_queues.handshakes.pop_expired(now) {
             self.entries[slot]
                 .stream
                 .iter_mut()
@@ -472,6 +471,7 @@ impl Worker {
             self.remove_entry(slot, TransportError::HandshakeBacklog);
             return Some(slot);
         }
+        let slot = self.run_queues.handshakes.pop(now)?;
         self.entries[slot].read_state = ReadState::Scheduled;
         Some(slot)
     }

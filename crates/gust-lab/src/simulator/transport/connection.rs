@@ -28,7 +28,7 @@ const MIN_RETRANSMISSION_TIMEOUT: Time = 200 * MILLISECOND;
 const USER_TIMEOUT: Time = 60 * SECOND;
 
 /// The other end of a connection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug)]
 pub(super) struct Remote {
     pub host: HostId,
     pub connection: ConnectionId,

@@ -14,7 +14,6 @@ use std::time::Duration;
 use gust_check::{MILLISECOND, SECOND, Time};
 use gust_log::RelayId;
 use gust_log::fixtures::{RecordTags, receive_record_copies};
-use gust_net::schedule::HandshakeClass;
 use gust_wire::{CloseReason, Command, ConnectionId, Contact, Input, Message, decode_frame};
 
 use self::connection::{Connection, Remote};
@@ -44,7 +43,6 @@ pub(super) enum TransportEvent {
     Open {
         connection: ConnectionId,
         token: u32,
-        class: HandshakeClass,
     },
     /// A packet reaches the downlink. `reply_to` is the sender's ID for the connection.
     Arrival {
@@ -98,7 +96,6 @@ pub(super) struct Usage {
 struct Dial {
     connection: ConnectionId,
     start_time: Time,
-    class: HandshakeClass,
     is_sent: bool,
 }
 
@@ -251,14 +248,9 @@ impl Transport {
         event: TransportEvent,
     ) -> Option<Input> {
         match event {
-            TransportEvent::Open {
-                connection,
-                token,
-                class,
-            } => {
+            TransportEvent::Open { connection, token } => {
                 self.receive_hello(
                     scheduler,
-                    class,
                     Remote {
                         host: source,
                         connection,
@@ -319,9 +311,7 @@ impl Transport {
             TransportEvent::Arrival {
                 reply_to, token, ..
             } => (reply_to, token),
-            TransportEvent::Open {
-                connection, token, ..
-            } => (connection, token),
+            TransportEvent::Open { connection, token } => (connection, token),
             _ => return,
         };
         Connection::new(
@@ -372,14 +362,10 @@ impl Transport {
             scheduler
                 .schedule_transport(scheduler.now + SYN_INTERVAL, TransportEvent::HandshakeTimer);
         }
-        let has_priority = scheduler.topology.has_priority(scheduler.host);
-        let class =
-            HandshakeClass::classify_client(has_priority, self.connections.has_established());
-        let is_sent = send_open(scheduler, id, remote, class);
+        let is_sent = send_open(scheduler, id, remote);
         self.dials.push(Dial {
             connection: id,
             start_time: scheduler.now,
-            class,
             is_sent,
         });
     }
@@ -395,8 +381,8 @@ impl Transport {
                 let failure = TransportEvent::Failed(dial.connection, CloseReason::ConnectFailed);
                 scheduler.schedule_transport(scheduler.now, failure);
             } else {
-                dial.is_sent = dial.is_sent
-                    || send_open(scheduler, dial.connection, connection.remote, dial.class);
+                dial.is_sent =
+                    dial.is_sent || send_open(scheduler, dial.connection, connection.remote);
                 self.dials.push(dial);
             }
         }
@@ -503,7 +489,6 @@ fn send_open(
     scheduler: &mut Scheduler,
     connection: ConnectionId,
     Remote { host, token, .. }: Remote,
-    class: HandshakeClass,
 ) -> bool {
     let paths = [(scheduler.host, host), (host, scheduler.host)]
         .map(|(from, to)| scheduler.topology.get_path(from, to));
@@ -513,11 +498,7 @@ fn send_open(
     {
         return false;
     }
-    let open = EventKind::Transport(TransportEvent::Open {
-        connection,
-        token,
-        class,
-    });
+    let open = EventKind::Transport(TransportEvent::Open { connection, token });
     // SYN, SYN-ACK and ClientHello.
     scheduler.schedule_event(host, scheduler.now + 3 * paths[0].delay, open);
     true

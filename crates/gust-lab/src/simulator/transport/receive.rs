@@ -7,10 +7,8 @@ use std::time::Duration;
 use gust_check::{MILLISECOND, SECOND, Time};
 use gust_log::Hash;
 use gust_log::fixtures::{receive_record_copies, tag_serialized_records};
-use gust_net::schedule::{
-    CpuClass, CpuScheduler, HandshakeClass, HandshakeQueue, InputQueue, QueuedInput,
-};
-use gust_wire::{ConnectionId, Input, Instant, measure_frame};
+use gust_net::schedule::{CpuClass, CpuScheduler, InputQueue, QueuedInput};
+use gust_wire::{ConnectionId, Input, measure_frame};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::connection::{Connection, Remote};
@@ -30,7 +28,10 @@ const READ_BUFFER_LENGTH: u64 = 128 * 1024;
 const RECEIVE_WINDOW: u64 = 256 * 1024;
 /// The window reopens explicitly. This only bounds the wait if that packet is lost.
 const WINDOW_PROBE_INTERVAL: Time = 10 * SECOND;
-/// The real server's limit, above which a client is refused.
+/// The real server's limits. Once the oldest client has waited for the first time, the newest goes
+/// first. A client that has waited for the second, or exceeds the connection limit, is refused.
+const MAX_FIFO_DELAY: Time = 250 * MILLISECOND;
+const MAX_HANDSHAKE_DELAY: Time = 3 * SECOND;
 const MAX_CONNECTION_COUNT: usize = 100_000;
 
 #[derive(Default)]
@@ -38,7 +39,9 @@ pub(super) struct ReceiveQueue {
     buffers: FxHashMap<ConnectionId, SocketBuffer>,
     /// By [`CpuClass`], the connections with unread data and since when.
     readable: [VecDeque<(ConnectionId, Time)>; CpuClass::ALL.len()],
-    handshakes: HandshakeQueue<Instant, Remote>,
+    /// By whether the client has priority. The two kinds alternate.
+    handshakes: [VecDeque<(Time, Remote)>; 2],
+    handshake_count: usize,
     /// The hosts and tokens of the waiting handshakes whose clients have given up.
     abandoned: FxHashSet<(HostId, u32)>,
     /// The inputs that open a connection, which bypass `inputs`.
@@ -84,7 +87,7 @@ impl ReceiveQueue {
     }
 
     fn has_handshakes(&self) -> bool {
-        !self.handshakes.is_empty()
+        self.handshakes.iter().any(|waiting| !waiting.is_empty())
     }
 
     fn has_work(&self, class: CpuClass, can_read: bool) -> bool {
@@ -96,9 +99,19 @@ impl ReceiveQueue {
     /// Returns the next client to answer, and whether it has waited too long.
     fn pop_handshake(&mut self, now: Time) -> Option<(Remote, bool)> {
         loop {
-            let (remote, is_expired) = self.handshakes.pop(convert_to_instant(now))?;
+            self.handshake_count += 1;
+            let index = [0, 1]
+                .map(|offset| (self.handshake_count + offset) % 2)
+                .into_iter()
+                .find(|&index| !self.handshakes[index].is_empty())?;
+            let waiting = &mut self.handshakes[index];
+            let delay = now - waiting.front()?.0;
+            let (_, remote) = match delay {
+                MAX_FIFO_DELAY..MAX_HANDSHAKE_DELAY => waiting.pop_back()?,
+                _ => waiting.pop_front()?,
+            };
             if !self.abandoned.remove(&(remote.host, remote.token)) {
-                return Some((remote, is_expired));
+                return Some((remote, delay >= MAX_HANDSHAKE_DELAY));
             }
         }
     }
@@ -144,22 +157,16 @@ impl Transport {
         None
     }
 
-    pub(super) fn receive_hello(
-        &mut self,
-        scheduler: &mut Scheduler,
-        class: HandshakeClass,
-        remote: Remote,
-    ) {
+    pub(super) fn receive_hello(&mut self, scheduler: &mut Scheduler, remote: Remote) {
         // Writes are committed only a little ahead, so their backlog does not show in the idle time.
         let is_writing = self.is_egress_scheduled && self.cpu.get_idle_time() > scheduler.now;
         if self.is_keeping_up(scheduler.now) && !is_writing {
             self.cpu.set_deferrable(true);
             self.answer_hello(scheduler, remote, false);
         } else {
+            let index = usize::from(scheduler.topology.has_priority(remote.host));
             let queue = self.receive_queue.get_or_insert_default();
-            queue
-                .handshakes
-                .push(convert_to_instant(scheduler.now), remote, class);
+            queue.handshakes[index].push_back((scheduler.now, remote));
             self.schedule_turn(scheduler);
         }
     }

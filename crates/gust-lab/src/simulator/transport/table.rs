@@ -21,13 +21,6 @@ impl ConnectionTable {
         self.length
     }
 
-    pub fn has_established(&self) -> bool {
-        self.slots
-            .iter()
-            .flatten()
-            .any(|(_, connection)| connection.is_established)
-    }
-
     pub fn prefetch_entry(&self, id: ConnectionId) {
         if let Some(slot) = self.slots.get(self.compute_home(id)) {
             prefetch_value(slot);

@@ -17,15 +17,12 @@ use rustls::{
 };
 
 use super::{build_provider, build_server_config, create_client_builder};
-use crate::schedule::HandshakeClass;
 
 /// Names the wire protocol so that incompatible peers fail in the handshake.
 const ALPN_PROTOCOL: &[u8] = gust_wire::PROTOCOL_NAME.as_bytes();
 /// The same protocol for relays, publishers and submitters. Only its name tells them from viewers
 /// before a busy relay spends CPU time on the handshake.
 const PRIORITY_ALPN_PROTOCOL: &[u8] = gust_wire::PRIORITY_PROTOCOL_NAME.as_bytes();
-/// Offered beside [`ALPN_PROTOCOL`] to claim [`HandshakeClass::FirstConnection`], and never selected.
-const FIRST_CONNECTION_ALPN_PROTOCOL: &[u8] = b"gust-first";
 
 /// DER of an Ed25519 `SubjectPublicKeyInfo`, up to the key (RFC 8410 section 4).
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
@@ -36,43 +33,35 @@ const PRIVATE_KEY_PREFIX: &[u8] =
 /// Builds the configuration for dialling relays. With `key`, the client proves that it holds it.
 pub(crate) fn build_client_config(
     key: Option<&SecretKey>,
-    class: HandshakeClass,
+    has_priority: bool,
 ) -> Arc<ClientConfig> {
     let mut config = create_client_builder()
         .dangerous()
         .with_custom_certificate_verifier(KeyVerifier::new())
         .with_client_cert_resolver(Arc::new(OptionalClientKey(key.map(convert_key))));
-    config.alpn_protocols = match class {
-        HandshakeClass::Priority => vec![PRIORITY_ALPN_PROTOCOL.into()],
-        HandshakeClass::FirstConnection => {
-            vec![ALPN_PROTOCOL.into(), FIRST_CONNECTION_ALPN_PROTOCOL.into()]
-        }
-        HandshakeClass::Ordinary => vec![ALPN_PROTOCOL.into()],
+    let protocol = if has_priority {
+        PRIORITY_ALPN_PROTOCOL
+    } else {
+        ALPN_PROTOCOL
     };
+    config.alpn_protocols = vec![protocol.to_vec()];
     config.resumption = Resumption::disabled();
     config.enable_secret_extraction = true;
     Arc::new(config)
 }
 
-/// Returns the class that the first bytes of a connection claim, if they are a `ClientHello`.
-/// The claim is unauthenticated, and affects only scheduling.
-pub(crate) fn parse_handshake_class(mut client_hello: &[u8]) -> HandshakeClass {
+/// Returns whether the first bytes of a connection are a `ClientHello` that asks for the priority
+/// protocol. The claim is unauthenticated, and affects only scheduling.
+pub(crate) fn claims_priority(mut client_hello: &[u8]) -> bool {
     let mut acceptor = Acceptor::default();
     let accepted = acceptor
         .read_tls(&mut client_hello)
         .ok()
         .and_then(|_| acceptor.accept().ok()?);
-    let class = accepted.and_then(|accepted| {
-        accepted
-            .client_hello()
-            .alpn()?
-            .find_map(|protocol| match protocol {
-                PRIORITY_ALPN_PROTOCOL => Some(HandshakeClass::Priority),
-                FIRST_CONNECTION_ALPN_PROTOCOL => Some(HandshakeClass::FirstConnection),
-                _ => None,
-            })
-    });
-    class.unwrap_or(HandshakeClass::Ordinary)
+    accepted.is_some_and(|accepted| {
+        let mut protocols = accepted.client_hello().alpn().into_iter().flatten();
+        protocols.any(|protocol| protocol == PRIORITY_ALPN_PROTOCOL)
+    })
 }
 
 /// Builds the configuration of a relay's native listener. Client authentication is optional.
@@ -206,7 +195,7 @@ mod tests {
 
     #[test]
     fn both_sides_report_another_protocol_version() {
-        let mut config = Arc::unwrap_or_clone(build_client_config(None, HandshakeClass::Priority));
+        let mut config = Arc::unwrap_or_clone(build_client_config(None, true));
         config.alpn_protocols = vec![b"gust.2".to_vec(), b"gust-priority".to_vec()];
         let mut hello = Vec::new();
         let mut client = Handshake::connect(config.into(), &mut hello).unwrap();
@@ -223,12 +212,12 @@ mod tests {
     }
 
     #[test]
-    fn class_shows_in_a_short_client_hello() {
-        for class in HandshakeClass::ALL {
+    fn priority_shows_in_a_short_client_hello() {
+        for has_priority in [false, true] {
             let mut hello = Vec::new();
-            Handshake::connect(build_client_config(None, class), &mut hello).unwrap();
+            Handshake::connect(build_client_config(None, has_priority), &mut hello).unwrap();
             assert!(hello.len() < 512);
-            assert_eq!(parse_handshake_class(&hello), class);
+            assert_eq!(claims_priority(&hello), has_priority);
         }
     }
 }

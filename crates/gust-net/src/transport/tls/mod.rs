@@ -14,7 +14,7 @@ use rustls::server::{NoServerSessionStorage, ResolvesServerCert};
 use rustls::{ClientConfig, ConfigBuilder, ServerConfig, WantsVerifier, version};
 
 pub(super) use handshake::Handshake;
-pub(crate) use identity::{build_client_config, build_relay_server_config, parse_handshake_class};
+pub(crate) use identity::{build_client_config, build_relay_server_config, claims_priority};
 pub(super) use record::{RecordLayer, measure_record};
 
 /// Returns the only crypto provider in use. Key exchange is classical: streams are public, and a

@@ -263,17 +263,12 @@ impl TrafficKey {
 mod tests {
     use super::super::{Handshake, build_client_config, build_relay_server_config};
     use super::*;
-    use crate::schedule::HandshakeClass;
 
     /// Returns the client's and the server's record layer after an in-memory handshake.
     fn create_pair() -> [RecordLayer; 2] {
         let key = gust_log::fixtures::derive_key("relay", 0);
         let mut flight = Vec::new();
-        let client = Handshake::connect(
-            build_client_config(None, HandshakeClass::Ordinary),
-            &mut flight,
-        )
-        .unwrap();
+        let client = Handshake::connect(build_client_config(None, false), &mut flight).unwrap();
         let mut sides = [
             client,
             Handshake::accept(build_relay_server_config(&key)).unwrap(),
