@@ -56,6 +56,28 @@ The last row aborted until glibc was limited to one arena. The periodic `malloc_
 
 A relay capped at 200 Mbit/s sent 159 to 150 waiting viewers, and 183 once admission used each channel's measured variation. The egress limiter was not the cause.
 
+## A joiner without a connection
+
+In `resilience/viewers-over-cpu`, a viewer that joins during the overload learns of a revocation only when demand falls,
+after 11 to 12 s. It plays nothing meanwhile. Its trace shows 18 dials and no handshake. Refused viewers keep dialling once
+a second, and refusing the connections that have waited 3 s then takes nearly all of the handshakes' turns: the network
+introduced under 10 joiners a second.
+
+Seeds 1 to 3, one run each, on a VM that other work kept busy. The rows' bases differ by unrelated commits, and the last
+row's real runs were concurrent.
+
+| Server | Revocation, s: real | Simulated | Established live time, %: real | Simulated |
+|---|---|---|---|---|
+| **Refusals first** | 12.1, 0.4, not run | 10.4, 0.1, 10.3 | 99.99, 99.99, not run | 99.98 to 99.99 |
+| A third class for clients with no connection, claimed by ALPN | 11.7, 0.5, 0.2 | 10.4, 0.1, 0.1 | 99.72, 99.99, 99.97 | 99.97 to 99.99 |
+| That, and refusals take at most every second turn | 11.4, over 11, 2.3 | 1.2, 0.1, 0.1 | 98.7, 99.4, 98.9 | 90.5 to 90.8 |
+
+The third class also cost 13 to 18% of simulated peak goodput. In the last row, two real revocations reached even the relays
+late. Both were removed, in the commit "Remove the extra turns for handshakes". More handshakes only connect more viewers
+that the relay must refuse. A guess, not traced: the short listen backlog drops the joiner's SYN before any class applies,
+which the simulator does not model. Fewer dials from viewers that are already connected were not tried: a colluder could
+then slow a viewer's search by claiming to be busy.
+
 ## Limits
 
 - The claim to priority in the `ClientHello` is unauthenticated, so any client can have its requests served in the live class, at a client's message rate.
