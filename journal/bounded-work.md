@@ -108,3 +108,41 @@ On 40 one-core machines, `machines-40.toml` as written saturated the relays' mac
 steal time took three quarters of each core), so those runs say nothing of recovery: it never reached 99%. With 1,500
 viewers and 100 channels, daf29d3 recovered in 3.6 s from a pause, 6.2 s from starvation, 9.1 s from a restart, 3.9 s
 from a partition and at once from a region's power loss. Viewers and streamers exceeded the bound on work in each.
+
+## Every outage and overload on real processes
+
+`gust-lab run scenarios/resilience/NAME.toml --backend process --seed N`, seeds from 1, two to four scenarios at once on a
+shared 32-vCPU VM. The simulated recovery is seed 1 at ea5d453. The goals are 5 s, 99.9%, 85%, 2 s and 1. The worst node is a
+relay (R), viewer (V) or streamer (S).
+
+| Scenario | Commit | Recovery, s | Simulated | Established live, % | Goodput, % | Revocation, s | Work over its bound | Passed |
+|---|---|---|---|---|---|---|---|---|
+| `starve` | 8447862 | 3.1, 2.1 | 2.5 |  |  |  | 1.03 V, 1.11 S | 0 of 2 |
+| `restart` | 8447862 | 6.3, 4.6 | 3.2 |  |  |  | 1.14 V, 1.01 S | 0 of 2 |
+| `partition` | 8447862 | 2.8, 2.0 | 1.7 |  |  |  | 0.99 S, 1.10 R | 1 of 2 |
+| `region-loss` | 8447862 | 0.0, 0.0 | 0.0 |  |  |  | 0.93 R, 1.31 R | 1 of 2 |
+| `viewers-over-cpu` | 8447862 | 2.2, 1.8 | 0.7 | 99.99, 99.99 | 96, 99 | 12.1, 0.4 | 1.18 V, 1.19 V | 0 of 2 |
+| `viewers-over-bandwidth` | 8447862 | 2.6, 2.9 | 2.0 | 99.97, 99.97 | 97, 96 | 0.1, 0.1 | 0.89 R, 0.87 R | 2 of 2 |
+| `channels-over-cpu` | 8447862 | 0.0, 0.0 | 0.0 | 99.97, 99.97 | 99, 98 | 0.1, 0.2 | 1.34 V, 1.25 V | 0 of 2 |
+| `channels-over-bandwidth` | 8447862 | 0.0, 0.0 | 0.0 | 99.96, 99.96 | 97, 98 | 0.1, 0.1 | 0.93 S, 0.96 S | 2 of 2 |
+
+Three more restarts, on 8447862 with a [handshake class](server-scheduling.md) that was then removed, took 4.3, 4.5 and 4.6 s.
+Four runs at ea5d453 were void, with the load generator 510 to 725 ms late. Each also reported P5a, which no valid run did.
+
+All 40 relays paused, with 200 channels and 2,000 viewers on 12 shared cores:
+
+| Pause | Commit | CPU before, 30 s after | Recovery |
+|---|---|---|---|
+| 10 s | ea5d453 | 73%, 78% | 2 s |
+| 10 s | 8447862 | 74%, 74% | 3 s |
+| 60 s | 8447862 | 66%, 96% | 4 s |
+
+All are seed 1. The last run filled the 40 GB of free disk, so the series was stopped, during a run of seed 2 at 92% CPU.
+These runs do not check that the backlog is saved.
+
+**Open.**
+
+- The bound on work is exceeded, as the table shows. At 8447862 one relay also checked 1.31 times its allowed signatures after the region returned.
+- A [joiner without a connection](server-scheduling.md) learns of a revocation only after a CPU overload.
+- Thirty relays of 20 Mbit/s with streams of 4 Mbit/s, overloaded by viewers (simulated, 8447862, three seeds): established
+  viewers were live 98.7, 95.0 and 96.5% of the time, and recovery took 4.3 s, 5.0 s and longer than the run.
