@@ -19,9 +19,26 @@ Calculated: each relay colludes with probability 0.2, and the worst two honest r
 | 10 of 24 shards | 2.4 | 6.7e-7 | 7.8e-5 |
 | **8 of 24 shards** | 3 | 1.3e-8 | 3.8e-6 |
 
-Plain copies need seven more, which is over the budget, so they were compared on paper and not built. The code is Reed-Solomon from `reed-solomon-simd`.
+Plain copies need seven more, which is over the budget, so they were tried (`ffdcc82`) and removed (`a6f6953`). The code is Reed-Solomon from `reed-solomon-simd`.
 
-**The total is eight times the stream, not five.** The homes keep their five plain copies, because the store is append-only and a fetch from a plain copy is cheaper. Dropping three of them after spreading would reach five, and needs files that expire separately.
+## Releasing plain copies
+
+With five plain copies the total was 8.09 times the stream. Homes now release the surplus once a block is spread, which leaves 4.35 (real processes, 8 MB). That change weakened two guarantees, and neither was noticed at first.
+
+**The table above assumes five copies.** Recalculated for the worst block, when a colluding home spreads it and chooses which honest holders get no shard:
+
+| Plain copies that stay, with 0, 1, 2 and 3 shards missing | Channels that can lose a segment |
+|---|---|
+| 5, 5, 5, 5 | 3.8e-6 |
+| 1, 2, 3, 5, with homes taking turns: the first rule | 2.0e-5 |
+| 1, 2, 5, 5, with homes taking turns | 1.2e-5 |
+| **1, 2, 5, 5, where the pair is always the same** | 8.9e-6 |
+
+The sum is over the 32 patterns of colluding homes and the binomial number `H` of honest holders. With `m` shards missing and `k <= 2` honest keepers, a block can be lost if `H - m - (2 - k) < 8`.
+
+**Release ignored failure domains.** The audit put 22 of 26 relays in one domain and erased it 160 s after the save. Two of three channels lost saved segments that 0.4.0 kept. A home now releases only if ten confirmed shards lie outside the two largest domains. A network of three domains therefore stays at eight times. Shard repair still ignores domains.
+
+Afterwards, on 30 real relays, fetches took 0.07 to 0.18 s and rewinds started in 0.06 to 0.13 s, also with every plain copy and three holders destroyed. In `wide-storage.toml`, simulated seeds 1 to 4 lost no audited segment. **Rewinds there started in 2.3 to 2.8 s at p99**, against a goal of 2 s, with two fifths colluding.
 
 ## Decisions
 
