@@ -37,3 +37,34 @@ Real processes, 5ba6dc9 alternating with the baseline on an otherwise idle 32-vC
 The median CPU cost is 10% higher. That lies inside the baseline's range, but 0.1.0 was below it, so it
 is probably a regression. A later profile, on a busy machine, showed no new hot function, but 27% more
 write calls and 10% more voluntary context switches. Their number matches the checkpoints that viewers show. The save time fell only because the benchmark now ends its streams.
+
+## 0.5.0 against the baseline and 0.4.0
+
+Real processes, three alternating runs of `gust-lab bench` on an otherwise idle 32-vCPU AMD EPYC VM, each commit with its own lab:
+
+| | Baseline | 0.4.0 (cf5a3b9) | 1564b0c |
+|---|---|---|---|
+| Relay CPU-s/GB | 3.26, 3.36, 3.38 | 3.48, 3.39, 3.38 | 2.91, 2.88, 2.87 |
+| Latency p50, ms | 205, 205, 205 | 205, 205, 205 | 205, 205, 205 |
+| Latency p99, ms | 214, 214, 214 | 213, 212, 213 | 215, 215, 215 |
+| Join p99, ms | 12.0, 12.2, 14.7 | 11.4, 10.5, 9.7 | 18.4, 17.9, 19.3 |
+| Save p99, ms | 406, 406, 406 | 10.3, 9.9, 10.3 | 12.3, 11.8, 12.6 |
+
+CPU is 15% below 0.4.0, which misses the goal of 1.9. Joins are 8 ms slower, and latency and saves 2 ms; none was isolated.
+
+Three invocations of `gust-lab compare --runs 1` at 1564b0c, between those runs:
+
+| Case | CPU-s/GB | nginx's median over it | Resident MB |
+|---|---|---|---|
+| `gust` | 0.73, 0.71, 0.70 | 3.3 | 26 to 27 |
+| `write-loop` | 0.93, 0.91, 0.92 | 2.5 | 25 to 26 |
+| `gust-all-connections` | 1.13, 1.28, 1.14 | **2.0** | 134 to 139 |
+| `gust-browser` | 1.11, 1.30, 1.27 | **1.8** | 139 to 144 |
+| `gust-skewed-channels`, invoked separately | 1.23, 1.41, 1.34 | | 201 to 202 |
+| `nginx-segments` | 1.60, 1.47, 1.68 | 1.4 | 37 |
+| `nginx` 1.31.1 | 2.35, 2.29, 2.31 | 1 | 37 |
+
+A relay without viewers takes 19 MB, and an idle connection 3.5 to 3.6 KB. Cold joins per CPU-second were 3,306, 3,276 and 3,754.
+
+The goal of 3 times nginx is missed for both bold cases. One run at 7948b89 with `--seconds 6`, not the default 4, gave 3.0 and 2.7.
+The default window may include more of the viewers' settling, or a later commit lost the gain; we did not find out which.

@@ -1,22 +1,22 @@
 # What a relay's CPU is spent on
 
-**Goal.** 1.9 CPU-seconds for each GB delivered in `gust-lab bench`. **Missed:** about 3.4. [baseline.md](baseline.md) has the paired runs, and
+**Goal.** 1.9 CPU-seconds for each GB delivered in `gust-lab bench`. **Missed:** 2.9, against 3.4 for 0.4.0. [baseline.md](baseline.md) has the paired runs, and
 [relay-io.md](relay-io.md) the experiments with writes. Figures are from real processes. "Idle" is an otherwise idle 32-vCPU AMD EPYC VM.
 
 ## Roofline
 
-Idle, 7948b89, with `--duration 15s` for `bench`. The floor is one encrypted write per part, on a core that seldom sleeps.
+Idle, 7948b89, with `--duration 15s` for `bench`, which weights joins more than the default. The floor is one encrypted write per part, on a core that seldom sleeps.
 
 | Workload | CPU-s/GB | What it adds |
 |---|---|---|
-| `compare`: `gust` (at cbcb1f7) | 0.61 to 0.76 | The floor |
-| `compare`: `gust-all-connections` | 0.81 | Standby and control connections, five copies |
+| `compare`: `gust` (at 1564b0c) | 0.70 to 0.73 | The floor |
+| `compare`: `gust-all-connections` (at 1564b0c) | 1.13 to 1.28 | Standby and control connections, five copies |
 | `bench --channels 1` | 2.24, 2.30, 2.29 | Ten unpinned relays, joins inside the window, the lab's recording; not separated |
 | `bench` | 3.82, 3.35, 3.37 | 29 more channels |
 | `bench --viewers 200` | 14.9, 15.6, 15.1 | |
 
 The last two rows take 1.7 and 0.86 cores. A line through them gives 0.75 cores, or 1.5 s/GB, for ingesting, relaying and storing 30 channels, and
-1.9 s/GB for each added viewer. The goal thus needs both terms almost halved, or free channels.
+1.9 s/GB for each added viewer.
 
 ## Profile
 

@@ -17,6 +17,8 @@ Real processes on an otherwise idle 32-vCPU AMD EPYC VM; one scratch build with 
 | `gust-browser`, one run | 1.20 | 0.90 |
 | `nginx` in the same invocation | 2.51 | 2.41 |
 
+The `compare` runs used `--seconds 6`. Three later runs with the default window did not repeat that gain ([baseline.md](baseline.md)).
+
 **Loopback shows the best case.** In the simulated five-region networks below, modelled relay CPU fell by about 1% at most.
 
 ## Cost in failover
