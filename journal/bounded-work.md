@@ -118,21 +118,21 @@ relay (R), viewer (V) or streamer (S).
 | Scenario | Commit | Recovery, s | Simulated | Established live, % | Goodput, % | Revocation, s | Work over its bound | Passed |
 |---|---|---|---|---|---|---|---|---|
 | `starve` | 8447862 | 3.1, 2.1 | 2.5 |  |  |  | 1.03 V, 1.11 S | 0 of 2 |
-| `starve` | c4d83d0 | 3.4, 2.3 | 2.5 |  |  |  | 1.03 S, 0.99 R | 1 of 2 |
+| `starve` | c4d83d0 | 3.4, 2.3, 2.6 | 2.5 |  |  |  | 1.03 S, 0.99 R, 1.01 V | 1 of 3 |
 | `restart` | 8447862 | 6.3, 4.6 | 3.2 |  |  |  | 1.14 V, 1.01 S | 0 of 2 |
-| `restart` | c4d83d0 | 5.5, 4.6 | 3.2 |  |  |  | 1.16 V, 1.00 V | 1 of 2 |
+| `restart` | c4d83d0 | 5.5, 4.6, 4.8 | 3.2 |  |  |  | 1.16 V, 1.00 V, 1.15 V | 1 of 3 |
 | `partition` | 8447862 | 2.8, 2.0 | 1.7 |  |  |  | 0.99 S, 1.10 R | 1 of 2 |
-| `partition` | c4d83d0 | 2.2, 1.9 | 1.7 |  |  |  | 0.86 V, 0.98 R | 2 of 2 |
+| `partition` | c4d83d0 | 2.2, 1.9, 1.9 | 1.7 |  |  |  | 0.86 V, 0.98 R, 1.04 R | 2 of 3 |
 | `region-loss` | 8447862 | 0.0, 0.0 | 0.0 |  |  |  | 0.93 R, 1.31 R | 1 of 2 |
-| `region-loss` | c4d83d0 | 0.0, 0.0 | 0.0 |  |  |  | 0.82 S, 1.26 R | 1 of 2 |
+| `region-loss` | c4d83d0 | 0.0, 0.0, 0.0 | 0.0 |  |  |  | 0.82 S, 1.26 R, 0.83 R | 2 of 3 |
 | `viewers-over-cpu` | 8447862 | 2.2, 1.8 | 0.7 | 99.99, 99.99 | 96, 99 | 12.1, 0.4 | 1.18 V, 1.19 V | 0 of 2 |
-| `viewers-over-cpu` | c4d83d0 | 2.2 | 0.7 | 99.58 | 92 | 11.3 | 1.54 V | 0 of 1 |
+| `viewers-over-cpu` | c4d83d0 | 2.2, 2.9, 2.1 | 0.7 | 99.58, 99.93, 99.26 | 92, 93, 95 | 11.3, 0.4, 0.4 | 1.54 V, 1.21 V, 1.83 V | 0 of 3 |
 | `viewers-over-bandwidth` | 8447862 | 2.6, 2.9 | 2.0 | 99.97, 99.97 | 97, 96 | 0.1, 0.1 | 0.89 R, 0.87 R | 2 of 2 |
-| `viewers-over-bandwidth` | c4d83d0 | 3.0 | 2.0 | 99.85 | 98 | 0.1 | 0.93 R | 0 of 1 |
+| `viewers-over-bandwidth` | c4d83d0 | 3.0, 2.6, 3.2 | 2.0 | 99.85, 99.97, 99.94 | 98, 95, 96 | 0.1, 0.1, 0.1 | 0.93 R, 0.87 R, 1.01 R | 1 of 3 |
 | `channels-over-cpu` | 8447862 | 0.0, 0.0 | 0.0 | 99.97, 99.97 | 99, 98 | 0.1, 0.2 | 1.34 V, 1.25 V | 0 of 2 |
-| `channels-over-cpu` | c4d83d0 | 0.0 | 0.0 | 99.98 | 99 | 0.2 | 1.27 V | 0 of 1 |
+| `channels-over-cpu` | c4d83d0 | 0.0, 0.0, 0.0 | 0.0 | 99.98, 99.97, 99.96 | 99, 96, 99 | 0.2, 0.2, 0.1 | 1.27 V, 1.24 R, 1.34 V | 0 of 3 |
 | `channels-over-bandwidth` | 8447862 | 0.0, 0.0 | 0.0 | 99.96, 99.96 | 97, 98 | 0.1, 0.1 | 0.93 S, 0.96 S | 2 of 2 |
-| `channels-over-bandwidth` | c4d83d0 | 0.0 | 0.0 | 99.97 | 98 | 0.1 | 0.86 S | 1 of 1 |
+| `channels-over-bandwidth` | c4d83d0 | 0.0, 0.0, 0.0 | 0.0 | 99.97, 99.93, 99.95 | 98, 94, 98 | 0.1, 0.1, 0.1 | 0.86 S, 0.85 V, 0.86 S | 3 of 3 |
 
 Three more restarts, on 8447862 with a [handshake class](server-scheduling.md) that was then removed, took 4.3, 4.5 and 4.6 s.
 Four runs at ea5d453 were void, with the load generator 510 to 725 ms late. Each also reported P5a, which no valid run did.
