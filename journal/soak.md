@@ -46,3 +46,21 @@ The same workload. At 2 h 29 min the steady viewers had been `live` without a ga
 fetches from 7,200 s back had the published byte counts. Disk use was level from 8,050 s. Relays held 38 to 49 MB. In the last
 ten minutes seven were flat, and one still grew by 1.4 KB a second; its header history was probably not yet full.
 Version 0.4.0 has not been soaked.
+## 2 h 10 min, on ea5d453, with shards
+
+`python3 -m audit.soak`: 30 relays, three channels (300, 100 and 30 kbit/s), and disks lost after 3 and 8 minutes. The machine was
+shared, at times overloaded, and its disk was once full. Two later changes make homes keep more plain copies, and were not soaked.
+
+Every byte that a viewer played or a fetch returned was the published one. At 7,800 s, the last two hours of each channel were
+fetched in 1.3 to 1.5 s. No steady viewer had a gap; one stalled once.
+
+| Seconds | Disk of all relays, MB | Resident memory of all, MB | Of the largest, MB |
+|---|---|---|---|
+| 600 | 220 | 796 | 40 |
+| 3,600 | 1,260 | 1,254 | 70 |
+| 6,000 | 2,092 | 1,369 | 64 |
+| 6,600 | 2,297 | 1,413 | 68 |
+| 7,200 | 2,505 | 1,442 | 71 |
+| 7,500 | 2,593 | 1,489 | 71 |
+| 7,680 | 2,601 | 1,505 | 72 |
+| 7,800 | 2,596 | 1,499 | 70 |
