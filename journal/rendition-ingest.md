@@ -16,7 +16,12 @@ Tracks differ in frame rate and B-frames, and a transcoded one arrives later tha
 | Transcoder input | One MP4 fragment per picture, which ffmpeg 5 reads for every codec. It cannot read HEVC or AV1 from FLV |
 | Processes | One for each height. It decodes the source twice, but needs no extra pipes, and one failure leaves the others running |
 
-## Switching in a browser
+A browser test saw frames out of order at 90p. They were in order: at 58 kbit/s x264 left blocks of the
+test's barcode stale, in 6 of 4,050 frames offline. At 200 kbit/s none was, so that is the lowest rate.
+
+## First attempts at switching in a browser
+
+[rendition-switching.md](rendition-switching.md) has the later figures.
 
 Real processes: Chromium, five relays, 720p at 6 Mbit/s with 480p and 360p, and a `tbf` queue of 100 ms
 on loopback with no added delay (`npm --prefix web run bench-renditions`). The machine was shared.
