@@ -126,6 +126,18 @@ At 5c235fa, an RTMP stream stayed live and its highest rendition whole while its
 8. **Input that had waited was `live` at an age of 9 s**, in five channels whose publisher had been paused. The likely
    cause is a [known limit](input-age.md): the starved source wrote its backlog with pauses.
 
+## State of the findings
+
+**The repeat on the final commit did not run**, for lack of time. The last run on separate machines is that of ea5d453.
+Single cases were rerun once on one machine at f488617, where a rolling upgrade of 12 relays from ea5d453 also passed.
+
+| Finding | At f488617 |
+|---|---|
+| 1 | Fixed by 78042ff. Its seed passed at ea5d453 |
+| 3, 5 and 8 | Open, and not rerun |
+| 6 | Fixed by 93ca8fd. `domain` passes |
+| 7 | **Open.** 4228514 ignores the discontinuity flag, but 12 frames were still missing in both runs. The likely cause is that the sequences which the pause skipped count as a gap |
+
 ## Errors of the recorder
 
 1. Processes shared a process group, and stopped ones got SIGHUP when it was orphaned. Each now has its own.

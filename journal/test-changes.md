@@ -253,3 +253,8 @@ background budget grants from spare capacity", in any fault.
 | The vectors of `Archive.Get` | Regenerated for an appended field, before `gust.3` was released |
 | `machines-1000.toml`: 30,000 raiders instead of 150,000, and relay failures at the peak (`dce7342`) | **Not comparable.** It is sized for its hosts, and says nothing about the larger raid |
 | Closed-network tests wait for complete rosters (`5bfbfd3`); operator tests keep their ports (`fd39141`) | As strict. Only the setup changed |
+| The viewer's steady state allows 25 messages, not 24 (`7948b89`) | Accepted. The added one is `ThinHeaders` |
+| Two missing shard receipts keep five copies, not three (`5ac4354`) | Stricter |
+| WebSocket requests have a `Host`; the rendition tests can sign bursts | As strict |
+
+Changes after `f488617` have no verdict.
