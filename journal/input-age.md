@@ -19,7 +19,9 @@ Chosen: the reader has fallen behind when the pipe was empty for less than half 
 
 A regular file has no source that waits, so its bytes date from their read.
 
-Not detected: a source that sends its backlog at under 1.5 times its rate or with pauses of over 250 ms, and a delay upstream of the source.
+The audit then saw bytes 9 s old called `live` on an overloaded machine. Probably the starved source paused inside its backlog, and one idle window ended it. A backlog now also lasts while the bytes read are over 1 s short of the earlier average rate, for up to 2 s after the last busy window. A source that dropped its bytes therefore returns to `live` 2 s later. A unit test covers the pauses; the overloaded run was not repeated.
+
+Not detected: a source that sends its backlog at under 1.5 times its rate or with pauses of over 2 s, and a delay upstream of the source.
 
 ## RTMP
 

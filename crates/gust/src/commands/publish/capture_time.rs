@@ -15,6 +15,10 @@ pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const RATE_PERIOD_SECONDS: f64 = 30.0;
 /// A source that exceeds its average rate by this factor is still sending a backlog.
 const BACKLOG_RATE_FACTOR: f64 = 1.5;
+/// A backlog remains while the bytes read fall short of the average rate by more than this many seconds.
+const MAX_SHORTFALL_SECONDS: f64 = 1.0;
+/// A source that has not made up a shortfall for this long has dropped those bytes.
+const SHORTFALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// Period over which the minimum delay of an encoder's frames is taken.
 const DELAY_WINDOW: Duration = Duration::from_secs(2);
 /// A minimum delay that changes by less from one window to the next is steady.
@@ -25,6 +29,12 @@ const MAX_DELAY_CHANGE: Duration = Duration::from_millis(40);
 #[derive(Debug)]
 pub struct ByteStreamClock {
     behind_since: Option<Instant>,
+    /// Seconds of input that the average rate predicts since `behind_since`, less those read.
+    shortfall_seconds: f64,
+    /// The average rate at `behind_since`, in bytes per second.
+    healthy_rate: f64,
+    /// End of the last window in which the pipe was full or a backlog arrived.
+    busy_at: Instant,
     window_start: Instant,
     window_bytes: usize,
     /// Time in this window for which the pipe was empty.
@@ -38,6 +48,9 @@ impl ByteStreamClock {
     pub fn new(now: Instant) -> Self {
         Self {
             behind_since: None,
+            shortfall_seconds: 0.0,
+            healthy_rate: 0.0,
+            busy_at: now,
             window_start: now,
             window_bytes: 0,
             idle_duration: Duration::ZERO,
@@ -69,7 +82,20 @@ impl ByteStreamClock {
         self.total_seconds = self.total_seconds * decay + seconds;
         let is_sending_backlog = self.behind_since.is_some()
             && bytes / seconds > BACKLOG_RATE_FACTOR * self.total_bytes / self.total_seconds;
-        let is_behind = self.idle_duration < duration / 2 || is_sending_backlog;
+        let is_busy = self.idle_duration < duration / 2 || is_sending_backlog;
+        if is_busy {
+            self.busy_at = now;
+        }
+        if (is_busy || self.behind_since.is_some()) && self.healthy_rate > 0.0 {
+            self.shortfall_seconds += seconds - bytes / self.healthy_rate;
+        }
+        let is_behind = is_busy
+            || (self.shortfall_seconds > MAX_SHORTFALL_SECONDS
+                && now - self.busy_at < SHORTFALL_TIMEOUT);
+        if !is_behind {
+            self.shortfall_seconds = 0.0;
+            self.healthy_rate = self.total_bytes / self.total_seconds;
+        }
         self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(self.window_start));
         (self.window_start, self.window_bytes) = (now, 0);
         self.idle_duration = Duration::ZERO;
@@ -199,6 +225,28 @@ mod tests {
                 clock.record_frame(now, media_time, false)
             }));
         }
+    }
+
+    #[test]
+    fn a_backlog_outlasts_a_pause_of_its_source_and_ends_if_the_source_dropped_it() {
+        let mut clock = ByteStreamClock::new(to_instant(0));
+        let mut read_ms = 0;
+        let mut read_units = |count: u64, wait_ms: u64, byte_count| {
+            let mut age = Duration::ZERO;
+            for _ in 0..count {
+                let (started_at, now) = (to_instant(read_ms), to_instant(read_ms + wait_ms));
+                age = now - clock.record_read(started_at, now, byte_count);
+                read_ms += wait_ms;
+            }
+            age
+        };
+        assert_eq!(read_units(500, 20, 5000), Duration::ZERO);
+        read_units(1, 10_000, 5000);
+        for _ in 0..4 {
+            assert!(read_units(100, 1, 5000) >= Duration::from_secs(10));
+            read_units(9, 100, 0);
+        }
+        assert_eq!(read_units(125, 20, 5000), Duration::ZERO);
     }
 
     #[test]
