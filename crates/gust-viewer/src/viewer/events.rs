@@ -19,8 +19,8 @@ pub(super) struct EventQueue {
     pub now: Instant,
     /// While set, events that are ordered with the media stay queued and the others overtake them.
     pub is_paused: bool,
-    /// The application has read a gap, and no media since.
-    has_read_gap: bool,
+    /// Capture time of the last media that the application read in this session.
+    read_capture_ms: Option<u64>,
 }
 
 impl EventQueue {
@@ -52,9 +52,9 @@ impl EventQueue {
         let (queued_at, mut event) = self.events.remove(index)?;
         if let ViewerEvent::Play(play) = &mut event {
             play.lag_ms += (self.now - queued_at).as_millis() as u64;
-        }
-        if is_output(&event) {
-            self.has_read_gap = matches!(event, ViewerEvent::Gap(_));
+            if !is_placeholder(&play.part.header) {
+                self.read_capture_ms = Some(play.part.header.capture_time_ms);
+            }
         }
         Some(event)
     }
@@ -76,14 +76,8 @@ impl EventQueue {
         lengths.sum()
     }
 
-    /// Returns whether a gap lies between the media that was read and the next that will be.
-    pub fn has_gap_before_play(&self) -> bool {
-        let mut events = self.events.iter().map(|(_, event)| event);
-        self.has_read_gap
-            || matches!(
-                events.find(|event| is_output(event)),
-                Some(ViewerEvent::Gap(_))
-            )
+    pub fn read_capture_ms(&self) -> Option<u64> {
+        self.read_capture_ms
     }
 
     /// Replaces each unread part of a key below `floor` by a gap.
@@ -114,6 +108,7 @@ impl EventQueue {
     /// Drops the unread media of a session that has ended.
     pub fn remove_media(&mut self) {
         self.events.retain(|(_, event)| !is_media_event(event));
+        self.read_capture_ms = None;
     }
 }
 
@@ -122,12 +117,4 @@ fn is_media_event(event: &ViewerEvent) -> bool {
         event,
         ViewerEvent::Play(_) | ViewerEvent::Gap(_) | ViewerEvent::State(ViewerState::Ended)
     )
-}
-
-/// Returns whether `event` is a gap, or a part with media.
-fn is_output(event: &ViewerEvent) -> bool {
-    match event {
-        ViewerEvent::Play(play) => !is_placeholder(&play.part.header),
-        event => matches!(event, ViewerEvent::Gap(_)),
-    }
 }

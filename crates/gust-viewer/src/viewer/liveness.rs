@@ -162,14 +162,13 @@ impl Liveness {
         events: &EventQueue,
     ) -> Option<i64> {
         let displayed_ms = timeline.display.get_capture_time_ms(now)?;
-        let unread = find_unread_play(timeline, events);
-        // The unread part does not date the output before the gap, and `Live` would overtake both.
-        if unread.is_some() && self.state != ViewerState::Live && events.has_gap_before_play() {
-            return None;
-        }
-        Some(unread.map_or(displayed_ms, |play| {
-            displayed_ms.min(play.part.header.capture_time_ms as i64)
-        }))
+        let Some(unread) = find_unread_play(timeline, events) else {
+            return Some(displayed_ms);
+        };
+        // The output ends at the media that was read. After a gap or an encoder stall that is much older
+        // than the unread part, and after a thief's capture times it may be newer.
+        let output_ms = (events.read_capture_ms()?).min(unread.part.header.capture_time_ms);
+        Some(displayed_ms.min(output_ms as i64))
     }
 }
 

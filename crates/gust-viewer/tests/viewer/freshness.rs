@@ -266,6 +266,40 @@ fn live_does_not_overtake_the_media_behind_a_gap_and_empty_parts() {
     assert_eq!(harness.viewer.state(), ViewerState::Stalled);
 }
 
+#[test]
+fn unread_media_after_empty_parts_neither_begins_nor_prolongs_live() {
+    // The encoder stalls at 33 s. The viewer is still live when the shorter stall ends.
+    for resumed_ms in [36_000, 40_000] {
+        let mut harness = Harness::new(5, |config| config.playback = Playback::Streamed);
+        harness.set_drafts((10_000..50_000).step_by(200).map(|time_ms| {
+            let has_media = !(33_000..resumed_ms).contains(&time_ms);
+            PartDraft {
+                flags: PartFlags {
+                    is_keyframe: has_media && time_ms % 1000 == 0,
+                    is_last: time_ms % 1000 == 800,
+                    ..Default::default()
+                },
+                capture_time_ms: BASE * 1000 + time_ms,
+                payload: Payload::new(vec![0; usize::from(has_media)]),
+                init: Some(Payload::new(vec![0])),
+            }
+        }));
+        harness.watch_for(BASE * 1000 + resumed_ms - harness.get_true_time_ms());
+        assert!(harness.has_state(ViewerState::Live));
+        harness.viewer.set_paused(harness.now(), true);
+        harness.run_for(500);
+        // This releases the new media, which nobody reads.
+        harness.viewer.set_paused(harness.now(), false);
+        harness.viewer.set_paused(harness.now(), true);
+        harness.run_for(1300);
+        assert_eq!(harness.viewer.state(), ViewerState::Stalled, "{resumed_ms}");
+
+        harness.viewer.set_paused(harness.now(), false);
+        harness.run_for(100);
+        assert_eq!(harness.viewer.state(), ViewerState::Live, "{resumed_ms}");
+    }
+}
+
 /// Signs each freshness statement again with `leaked`, 15 s earlier.
 fn backdate_statements(leaked: SessionKey) -> Option<Filter> {
     Some(Box::new(move |message| match message {
