@@ -66,3 +66,9 @@ The last change protects the link's relays and gained nothing here. Raiders are 
 viewers that start during the warm-up: in the traces read, honest seeds refused them as busy and only colluders
 answered, and they then stalled for 15 to 40 s. Why the later introducers do not free them sooner was not established. The retry
 budget, spent on colluders' referrals, is the suspect. `gusthaven` itself and other seeds were not run.
+
+## Open: the cold start overloads the seeds
+
+Simulated at ea5d453, `gusthaven-600` was 99.88% live with seed 3 and 97.7% with seed 4. A relay holds a handshake for 3 s before it refuses, but a viewer takes 1.6 s of silence for an outage and dials 15 more seeds. Refusing those takes the CPU that the handshakes need. Dialling few seeds during that silence was tried and not merged: with it and three other changes, `a_crowd_delays_two_of_the_five_introducers_but_every_one_is_asked` failed.
+
+The full `gusthaven` was stopped at 107 GB, after 33 of its 72 simulated seconds.

@@ -64,3 +64,5 @@ fetched in 1.3 to 1.5 s. No steady viewer had a gap; one stalled once.
 | 7,500 | 2,593 | 1,489 | 71 |
 | 7,680 | 2,601 | 1,505 | 72 |
 | 7,800 | 2,596 | 1,499 | 70 |
+
+Disk use was level from 7,500 s. Memory was level only in the last two minutes, which is too short to show that it stays so.

@@ -233,7 +233,8 @@ export class Playback {
     const { buffered, currentTime, readyState, seeking } = this.#video;
     if (readyState >= HTMLMediaElement.HAVE_FUTURE_DATA || seeking || buffered.length === 0) return;
     const next = this.#captureTimes.find(
-      ({ gap, hasNewInit, startSeconds }) => (gap || hasNewInit) && startSeconds > currentTime,
+      ({ gap, hasNewInit, startSeconds }) =>
+        (Boolean(gap) || hasNewInit) && startSeconds > currentTime,
     );
     if (!next || !this.isFollowingEdge || !this.#hasPlayed || this.#isPaused) return;
     const seconds = next.startSeconds + REORDER_MARGIN_SECONDS;
