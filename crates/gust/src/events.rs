@@ -1,12 +1,13 @@
 //! The `--events` file: JSON Lines, flushed per line.
 //!
-//! A thread writes it, so that a pipe that is not read never blocks the command.
+//! A thread writes it, so that a pipe that is not read never blocks the command. A write error ends
+//! only the events, and fails the command once its work is done.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::FileTypeExt;
 use std::path::Path;
-use std::sync::mpsc::{self, Receiver, SyncSender, TrySendError};
+use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -46,10 +47,13 @@ impl EventWriter {
         let (result_sender, result) = mpsc::channel();
         std::thread::spawn(move || {
             let file = file.map_or_else(|| File::create(path), Ok);
-            result_sender.send(file.and_then(|mut file| {
+            let result = file.and_then(|mut file| {
                 lines
                     .into_iter()
                     .try_for_each(|line| file.write_all(line.as_bytes()))
+            });
+            result_sender.send(result.inspect_err(|error| {
+                tracing::warn!("cannot write the events file: {error}; continuing without it")
             }))
         });
         Ok(Self {
@@ -59,9 +63,9 @@ impl EventWriter {
     }
 
     /// Queues one event with the members of the JSON object `fields`.
-    pub fn write_event(&mut self, name: &str, fields: Value) -> anyhow::Result<()> {
-        let Some((sender, result)) = &self.writer else {
-            return Ok(());
+    pub fn write_event(&mut self, name: &str, fields: Value) {
+        let Some((sender, _)) = &self.writer else {
+            return;
         };
         let mut lines = format_event(name, fields);
         if self.dropped_count > 0 {
@@ -70,18 +74,14 @@ impl EventWriter {
         }
         match sender.try_send(lines) {
             Ok(()) => self.dropped_count = 0,
-            Err(TrySendError::Full(_)) => self.dropped_count += 1,
-            Err(TrySendError::Disconnected(_)) => {
-                result.recv()?.context("cannot write the events file")?
-            }
+            Err(_) => self.dropped_count += 1,
         }
-        Ok(())
     }
 
     /// Writes a `revocation` or `conflict` event. Other records produce none.
-    pub fn write_record(&mut self, record: &ControlRecord) -> anyhow::Result<()> {
+    pub fn write_record(&mut self, record: &ControlRecord) {
         let Some(channel) = record.channel() else {
-            return Ok(());
+            return;
         };
         match record {
             ControlRecord::Conflict(proof) => self.write_event(
@@ -91,20 +91,25 @@ impl EventWriter {
             _ => self.write_event("revocation", json!({"channel": channel, "floor": record.version(), "record": record})),
         }
     }
+
+    /// Waits for the queued events, and returns the error that ended the file early, if any.
+    pub fn close(&mut self) -> anyhow::Result<()> {
+        let Some((sender, result)) = self.writer.take() else {
+            return Ok(());
+        };
+        drop(sender);
+        let result = result.recv_timeout(CLOSE_TIMEOUT).unwrap_or_else(|_| {
+            tracing::warn!("the events file is not being read; its last events are lost");
+            Ok(())
+        });
+        result.context("the events file is incomplete")
+    }
 }
 
 impl Drop for EventWriter {
     fn drop(&mut self) {
-        if let Some((sender, result)) = self.writer.take() {
-            drop(sender);
-            match result.recv_timeout(CLOSE_TIMEOUT) {
-                Ok(Err(error)) => tracing::warn!("cannot write the events file: {error}"),
-                Err(mpsc::RecvTimeoutError::Timeout) => {
-                    tracing::warn!("the events file is not being read; its last events are lost")
-                }
-                _ => {}
-            }
-        }
+        // The command is already failing, and the writer thread has logged its own error.
+        let _ = self.close();
     }
 }
 

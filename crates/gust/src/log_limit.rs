@@ -1,7 +1,6 @@
 //! Limits the rate of each log statement, so that peers cannot fill an operator's disk.
 
 use std::collections::HashMap;
-use std::io::Write;
 use std::sync::{Mutex, PoisonError};
 
 use gust_net::{Clock, SystemClock};
@@ -37,11 +36,8 @@ impl<S: Subscriber> Layer<S> for LogLimiter {
             return false;
         }
         if let count @ 1.. = std::mem::take(dropped_count) {
-            // An event cannot be logged from within the subscriber, nor can a failure to log.
-            let _ = writeln!(
-                std::io::stderr(),
-                "({count} lines like the next were suppressed)"
-            );
+            // An event cannot be logged from within the subscriber.
+            eprintln!("({count} lines like the next were suppressed)");
         }
         true
     }

@@ -1,5 +1,8 @@
 //! The `gust` command.
 
+#[macro_use]
+mod diagnostics;
+
 mod authority;
 mod commands;
 mod credentials;
@@ -14,7 +17,7 @@ mod shutdown;
 mod staged_output;
 mod submit;
 
-use std::io::IsTerminal;
+use std::io::{IsTerminal, Write};
 
 use clap::{CommandFactory, Parser, Subcommand};
 use tracing_subscriber::EnvFilter;
@@ -71,18 +74,21 @@ enum Command {
 #[tokio::main(flavor = "current_thread")]
 async fn main() {
     let cli = Cli::parse();
+    let flush_guard = diagnostics::start_writer();
     tracing_subscriber::fmt()
         .with_env_filter(
             EnvFilter::try_from_env("GUST_LOG").unwrap_or_else(|_| "warn,gust=info".into()),
         )
-        .with_writer(std::io::stderr)
+        .with_writer(|| diagnostics::QueuedStderr)
         .with_ansi(std::io::stderr().is_terminal())
         .with_target(false)
         .finish()
         .with(log_limit::LogLimiter::default())
         .init();
+    let exit_code = exit::report_result(run_command(cli.command).await);
+    drop(flush_guard);
     // Exits without dropping the runtime, which would wait for a blocked read of standard input.
-    std::process::exit(exit::report_result(run_command(cli.command).await))
+    std::process::exit(exit_code)
 }
 
 async fn run_command(command: Command) -> anyhow::Result<()> {
@@ -102,8 +108,9 @@ async fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Cluster(command) => commands::cluster::run_cluster_command(command).await,
         Command::Manpages { directory } => Ok(clap_mangen::generate_to(Cli::command(), directory)?),
         Command::Completions { shell } => {
-            clap_complete::generate(shell, &mut Cli::command(), "gust", &mut std::io::stdout());
-            Ok(())
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Cli::command(), "gust", &mut script);
+            Ok(std::io::stdout().write_all(&script)?)
         }
     }
 }

@@ -1,5 +1,6 @@
 //! `gust key`: creates, delegates and revokes a channel's keys.
 
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::time::{Duration, UNIX_EPOCH};
@@ -86,8 +87,7 @@ pub async fn run_key_command(command: KeyCommand) -> anyhow::Result<()> {
             let identity = generate_secret_key()?;
             let channel = ChannelId::from(identity.public_key());
             create_identity_file(&output, identity)?;
-            println!("{channel}");
-            Ok(())
+            Ok(writeln!(std::io::stdout(), "{channel}")?)
         }
         KeyCommand::Delegate(args) => run_delegate(args),
         KeyCommand::Revoke(args) => run_revoke(args).await,

@@ -1,5 +1,6 @@
 //! `gust status`: a channel's verified state.
 
+use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::Context;
@@ -40,6 +41,7 @@ pub async fn run_status(args: StatusArgs) -> anyhow::Result<()> {
         .iter()
         .map(|rendition| &*rendition.name)
         .collect();
+    let mut stdout = std::io::stdout();
     if args.json {
         let report = json!({
                    "channel": link.channel,
@@ -54,20 +56,22 @@ pub async fn run_status(args: StatusArgs) -> anyhow::Result<()> {
                    "revocation_floor": status.revocation_floor,
                    "conflict_sequence": conflict_sequence,
                });
-        println!("{report}");
+        writeln!(stdout, "{report}")?;
     } else {
-        println!("state: {}", status.state.as_str());
+        writeln!(stdout, "state: {}", status.state.as_str())?;
         if let Some(reason) = status.reason {
-            println!("reason: {reason}");
+            writeln!(stdout, "reason: {reason}")?;
         }
         for (name, text) in [
             ("name", status.profile.name()),
             ("title", status.profile.title()),
         ] {
-            text.inspect(|text| println!("{name}: {text}"));
+            if let Some(text) = text {
+                writeln!(stdout, "{name}: {text}")?;
+            }
         }
         if !renditions.is_empty() {
-            println!("renditions: {}", renditions.join(", "));
+            writeln!(stdout, "renditions: {}", renditions.join(", "))?;
         }
         let floor = Some(status.revocation_floor).filter(|&floor| floor > 0);
         let fields = [
@@ -77,7 +81,9 @@ pub async fn run_status(args: StatusArgs) -> anyhow::Result<()> {
             ("conflict at sequence", conflict_sequence),
         ];
         for (name, value) in fields {
-            value.inspect(|value| println!("{name}: {value}"));
+            if let Some(value) = value {
+                writeln!(stdout, "{name}: {value}")?;
+            }
         }
     }
     if let Some(path) = args.proof_output {

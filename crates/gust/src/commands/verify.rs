@@ -15,7 +15,7 @@ use gust_viewer::fetch::{
     FetchConfig, RecordingContents, RecordingError, RecordingReader, StatementExchange,
 };
 use gust_viewer::{ChannelStatus, ViewerConfig};
-use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
+use indicatif::{DecimalBytes, ProgressStyle};
 
 use crate::exit::{UsageError, VerificationError};
 use crate::options::{ChannelArgument, NetworkOption};
@@ -93,9 +93,10 @@ pub async fn run_verify(args: VerifyArgs) -> anyhow::Result<()> {
         .transpose()?;
     let file_clone = output.as_ref().map(|output| output.as_file().try_clone());
     let mut writer = file_clone.transpose()?.map(OutputWriter::new);
-    let progress = ProgressBar::new(file.metadata()?.len()).with_style(
-        ProgressStyle::with_template("{bar:30} {decimal_bytes} verified, {eta} left")?,
-    );
+    let progress = crate::diagnostics::create_progress_bar(Some(file.metadata()?.len()))
+        .with_style(ProgressStyle::with_template(
+            "{bar:30} {decimal_bytes} verified, {eta} left",
+        )?);
     let mut contents = read_recording(
         BufReader::new(progress.wrap_read(input)),
         channel,

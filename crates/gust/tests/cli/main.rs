@@ -3,6 +3,7 @@
 mod audit;
 mod catch_up;
 mod delivery;
+mod diagnostics;
 mod export;
 mod first_contact;
 mod forked_fetch;

@@ -180,7 +180,7 @@ impl DemoViewer {
         watcher.watch(channel, StartAt::Live);
         Self {
             watcher,
-            status_line: ProgressBar::new_spinner(),
+            status_line: crate::diagnostics::create_progress_bar(None),
             part_count: 0,
             byte_count: 0,
             gap_count: 0,

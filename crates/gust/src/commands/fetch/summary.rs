@@ -35,7 +35,8 @@ impl Summary {
     pub fn new(sequences: &RangeInclusive<u64>) -> anyhow::Result<Self> {
         let style =
             ProgressStyle::with_template("{bar:30} {pos}/{len} segments, {msg}, {eta} left")?;
-        let progress = ProgressBar::new((sequences.end() - sequences.start()).saturating_add(1))
+        let length = (sequences.end() - sequences.start()).saturating_add(1);
+        let progress = crate::diagnostics::create_progress_bar(Some(length))
             .with_style(style)
             .with_message("finding holders");
         progress.tick();

@@ -12,7 +12,6 @@ use gust_log::{ChannelId, ControlRecord, TierShape};
 use gust_net::DriverOptions;
 use gust_net::client::{query_records, submit_batch};
 use gust_wire::{Admission, Network};
-use indicatif::ProgressBar;
 
 use super::authority_options::AuthorityOptions;
 use super::ledger::{Action, Subject};
@@ -221,7 +220,7 @@ async fn send_records(network: &Network, records: Vec<ControlRecord>) -> anyhow:
             .all(|record| matches!(record, ControlRecord::Grant(_) | ControlRecord::Denial(_))),
         "a batch may hold only grants and denials"
     );
-    let progress_bar = ProgressBar::new(records.len() as u64);
+    let progress_bar = crate::diagnostics::create_progress_bar(Some(records.len() as u64));
     let report_progress = |stored_count| progress_bar.set_position(stored_count as u64);
     let progress =
         submit_batch(network, &records, DriverOptions::default(), report_progress).await?;

@@ -146,7 +146,9 @@ pub async fn run_publish(args: PublishArgs) -> anyhow::Result<()> {
     } else if let Some(sequence) = status.saved_through.filter(|_| result.is_ok()) {
         reporter.print_line(&format!("Saved through sequence {sequence}"));
     }
-    result.and(recorder.map_or(Ok(()), Recorder::finish))
+    result
+        .and(recorder.map_or(Ok(()), Recorder::finish))
+        .and(reporter.close_events())
 }
 
 async fn open_source(
@@ -221,7 +223,7 @@ async fn forward_source(
                 PublisherEvent::Stopped(result) => return result.map_err(|error| explain_error(error, publication)).and(input_result),
                 event => {
                     recorder.iter_mut().for_each(|recorder| recorder.record_event(&event));
-                    reporter.report_event(event)?
+                    reporter.report_event(event)
                 }
             },
             chunk = source.chunks.recv(), if publication.is_accepting_input() => match chunk {

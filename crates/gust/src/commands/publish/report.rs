@@ -28,8 +28,8 @@ pub struct Reporter {
 
 impl Reporter {
     pub fn new(events: EventWriter) -> anyhow::Result<Self> {
-        let status_line =
-            ProgressBar::new_spinner().with_style(ProgressStyle::with_template("{wide_msg}")?);
+        let status_line = crate::diagnostics::create_progress_bar(None)
+            .with_style(ProgressStyle::with_template("{wide_msg}")?);
         Ok(Self {
             events,
             status_line,
@@ -38,7 +38,7 @@ impl Reporter {
         })
     }
 
-    pub fn report_event(&mut self, event: PublisherEvent) -> anyhow::Result<()> {
+    pub fn report_event(&mut self, event: PublisherEvent) {
         let (name, fields) = match event {
             PublisherEvent::Published(part) => {
                 let position = part.header.position;
@@ -66,7 +66,7 @@ impl Reporter {
                 "key",
                 json!({"serial": delegation.serial, "first_sequence": delegation.first_sequence, "last_sequence": delegation.last_sequence}),
             ),
-            PublisherEvent::Stated(gust_log::Statement::Seal(_)) => return Ok(()),
+            PublisherEvent::Stated(gust_log::Statement::Seal(_)) => return,
             PublisherEvent::Stated(vouch) => (
                 "vouch",
                 json!({"serial": vouch.serial(), "first_sequence": vouch.sequences().start(), "last_sequence": vouch.sequences().end()}),
@@ -91,9 +91,14 @@ impl Reporter {
             PublisherEvent::Conflict(proof) => {
                 return self.events.write_record(&ControlRecord::Conflict(proof));
             }
-            PublisherEvent::Receipt(_) | PublisherEvent::Stopped(_) => return Ok(()),
+            PublisherEvent::Receipt(_) | PublisherEvent::Stopped(_) => return,
         };
         self.events.write_event(name, fields)
+    }
+
+    /// See [`EventWriter::close`].
+    pub fn close_events(&mut self) -> anyhow::Result<()> {
+        self.events.close()
     }
 
     /// Prints a line above the status line.
@@ -112,7 +117,7 @@ impl Reporter {
         }
     }
 
-    fn report_warning(&mut self, warning: PublisherWarning) -> anyhow::Result<()> {
+    fn report_warning(&mut self, warning: PublisherWarning) {
         self.print_line(&format!("warning: {warning}"));
         self.events
             .write_event("warning", json!({"message": warning.to_string()}))

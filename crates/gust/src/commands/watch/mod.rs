@@ -95,9 +95,9 @@ pub async fn run_watch(args: WatchArgs) -> anyhow::Result<()> {
             event = watcher.next_event() => event,
             outcome = output.finish_write() => match outcome? {
                 WriteOutcome::Written => continue,
-                WriteOutcome::ReaderClosed => return Ok(()),
+                WriteOutcome::ReaderClosed => break,
             },
-            () = shutdown.recv() => return output.close().await,
+            () = shutdown.recv() => break output.close().await?,
         };
         reporter.report_event(&event, &watcher)?;
         if let Some(hls) = &mut hls {
@@ -117,7 +117,7 @@ pub async fn run_watch(args: WatchArgs) -> anyhow::Result<()> {
                 if let Some(hls) = &hls {
                     hls.drain_players(&mut shutdown).await;
                 }
-                return Ok(());
+                break;
             }
             ViewerEvent::Raid { target } if !args.ignore_raids => {
                 output.handle_gap();
@@ -127,6 +127,7 @@ pub async fn run_watch(args: WatchArgs) -> anyhow::Result<()> {
             _ => {}
         }
     }
+    reporter.close_events()
 }
 
 async fn serve_player(address: &str, options: &ViewerOptions) -> anyhow::Result<()> {

@@ -29,7 +29,7 @@ impl Reporter {
     pub fn new(events_path: Option<&Path>, is_pinned: bool) -> anyhow::Result<Self> {
         Ok(Self {
             events: EventWriter::create(events_path)?,
-            status_line: ProgressBar::new_spinner(),
+            status_line: crate::diagnostics::create_progress_bar(None),
             started_at: Instant::now(),
             is_pinned,
             played_bytes: None,
@@ -72,12 +72,18 @@ impl Reporter {
                 self.log_message(&format!("the streamer raids {target}"));
                 self.events.write_event("raid", json!({"target": target}))
             }
-            ViewerEvent::Warning(warning) => self.report_warning(*warning, watcher),
-            ViewerEvent::Header(_) => Ok(()),
+            ViewerEvent::Warning(warning) => self.report_warning(*warning, watcher)?,
+            ViewerEvent::Header(_) => {}
         }
+        Ok(())
     }
 
-    fn report_play(&mut self, play: &Play, state: ViewerState) -> anyhow::Result<()> {
+    /// See [`EventWriter::close`].
+    pub fn close_events(&mut self) -> anyhow::Result<()> {
+        self.events.close()
+    }
+
+    fn report_play(&mut self, play: &Play, state: ViewerState) {
         let Play {
             part,
             relay,
@@ -115,7 +121,7 @@ impl Reporter {
             reason,
             superseded_from,
         }: &Gap,
-    ) -> anyhow::Result<()> {
+    ) {
         let reason = reason.as_str();
         self.log_message(&format!(
             "gap in sequences {} to {}: {reason}",
