@@ -95,6 +95,8 @@ fn create_listing(
         ),
         retained_from_sequence: catalog.compute_retained_from(now),
         is_synchronized: control.is_channel_synchronized(now, channel),
+        rebuilding_through_sequence: None,
+        save_ages_seconds: None,
     };
     if environment.placement.is_blocked(control, channel) {
         return listing;

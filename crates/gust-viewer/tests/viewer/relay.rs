@@ -167,6 +167,8 @@ impl Relay {
                     is_truncated: false,
                     pointers: Vec::new(),
                     retained_from_sequence: 0,
+                    rebuilding_through_sequence: None,
+                    save_ages_seconds: None,
                     is_synchronized: true,
                 };
                 vec![ArchiveMessage::Listing(Box::new(listing)).into()]

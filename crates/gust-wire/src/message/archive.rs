@@ -109,6 +109,20 @@ pub struct Listing {
     pub retained_from_sequence: u64,
     /// If false, the absence of a segment means nothing.
     pub is_synchronized: bool,
+    /// The relay has just started, or repair is still refilling it. Up to this sequence it may lack
+    /// segments that it acknowledged.
+    #[serde(default, deserialize_with = "crate::decode_appended")]
+    pub rebuilding_through_sequence: Option<u64>,
+    /// For a relay that repairs: how long ago each of `segments` was saved.
+    #[serde(default, deserialize_with = "crate::decode_appended")]
+    pub save_ages_seconds: Option<Vec<u64>>,
+}
+
+impl Listing {
+    /// Returns whether the relay would have listed a segment of `sequence` that it acknowledged.
+    pub fn shows_absence_of(&self, sequence: u64) -> bool {
+        self.is_synchronized && self.rebuilding_through_sequence < Some(sequence)
+    }
 }
 
 /// A holder's inventory of one channel. The receiver also keeps it as a pointer to the holder.

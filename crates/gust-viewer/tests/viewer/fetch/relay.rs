@@ -139,6 +139,8 @@ impl ModelRelay {
                     is_truncated: false,
                     pointers: self.pointers.clone(),
                     retained_from_sequence: 0,
+                    rebuilding_through_sequence: None,
+                    save_ages_seconds: None,
                     is_synchronized,
                 };
                 vec![ArchiveMessage::Listing(Box::new(listing)).into()]
