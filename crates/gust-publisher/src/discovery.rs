@@ -6,9 +6,9 @@ use std::time::Duration;
 use fastrand::Rng;
 use gust_log::{ChannelId, HOME_COUNT};
 use gust_wire::{
-    ConnectionId, Contact, ControlMessage, Input, Instant, MAX_RELAYS_PER_MESSAGE,
-    MIN_SEARCH_WIDTH, Message, Network, Outbox, RelayQuery, RelayRequests, RetryBudget,
-    SessionMessage,
+    ConnectionId, Contact, ControlMessage, Deferral, Input, Instant, MAX_CONTACT_COUNT,
+    MAX_RELAYS_PER_MESSAGE, MIN_SEARCH_WIDTH, Message, Network, Outbox, RelayQuery, RelayRequests,
+    RetryBudget, SessionMessage,
 };
 
 use crate::clock::ClockCheck;
@@ -18,6 +18,8 @@ use crate::directory::Directory;
 const MAX_BOOTSTRAP_COUNT: usize = 128;
 /// Complete answers that end the first search.
 const MIN_ANSWER_COUNT: usize = 3;
+/// Answers that confirm the order. The seeds, the cache and an earlier run's homes together supply fewer.
+const CONFIRMATION_COUNT: usize = MAX_CONTACT_COUNT + HOME_COUNT;
 /// Entries of the storage order that the first of each [`MIN_SEARCH_WIDTH`] lookups requests, so that
 /// substitutes are known before a partition: as deep as relays search for them.
 pub(crate) const LONG_QUERY_LENGTH: usize = 6 * HOME_COUNT;
@@ -50,6 +52,7 @@ pub(crate) struct Discovery {
     search_width: usize,
     /// The synchronized relays that have answered the first search.
     answer_count: usize,
+    is_confirmed: bool,
     last_round_at: Instant,
     next_records_at: Instant,
     /// The relay that answered last. While most are down, it is the one most likely to answer.
@@ -71,6 +74,7 @@ impl Discovery {
             lookup_count: 0,
             search_width: MIN_SEARCH_WIDTH,
             answer_count: 0,
+            is_confirmed: false,
             last_round_at: Instant::default(),
             next_records_at: Instant::default(),
             responder: None,
@@ -92,9 +96,15 @@ impl Discovery {
         Self { fallback, ..self }
     }
 
-    /// Returns whether enough relays have answered to rely on the storage order.
+    /// Returns whether enough relays have answered to start with the storage order.
     pub fn is_complete(&self) -> bool {
         self.answer_count >= self.directory.order().len().clamp(1, MIN_ANSWER_COUNT)
+    }
+
+    /// Returns whether the order may decide what is saved or absent. The first answers may all come from
+    /// colluders, so this takes every bootstrap relay's answer or failure, up to [`CONFIRMATION_COUNT`].
+    pub fn is_confirmed(&self) -> bool {
+        self.is_confirmed
     }
 
     /// Returns whether some relay refused a lookup for lack of capacity, and so is running.
@@ -122,7 +132,9 @@ impl Discovery {
             && let Some(index) = self.choose_random_relay()
             && budget.try_acquire(now)
         {
-            self.start_lookup(now, index, 0, outbox);
+            // An answer without the order must not count as a confirmation.
+            let order_length = LONG_QUERY_LENGTH * usize::from(!self.is_confirmed);
+            self.start_lookup(now, index, order_length, outbox);
         }
     }
 
@@ -147,6 +159,7 @@ impl Discovery {
             self.start_lookup(now, index, order_length, outbox);
             self.last_round_at = now;
         }
+        self.confirm_order(now, &mut try_acquire, outbox);
         let (width, interval) = match needs_relays {
             true => (2, MIN_LOOKUP_INTERVAL * (1 << self.extension_count.min(3))),
             false => (1, REFRESH_INTERVAL),
@@ -159,7 +172,7 @@ impl Discovery {
         let open_count = (self.lookups.iter())
             .flat_map(|entry| entry.connection())
             .count();
-        if open_count == 0 && self.answer_count >= MIN_ANSWER_COUNT {
+        if open_count == 0 && self.is_confirmed && self.answer_count >= MIN_ANSWER_COUNT {
             // The queue would otherwise keep every relay that a long broadcast has asked.
             self.lookups = queue_bootstrap_relays(&self.network, RETRY_DELAY, &mut self.rng);
         }
@@ -202,16 +215,35 @@ impl Discovery {
                 is_synchronized,
                 ..
             } => {
-                self.lookups.fail_request(now, index, outbox);
-                if self.directory.extend_order(relays).is_ok() {
-                    self.responder = Some(self.lookups[index].contact().clone());
-                    if is_synchronized {
-                        self.lookups.complete_request(now, index, outbox);
-                        self.answer_count = self.answer_count.max(self.lookups.count_answers());
-                    }
+                if self.directory.extend_order(relays).is_err() {
+                    return self.lookups.fail_request(now, index, outbox);
+                }
+                self.responder = Some(self.lookups[index].contact().clone());
+                if is_synchronized {
+                    self.lookups.complete_request(index, outbox);
+                    self.answer_count = self.answer_count.max(self.lookups.count_answers());
+                } else {
+                    (self.lookups).defer_request(now, index, Deferral::Unsynchronized, outbox);
                 }
             }
             _ => {}
+        }
+    }
+
+    /// A relay's first two dials are not charged, since the homes need the budget at the same time.
+    fn confirm_order(
+        &mut self,
+        now: Instant,
+        mut try_acquire: impl FnMut() -> bool,
+        outbox: &mut Outbox,
+    ) {
+        self.is_confirmed = self.is_confirmed || self.lookups.is_confirmed(CONFIRMATION_COUNT);
+        while !self.is_confirmed
+            && self.answer_count > 0
+            && let Some(index) = self.lookups.select_unconfirmed(now, CONFIRMATION_COUNT)
+            && (self.lookups[index].dial_count() < 2 || try_acquire())
+        {
+            self.start_lookup(now, index, LONG_QUERY_LENGTH, outbox);
         }
     }
 
@@ -223,7 +255,7 @@ impl Discovery {
                 self.lookups.insert_contact(contact);
             }
         }
-        let missing_count = self.search_width - self.answer_count;
+        let missing_count = self.search_width.saturating_sub(self.answer_count);
         self.lookups.select_missing(now, missing_count, |_| true)
     }
 

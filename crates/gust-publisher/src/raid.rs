@@ -58,7 +58,7 @@ impl RaidSender {
 
     /// Returns whether every home and substitute has received the notice or failed.
     pub fn is_finished(&self) -> bool {
-        self.discovery.is_complete()
+        self.discovery.is_confirmed()
             && (self.delivered_count >= HOME_COUNT
                 || self.targets.len() >= self.discovery.directory.order().len())
             && self

@@ -164,7 +164,7 @@ impl Submitter {
             Message::Control(ControlMessage::Stored { key, version })
                 if key == self.record.key() && version >= self.record.version() =>
             {
-                self.requests.complete_request(now, index, &mut self.outbox);
+                self.requests.complete_request(index, &mut self.outbox);
             }
             Message::Control(ControlMessage::Refused { reason, .. }) => {
                 let is_permanent =

@@ -8,6 +8,8 @@ use crate::{ConnectionId, Contact, Instant};
 /// Most dials for each missing answer. A paused relay fails only by a timeout, so one dial for each
 /// is too slow when most relays are down.
 const MAX_DIALS_PER_ANSWER: usize = 3;
+/// Requests that a running introducer may decline before a confirmation no longer waits for it.
+const MAX_DEFERRAL_COUNT: u8 = 4;
 
 /// The relays that a client may ask, in order of preference, and how far each request has come.
 /// Indices never change.
@@ -16,6 +18,10 @@ pub struct ContactQueue {
     entries: Vec<QueuedContact>,
     hedge_delay: Duration,
     has_busy_relay: bool,
+    /// The first entries, which the client knew before any relay answered.
+    introducer_count: usize,
+    /// When the first request that was answered had been dialled. Earlier failures may be the client's own.
+    reachable_since: Option<Instant>,
 }
 
 /// An entry of a [`ContactQueue`].
@@ -24,6 +30,20 @@ pub struct QueuedContact {
     contact: Contact,
     state: RequestState,
     dial_count: u16,
+    /// When the latest request that failed had been dialled.
+    failed_dial_at: Option<Instant>,
+    /// Why the relay, although it runs, declined that request.
+    deferral: Option<Deferral>,
+    deferral_count: u8,
+}
+
+/// Why a running relay gave no answer that counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Deferral {
+    /// It refused the dial for lack of capacity.
+    Busy,
+    /// It lacks current records.
+    Unsynchronized,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -89,16 +109,23 @@ impl ContactQueue {
             entries: Vec::new(),
             hedge_delay,
             has_busy_relay: false,
+            introducer_count: 0,
+            reachable_since: None,
         };
         for contact in contacts {
             queue.insert_contact(contact);
         }
+        queue.introducer_count = queue.len();
         queue
     }
 
-    /// Returns the index of the address of `contact`, which is appended if it is new.
+    /// Returns the index of `contact`, which is appended if it is new. Two keys at one address are two
+    /// contacts, since a relay's earlier key stays in the roster.
     pub fn insert_contact(&mut self, contact: Contact) -> usize {
-        let index = (self.iter()).position(|entry| entry.contact.address == contact.address);
+        let index = self.iter().position(|entry| {
+            entry.contact.address == contact.address
+                && (entry.contact.id.zip(contact.id)).is_none_or(|(known, new)| known == new)
+        });
         index.unwrap_or_else(|| {
             self.entries.push(QueuedContact {
                 contact,
@@ -106,6 +133,9 @@ impl ContactQueue {
                     retry_at: Instant::default(),
                 },
                 dial_count: 0,
+                failed_dial_at: None,
+                deferral: None,
+                deferral_count: 0,
             });
             self.len() - 1
         })
@@ -162,6 +192,45 @@ impl ContactQueue {
             .min_by_key(|&index| self[index].dial_count)
     }
 
+    /// Returns whether the answers may decide that a relay or a record does not exist: `required_count`
+    /// introducers have answered, or each has answered or failed and fewer are busy than have answered.
+    pub fn is_confirmed(&self, required_count: usize) -> bool {
+        let introducers = self[..self.introducer_count].iter();
+        let busy = (introducers.clone()).filter(|entry| entry.deferral == Some(Deferral::Busy));
+        self.count_introducers(QueuedContact::has_answered) >= required_count
+            || self.count_answers() > busy.count()
+                && !introducers.clone().any(|entry| self.is_awaited(entry))
+    }
+
+    /// Returns the introducer to dial next for [`Self::is_confirmed`].
+    pub fn select_unconfirmed(&self, now: Instant, required_count: usize) -> Option<usize> {
+        let expected_count = self.count_introducers(|entry| {
+            entry.has_answered() || entry.is_pending(now, self.hedge_delay)
+        });
+        if expected_count >= required_count || self.is_confirmed(required_count) {
+            return None;
+        }
+        let is_eligible = |entry: &QueuedContact| {
+            entry.is_ready(now)
+                && (self.is_awaited(entry) || entry.deferral == Some(Deferral::Busy))
+        };
+        (0..self.introducer_count)
+            .filter(|&index| is_eligible(&self[index]))
+            .min_by_key(|&index| self[index].dial_count)
+    }
+
+    fn count_introducers(&self, predicate: impl Fn(&QueuedContact) -> bool) -> usize {
+        let introducers = self[..self.introducer_count].iter();
+        introducers.filter(|entry| predicate(entry)).count()
+    }
+
+    fn is_awaited(&self, entry: &QueuedContact) -> bool {
+        !entry.has_answered()
+            && (self.reachable_since.is_none()
+                || entry.failed_dial_at < self.reachable_since
+                || entry.deferral.is_some() && entry.deferral_count < MAX_DEFERRAL_COUNT)
+    }
+
     /// Records that the relay at `index` was dialled on `connection`.
     pub fn record_dial(&mut self, now: Instant, index: usize, connection: ConnectionId) {
         let entry = &mut self.entries[index];
@@ -174,12 +243,24 @@ impl ContactQueue {
 
     /// Records that the relay at `index` has answered. It is not selected again.
     pub fn record_answer(&mut self, index: usize) {
-        self.entries[index].state = RequestState::Answered;
+        let entry = &mut self.entries[index];
+        self.reachable_since = self.reachable_since.or(entry.opened_at());
+        (entry.state, entry.deferral) = (RequestState::Answered, None);
     }
 
     /// Records that the request at `index` has failed, and may be repeated from `retry_at`.
     pub fn record_failure(&mut self, index: usize, retry_at: Instant) {
-        self.entries[index].state = RequestState::Idle { retry_at };
+        let entry = &mut self.entries[index];
+        (entry.failed_dial_at, entry.deferral) = (entry.opened_at(), None);
+        entry.state = RequestState::Idle { retry_at };
+    }
+
+    /// Records why the relay at `index` declined the request that has just failed.
+    pub fn record_deferral(&mut self, index: usize, deferral: Deferral) {
+        let entry = &mut self.entries[index];
+        entry.deferral = Some(deferral);
+        entry.deferral_count = entry.deferral_count.saturating_add(1);
+        self.has_busy_relay |= deferral == Deferral::Busy;
     }
 
     /// Records that a relay has refused a dial for lack of capacity.
@@ -237,6 +318,62 @@ mod tests {
         (0..4).for_each(|index| queue.record_answer(index));
         assert_eq!(dial_missing(&mut queue, 0, 1), 0);
         assert_eq!(dial_missing(&mut queue, 1, 1), 1);
+    }
+
+    /// Returns the introducers that are dialled at second `step` for a confirmation by 16.
+    fn dial_unconfirmed(queue: &mut ContactQueue, step: u32) -> Vec<usize> {
+        let now = Instant::default() + HEDGE_DELAY * step;
+        let dials = std::iter::from_fn(|| {
+            let index = queue.select_unconfirmed(now, 16)?;
+            queue.record_dial(now, index, ConnectionId(index as u64));
+            Some(index)
+        });
+        dials.collect()
+    }
+
+    #[test]
+    fn failures_before_the_first_answer_confirm_nothing() {
+        let mut queue = create_queue(3);
+        for index in dial_unconfirmed(&mut queue, 0) {
+            queue.record_failure(index, Instant::default() + HEDGE_DELAY * 2 * index as u32);
+        }
+        assert_eq!(dial_unconfirmed(&mut queue, 1), [0]);
+        queue.record_answer(0);
+        assert!(!queue.is_confirmed(16));
+        for index in dial_unconfirmed(&mut queue, 4) {
+            queue.record_failure(index, Instant::default());
+        }
+        assert!(queue.is_confirmed(16));
+    }
+
+    #[test]
+    fn only_a_busy_minority_is_excused() {
+        for (busy_count, is_confirmed) in [(2, true), (3, false)] {
+            let mut queue = create_queue(5);
+            for step in 0..20 {
+                for index in dial_unconfirmed(&mut queue, step) {
+                    if index < busy_count {
+                        queue.record_failure(index, Instant::default());
+                        queue.record_deferral(index, Deferral::Busy);
+                    } else {
+                        queue.record_answer(index);
+                    }
+                }
+            }
+            assert_eq!(queue.is_confirmed(16), is_confirmed);
+        }
+    }
+
+    #[test]
+    fn a_new_key_at_a_known_address_is_another_contact() {
+        let mut queue = create_queue(0);
+        let indices = [Some(1), Some(2), Some(1), None].map(|byte| {
+            queue.insert_contact(Contact {
+                id: byte.map(|byte| gust_log::RelayId([byte; 32])),
+                address: "relay:1".into(),
+            })
+        });
+        assert_eq!(indices, [0, 1, 0, 0]);
     }
 
     #[test]

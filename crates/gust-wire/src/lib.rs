@@ -24,7 +24,7 @@ pub use chain_ends::{
     CHECKPOINT_INTERVAL, ChainEnds, MAX_CHAIN_END_COUNT, SUCCESSOR_TIMEOUT, is_anchor,
     is_checkpoint,
 };
-pub use contact_queue::{ContactQueue, QueuedContact};
+pub use contact_queue::{ContactQueue, Deferral, QueuedContact};
 pub use discovery::{
     MIN_SEARCH_WIDTH, SEARCH_STEP_DURATION, StorageOrder, compute_search_width, merge_relays,
 };

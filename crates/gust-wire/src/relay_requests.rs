@@ -7,7 +7,7 @@ use std::time::Duration;
 use gust_log::{Advertisement, PublicKey, RelayId};
 
 use crate::{
-    CloseReason, ConnectionId, Contact, ContactQueue, Input, Instant, Message, Outbox,
+    CloseReason, ConnectionId, Contact, ContactQueue, Deferral, Input, Instant, Message, Outbox,
     SEARCH_STEP_DURATION, SessionMessage, Transport,
 };
 
@@ -53,7 +53,7 @@ impl RelayRequests {
         &self.authorities
     }
 
-    /// Returns the index of the address of `contact`, which is appended if it is new.
+    /// Returns the index of `contact`, which is appended if it is new.
     pub fn insert_contact(&mut self, contact: Contact) -> usize {
         self.queue.insert_contact(contact)
     }
@@ -107,7 +107,10 @@ impl RelayRequests {
             Input::Closed {
                 reason: CloseReason::Busy { .. },
                 ..
-            } => self.queue.record_busy_relay(),
+            } => {
+                self.defer_request(now, index, Deferral::Busy, outbox);
+                return None;
+            }
             _ => {}
         }
         self.fail_request(now, index, outbox);
@@ -115,18 +118,38 @@ impl RelayRequests {
     }
 
     /// Closes the request at `index`, whose relay has answered.
-    pub fn complete_request(&mut self, now: Instant, index: usize, outbox: &mut Outbox) {
-        self.fail_request(now, index, outbox);
+    pub fn complete_request(&mut self, index: usize, outbox: &mut Outbox) {
+        self.close_connection(index, outbox);
         self.queue.record_answer(index);
     }
 
     /// Closes the request at `index`, if it is open.
     pub fn fail_request(&mut self, now: Instant, index: usize, outbox: &mut Outbox) {
-        if let Some(connection) = self.queue[index].connection() {
-            outbox.close(connection);
-            self.sessions.retain(|entry| entry.connection != connection);
+        if self.close_connection(index, outbox) {
             self.queue.record_failure(index, now + self.retry_delay);
         }
+    }
+
+    /// Closes the request at `index`, whose relay runs and may answer a later one.
+    pub fn defer_request(
+        &mut self,
+        now: Instant,
+        index: usize,
+        deferral: Deferral,
+        outbox: &mut Outbox,
+    ) {
+        self.fail_request(now, index, outbox);
+        self.queue.record_deferral(index, deferral);
+    }
+
+    /// Returns whether the request at `index` was open.
+    fn close_connection(&mut self, index: usize, outbox: &mut Outbox) -> bool {
+        let Some(connection) = self.queue[index].connection() else {
+            return false;
+        };
+        outbox.close(connection);
+        self.sessions.retain(|entry| entry.connection != connection);
+        true
     }
 
     /// Closes the requests that are older than the timeout for their index.

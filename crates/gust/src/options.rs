@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Context;
 use clap::Args;
 use gust_log::ChannelId;
-use gust_net::client::{PeerCache, discover_peers};
+use gust_net::client::{PeerCache, discover_all_peers, discover_peers};
 use gust_net::files::TomlFile;
 use gust_net::{Clock, SystemClock};
 use gust_publisher::MAX_KEY_LIFETIME;
@@ -84,11 +84,20 @@ pub struct ViewerOptions {
 impl ViewerOptions {
     /// Returns the link and the viewer settings that the options select.
     pub async fn resolve_config(&self) -> anyhow::Result<(ShareLink, ViewerConfig)> {
+        self.build_config(false).await
+    }
+
+    /// Like [`Self::resolve_config`], without the wait for slow seeds that a final answer needs.
+    pub async fn resolve_playback_config(&self) -> anyhow::Result<(ShareLink, ViewerConfig)> {
+        self.build_config(true).await
+    }
+
+    async fn build_config(&self, is_playback: bool) -> anyhow::Result<(ShareLink, ViewerConfig)> {
         let link = self.channel.resolve_link()?;
         let mut config = ViewerConfig::new(&link.network);
         match &self.only_relay {
             None => {
-                config.known_peers = find_known_peers(&link.network).await?;
+                config.known_peers = find_known_peers(&link.network, is_playback).await?;
                 Ok((link, config))
             }
             Some(relay) if relay.transport() == Transport::Tls => {
@@ -136,7 +145,7 @@ pub fn open_peer_cache(network: &Network) -> Option<PeerCache> {
 
 /// Returns `network` with the relays of its seeds and of the peer cache in `bootstrap`.
 pub async fn add_known_peers(network: Network) -> anyhow::Result<Network> {
-    let peers = find_known_peers(&network).await?;
+    let peers = find_known_peers(&network, false).await?;
     let bootstrap = peers.order_contacts(
         &network.bootstrap,
         Transport::Tls,
@@ -148,8 +157,12 @@ pub async fn add_known_peers(network: Network) -> anyhow::Result<Network> {
     })
 }
 
-async fn find_known_peers(network: &Network) -> anyhow::Result<KnownPeers> {
-    let peers = discover_peers(network, open_peer_cache(network).as_ref()).await;
+async fn find_known_peers(network: &Network, is_playback: bool) -> anyhow::Result<KnownPeers> {
+    let cache = open_peer_cache(network);
+    let peers = match is_playback {
+        true => discover_peers(network, cache.as_ref()).await,
+        false => discover_all_peers(network, cache.as_ref()).await,
+    };
     anyhow::ensure!(
         !network.bootstrap.is_empty() || peers != KnownPeers::default(),
         "no relay is known: no seed could be resolved, and the network names no bootstrap relay"

@@ -12,7 +12,7 @@ mod watch;
 
 pub use fetch::{Fetch, exchange_statements};
 pub use journal_files::read_journal;
-pub use peers::{PeerCache, discover_peers};
+pub use peers::{PeerCache, discover_all_peers, discover_peers};
 pub use publish::Publication;
 pub use records::query_records;
 pub use roster_sample::sample_roster;

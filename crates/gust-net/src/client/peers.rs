@@ -9,20 +9,24 @@ use std::time::Duration;
 use gust_log::NetworkId;
 use gust_wire::{
     Contact, KnownPeers, MAX_CONTACT_COUNT, MAX_SEED_COUNT, MAX_SEED_LIST_LENGTH, Network, Seed,
-    format_seed_list, parse_seed_list,
+    Transport, format_seed_list, parse_seed_list,
 };
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 use ureq::tls::TlsConfig;
 
+use super::records::wait_for_running_relay;
 use crate::files::{Overwrite, write_atomically};
+use crate::random::generate_short_seed;
 
-/// Longest wait for a seed if there is no other address.
+/// Longest wait for a seed if no other relay answers.
 const SEED_TIMEOUT: Duration = Duration::from_secs(10);
-/// The same if the network names bootstrap relays: a DNS query, a handshake and a request.
+/// The same if a bootstrap relay answers: a DNS query, a handshake and a request.
 const FALLBACK_TIMEOUT: Duration = Duration::from_millis(1500);
-/// Longest wait for further seeds once a seed or the cache has supplied addresses.
+/// Longest wait for further seeds once a seed or the cache has supplied a running relay.
 const GRACE_PERIOD: Duration = Duration::from_millis(250);
+/// The same for [`discover_all_peers`]: as long as a relay has for its answer.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// The relays that this client's earlier lookups found on one network.
 #[derive(Clone, Debug)]
@@ -64,8 +68,21 @@ impl PeerCache {
     }
 }
 
-/// Resolves the seeds of `network` at once. A seed that fails or is slow is left out.
+/// Resolves the seeds of `network` at once. A slow seed is left out only if another relay answers.
 pub async fn discover_peers(network: &Network, cache: Option<&PeerCache>) -> KnownPeers {
+    collect_peers(network, cache, Duration::ZERO).await
+}
+
+/// Like [`discover_peers`], but each seed has 3 s, so that no single source decides a final answer.
+pub async fn discover_all_peers(network: &Network, cache: Option<&PeerCache>) -> KnownPeers {
+    collect_peers(network, cache, CONFIRMATION_TIMEOUT).await
+}
+
+async fn collect_peers(
+    network: &Network,
+    cache: Option<&PeerCache>,
+    min_timeout: Duration,
+) -> KnownPeers {
     let mut peers = KnownPeers {
         cached: cache.map_or_else(Vec::new, |cache| cache.contacts.clone()),
         seeded: Vec::new(),
@@ -82,8 +99,25 @@ pub async fn discover_peers(network: &Network, cache: Option<&PeerCache>) -> Kno
         (true, false) => FALLBACK_TIMEOUT,
         (true, true) => SEED_TIMEOUT,
     };
-    let mut deadline = Instant::now() + timeout;
-    while let Ok(Some((result, seed))) = timeout_at(deadline, receiver.recv()).await {
+    let started_at = Instant::now();
+    let mut deadline = started_at + timeout;
+    loop {
+        let alternative = timeout_at(started_at + SEED_TIMEOUT, async {
+            tokio::time::sleep_until(deadline.max(started_at + min_timeout)).await;
+            let mut rng = fastrand::Rng::with_seed(generate_short_seed().unwrap_or_default());
+            let known = Network {
+                bootstrap: peers.order_contacts(&network.bootstrap, Transport::Tls, &mut rng),
+                ..network.clone()
+            };
+            wait_for_running_relay(&known).await;
+        });
+        let answer = tokio::select! {
+            answer = receiver.recv() => answer,
+            _ = alternative => None,
+        };
+        let Some((result, seed)) = answer else {
+            return peers;
+        };
         match result {
             Ok(contacts) if contacts.is_empty() => {
                 tracing::warn!("the seed {seed} names no relay of this network")
@@ -95,7 +129,6 @@ pub async fn discover_peers(network: &Network, cache: Option<&PeerCache>) -> Kno
             Err(error) => tracing::warn!("cannot resolve the seed {seed}: {error}"),
         }
     }
-    peers
 }
 
 fn resolve_seed(seed: &Seed, network: NetworkId) -> io::Result<Vec<Contact>> {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use gust_wire::{
-    Command, Contact, Input, Instant, Lookup, MAX_RELAYS_PER_MESSAGE, MIN_SEARCH_WIDTH, Message,
+    Command, Contact, Input, Instant, Lookup, MAX_CONTACT_COUNT, MAX_RELAYS_PER_MESSAGE, Message,
     Network, Node, Now, Outbox, RelayRequests, SessionMessage, Transport,
 };
 
@@ -68,7 +68,7 @@ struct RosterSampler {
 
 impl RosterSampler {
     fn is_finished(&self) -> bool {
-        self.requests.count_answers() >= MIN_SEARCH_WIDTH
+        self.requests.is_confirmed(MAX_CONTACT_COUNT)
             || (self.requests.iter())
                 .all(|entry| entry.dial_count() > 0 && entry.connection().is_none())
     }
@@ -86,18 +86,14 @@ impl Node for RosterSampler {
             }) {
                 requests.fail_request(now.instant, index, outbox);
             } else if self.lookups.last().map(Lookup::query) == Some(query) {
-                requests.complete_request(now.instant, index, outbox);
+                requests.complete_request(index, outbox);
             }
         }
     }
 
     fn handle_timeout(&mut self, now: Now) {
         self.next_tick_at = now.instant + TICK_INTERVAL;
-        let missing_count = MIN_SEARCH_WIDTH.saturating_sub(self.requests.count_answers());
-        while let Some(index) = self
-            .requests
-            .select_missing(now.instant, missing_count, |_| true)
-        {
+        while let Some(index) = (self.requests).select_unconfirmed(now.instant, MAX_CONTACT_COUNT) {
             let messages = self
                 .lookups
                 .iter()

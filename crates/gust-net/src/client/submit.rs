@@ -30,6 +30,12 @@ pub enum DeliveryError {
     Random(#[from] io::Error),
     #[error("no relay of the network is reachable; the last failure was {0}")]
     Unreachable(String),
+    #[error("the relays are busy; repeat the command later")]
+    Busy,
+    #[error(
+        "no relay that answered has current records: each is starting, cut off, denied or expired"
+    )]
+    Unsynchronized,
     #[error("{} relays acknowledged the record, but fewer than two bootstrap relays did, so all of them may be colluding; repeat the command, or replace the unreachable entries of `bootstrap` in the network file", .0.relay_count)]
     Unconfirmed(SubmitProgress),
     #[error(transparent)]

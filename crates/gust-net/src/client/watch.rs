@@ -2,14 +2,15 @@
 
 use std::io;
 
-use gust_log::{ChannelId, Manifest};
+use gust_log::{ChannelId, ConflictProof, ControlRecord, Manifest, RecordKind};
 use gust_viewer::{
     AvailableRange, ChannelStatus, RenditionChoice, StallReason, StartAt, StatusQuery, Viewer,
     ViewerConfig, ViewerEvent, ViewerState, ViewerWarning,
 };
+use gust_wire::Network;
 
-use super::PeerCache;
-use crate::random::generate_seed;
+use super::{DeliveryError, PeerCache, query_records};
+use crate::random::{generate_seed, generate_short_seed};
 use crate::{ConnectionFailure, Driver, DriverOptions};
 
 /// Watches one channel at a time, and yields its verified parts in order.
@@ -51,6 +52,8 @@ pub enum StatusError {
     Unreachable(String),
     #[error(transparent)]
     Failed(ViewerWarning),
+    #[error("cannot check for a revocation: {0}")]
+    Unconfirmed(DeliveryError),
 }
 
 impl Watcher {
@@ -151,12 +154,67 @@ impl Watcher {
 }
 
 /// Returns the verified state of `channel`, without downloading media.
+///
+/// The few relays that show the state may collude, so the records are also asked of every source.
 pub async fn query_status(
     config: ViewerConfig,
     channel: ChannelId,
 ) -> Result<ChannelStatus, StatusError> {
+    let (status, records) = tokio::try_join!(
+        run_status_query(config.clone(), channel, &[]),
+        query_channel_records(&config, channel)
+    )?;
+    let is_missed = |record: &ControlRecord| match record.key().kind {
+        RecordKind::Floor => record.version() > status.revocation_floor,
+        RecordKind::Conflict => {
+            Some(record.version()) > status.proof.as_ref().map(ConflictProof::lower_serial)
+        }
+        _ => false,
+    };
+    match records.iter().any(is_missed) {
+        true => run_status_query(config, channel, &records).await,
+        false => Ok(status),
+    }
+}
+
+async fn query_channel_records(
+    config: &ViewerConfig,
+    channel: ChannelId,
+) -> Result<Vec<ControlRecord>, StatusError> {
+    if config.is_pinned {
+        return Ok(Vec::new());
+    }
+    let mut rng = fastrand::Rng::with_seed(generate_short_seed()?);
+    let network = Network {
+        id: Some(config.network_id),
+        authorities: config.authorities.clone(),
+        bootstrap: (config.known_peers).order_contacts(
+            &config.bootstrap,
+            config.transport,
+            &mut rng,
+        ),
+        ..Network::default()
+    };
+    let records = query_records(&network, &[channel.into()]).await;
+    Ok(records
+        .map_err(StatusError::Unconfirmed)?
+        .into_values()
+        .collect())
+}
+
+async fn run_status_query(
+    config: ViewerConfig,
+    channel: ChannelId,
+    records: &[ControlRecord],
+) -> Result<ChannelStatus, StatusError> {
     let options = DriverOptions::default();
-    let query = StatusQuery::new(options.clock.now(), config, channel, generate_seed()?);
+    let query = StatusQuery::with_records(
+        options.clock.now(),
+        config,
+        channel,
+        records,
+        generate_seed()?,
+    );
     let mut driver = Driver::new(query, options);
     loop {
         driver.step().await;

@@ -1,6 +1,7 @@
 //! The publisher's state machine.
 
 mod broadcast;
+mod confirmation;
 mod homes;
 mod output;
 mod probe;
@@ -25,6 +26,7 @@ use gust_wire::{
 };
 
 use self::broadcast::Broadcast;
+use self::confirmation::HeldAcknowledgements;
 use self::homes::{Homes, LinkFailure};
 use self::output::Output;
 use self::probe::Prober;
@@ -90,6 +92,8 @@ pub struct Publisher {
     segmenter: Segmenter,
     discovery: Discovery,
     homes: Homes,
+    /// Present until the storage order is confirmed.
+    held_acknowledgements: Option<HeldAcknowledgements>,
     queue: ReplicationQueue,
     spool: Spool,
     spreading: Spreading,
@@ -157,6 +161,7 @@ impl Publisher {
             segmenter: Segmenter::new(now.instant),
             discovery,
             homes: Homes::new(channel, rng.fork()),
+            held_acknowledgements: Some(HeldAcknowledgements::default()),
             queue: ReplicationQueue::default(),
             profile: ProfileSender::new(config.profile),
             retries: RetryBudget::new(RETRY_RATE, RETRY_BURST),
@@ -283,6 +288,7 @@ impl Publisher {
         if now.instant >= self.next_tick_at {
             self.next_tick_at = now.instant + TICK_INTERVAL;
             self.handle_tick(now.instant);
+            self.release_acknowledgements(now);
             self.check_reachability(now.instant)?;
         }
         self.next_part_at = None;

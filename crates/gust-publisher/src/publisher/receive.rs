@@ -17,6 +17,9 @@ use crate::{PublisherEvent, PublisherWarning};
 
 impl Publisher {
     pub(super) fn route_input(&mut self, now: Now, input: Input) {
+        let Some(input) = self.hold_acknowledgement(input) else {
+            return;
+        };
         let connection = input.connection();
         let is_lookup = self.discovery.has_connection(connection);
         let result = match input {

@@ -3,6 +3,7 @@
 mod delivery;
 mod encoder;
 mod keys;
+mod lookup;
 mod network;
 mod outage;
 mod paths;

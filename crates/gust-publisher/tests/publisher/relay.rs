@@ -21,6 +21,8 @@ pub enum Behaviour {
     Withhold,
     /// Forwards parts only to other colluders.
     Collude,
+    /// Names only other such relays.
+    Lure,
     /// Forwards parts a second late.
     Delay,
     /// Forwards parts just inside the failover timeout.
@@ -119,6 +121,7 @@ impl TestNetwork {
                 let mut relays: Vec<_> = self
                     .relays
                     .iter()
+                    .filter(|relay| behaviour != Behaviour::Lure || relay.behaviour == behaviour)
                     .map(|relay| relay.advertisement.clone())
                     .collect();
                 if query == RelayQuery::Random {

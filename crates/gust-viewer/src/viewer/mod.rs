@@ -122,9 +122,10 @@ impl Viewer {
     /// Verifies and keeps a record that an earlier run saved. Call it before watching its channel.
     pub fn restore_record(&mut self, record: &ControlRecord) -> Result<(), Rejection> {
         let channel = record.channel().ok_or(Rejection::WrongChannel)?;
+        let network = self.pool.config.network_id;
         self.controls
             .entry(channel)
-            .or_insert_with(|| Box::new(ChannelControl::new(channel)))
+            .or_insert_with(|| Box::new(ChannelControl::new(channel).with_network(network)))
             .apply_record(record)
             .map(drop)
     }

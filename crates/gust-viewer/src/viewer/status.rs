@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use gust_log::{ChannelId, ChannelProfile, ConflictProof, Position, Rendition, VerifiedHeader};
+use gust_log::{
+    ChannelId, ChannelProfile, ConflictProof, ControlRecord, Position, Rendition, VerifiedHeader,
+};
 use gust_wire::{Command, Input, Instant, Node, Now};
 
 use super::Viewer;
@@ -67,7 +69,21 @@ impl ChannelState {
 impl StatusQuery {
     /// Starts the query. `seed` must be secret and random.
     pub fn new(now: Now, config: ViewerConfig, channel: ChannelId, seed: [u8; 32]) -> Self {
+        Self::with_records(now, config, channel, &[], seed)
+    }
+
+    /// Like [`Self::new`], with the floors and proofs among `records`. Invalid ones are ignored.
+    pub fn with_records(
+        now: Now,
+        config: ViewerConfig,
+        channel: ChannelId,
+        records: &[ControlRecord],
+        seed: [u8; 32],
+    ) -> Self {
         let mut viewer = Viewer::new(config, seed);
+        for record in records {
+            let _ = viewer.restore_record(record);
+        }
         viewer.start_session(now, channel, StartAt::Live, true);
         Self {
             viewer,

@@ -24,12 +24,18 @@ fn create_link(cluster: &Cluster, parameters: &str) -> String {
 
 /// Serves `text` over HTTP until the test process exits, and returns its URL.
 fn serve_text(text: String) -> String {
+    serve_responses(move || text.clone())
+}
+
+/// Like [`serve_text`], with a new body for each request.
+pub fn serve_responses(create_body: impl Fn() -> String + Send + 'static) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}/seeds.txt", listener.local_addr().unwrap());
     std::thread::spawn(move || {
         for mut stream in listener.incoming().flatten() {
             let request = BufReader::new(&stream).lines().map_while(Result::ok);
             request.take_while(|line| !line.is_empty()).for_each(drop);
+            let text = create_body();
             let _ = write!(
                 stream,
                 "HTTP/1.1 200 OK\r\nContent-Length: {}\r\n\r\n{text}",
@@ -65,6 +71,29 @@ fn a_returning_viewer_plays_when_every_relay_of_its_link_is_dead() {
     assert_success(cluster.run(&["status", &link]));
     fs::remove_file(cache_path).unwrap();
     assert_failure(cluster.run(&["status", &link]), 1, "reachable");
+}
+
+#[test]
+fn a_slow_seed_is_used_when_the_cached_relays_are_dead() {
+    let cluster = Cluster::start(3, 3);
+    let mut network = read_network(&cluster);
+    let closed_port = reserve_port();
+    fs::create_dir_all(cluster.path("state/gust/peers")).unwrap();
+    let cache_path = cluster.path(&format!("state/gust/peers/{}.txt", network.id()));
+    fs::write(cache_path, closed_port.local_addr().unwrap().to_string()).unwrap();
+    let publisher = cluster.spawn_publisher("publisher", &["--synthetic"]);
+    publisher.wait_for_events("saved", 1);
+    let address = cluster.relays[0].address.clone();
+    let seed = serve_responses(move || {
+        std::thread::sleep(std::time::Duration::from_millis(3500));
+        address.clone()
+    });
+    (network.bootstrap, network.seeds) = (Vec::new(), vec![seed.parse().unwrap()]);
+    network.write_file(&cluster.path("network.toml")).unwrap();
+    assert_success(cluster.run(&["status", &cluster.channel, "--network", "network.toml"]));
+    cluster
+        .spawn_viewer("viewer", &[])
+        .wait_for_state("live", TIMEOUT);
 }
 
 #[test]

@@ -166,3 +166,38 @@ fn the_authority_schedules_new_tier_sizes() {
         "--factor",
     );
 }
+
+#[test]
+fn a_revocation_is_found_although_the_first_contacts_lack_it() {
+    use gust_net::files::TomlFile;
+
+    use crate::network::{reserve_port, start_relay, wait_for_rosters};
+
+    let cluster = Cluster::start(3, 3);
+    assert_success(cluster.run(REVOKE));
+    // Certified relays that contact only each other, and a seed that names only them.
+    let (directory, ports) = (cluster.path("colluders"), [(); 8].map(|()| reserve_port()));
+    let addresses = ports
+        .each_ref()
+        .map(|port| port.local_addr().unwrap().to_string());
+    let mut network = gust_wire::Network::read_file(&cluster.path("network.toml")).unwrap();
+    let mut separate = network.clone();
+    separate.bootstrap = vec![addresses[0].parse().unwrap()];
+    separate
+        .write_file(&directory.join("network.toml"))
+        .unwrap();
+    std::fs::copy(
+        cluster.path("cluster-authority.key"),
+        directory.join("authority.key"),
+    )
+    .unwrap();
+    let colluders: Vec<_> = (ports.iter().enumerate())
+        .map(|(index, port)| start_relay(&directory, &format!("colluder-{index}"), port))
+        .collect();
+    wait_for_rosters(&colluders);
+    let seed = crate::first_contact::serve_responses(move || addresses.join("\n"));
+    network.seeds = vec![seed.parse().unwrap()];
+    network.write_file(&cluster.path("client.toml")).unwrap();
+    let output = cluster.run(&["status", &cluster.channel, "--network", "client.toml"]);
+    assert!(assert_success(output).contains("revocation floor"));
+}

@@ -211,6 +211,12 @@ impl Homes {
         self.remove_links(now, |home| home.relay.id() == relay, outbox);
     }
 
+    /// Closes the links that the last walk did not need, so that their receipts no longer count.
+    pub fn close_surplus_links(&mut self, now: Instant, outbox: &mut Outbox) {
+        let needed = self.needed.clone();
+        self.remove_links(now, |home| !needed.contains(&home.relay.id()), outbox);
+    }
+
     pub fn close_links(&mut self, now: Instant, outbox: &mut Outbox) {
         self.remove_links(now, |_| true, outbox);
         for attempt in self.dialer.take_attempts(|_| true) {

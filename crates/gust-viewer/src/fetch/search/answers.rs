@@ -60,6 +60,17 @@ impl<'a> Answers<'a> {
         holders.any(|holder| holder.origin == Origin::Bootstrap && holder.is_searching())
     }
 
+    /// Returns whether the order and the records of a wide search or a recording may decide that
+    /// something is absent: each introducer has answered or failed, and fewer are busy than have answered.
+    pub fn is_order_confirmed(self) -> bool {
+        let introducers = (self.holders.iter()).filter(|holder| holder.origin == Origin::Bootstrap);
+        let answered = introducers.clone().filter(|holder| holder.has_named_order);
+        let mut unanswered = introducers.filter(|holder| !holder.has_named_order);
+        let busy = unanswered.clone().filter(|holder| holder.busy.is_some());
+        busy.count() < answered.count()
+            && !unanswered.any(|holder| holder.is_awaiting_relays && !holder.is_polled)
+    }
+
     /// Returns how many homes have answered or failed.
     pub fn count_settled_homes(self) -> usize {
         self.iter_homes()
@@ -104,7 +115,9 @@ impl<'a> Answers<'a> {
             .flatten()
             .filter(|home| home.is_synchronized())
             .count();
-        answered_count > 0 && self.iter_homes().count() - answered_count < SAVED_DOMAIN_COUNT
+        self.is_order_confirmed()
+            && answered_count > 0
+            && self.iter_homes().count() - answered_count < SAVED_DOMAIN_COUNT
     }
 
     /// Returns whether a home has answered while it was catching up after a start.

@@ -29,6 +29,7 @@ pub struct Holder {
     pub(super) origin: Origin,
     pub(super) state: HolderState,
     pub(super) is_awaiting_relays: bool,
+    pub(super) has_named_order: bool,
     /// The pending query only repeats an earlier one, so the search does not wait for it.
     pub(super) is_polled: bool,
     /// Repeated queries since the search last started.
@@ -134,6 +135,7 @@ impl Holder {
             origin,
             state: HolderState::Failed,
             is_awaiting_relays: false,
+            has_named_order: false,
             is_polled: false,
             poll_count: 0,
             has_reconnected: false,

@@ -14,8 +14,8 @@ use gust_log::{
 };
 use gust_wire::{
     ArchiveMessage, CloseReason, ConnectionId, Contact, ControlMessage, Input, Instant,
-    LISTING_WATCH_DURATION, MAX_RELAYS_PER_MESSAGE, MIN_SEARCH_WIDTH, Message, Outbox, RetryBudget,
-    SegmentId, SessionMessage, StorageOrder, compute_search_width,
+    LISTING_WATCH_DURATION, MAX_CONTACT_COUNT, MAX_RELAYS_PER_MESSAGE, MIN_SEARCH_WIDTH, Message,
+    Outbox, RetryBudget, SegmentId, SessionMessage, StorageOrder, compute_search_width,
 };
 
 use self::answers::{Answers, WIDE_SEARCH_DEPTH};
@@ -141,9 +141,7 @@ impl Search {
     /// Contacts the relays that the search now includes, and continues their listings.
     pub fn send_requests(&mut self, now: Instant, outbox: &mut Outbox) {
         self.update_width(now, outbox);
-        let is_bootstrap =
-            |holder: &&Holder| holder.origin == Origin::Bootstrap && holder.is_usable();
-        while self.holders.iter().filter(is_bootstrap).count() < self.width
+        while self.needs_introducer(now)
             && let Some(contact) = self.unused_bootstrap.pop()
         {
             self.add_holder(now, outbox, Holder::new(contact, Origin::Bootstrap));
@@ -380,7 +378,7 @@ impl Search {
             Message::Session(SessionMessage::Relays { relays, .. })
                 if holder.is_awaiting_relays =>
             {
-                holder.is_awaiting_relays = false;
+                (holder.is_awaiting_relays, holder.has_named_order) = (false, true);
                 self.order.add_relays(relays)?;
             }
             Message::Control(ControlMessage::Channel { records, .. }) => {
@@ -448,6 +446,18 @@ impl Search {
             && self.redials.try_acquire(now)
     }
 
+    /// The first contacts may all come from one seed or cache, and collude. They suffice to start
+    /// playback, but absence and a recording need those of every source.
+    fn needs_introducer(&self, now: Instant) -> bool {
+        let introducers = (self.holders.iter()).filter(|holder| holder.origin == Origin::Bootstrap);
+        let usable = introducers.clone().filter(|holder| holder.is_usable());
+        let expected = introducers.clone().filter(|holder| !holder.is_silent(now));
+        usable.count() < self.width
+            || (self.is_wide || self.config.mode != FetchMode::Playback)
+                && expected.count() < MAX_CONTACT_COUNT
+                && introducers.count() < MAX_RELAYS_PER_MESSAGE
+    }
+
     fn update_width(&mut self, now: Instant, outbox: &mut Outbox) {
         // Refused connections settle a search before any time has passed.
         let width = match self.is_wide && self.is_settled() {
@@ -512,6 +522,13 @@ impl Search {
         };
         match self.holders.iter_mut().find(is_same) {
             Some(known) if known.origin == Origin::Pointer => known.origin = holder.origin,
+            Some(known) if known.origin != holder.origin && holder.origin == Origin::Bootstrap => {
+                // Colluders must not keep an introducer from being asked by naming it.
+                known.origin = Origin::Bootstrap;
+                if known.is_usable() && known.proxy.is_none() {
+                    known.request_order(now, outbox, self.config.channel, WIDE_SEARCH_DEPTH);
+                }
+            }
             Some(_) => {}
             None => {
                 self.holders.push(holder);

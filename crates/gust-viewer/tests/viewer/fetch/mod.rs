@@ -3,6 +3,7 @@
 mod forks;
 mod fragments;
 mod latency;
+mod lookup;
 mod model;
 mod network;
 mod overload;

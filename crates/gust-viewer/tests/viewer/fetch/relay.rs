@@ -28,6 +28,10 @@ pub enum Behaviour {
     },
     /// Reports an empty storage order.
     ConcealOrder,
+    /// Names only the relays from `first_rank` on.
+    Lure {
+        first_rank: usize,
+    },
     /// Says every second that it is busy, and answers `Get` after `delay_ms`.
     Busy {
         delay_ms: u64,
@@ -100,6 +104,10 @@ impl ModelRelay {
                     0
                 } else {
                     count
+                };
+                let order = match self.behaviour {
+                    Behaviour::Lure { first_rank } => &order[first_rank..],
+                    _ => order,
                 };
                 let relays = order.iter().take(count.into()).cloned().collect();
                 vec![

@@ -60,7 +60,7 @@ pub async fn run_watch(args: WatchArgs) -> anyhow::Result<()> {
     if let Some(address) = &args.web {
         return serve_player(address, &args.viewer).await;
     }
-    let (link, mut config) = args.viewer.resolve_config().await?;
+    let (link, mut config) = args.viewer.resolve_playback_config().await?;
     let mut shutdown = ShutdownSignal::new()?;
     let mut reporter = Reporter::new(args.events.as_deref(), config.is_pinned)?;
     let mut output = match (&args.output, &args.hls) {
