@@ -23,8 +23,11 @@ pub trait Field: Serialize + DeserializeOwned {
 }
 
 /// The encoded values of a record's added fields, by field number.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
-pub struct AddedFields(BTreeMap<u8, EncodedValue>);
+///
+/// They are held as one postcard encoding of `(number, value)` after another, in ascending order,
+/// because a map would take 15 times the bytes that a peer needs to send it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct AddedFields(Box<[u8]>);
 
 /// The postcard encoding of a value. Text formats write it in hexadecimal.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -33,9 +36,10 @@ pub(crate) struct EncodedValue(Box<[u8]>);
 impl AddedFields {
     /// Adds or replaces `field`.
     #[must_use]
-    pub fn with_field<F: Field>(mut self, field: &F) -> Self {
-        self.0.insert(F::NUMBER, EncodedValue::encode(field));
-        self
+    pub fn with_field<F: Field>(self, field: &F) -> Self {
+        let mut fields = self.to_map();
+        fields.insert(F::NUMBER, EncodedValue::encode(field));
+        Self::from_map(&fields)
     }
 
     /// Returns whether there are no fields.
@@ -44,13 +48,42 @@ impl AddedFields {
     }
 
     pub(crate) fn get_field<F: Field>(&self) -> Result<Option<F>, Rejection> {
-        let decode = |value: &EncodedValue| postcard::from_bytes_exact(&value.0);
-        (self.0.get(&F::NUMBER).map(decode).transpose())
-            .map_err(|_| Rejection::Malformed("an added field does not decode"))
+        let field = self.iter_fields().find(|&(number, _)| number == F::NUMBER);
+        (field
+            .map(|(_, value)| postcard::from_bytes_exact(value))
+            .transpose())
+        .map_err(|_| Rejection::Malformed("an added field does not decode"))
     }
 
     pub(crate) fn is_subset_of(&self, numbers: &[u8]) -> bool {
-        self.0.keys().all(|number| numbers.contains(number))
+        self.iter_fields()
+            .all(|(number, _)| numbers.contains(&number))
+    }
+
+    fn from_map(fields: &BTreeMap<u8, EncodedValue>) -> Self {
+        let encodings = fields.iter().map(|field| EncodedValue::encode(&field).0);
+        Self(encodings.collect::<Vec<_>>().concat().into())
+    }
+
+    fn to_map(&self) -> BTreeMap<u8, EncodedValue> {
+        self.iter_fields()
+            .map(|(number, value)| (number, EncodedValue(value.into())))
+            .collect()
+    }
+
+    fn iter_fields(&self) -> impl Iterator<Item = (u8, &[u8])> {
+        let mut rest: &[u8] = &self.0;
+        std::iter::from_fn(move || {
+            let field;
+            (field, rest) = postcard::take_from_bytes(rest).ok()?;
+            Some(field)
+        })
+    }
+}
+
+impl Serialize for AddedFields {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.to_map().serialize(serializer)
     }
 }
 
@@ -70,7 +103,7 @@ impl<'de> Deserialize<'de> for AddedFields {
                 "the added fields take {length} bytes; the limit is {MAX_ADDED_FIELDS_LENGTH}"
             )));
         }
-        Ok(Self(fields))
+        Ok(Self::from_map(&fields))
     }
 }
 

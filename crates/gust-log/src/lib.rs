@@ -21,6 +21,7 @@ mod notice;
 mod part;
 mod placement;
 mod profile;
+mod publisher_proof;
 mod rejection;
 mod rendition;
 mod session_key;
@@ -56,6 +57,7 @@ pub use placement::{
     compute_sample_rank, compute_storage_order, count_domains,
 };
 pub use profile::{ChannelProfile, MAX_NAME_LENGTH, MAX_TITLE_LENGTH, ProfileError};
+pub use publisher_proof::PublisherProof;
 pub use rejection::Rejection;
 pub use rendition::{MAX_RENDITION_COUNT, RenditionChunk, RenditionSet};
 pub use session_key::{IDENTITY_SERIAL, SessionKey, delegate_key};

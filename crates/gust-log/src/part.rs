@@ -48,6 +48,11 @@ impl Payload {
         &self.0.bytes
     }
 
+    /// Returns whether a clone of this payload exists.
+    pub fn is_shared(&self) -> bool {
+        Arc::strong_count(&self.0) > 1
+    }
+
     pub(crate) fn with_slices(bytes: Bytes, slices: Slices) -> Self {
         let payload = Self::new(bytes);
         payload.0.slices.get_or_init(|| slices);

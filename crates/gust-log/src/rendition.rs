@@ -76,8 +76,9 @@ impl RenditionSet {
     }
 
     /// Adds the indices from `count` on, so that each subset of a stream has one encoding.
-    fn fill_beyond(self, count: usize) -> Self {
-        Self(self.0 | (u32::MAX << count) as u8)
+    #[must_use]
+    pub fn fill_beyond(self, count: usize) -> Self {
+        Self(self.0 | (u32::MAX << count.min(MAX_RENDITION_COUNT)) as u8)
     }
 }
 
@@ -227,10 +228,7 @@ impl Part {
         let Some(slices) = self.header.get_slices() else {
             return Some(self.clone());
         };
-        let (held, set) = (
-            self.renditions(),
-            renditions.fill_beyond(slices.0.len().min(MAX_RENDITION_COUNT)),
-        );
+        let (held, set) = (self.renditions(), renditions.fill_beyond(slices.0.len()));
         if held == set {
             return Some(self.clone());
         }

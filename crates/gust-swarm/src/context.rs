@@ -7,6 +7,7 @@ use crate::Budgets;
 use crate::archive::{Archive, ArchiveContext, ArchiveSettings, Recovered};
 use crate::control::{ControlConfig, ControlPlane, RecordSet};
 use crate::links::Links;
+use crate::publisher_keys::PublisherKeys;
 use crate::witness::Environment;
 use crate::{ChannelPolicy, RelaySettings, RelayStats};
 
@@ -18,6 +19,7 @@ pub(crate) struct Context {
     pub control: ControlPlane,
     pub archive: Archive,
     pub links: Links,
+    pub publisher_keys: PublisherKeys,
     pub budgets: Budgets,
     pub stats: RelayStats,
     pub rng: fastrand::Rng,
@@ -68,6 +70,7 @@ impl Context {
             ),
             archive,
             links: Links::default(),
+            publisher_keys: PublisherKeys::default(),
             budgets: Budgets::default(),
             stats: RelayStats::default(),
             rng,

@@ -11,6 +11,7 @@ mod context;
 mod dial_budget;
 mod links;
 mod live;
+mod publisher_keys;
 mod recent_set;
 mod relay;
 mod settings;

@@ -296,7 +296,8 @@ impl Links {
         link.channels
     }
 
-    /// Probes silent links and closes unused ones. Returns those that have timed out.
+    /// Probes silent links, and returns the connections to close: those that have timed out, and
+    /// unused ones, which stop being links here so that their relays are not suspected.
     pub fn check_liveness(
         &mut self,
         now: Instant,
@@ -309,7 +310,7 @@ impl Links {
         let mut timed_out = Vec::new();
         self.links.retain(|&connection, link| {
             if link.channels.is_empty() && now - link.used_at >= UNUSED_TIMEOUT {
-                outbox.close(connection);
+                timed_out.push(connection);
                 self.connections.remove(&link.relay);
                 self.dial_budget.end_dial(link.relay);
                 return false;

@@ -28,6 +28,8 @@ pub struct RelaySettings {
     pub bandwidth_mbit: u32,
     /// Limit on the payload bytes that live delivery holds in memory.
     pub cache_bytes: u64,
+    /// The memory that the relay may use, from which the limits of its tables follow.
+    pub memory_bytes: u64,
     /// How long a stored segment stays fetchable.
     pub retention: Duration,
     /// The channels that the operator carries.
@@ -49,6 +51,7 @@ impl RelaySettings {
         Self {
             bandwidth_mbit: advertisement.certificate.weight_mbit,
             cache_bytes: Self::compute_default_cache_bytes(advertisement.certificate.weight_mbit),
+            memory_bytes: 1 << 30,
             key,
             advertisement,
             network,

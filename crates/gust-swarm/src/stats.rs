@@ -17,6 +17,8 @@ pub struct RelayStats {
     pub connection_count: usize,
     /// Channels whose headers or parts the relay receives.
     pub channel_count: usize,
+    /// Channels for which the relay holds a subscription or a feed.
+    pub channel_entry_count: usize,
     /// Viewer subscriptions that receive payloads.
     pub viewer_count: usize,
     /// Relay subscriptions that receive payloads.

@@ -4,7 +4,7 @@
 use gust_log::Rejection;
 use postcard::DeserializerError;
 
-use crate::{Message, MessageType};
+use crate::{ArchiveMessage, LiveMessage, Message, MessageType, ShardMessage};
 
 /// Length of the prefix that holds the body length.
 pub const FRAME_PREFIX_LENGTH: usize = 4;
@@ -51,6 +51,22 @@ pub fn measure_frame(message: &Message) -> usize {
         + postcard::serialized_size(message)
             .expect("messages contain only types that postcard encodes")
             .max(CODE_LENGTH)
+}
+
+/// Returns about how much memory the decoded `message` holds. Media takes its length, but the
+/// elements of a list decode to several times theirs.
+pub fn estimate_memory(message: &Message) -> usize {
+    /// A longer frame without media has a list.
+    const MAX_SCALAR_LENGTH: usize = 1024;
+    const LIST_FACTOR: usize = 4;
+    let length = measure_frame(message);
+    match message {
+        Message::Live(LiveMessage::Part(_))
+        | Message::Archive(ArchiveMessage::Store { .. } | ArchiveMessage::Data { .. })
+        | Message::Shard(ShardMessage::Put(_) | ShardMessage::Data { .. }) => length,
+        _ if length > MAX_SCALAR_LENGTH => length * LIST_FACTOR,
+        _ => length,
+    }
 }
 
 /// Returns the length, prefix included, of the frame that starts `buffer`, or `None` if the

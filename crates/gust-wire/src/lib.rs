@@ -29,7 +29,7 @@ pub use discovery::{
     MIN_SEARCH_WIDTH, SEARCH_STEP_DURATION, StorageOrder, compute_search_width, merge_relays,
 };
 pub use frame::{
-    FRAME_PREFIX_LENGTH, FrameError, MAX_FRAME_LENGTH, decode_frame, encode_frame,
+    FRAME_PREFIX_LENGTH, FrameError, MAX_FRAME_LENGTH, decode_frame, encode_frame, estimate_memory,
     get_frame_length, measure_frame,
 };
 pub use introduction::{

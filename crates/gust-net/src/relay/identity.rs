@@ -87,6 +87,7 @@ impl RelayIdentity {
         let settings = RelaySettings {
             bandwidth_mbit: limits.bandwidth_mbit,
             cache_bytes: limits.cache_bytes,
+            memory_bytes: limits.memory_bytes,
             channel_policy: ChannelPolicy {
                 allowed: config.channels.allow.clone(),
                 blocked: config.channels.block.clone(),

@@ -28,6 +28,7 @@ pub(super) struct Limits {
     pub bandwidth_mbit: u32,
     is_bandwidth_capped: bool,
     pub disk_bytes: u64,
+    pub memory_bytes: u64,
     pub cache_bytes: u64,
     buffered_bytes: usize,
     pub connection_count: usize,
@@ -48,6 +49,7 @@ impl Limits {
             bandwidth_mbit,
             is_bandwidth_capped: config.bandwidth_mbit.is_some(),
             disk_bytes: convert_mb(config.disk_mb),
+            memory_bytes,
             cache_bytes: (config.cache_mb).map_or(default_cache_bytes.min(share), convert_mb),
             buffered_bytes: share as usize,
             connection_count: (config.connections.get())

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use gust_wire::{
     ArchiveMessage, CloseReason, ConnectionId, Input, Instant, LiveMessage, Message,
-    SessionMessage, measure_frame,
+    SessionMessage, estimate_memory,
 };
 use rustc_hash::FxHashMap;
 
@@ -82,7 +82,7 @@ impl InputQueue {
         *count += 1;
         let item = Item {
             connection,
-            cost: measure_frame(&message) + MESSAGE_OVERHEAD,
+            cost: estimate_memory(&message) + MESSAGE_OVERHEAD,
             content: Ok((message, lane)),
             arrival: now,
         };

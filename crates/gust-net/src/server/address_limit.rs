@@ -1,40 +1,65 @@
 //! Limits the connections from one source address.
 
-use std::collections::HashMap;
-use std::collections::hash_map::Entry;
+use std::collections::{BTreeSet, HashMap};
 use std::net::{IpAddr, Ipv6Addr};
+
+use gust_wire::ConnectionId;
 
 /// One subscriber usually holds a whole IPv6 /64.
 const IPV6_PREFIX_MASK: Ipv6Addr = Ipv6Addr::from_bits(u128::MAX << 64);
+
+/// An address keeps this many connections at the server's limit: those of a relay, or of a household.
+const RESERVED_CONNECTION_COUNT: usize = 16;
 
 /// Counts connections by IPv4 address or IPv6 /64. Loopback is exempt.
 #[derive(Default)]
 pub(super) struct AddressLimiter {
     /// Peers choose the keys, so this map keeps the default collision-resistant hasher.
-    counts: HashMap<IpAddr, usize>,
+    connections: HashMap<IpAddr, BTreeSet<ConnectionId>>,
+    /// The addresses above [`RESERVED_CONNECTION_COUNT`], by their number of connections.
+    largest_holders: BTreeSet<(usize, IpAddr)>,
 }
 
 impl AddressLimiter {
-    /// Counts a connection from `address`, unless that would exceed `limit`.
-    pub fn try_acquire(&mut self, address: IpAddr, limit: usize) -> bool {
-        let Some(key) = derive_key(address) else {
-            return true;
-        };
-        let count = self.counts.entry(key).or_default();
-        let is_permitted = *count < limit.max(1);
-        *count += usize::from(is_permitted);
-        is_permitted
+    /// Counts connection `id` from `address`, unless that would exceed `limit`.
+    pub fn try_acquire(&mut self, address: IpAddr, id: ConnectionId, limit: usize) -> bool {
+        self.update_connections(address, |ids| ids.len() < limit.max(1) && ids.insert(id))
+            .unwrap_or(true)
     }
 
-    pub fn release(&mut self, address: IpAddr) {
-        if let Some(Entry::Occupied(mut count)) =
-            derive_key(address).map(|key| self.counts.entry(key))
-        {
-            *count.get_mut() -= 1;
-            if *count.get() == 0 {
-                count.remove();
-            }
+    pub fn release(&mut self, address: IpAddr, id: ConnectionId) {
+        self.update_connections(address, |ids| ids.remove(&id));
+    }
+
+    /// Returns whether some address would give up a connection for one that has none.
+    pub fn has_surplus(&self) -> bool {
+        !self.largest_holders.is_empty()
+    }
+
+    /// Releases and returns the newest connection of the address that has the most, if it still has
+    /// more than `address` afterwards.
+    pub fn release_surplus(&mut self, address: IpAddr) -> Option<ConnectionId> {
+        let own_ids = derive_key(address).and_then(|key| self.connections.get(&key));
+        let &(_, holder) = (self.largest_holders.last())
+            .filter(|(count, _)| *count > own_ids.map_or(0, BTreeSet::len) + 1)?;
+        self.update_connections(holder, BTreeSet::pop_last)?
+    }
+
+    fn update_connections<T>(
+        &mut self,
+        address: IpAddr,
+        update: impl FnOnce(&mut BTreeSet<ConnectionId>) -> T,
+    ) -> Option<T> {
+        let key = derive_key(address)?;
+        let ids = self.connections.entry(key).or_default();
+        self.largest_holders.remove(&(ids.len(), key));
+        let result = update(ids);
+        if ids.len() > RESERVED_CONNECTION_COUNT {
+            self.largest_holders.insert((ids.len(), key));
+        } else if ids.is_empty() {
+            self.connections.remove(&key);
         }
+        Some(result)
     }
 }
 
@@ -53,7 +78,7 @@ mod tests {
     #[test]
     fn limit_applies_per_ipv4_address_and_ipv6_prefix() {
         let mut limiter = AddressLimiter::default();
-        for (address, expected) in [
+        for (id, (address, expected)) in (0..).map(ConnectionId).zip([
             ("192.0.2.1", true),
             ("::ffff:192.0.2.1", false),
             ("192.0.2.2", true),
@@ -62,14 +87,14 @@ mod tests {
             ("2001:db8:0:1::1", true),
             ("127.0.0.1", true),
             ("::ffff:127.0.0.1", true),
-        ] {
+        ]) {
             assert_eq!(
-                limiter.try_acquire(address.parse().unwrap(), 1),
+                limiter.try_acquire(address.parse().unwrap(), id, 1),
                 expected,
                 "{address}"
             );
         }
-        limiter.release("2001:db8::1".parse().unwrap());
-        assert!(limiter.try_acquire("2001:db8::2".parse().unwrap(), 1));
+        limiter.release("2001:db8::1".parse().unwrap(), ConnectionId(3));
+        assert!(limiter.try_acquire("2001:db8::2".parse().unwrap(), ConnectionId(8), 1));
     }
 }

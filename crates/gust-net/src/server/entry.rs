@@ -20,6 +20,8 @@ pub(super) struct Entry {
     pub connection: Box<Connection>,
     /// When the handshake or the close times out.
     pub deadline: Option<Instant>,
+    /// When the live media that waits behind a blocked socket is next checked for its age.
+    pub media_check_at: Option<Instant>,
     pub read_state: ReadState,
     pub peer_kind: PeerKind,
     /// Whether the latest read was a newcomer's.
@@ -75,6 +77,7 @@ impl Entry {
             stream: None,
             connection,
             deadline: None,
+            media_check_at: None,
             read_state,
             peer_kind,
             is_newcomer: !is_dialled,

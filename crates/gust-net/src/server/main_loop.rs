@@ -1,7 +1,7 @@
 //! The thread that owns the node: accepts connections, feeds it inputs and routes its commands.
 
 use std::io;
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv4Addr};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
@@ -25,6 +25,8 @@ use crate::transport::{Connection, OutgoingFrame, TransportError, tls};
 
 /// Shortest interval between samples of the CPU load.
 const LOAD_SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
+/// Connections beyond `max_connections` that wait for their handshake, in order to displace another.
+const MAX_EXCESS_CONNECTION_COUNT: usize = 32;
 
 /// What other threads ask of the main loop.
 pub(super) enum Request<N> {
@@ -46,6 +48,8 @@ pub(super) struct MainLoop<N> {
     routes: FxHashMap<ConnectionId, Route>,
     /// The connections whose IDs the node holds, and for which it expects inputs.
     node_connections: FxHashSet<ConnectionId>,
+    /// The connections that must displace another once their handshake has finished.
+    excess_connections: FxHashSet<ConnectionId>,
     inputs: InputQueue,
     address_limiter: AddressLimiter,
     pool: WorkerPool,
@@ -99,6 +103,7 @@ impl<N: ServedNode> MainLoop<N> {
             load_sampled_at: Instant::now(),
             routes: FxHashMap::default(),
             node_connections: FxHashSet::default(),
+            excess_connections: FxHashSet::default(),
             inputs: InputQueue::default(),
             address_limiter: AddressLimiter::default(),
             pool: WorkerPool::new(worker, waker, &options),
@@ -274,21 +279,39 @@ impl<N: ServedNode> MainLoop<N> {
 
     /// Assigns `incoming` to a worker, or returns the reason for refusing it.
     fn admit_connection(&mut self, incoming: &Incoming) -> Result<ConnectionId, &'static str> {
-        if self.routes.len() >= self.options.limits.max_connections {
+        // The address of a proxy's client is known only after the handshake.
+        let max_count = self.options.limits.max_connections;
+        let is_full = self.routes.len() >= max_count;
+        let is_excess =
+            is_full && incoming.address.is_loopback() && self.address_limiter.has_surplus();
+        if self.routes.len() >= max_count.saturating_add(MAX_EXCESS_CONNECTION_COUNT)
+            || is_full && !is_excess && !self.displace_connection(incoming.address)
+        {
             return Err("max_connections");
         }
         let connection = incoming
             .create_connection()
             .map_err(|error| error.as_label())?;
         let limit = self.options.limits.max_connections_per_address;
-        if !self.address_limiter.try_acquire(incoming.address, limit) {
+        let id = ConnectionId(2 * self.accepted_count + 1);
+        if !self
+            .address_limiter
+            .try_acquire(incoming.address, id, limit)
+        {
             return Err("max_connections_per_address");
         }
-        let id = ConnectionId(2 * self.accepted_count + 1);
         self.accepted_count += 1;
         let worker = self.pool.assign_connection();
         self.add_route(id, worker, Origin::Accepted(incoming.address), connection);
+        self.excess_connections.extend(is_excess.then_some(id));
         Ok(id)
+    }
+
+    /// Closes a connection of an address that has more than `address`, and returns whether it did.
+    fn displace_connection(&mut self, address: IpAddr) -> bool {
+        let id = self.address_limiter.release_surplus(address);
+        id.inspect(|&id| self.route_to_worker(id, WorkerCommand::Displace(id)))
+            .is_some()
     }
 
     fn record_refusal(&self, address: IpAddr, reason: &'static str) {
@@ -397,6 +420,11 @@ impl<N: ServedNode> MainLoop<N> {
         forwarded_for: Option<IpAddr>,
     ) {
         self.metrics.handshakes.add(1);
+        let address = forwarded_for.unwrap_or(Ipv4Addr::LOCALHOST.into());
+        if self.excess_connections.remove(&connection) && !self.displace_connection(address) {
+            self.record_refusal(address, "max_connections");
+            return self.route_to_worker(connection, WorkerCommand::Displace(connection));
+        }
         let Some(route) = self.routes.get_mut(&connection) else {
             return;
         };
@@ -407,7 +435,10 @@ impl<N: ServedNode> MainLoop<N> {
                 // Only a proxy on this host is trusted to report the client's address.
                 if let Some(client_address) = forwarded_for.filter(|_| address.is_loopback()) {
                     let limit = self.options.limits.max_connections_per_address;
-                    if !self.address_limiter.try_acquire(client_address, limit) {
+                    if !self
+                        .address_limiter
+                        .try_acquire(client_address, connection, limit)
+                    {
                         self.record_refusal(client_address, "max_connections_per_address");
                         return self.route_to_worker(connection, WorkerCommand::Close(connection));
                     }
@@ -430,7 +461,8 @@ impl<N: ServedNode> MainLoop<N> {
         self.metrics.closed_connections.increment(error.as_label());
         match route.origin {
             Origin::Accepted(address) => {
-                self.address_limiter.release(address);
+                self.address_limiter.release(address, id);
+                self.excess_connections.remove(&id);
                 error.log_closure(&address);
             }
             Origin::Dialled { address, .. } => error.log_closure(&address),

@@ -47,6 +47,8 @@ const CLIENT_MESSAGE_RATE: u32 = 2_000;
 const RELAY_MESSAGE_RATE: u32 = 20_000;
 /// Eviction frees memory down to this share of the budget, which amortizes its scan.
 const EVICTION_TARGET_PERCENT: usize = 75;
+/// Queued parts outlive the node's cache, so those of a peer that does not read are checked this often.
+const MEDIA_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 /// What the main loop asks of a worker.
 pub(super) enum WorkerCommand {
@@ -61,6 +63,8 @@ pub(super) enum WorkerCommand {
     Promote(ConnectionId),
     /// Delivers what is queued, then closes.
     Close(ConnectionId),
+    /// Closes at once, to make room for another connection.
+    Displace(ConnectionId),
 }
 
 /// What a worker reports about a connection. `Removed` is always its last event.
@@ -238,7 +242,13 @@ impl Worker {
             let Some(entry) = self.entries.get_mut(slot) else {
                 continue;
             };
-            if entry.deadline == Some(time) && self.health.is_late(clock) {
+            if entry.media_check_at == Some(time) {
+                entry.media_check_at = None;
+                if entry.connection.drop_stale_media() {
+                    self.events.push((entry.id, WorkerEvent::Overflowed));
+                }
+                self.finish_update(slot, Ok(()));
+            } else if entry.deadline == Some(time) && self.health.is_late(clock) {
                 // This thread was not running, so the peer may have answered in time.
                 entry.deadline = None;
                 self.set_deadline(slot, self.health.late_until() - clock);
@@ -273,6 +283,9 @@ impl Worker {
                 Ok(())
             }),
             WorkerCommand::Close(id) => self.update_entry(id, Self::begin_close),
+            WorkerCommand::Displace(id) => {
+                self.update_entry(id, |_, _| Err(TransportError::Displaced))
+            }
         }
     }
 
@@ -298,7 +311,7 @@ impl Worker {
             ReadState::Accepted | ReadState::AwaitingHandshake(_) => ReadState::Accepted,
             _ => ReadState::Idle,
         };
-        entry.write_queue = None;
+        (entry.write_queue, entry.media_check_at) = (None, None);
         let (id, deadline, stream) = (entry.id, entry.deadline, entry.stream.take());
         let slot = self.entries.insert(entry);
         self.slots.insert(id, slot);
@@ -326,6 +339,15 @@ impl Worker {
         }
         let entry = &mut self.entries[slot];
         self.run_queues.schedule_write(slot, entry);
+        let has_queued = |priority| entry.connection.has_queued(priority);
+        if !entry.is_writable
+            && entry.media_check_at.is_none()
+            && (has_queued(Priority::Relay) || has_queued(Priority::Viewer))
+        {
+            let time = Instant::now() + MEDIA_CHECK_INTERVAL;
+            entry.media_check_at = Some(time);
+            self.timers.push(Reverse((time, slot)));
+        }
         let held_bytes = entry.connection.count_exclusive_bytes();
         self.memory
             .update_charge(&mut entry.memory_charge, held_bytes);

@@ -155,9 +155,9 @@ impl Connection {
         if let Some(range) = frame.get_cancelled_parts() {
             self.queue.remove_parts(range, OutgoingFrame::get_part);
         }
-        let length = frame.len();
+        let (length, is_shared) = (frame.len(), frame.is_shared());
         self.queue
-            .push(read_monotonic_clock(), frame, length, priority)
+            .push_frame(read_monotonic_clock(), frame, length, priority, is_shared)
     }
 
     /// Returns whether a frame of `priority` is queued.

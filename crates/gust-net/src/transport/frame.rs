@@ -52,6 +52,16 @@ impl OutgoingFrame {
         }
     }
 
+    /// Returns whether the frame is a broadcast, or a live part that the node's cache holds too.
+    pub fn is_shared(&self) -> bool {
+        match self {
+            Self::Encoded(_) => true,
+            Self::Deferred { message, .. } => {
+                matches!(&**message, Message::Live(LiveMessage::Part(part)) if part.payload.is_shared())
+            }
+        }
+    }
+
     pub fn to_bytes(&self) -> Cow<'_, [u8]> {
         match self {
             Self::Encoded(frame) => Cow::Borrowed(&frame.bytes),

@@ -84,6 +84,9 @@ pub enum TransportError {
     /// The server's memory budget was spent, and this connection had held the most for longest.
     #[error("the server's memory budget is spent")]
     MemoryBudgetExceeded,
+    /// The server was at its connection limit, and this peer's address had the most connections.
+    #[error("the connection made room for an address that had fewer")]
+    Displaced,
 }
 
 impl From<rustls::Error> for TransportError {
@@ -140,6 +143,7 @@ impl TransportError {
             Self::Frame(_) | Self::OversizedMessage(_) => "invalid_frame",
             Self::ControlQueueFull => "control_queue_full",
             Self::MemoryBudgetExceeded => "queue_budget_exceeded",
+            Self::Displaced => "displaced",
             Self::Busy { .. } => "peer_busy",
             Self::HandshakeBacklog => "handshake_backlog",
         }

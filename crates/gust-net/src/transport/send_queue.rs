@@ -72,15 +72,30 @@ impl<F> SendQueue<F> {
         length: usize,
         priority: Priority,
     ) -> Result<PushOutcome, TransportError> {
+        self.push_frame(now, frame, length, priority, true)
+    }
+
+    /// Like [`Self::push`]. Live media that `is_shared` is left out of the exclusive bytes.
+    pub(super) fn push_frame(
+        &mut self,
+        now: Instant,
+        frame: F,
+        length: usize,
+        priority: Priority,
+        is_shared: bool,
+    ) -> Result<PushOutcome, TransportError> {
         if length > MAX_FRAME_LENGTH {
             return Err(TransportError::OversizedMessage(length));
         }
         let queue = &mut self.queues[priority as usize];
         let cost = length + FRAME_OVERHEAD;
+        let is_exclusive = !is_shared || get_delay_limit(priority).is_none();
         queue.byte_count += cost;
+        queue.exclusive_bytes += cost * usize::from(is_exclusive);
         queue.entries.push_back(Entry {
             frame,
             cost,
+            is_exclusive,
             queued_at: now,
             popped_bytes_at_push: queue.popped_bytes,
         });
@@ -121,6 +136,7 @@ impl<F> SendQueue<F> {
             queue.entries.retain(|entry| {
                 let is_removed = get_part(&entry.frame).is_some_and(|part| range.contains(&part));
                 queue.byte_count -= entry.cost * usize::from(is_removed);
+                queue.exclusive_bytes -= entry.cost * usize::from(is_removed && entry.is_exclusive);
                 !is_removed
             });
         }
@@ -138,22 +154,23 @@ impl<F> SendQueue<F> {
         self.queues[priority as usize].entries.len()
     }
 
-    /// Returns the queued bytes that no other connection shares. Live media is shared.
+    /// Returns the queued bytes that no other connection shares.
     pub(super) fn count_exclusive_bytes(&self) -> usize {
-        self.queues[Priority::Control as usize].byte_count
-            + self.queues[Priority::Bulk as usize].byte_count
+        self.queues.iter().map(|queue| queue.exclusive_bytes).sum()
     }
 }
 
 struct FrameQueue<F> {
     entries: VecDeque<Entry<F>>,
     byte_count: usize,
+    exclusive_bytes: usize,
     popped_bytes: u64,
 }
 
 struct Entry<F> {
     frame: F,
     cost: usize,
+    is_exclusive: bool,
     queued_at: Instant,
     popped_bytes_at_push: u64,
 }
@@ -163,6 +180,7 @@ impl<F> FrameQueue<F> {
         Self {
             entries: VecDeque::new(),
             byte_count: 0,
+            exclusive_bytes: 0,
             popped_bytes: 0,
         }
     }
@@ -170,6 +188,7 @@ impl<F> FrameQueue<F> {
     fn pop(&mut self) -> Option<F> {
         let entry = self.entries.pop_front()?;
         self.byte_count -= entry.cost;
+        self.exclusive_bytes -= entry.cost * usize::from(entry.is_exclusive);
         self.popped_bytes += entry.cost as u64;
         if self.entries.is_empty() {
             self.entries.shrink_to(IDLE_CAPACITY);

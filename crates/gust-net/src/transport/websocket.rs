@@ -3,6 +3,8 @@
 //! One binary message holds one frame, length prefix included. Server messages are not masked, so
 //! browsers are served from the same shared buffers as native viewers.
 
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+
 use aws_lc_rs::digest;
 use data_encoding::BASE64;
 use gust_wire::PROTOCOL_NAME;
@@ -56,7 +58,7 @@ pub struct WebSocketDecoder {
     response: Vec<u8>,
     /// Only the latest ping is answered (RFC 6455 section 5.5.3), which bounds memory.
     ping_payload: Option<Vec<u8>>,
-    forwarded_for: Option<std::net::IpAddr>,
+    forwarded_for: Option<IpAddr>,
     is_upgraded: bool,
     /// Whether a fragmented message is incomplete.
     expects_continuation: bool,
@@ -111,7 +113,7 @@ impl WebSocketDecoder {
     }
 
     /// The last address in `X-Forwarded-For`: the one that the nearest proxy appended.
-    pub(super) fn forwarded_for(&self) -> Option<std::net::IpAddr> {
+    pub fn forwarded_for(&self) -> Option<IpAddr> {
         self.forwarded_for
     }
 
@@ -149,9 +151,7 @@ impl WebSocketDecoder {
                 ));
             }
         };
-        self.forwarded_for = list_header_values(&request, "x-forwarded-for")
-            .last()
-            .and_then(|address| address.parse().ok());
+        self.forwarded_for = parse_forwarded_for(&request);
         let response = build_upgrade_response(&request);
         self.is_upgraded = response.is_some();
         self.state = if self.is_upgraded {
@@ -271,6 +271,18 @@ fn build_refusal() -> Vec<u8> {
         body.len()
     )
     .into_bytes()
+}
+
+/// Returns the last entry of `X-Forwarded-For`. The client controls the bytes before it. Entries
+/// that are no address all count as the unspecified one, so that they share one cap.
+fn parse_forwarded_for(request: &httparse::Request<'_, '_>) -> Option<IpAddr> {
+    let mut headers = request.headers.iter();
+    let header = headers.rfind(|header| header.name.eq_ignore_ascii_case("x-forwarded-for"))?;
+    let entries = String::from_utf8_lossy(header.value);
+    let entry = entries.rsplit(',').next()?.trim();
+    let address = (entry.trim_matches(['[', ']']).parse())
+        .or_else(|_| entry.parse().map(|address: SocketAddr| address.ip()));
+    Some(address.unwrap_or(Ipv4Addr::UNSPECIFIED.into()))
 }
 
 /// Lists the comma-separated values of every header called `name`.

@@ -4,5 +4,6 @@ mod archive;
 mod operator;
 mod overload;
 mod probe;
+mod shared_limits;
 mod transport;
 mod websocket;

@@ -19,6 +19,8 @@ const MAX_WINDOW_BYTES: u64 = 8 << 20;
 const TARGET_DELAY: Duration = Duration::from_secs(1);
 /// A reader that acknowledges no segment for this long is disconnected.
 const READER_TIMEOUT: Duration = Duration::from_secs(60);
+/// The same for the readers in the last quarter of the shared limit, while others wait for it.
+const CONTENDED_READER_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Default)]
 pub(super) struct Readers {
@@ -233,6 +235,36 @@ impl Readers {
             has_requests
         });
         self.resume_starved(environment);
+        self.evict_silent_readers(environment);
+    }
+
+    /// Makes room for the starved readers. The newest silent readers give way, because on a full
+    /// uplink every reader is silent, and evicting the oldest would let no transfer finish.
+    fn evict_silent_readers(&mut self, environment: &mut Environment) {
+        if self.starved.is_empty() {
+            return;
+        }
+        let (now, budgets) = (environment.now.instant, &environment.budgets);
+        let mut silent_readers: Vec<(Instant, ConnectionId, u64)> = (self.connections.iter())
+            .filter_map(|(&connection, reader)| {
+                let started_at = reader.transfers.front()?.started_at;
+                (now >= budgets.extend_deadline(started_at + CONTENDED_READER_TIMEOUT))
+                    .then(|| (started_at, connection, reader.measure_transfers()))
+            })
+            .collect();
+        silent_readers.sort_unstable();
+        let mut silent_bytes: u64 = silent_readers.iter().map(|&(.., length)| length).sum();
+        while silent_bytes > MAX_BUFFERED_BYTES / 4 * 3
+            && !self.starved.is_empty()
+            && let Some((_, connection, length)) = silent_readers.pop()
+        {
+            silent_bytes -= length;
+            self.remove_connection(connection);
+            environment
+                .events
+                .push_back(ArchiveEvent::Unresponsive(connection));
+            self.resume_starved(environment);
+        }
     }
 
     fn resume_starved(&mut self, environment: &mut Environment) {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use gust_log::ChannelId;
-use gust_wire::{ConnectionId, Instant, LiveMessage, Message, measure_frame};
+use gust_wire::{ConnectionId, Instant, LiveMessage, Message, estimate_memory};
 
 use super::subscribers::Peer;
 
@@ -42,7 +42,7 @@ impl Deferred {
         channel: ChannelId,
         message: Message,
     ) -> Option<Message> {
-        let byte_count = measure_frame(&message) + size_of::<DeferredMessage>();
+        let byte_count = estimate_memory(&message) + size_of::<DeferredMessage>();
         let is_part = |message: &Message| matches!(message, Message::Live(LiveMessage::Part(_)));
         // Parts leave a quarter of the limit to requests.
         let limit = if is_part(&message) {

@@ -11,6 +11,7 @@ mod deferred;
 mod feed;
 mod header_batch;
 mod load;
+mod memberships;
 mod peer_loads;
 mod placement;
 mod referral;
@@ -27,53 +28,82 @@ use gust_log::{
 use gust_wire::{
     ConnectionId, IngestMessage, Instant, LiveMessage, Message, Priority, ReferralReason,
 };
-use rustc_hash::FxHashMap;
-use smallvec::SmallVec;
 
 use crate::context::Context;
 use crate::links::LinkFailure;
-use crate::{ChannelStats, RelayStats};
+use crate::{ChannelStats, RelaySettings, RelayStats};
 use admission::try_start_feed;
 use channel::refuse_publisher;
 use deferred::{Deferred, DeferredMessage};
 use load::Load;
+use memberships::Memberships;
 use referral::get_retry_after_ms;
 use shedding::Shedder;
 use subscribers::Group;
 pub(crate) use subscribers::Peer;
 use table::ChannelTable;
 
-/// Channels on one client connection: a wall of players, or a raid in progress.
-const MAX_CLIENT_CHANNEL_COUNT: usize = 16;
-/// Channels on one relay link. In a small network two relays share every channel.
-const MAX_RELAY_CHANNEL_COUNT: usize = 4096;
+/// The memory for each entry of the channel table, which takes about a sixteenth of that. A client
+/// connection needs twice as much, so connections with one channel fill at most half of the table.
+const MEMORY_BYTES_PER_CHANNEL: u64 = 16 << 10;
 
 #[derive(Debug)]
 pub(crate) struct Live {
     table: ChannelTable,
-    /// The channels that each accepted connection subscribes or publishes to.
-    memberships: FxHashMap<ConnectionId, SmallVec<[ChannelId; 1]>>,
+    memberships: Memberships,
+    max_channel_count: usize,
+    /// Exceeds `max_channel_count` after an eviction that freed too little, which amortizes its scan.
+    eviction_threshold: usize,
     deferred: Deferred,
     shedder: Shedder,
 }
 
 impl Live {
-    pub fn new(bandwidth_mbit: u32, cache_bytes: u64) -> Self {
-        Self {
-            table: ChannelTable::new(Load::new(bandwidth_mbit, cache_bytes)),
-            memberships: FxHashMap::default(),
+    pub fn new(settings: &RelaySettings) -> Self {
+        let mut live = Self {
+            table: ChannelTable::new(Load::new(settings.bandwidth_mbit, settings.cache_bytes)),
+            memberships: Memberships::default(),
+            max_channel_count: 0,
+            eviction_threshold: 0,
             deferred: Deferred::default(),
             shedder: Shedder::default(),
-        }
+        };
+        live.set_limits(settings);
+        live
     }
 
-    pub fn set_limits(&mut self, bandwidth_mbit: u32, cache_bytes: u64) {
-        self.table.load.set_limits(bandwidth_mbit, cache_bytes);
+    pub fn set_limits(&mut self, settings: &RelaySettings) {
+        (self.table.load).set_limits(settings.bandwidth_mbit, settings.cache_bytes);
+        self.max_channel_count = (settings.memory_bytes / MEMORY_BYTES_PER_CHANNEL) as usize;
+        self.eviction_threshold = self.max_channel_count;
+    }
+
+    /// Frees a quarter of a full channel table, and returns the connections that must be closed.
+    pub fn evict_connections(&mut self, context: &mut Context) -> Vec<ConnectionId> {
+        if self.table.len() <= self.eviction_threshold {
+            return Vec::new();
+        }
+        let is_idle = |id| {
+            self.table
+                .get_feed(id)
+                .is_none_or(|feed| feed.head().is_none())
+        };
+        let mut connections = self.memberships.rank_for_eviction(is_idle);
+        let margin = self.max_channel_count / 4;
+        connections.retain(|&connection| {
+            let is_evicted = self.table.len() + margin > self.max_channel_count;
+            if is_evicted {
+                self.remove_connection(context, connection);
+            }
+            is_evicted
+        });
+        self.eviction_threshold = self.max_channel_count.max(self.table.len() + margin);
+        connections
     }
 
     /// Returns whether `connection` subscribes or publishes to any channel.
     pub fn is_in_use(&self, connection: ConnectionId) -> bool {
-        self.memberships.contains_key(&connection)
+        !self.memberships.get_channels(connection).is_empty()
     }
 
     /// Returns whether any peer still sends or receives payloads here.
@@ -91,6 +121,7 @@ impl Live {
         let total = self.table.load.total();
         RelayStats {
             channel_count: total.feed_count,
+            channel_entry_count: self.table.len(),
             viewer_count: total.viewer_count,
             child_count: total.child_count,
             cache_bytes: total.cache_bytes,
@@ -170,12 +201,6 @@ impl Live {
         context
             .archive
             .grant_reader_allowance(load.compute_reader_allowance(interval));
-        for connection in context
-            .links
-            .check_liveness(now, &context.budgets, &mut context.outbox)
-        {
-            self.close_link(context, connection, LinkFailure::Unreachable);
-        }
         self.shedder.shed_load(context, &mut self.table);
         self.table.load.decay_counters(interval);
         for entry in self.deferred.extract_expired(now) {
@@ -222,7 +247,7 @@ impl Live {
     /// Discards the state of an accepted connection.
     pub fn remove_connection(&mut self, context: &mut Context, connection: ConnectionId) {
         self.deferred.remove_connection(connection);
-        for id in self.memberships.remove(&connection).unwrap_or_default() {
+        for id in self.memberships.remove_connection(connection) {
             self.table.update_channel(context, id, |channel, scope| {
                 scope.subscribers.remove(connection);
                 if let Some(feed) = channel.feed_mut() {
@@ -234,7 +259,7 @@ impl Live {
 
     /// Announces each head again, since the dropped message may have been a broadcast's last.
     pub fn handle_overflow(&self, context: &mut Context, connection: ConnectionId) {
-        let ids = self.memberships.get(&connection).into_iter().flatten();
+        let ids = self.memberships.get_channels(connection).iter();
         for entry in ids.filter_map(|&id| self.table.get(id)) {
             if entry.subscribers.receives_media(connection)
                 && let Some(latest) = entry.channel.feed().and_then(|feed| feed.latest())
@@ -349,21 +374,21 @@ impl Live {
         let connection = peer.connection;
         match message {
             Message::Live(LiveMessage::Subscribe(subscription))
-                if self.add_membership(peer, id) =>
+                if self.memberships.insert(peer, id) =>
             {
                 self.table.update_channel(context, id, |channel, scope| {
                     channel.handle_subscribe(scope, peer, subscription)
                 });
             }
             Message::Live(LiveMessage::SelectRenditions { renditions, .. })
-                if self.add_membership(peer, id) =>
+                if self.memberships.insert(peer, id) =>
             {
                 self.table.update_channel(context, id, |channel, scope| {
                     channel.handle_selection(scope, peer, renditions)
                 });
             }
             Message::Ingest(_)
-                if self.admit_publisher(context, id) && self.add_membership(peer, id) =>
+                if self.admit_publisher(context, id) && self.memberships.insert(peer, id) =>
             {
                 self.table.update_channel(context, id, |channel, scope| {
                     channel.handle_publish(scope, connection)
@@ -408,7 +433,7 @@ impl Live {
         let connection = peer.connection;
         match *message {
             Message::Live(LiveMessage::Subscribe(subscription))
-                if self.add_membership(peer, id) =>
+                if self.memberships.insert(peer, id) =>
             {
                 context.send_channel_records(connection, id);
                 self.table.update_channel(context, id, |channel, scope| {
@@ -434,7 +459,7 @@ impl Live {
                 );
             }
             Message::Live(LiveMessage::SelectRenditions { renditions, .. })
-                if self.add_membership(peer, id) =>
+                if self.memberships.insert(peer, id) =>
             {
                 self.table.update_channel(context, id, |channel, scope| {
                     channel.handle_selection(scope, peer, renditions)
@@ -480,11 +505,8 @@ impl Live {
                     .any(|publisher| publisher == connection)
             })
         });
-        if !is_publishing && let Some(channels) = self.memberships.get_mut(&connection) {
-            channels.retain(|channel| *channel != id);
-            if channels.is_empty() {
-                self.memberships.remove(&connection);
-            }
+        if !is_publishing {
+            self.memberships.remove(connection, id);
         }
     }
 
@@ -506,7 +528,6 @@ impl Live {
             });
         if let Some(viewer_count) = viewer_count.unwrap_or(Ok(None))?
             && context.is_carriable(target)
-            && self.table.has_room_for(target)
         {
             self.table
                 .update_channel(context, target, |channel, scope| {
@@ -523,26 +544,6 @@ impl Live {
             && self.table.update_channel(context, id, |channel, scope| {
                 try_start_feed(scope, channel.feed(), false)
             })
-    }
-
-    /// Records that `peer` uses channel `id`, unless that exceeds a limit.
-    fn add_membership(&mut self, peer: Peer, id: ChannelId) -> bool {
-        if !self.table.has_room_for(id) {
-            return false;
-        }
-        let limit = if peer.relay.is_some() {
-            MAX_RELAY_CHANNEL_COUNT
-        } else {
-            MAX_CLIENT_CHANNEL_COUNT
-        };
-        let channels = self.memberships.entry(peer.connection).or_default();
-        if !channels.contains(&id) {
-            if channels.len() >= limit {
-                return false;
-            }
-            channels.push(id);
-        }
-        true
     }
 }
 

@@ -16,9 +16,6 @@ use super::scope::Scope;
 use super::subscribers::Subscribers;
 use crate::context::Context;
 
-/// Twice the target network's total.
-const MAX_CHANNEL_COUNT: usize = 65_536;
-
 #[derive(Debug)]
 pub(super) struct ChannelTable {
     /// Boxed, since up to half of a hash table is empty.
@@ -70,8 +67,8 @@ impl ChannelTable {
             .filter_map(|&(_, id)| Some((id, self.get(id)?, self.get_feed(id)?)))
     }
 
-    pub fn has_room_for(&self, id: ChannelId) -> bool {
-        self.entries.len() < MAX_CHANNEL_COUNT || self.entries.contains_key(&id)
+    pub fn len(&self) -> usize {
+        self.entries.len()
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use gust_log::{Advertisement, ControlRecord, Rejection, RelayId};
 use gust_wire::{
-    CheckpointMessage, CloseReason, Command, ConnectionId, Input, Instant, LiveMessage,
-    MAX_CHAIN_END_COUNT, Message, Node, Now, Priority, SessionMessage, TokenBucket, Welcome,
-    measure_frame,
+    CheckpointMessage, CloseReason, Command, ConnectionId, IngestMessage, Input, Instant,
+    LiveMessage, MAX_CHAIN_END_COUNT, Message, Node, Now, Priority, SessionMessage, TokenBucket,
+    Welcome, measure_frame,
 };
 
 use crate::archive::{ArchiveEvent, ArchiveStats, DiskRequest, DiskResponse, Recovered};
@@ -66,7 +66,7 @@ impl Relay {
         recovered: Recovered,
         now: Now,
     ) -> Self {
-        let live = Live::new(settings.bandwidth_mbit, settings.cache_bytes);
+        let live = Live::new(&settings);
         let mut context = Context::new(settings, records, recovered, now);
         let mut relay = Self {
             witness: Witness::new(context.rng.u64(..)),
@@ -86,8 +86,7 @@ impl Relay {
     /// settings must be unchanged or are ignored.
     pub fn apply_settings(&mut self, now: Now, settings: RelaySettings) {
         self.advance_time(now);
-        self.live
-            .set_limits(settings.bandwidth_mbit, settings.cache_bytes);
+        self.live.set_limits(&settings);
         self.context.apply_settings(settings);
         self.live.drop_uncarriable(&mut self.context);
         self.process_events();
@@ -281,6 +280,21 @@ impl Relay {
                     .handle_want(self.context.now.instant, connection, &indices)
             }
             Message::Live(LiveMessage::Show(_) | LiveMessage::Compare(_)) => {}
+            // Requests belong on accepted connections, which have a session and its limits.
+            Message::Live(
+                LiveMessage::Subscribe(_)
+                | LiveMessage::SelectRenditions { .. }
+                | LiveMessage::GetParts { .. }
+                | LiveMessage::Challenge { .. },
+            )
+            | Message::Ingest(_)
+                if is_link => {}
+            Message::Ingest(IngestMessage::Authenticate(proof)) => {
+                let context = &mut self.context;
+                let result =
+                    (context.publisher_keys).handle_proof(&context.control, connection, &proof);
+                context.record_result(connection, result);
+            }
             message => self.live.handle_message(&mut self.context, peer, message),
         }
     }
@@ -324,9 +338,8 @@ impl Relay {
                         .record_peer_load(context.now.instant, relay, percent);
                 }
             }
-            SessionMessage::Draining => {
-                self.live
-                    .close_link(context, connection, LinkFailure::Unreachable)
+            SessionMessage::Draining if context.links.contains(connection) => {
+                self.close_connection(connection, LinkFailure::Unreachable)
             }
             _ => {}
         }
@@ -403,6 +416,15 @@ impl Relay {
     fn handle_tick(&mut self) {
         let now = self.context.now.instant;
         self.live.handle_tick(&mut self.context, TICK_INTERVAL);
+        let Context {
+            links,
+            budgets,
+            outbox,
+            ..
+        } = &mut self.context;
+        for connection in links.check_liveness(now, budgets, outbox) {
+            self.close_connection(connection, LinkFailure::Unreachable);
+        }
         self.witness
             .handle_tick(&mut self.context.borrow_for_witness());
         if let Some(percent) = self.live.poll_load_report(now) {
@@ -445,7 +467,7 @@ impl Relay {
     fn remove_connection(&mut self, connection: ConnectionId, failure: LinkFailure) {
         self.sessions.remove(connection);
         self.witness.remove_connection(connection);
-
+        self.context.publisher_keys.remove_connection(connection);
         self.context.archive.remove_connection(connection);
         self.live.close_link(&mut self.context, connection, failure);
         self.live.remove_connection(&mut self.context, connection);
@@ -453,6 +475,9 @@ impl Relay {
 
     /// Applies what the call in progress has left for the other state machines.
     fn process_events(&mut self) {
+        for connection in self.live.evict_connections(&mut self.context) {
+            self.close_connection(connection, LinkFailure::Unreachable);
+        }
         loop {
             if let Some(event) = self.context.control.poll_event() {
                 self.handle_control_event(event);

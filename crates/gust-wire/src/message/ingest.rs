@@ -4,13 +4,13 @@
 //! (`Part` or `Header` out; `GetParts`, `Challenge` and `Compare` in), the channel's control
 //! records, and [`crate::ArchiveMessage::Receipt`]s.
 
-use gust_log::{ChannelId, Position, SignedHeader};
+use gust_log::{ChannelId, Delegated, Position, PublisherProof, SignedHeader};
 
 use crate::ReferralReason;
 
 define_messages! {
     pub enum IngestMessage {
-        /// Asks a relay to act as a home, whatever its rank. The request is unauthenticated: the link
+        /// Asks a relay to act as a home, whatever its rank. Anyone may ask: the link
         /// gains standing only by delivering new, validly signed headers. A publisher that waits for
         /// another encoder repeats it to poll the head.
         Publish(ChannelId) = 0,
@@ -33,5 +33,7 @@ define_messages! {
             channel: ChannelId,
             position: Position,
         } = 3,
+        /// Precedes a connection's first `Publish`. A link without it never displaces one with it.
+        Authenticate(Delegated<PublisherProof>) = 4,
     }
 }

@@ -6,6 +6,7 @@ use gust_log::{Position, RenditionSet, SignedHeader};
 use gust_wire::{ConnectionId, Instant, LiveMessage, PartRange, Priority, Start, SubscriptionMode};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use super::request_budget::RequestBudget;
 use super::window::{REQUEST_LIFETIME, Window};
 use crate::WorkClass;
 use crate::live::scope::Scope;
@@ -26,6 +27,7 @@ pub(super) struct Fanout {
     waiting_requests: Vec<WaitingRequest>,
     /// The subscribers whose requests have lately been admitted, and when first.
     requesters: FxHashMap<ConnectionId, Instant>,
+    pub budget: RequestBudget,
 }
 
 /// A request for parts that the relay did not hold yet.
@@ -161,7 +163,7 @@ impl Fanout {
         if window.is_evicted(first) {
             send_unavailable(scope, peer, first, window.oldest_position());
         }
-        send_parts(scope, window, peer, first..=Position::new(u64::MAX, 0));
+        self.send_parts(scope, window, peer, first..=Position::new(u64::MAX, 0));
         Some(first)
     }
 
@@ -198,7 +200,7 @@ impl Fanout {
                 expires_at,
             });
         }
-        send_parts(scope, window, peer, positions);
+        self.send_parts(scope, window, peer, positions);
         if scope.subscribers.receives_media(peer.connection) {
             self.requesters.entry(peer.connection).or_insert(scope.now);
         }
@@ -220,7 +222,7 @@ impl Fanout {
             .waiting_requests
             .iter()
             .filter(|request| request.positions.contains(&position));
-        for &WaitingRequest { peer, .. } in requests {
+        for peer in Vec::from_iter(requests.map(|request| request.peer)) {
             let Some(subscriber) = scope.subscribers.get(peer.connection) else {
                 continue;
             };
@@ -233,7 +235,30 @@ impl Fanout {
                         None => position >= subscriber.start || !window.is_behind_latest(position),
                     };
             if subscriber.receives_media() && !has_copy && served.insert(peer.connection) {
-                send_parts(scope, window, peer, position..=position);
+                self.send_parts(scope, window, peer, position..=position);
+            }
+        }
+    }
+
+    fn send_parts(
+        &mut self,
+        scope: &mut Scope,
+        window: &mut Window,
+        peer: Peer,
+        positions: RangeInclusive<Position>,
+    ) {
+        let renditions = scope.subscribers.get_selection(peer.connection);
+        for index in window.find_indices(&positions) {
+            if let Some(part) = window.select_part(window.slot(index).header().position, renditions)
+            {
+                scope.load.record_burst(part.payload.len() as u64);
+                self.budget
+                    .record_bytes(peer.connection, part.payload.len() as u64);
+                scope.context.outbox.send(
+                    peer.connection,
+                    LiveMessage::Part(part),
+                    peer.media_priority(),
+                );
             }
         }
     }
@@ -295,25 +320,6 @@ fn skip_unaffordable(scope: &mut Scope, window: &Window, peer: Peer, first: Posi
     }
     send_unavailable(scope, peer, first, Some(keyframe));
     keyframe
-}
-
-fn send_parts(
-    scope: &mut Scope,
-    window: &mut Window,
-    peer: Peer,
-    positions: RangeInclusive<Position>,
-) {
-    let renditions = scope.subscribers.get_selection(peer.connection);
-    for index in window.find_indices(&positions) {
-        if let Some(part) = window.select_part(window.slot(index).header().position, renditions) {
-            scope.load.record_burst(part.payload.len() as u64);
-            scope.context.outbox.send(
-                peer.connection,
-                LiveMessage::Part(part),
-                peer.media_priority(),
-            );
-        }
-    }
 }
 
 fn send_unavailable(scope: &mut Scope, peer: Peer, position: Position, oldest: Option<Position>) {

@@ -7,6 +7,7 @@ mod health;
 mod publishers;
 mod raids;
 mod rates;
+mod request_budget;
 mod topology;
 mod upstreams;
 mod window;
@@ -249,6 +250,8 @@ impl Feed {
             self.review_at = get_next_review_time(now);
             self.raids.remove_expired(now);
             self.rates.measure_window(&self.window);
+            let rate = self.rates.get_rate(RenditionSet::ALL);
+            self.fanout.budget.reduce_debts(REVIEW_INTERVAL, rate);
             self.evict_slots(scope);
             if self.is_needed(scope) {
                 self.needed_at = now;
@@ -353,13 +356,18 @@ impl Feed {
         Ok(())
     }
 
-    /// Accepts a publisher's link, and returns another one that had to make room for it.
+    /// Accepts a publisher's link, and returns the one for which there is no room, which may be itself.
     pub fn add_publisher(
         &mut self,
         scope: &mut Scope,
         connection: ConnectionId,
     ) -> Option<ConnectionId> {
-        let (evicted, channel) = (self.publishers.insert(connection), scope.channel);
+        let (context, channel) = (&scope.context, scope.channel);
+        let key_serial = (context.publisher_keys).get_serial(&context.control, connection, channel);
+        let evicted = self.publishers.insert(connection, key_serial);
+        if evicted == Some(connection) {
+            return evicted;
+        }
         scope.context.archive.add_publisher(channel, connection);
         let heads = [
             self.head().map(VerifiedHeader::to_signed),
@@ -378,9 +386,10 @@ impl Feed {
 
     /// Sends the parts with which a push subscription starts.
     pub fn start_push(&mut self, scope: &mut Scope, peer: Peer, start: Start) {
-        let first = self
-            .fanout
-            .send_backlog(scope, &mut self.window, peer, start);
+        let first = match self.admit_request(scope, peer) {
+            true => (self.fanout).send_backlog(scope, &mut self.window, peer, start),
+            false => None,
+        };
         self.fetch_payloads(scope, first);
     }
 
@@ -390,12 +399,23 @@ impl Feed {
         peer: Peer,
         positions: RangeInclusive<Position>,
     ) {
+        if !self.admit_request(scope, peer) {
+            return;
+        }
         let first = self
             .fanout
             .serve_request(scope, &mut self.window, peer, positions);
         if scope.subscribers.receives_media(peer.connection) {
             self.fetch_payloads(scope, Some(first));
         }
+    }
+
+    /// Returns whether `peer` is within its budget for requested parts, and counts it if not.
+    fn admit_request(&self, scope: &mut Scope, peer: Peer) -> bool {
+        let rate = self.rates.get_rate(RenditionSet::ALL);
+        let has_room = self.fanout.budget.has_room(peer.connection, rate);
+        scope.context.stats.rate_limited_total += u64::from(!has_room);
+        has_room
     }
 
     /// Starts or prolongs the fetching of payloads, from `start` if it is given.

@@ -16,6 +16,8 @@ const REQUEST_INTERVAL: Duration = Duration::from_millis(600);
 #[derive(Debug)]
 struct Publisher {
     connection: ConnectionId,
+    /// The serial of the unrevoked key that the connection has proved.
+    key_serial: Option<u64>,
     /// Whether its last unrequested message was a part rather than a header.
     is_pushing: bool,
     /// The highest header that it has delivered. Anyone can send `Publish`, so a link has
@@ -66,14 +68,14 @@ impl Publishers {
 
     /// Returns a publisher that has announced `position`, and whether it pushes to this relay.
     pub fn find_supplier(&self, position: Position) -> Option<(ConnectionId, bool)> {
-        let mut suppliers = self.entries.iter().filter(|publisher| {
+        let suppliers = self.entries.iter().filter(|publisher| {
             publisher
                 .head
                 .as_ref()
                 .is_some_and(|head| position <= head.position)
         });
         suppliers
-            .next_back()
+            .max_by_key(|publisher| publisher.key_serial)
             .map(|publisher| (publisher.connection, publisher.is_pushing))
     }
 
@@ -82,26 +84,36 @@ impl Publishers {
         self.request_count * u8::from(now - self.requested_at < REQUEST_INTERVAL)
     }
 
-    /// Adds a link. If that exceeds the limit, removes and returns the one with the lowest head, so
-    /// that idle links cannot lock the encoder out.
-    pub fn insert(&mut self, connection: ConnectionId) -> Option<ConnectionId> {
+    /// Adds a link. At the limit it returns the link with the oldest key, or none, and then the lowest
+    /// head. That is `connection` itself if every other link has proved a newer key.
+    pub fn insert(
+        &mut self,
+        connection: ConnectionId,
+        key_serial: Option<u64>,
+    ) -> Option<ConnectionId> {
         if self.contains(connection) {
             return None;
         }
-        let stalest = self
-            .entries
-            .iter()
-            .min_by_key(|publisher| publisher.head.as_ref().map(|head| head.position));
-        let evicted = stalest
+        let evicted = (self.entries.iter())
+            .min_by_key(|publisher| {
+                (
+                    publisher.key_serial,
+                    publisher.head.as_ref().map(|head| head.position),
+                )
+            })
             .filter(|_| self.entries.len() >= MAX_PUBLISHER_COUNT)
-            .map(|publisher| publisher.connection);
-        self.entries
-            .retain(|publisher| Some(publisher.connection) != evicted);
+            .map(|weakest| match weakest.key_serial > key_serial {
+                true => connection,
+                false => weakest.connection,
+            });
         self.entries.push(Publisher {
             connection,
+            key_serial,
             is_pushing: false,
             head: None,
         });
+        self.entries
+            .retain(|publisher| Some(publisher.connection) != evicted);
         evicted
     }
 
@@ -112,6 +124,7 @@ impl Publishers {
 
     pub fn remove_revoked(&mut self, floor: u64) {
         for publisher in &mut self.entries {
+            publisher.key_serial.take_if(|serial| *serial < floor);
             publisher.head.take_if(|head| head.serial() < floor);
         }
     }

@@ -184,6 +184,7 @@ impl Window {
     pub fn select_part(&mut self, position: Position, renditions: RenditionSet) -> Option<Part> {
         let index = self.find_index(position).ok()?;
         let slot = &mut self.slots[index];
+        let renditions = renditions.fill_beyond(slot.header.rendition_count());
         if let Some((_, subset)) = slot.subsets.iter().find(|(set, _)| *set == renditions) {
             return Some(subset.clone());
         }

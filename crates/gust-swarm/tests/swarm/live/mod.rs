@@ -8,6 +8,7 @@ mod delivery;
 mod floods;
 mod forks;
 mod freshness;
+mod hostile_clients;
 mod network;
 mod outage;
 mod renditions;

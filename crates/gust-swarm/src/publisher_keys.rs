@@ -1,0 +1,51 @@
+//! The keys that publishers have proved on their connections. Streams are public, so a validly
+//! signed header or part says nothing about its sender.
+
+use gust_log::{ChannelId, Delegated, PublisherProof, Rejection};
+use gust_wire::ConnectionId;
+use rustc_hash::FxHashMap;
+
+use crate::control::ControlPlane;
+
+#[derive(Debug, Default)]
+pub(crate) struct PublisherKeys {
+    /// The channel and serial of each connection's key.
+    keys: FxHashMap<ConnectionId, (ChannelId, u64)>,
+}
+
+impl PublisherKeys {
+    /// Records the first proof on `connection`. Later ones cost no signature check.
+    pub fn handle_proof(
+        &mut self,
+        control: &ControlPlane,
+        connection: ConnectionId,
+        proof: &Delegated<PublisherProof>,
+    ) -> Result<(), Rejection> {
+        if self.keys.contains_key(&connection) {
+            return Ok(());
+        }
+        if proof.relay != control.advertisement().id() {
+            return Err(Rejection::WrongRelay);
+        }
+        proof.delegation.check_network(control.network_id())?;
+        proof.verify(proof.channel)?;
+        self.keys
+            .insert(connection, (proof.channel, proof.serial()));
+        Ok(())
+    }
+
+    /// Returns the serial of the key of `channel` that `connection` has proved, unless it is revoked.
+    pub fn get_serial(
+        &self,
+        control: &ControlPlane,
+        connection: ConnectionId,
+        channel: ChannelId,
+    ) -> Option<u64> {
+        let &(proved_channel, serial) = self.keys.get(&connection)?;
+        (proved_channel == channel && serial >= control.records().floor(channel)).then_some(serial)
+    }
+
+    pub fn remove_connection(&mut self, connection: ConnectionId) {
+        self.keys.remove(&connection);
+    }
+}

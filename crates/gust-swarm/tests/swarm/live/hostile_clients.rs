@@ -1,0 +1,235 @@
+//! Peers without a channel's key cannot use up what a relay shares between its clients.
+
+use std::time::Duration;
+
+use gust_log::{ChannelId, Payload, Position, PublicKey, RenditionSet};
+use gust_wire::{
+    ArchiveMessage, ConnectionId, IngestMessage, Input, LiveMessage, Message, Node, SessionMessage,
+    Start, Subscription, SubscriptionMode,
+};
+
+use super::network::{Client, Encoder, TestNetwork};
+
+fn create_subscription(channel: ChannelId, mode: SubscriptionMode) -> LiveMessage {
+    LiveMessage::Subscribe(Subscription {
+        channel,
+        mode,
+        start: Start::Keyframe,
+        is_insisting: true,
+        is_browser: false,
+    })
+}
+
+fn create_channel(index: u64) -> ChannelId {
+    PublicKey(gust_log::Hash::compute(&index.to_le_bytes()).0).into()
+}
+
+fn fill_channel_table(network: &mut TestNetwork) -> Vec<Client> {
+    let clients = (0..5000).map(|client_index| {
+        let client = network.connect_client(0);
+        for index in 0..16 {
+            let channel = create_channel(client_index * 16 + index);
+            network.send_message(
+                client,
+                create_subscription(channel, SubscriptionMode::Control),
+            );
+        }
+        client
+    });
+    clients.collect()
+}
+
+fn request_windows(network: &mut TestNetwork, encoder: &mut Encoder, clients: &[Client]) {
+    let request = LiveMessage::GetParts {
+        channel: network.channel,
+        first: Position::new(network.now.unix_ms / 1000 - 9, 0),
+        last: Position::new(u64::MAX, 0),
+    };
+    network.publish_part(encoder);
+    for _ in 0..7 {
+        for &client in clients {
+            network.send_message(client, request.clone());
+        }
+        network.run_for(Duration::from_millis(200) / 7);
+    }
+}
+
+/// Requests the first segment of `encoder` on a new connection, which never acknowledges it.
+fn request_segment(network: &mut TestNetwork, encoder: &Encoder) -> Client {
+    let (client, last) = (network.connect_client(0), &encoder.parts[4].header);
+    let request = ArchiveMessage::Get {
+        request: 0,
+        channel: network.channel,
+        sequence: last.position.sequence,
+        last_hash: last.hash(),
+        renditions: RenditionSet::ALL,
+    };
+    network.send_message(client, request);
+    client
+}
+
+fn has_segment(network: &TestNetwork, client: Client) -> bool {
+    let is_sent =
+        |message: &Message| matches!(message, Message::Archive(ArchiveMessage::Sent { .. }));
+    network.is_connected(client) && network.get_messages(client).iter().any(is_sent)
+}
+
+#[test]
+fn full_channel_table_admits_a_new_channel_and_keeps_waiting_viewers() {
+    let mut network = TestNetwork::new(3);
+    let waiting_viewer = network.connect_client(0);
+    let subscription = create_subscription(create_channel(u64::MAX), SubscriptionMode::Control);
+    network.send_message(waiting_viewer, subscription);
+    fill_channel_table(&mut network);
+    network.run_for(Duration::from_secs(1));
+    let mut encoder = network.add_encoder(0..3, 0);
+    let viewer = network.add_viewer(0);
+    network.stream_for(&mut encoder, 2);
+    network.assert_received(viewer, &encoder.parts);
+    assert!(network.is_connected(waiting_viewer));
+}
+
+#[test]
+fn repeated_requests_for_parts_do_not_exclude_new_viewers() {
+    let mut network = TestNetwork::new(3);
+    let mut encoder = network.add_encoder(0..3, 0);
+    network.stream_for(&mut encoder, 10);
+    let mut clients = Vec::from_iter((0..30).map(|_| network.connect_client(0)));
+    clients.extend((0..30).map(|_| network.add_viewer(0)));
+    (0..20).for_each(|_| request_windows(&mut network, &mut encoder, &clients));
+    for _ in 0..10 {
+        let viewer = network.add_viewer(0);
+        request_windows(&mut network, &mut encoder, &clients);
+        assert_eq!(network.get_referral(viewer), None);
+    }
+}
+
+#[test]
+fn subscription_on_a_dialled_link_takes_no_capacity() {
+    let mut network = TestNetwork::new(3);
+    let mut encoder = network.add_encoder(0..3, 0);
+    network.stream_for(&mut encoder, 2);
+    let subscription = create_subscription(network.channel, SubscriptionMode::Push);
+    for connection in (0..20).step_by(2).map(ConnectionId) {
+        for message in [subscription.clone().into(), SessionMessage::Draining.into()] {
+            network.relays[0].handle_input(
+                network.now,
+                Input::Message {
+                    connection,
+                    message,
+                },
+            );
+        }
+    }
+    network.stream_for(&mut encoder, 2);
+    assert_eq!(network.relays[0].stats().viewer_count, 0);
+}
+
+#[test]
+fn unacknowledged_reads_do_not_exclude_another_reader() {
+    let mut network = TestNetwork::new(3);
+    let mut encoder = network.add_encoder(0..3, 0);
+    encoder.payload = Payload::new(vec![0; 65_536]);
+    network.stream_for(&mut encoder, 3);
+    let silent_readers = Vec::from_iter((0..900).map(|_| request_segment(&mut network, &encoder)));
+    network.stream_for(&mut encoder, 20);
+    let reader = request_segment(&mut network, &encoder);
+    let is_served = (0..8).any(|_| {
+        network.stream_for(&mut encoder, 1);
+        has_segment(&network, reader)
+    });
+    assert!(is_served);
+    // Slow readers that are honest look the same, so most of them must be able to finish.
+    let kept = silent_readers
+        .iter()
+        .filter(|&&client| has_segment(&network, client));
+    assert!(kept.count() > 600);
+}
+
+#[test]
+fn gauges_return_to_their_idle_level_after_hostile_clients_leave() {
+    let mut network = TestNetwork::new(3);
+    let mut encoder = network.add_encoder(0..3, 0);
+    network.stream_for(&mut encoder, 40);
+    let read_gauges = |network: &TestNetwork| {
+        let stats = network.relays[0].stats();
+        (
+            stats.viewer_count,
+            stats.channel_count,
+            stats.cache_bytes,
+            stats.channel_entry_count,
+        )
+    };
+    let idle_gauges = read_gauges(&network);
+    let mut clients = fill_channel_table(&mut network);
+    clients.extend((0..900).map(|_| request_segment(&mut network, &encoder)));
+    let requesters = Vec::from_iter((0..60).map(|_| network.add_viewer(0)));
+    for (index, &client) in requesters.iter().enumerate() {
+        let (channel, renditions) = (create_channel(index as u64), RenditionSet::from_index(1));
+        network.send_message(
+            client,
+            LiveMessage::SelectRenditions {
+                channel,
+                renditions,
+            },
+        );
+        network.send_message(client, IngestMessage::Publish(channel));
+    }
+    (0..10).for_each(|_| request_windows(&mut network, &mut encoder, &requesters));
+    assert_ne!(read_gauges(&network), idle_gauges);
+    for client in clients.into_iter().chain(requesters) {
+        network.close_client(client);
+    }
+    network.stream_for(&mut encoder, 40);
+    assert_eq!(read_gauges(&network), idle_gauges);
+}
+
+/// Returns whether an encoder keeps its link beside 16 others that replay its headers and `replayed_proof`.
+fn is_encoder_kept(
+    create_replayed_proof: impl Fn(&mut TestNetwork) -> Option<IngestMessage>,
+) -> bool {
+    let mut network = TestNetwork::new(3);
+    let replayed_proof = create_replayed_proof(&mut network);
+    let (mut encoder, link) = (network.add_encoder([], 0), network.connect_client(0));
+    (encoder.key, encoder.links) = (network.create_key(5), vec![link]);
+    let proof = encoder
+        .key
+        .sign_publisher_proof(network.relays[0].advertisement().id());
+    network.send_message(link, IngestMessage::Authenticate(proof));
+    network.send_message(link, IngestMessage::Publish(network.channel));
+    let viewer = network.add_viewer(0);
+    network.stream_for(&mut encoder, 1);
+    for _ in 0..16 {
+        let client = network.connect_client(0);
+        replayed_proof
+            .iter()
+            .for_each(|proof| network.send_message(client, proof.clone()));
+        network.send_message(client, IngestMessage::Publish(network.channel));
+        network.send_message(client, LiveMessage::Header(encoder.parts[4].header.clone()));
+    }
+    network.stream_for(&mut encoder, 1);
+    network.get_parts(viewer) == encoder.parts
+}
+
+#[test]
+fn only_a_key_of_the_channel_displaces_an_authenticated_publisher() {
+    let create_proof = |network: &TestNetwork, serial, rank: usize| {
+        let relay = network.relays[rank].advertisement().id();
+        Some(IngestMessage::Authenticate(
+            network.create_key(serial).sign_publisher_proof(relay),
+        ))
+    };
+    assert!(is_encoder_kept(|_| None));
+    assert!(
+        is_encoder_kept(|network| create_proof(network, 5, 1)),
+        "a proof for another relay"
+    );
+    assert!(
+        is_encoder_kept(|network| create_proof(network, 4, 0)),
+        "an older key"
+    );
+    assert!(
+        !is_encoder_kept(|network| create_proof(network, 5, 0)),
+        "its own restarts"
+    );
+}
