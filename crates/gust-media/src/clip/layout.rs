@@ -8,15 +8,29 @@ use bytes::Buf;
 use super::ClipError;
 
 pub(super) const FILE_TYPE: &[u8] = b"\0\0\0\x18ftypisom\0\0\0\0isommp41";
-/// The extended type of the `uuid` box with the rest of the recording, and the format version.
-pub(super) const CHAIN_BOX_PREFIX: &[u8; 17] = b"GUSTCLIP\x9d\x41\x5e\x0b\xc3\x72\xa8\x16\x01";
+/// The extended type of the `uuid` box with the rest of the recording. The format version follows.
+pub(super) const CHAIN_BOX_TYPE: &[u8; 16] = b"GUSTCLIP\x9d\x41\x5e\x0b\xc3\x72\xa8\x16";
 const C2PA_BOX_TYPE: [u8; 16] = 0xd8fec3d6_1b0e_483c_9297_5828877ec481_u128.to_be_bytes();
-/// The four boxes of a clip, and C2PA manifest stores.
+/// The version, flags and purpose that follow [`C2PA_BOX_TYPE`] in the box of a manifest store.
+const C2PA_MANIFEST_PREFIX: &[u8] = b"\0\0\0\0manifest\0";
+/// Bytes that are read of each box, which cover a large header and every prefix above.
+const BOX_PREFIX_SIZE: u64 = 64;
+/// Boxes that are searched for the recording. A clip has at most five.
 const MAX_BOX_COUNT: usize = 16;
 const PIECE_HEADER_SIZE: usize = 12;
 
+/// Where the tracks of a clip resume at a keyframe.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum ClipVersion {
+    /// After every skipped position.
+    PositionGaps = 1,
+    /// Only where the next part also does not link to the previous one.
+    LinkGaps = 2,
+}
+
 /// Positions in a clip.
 pub(super) struct Layout {
+    pub version: ClipVersion,
     /// The body of the `mdat`.
     pub media: Range<u64>,
     /// The whole `moov`.
@@ -31,8 +45,7 @@ impl Layout {
         for _ in 0..MAX_BOX_COUNT {
             clip.seek(SeekFrom::Start(start))?;
             let mut prefix = Vec::new();
-            clip.take(16 + CHAIN_BOX_PREFIX.len() as u64)
-                .read_to_end(&mut prefix)?;
+            clip.take(BOX_PREFIX_SIZE).read_to_end(&mut prefix)?;
             let Some((size, header_size)) =
                 parse_header(&prefix).filter(|&(size, _)| size <= file_size - start)
             else {
@@ -40,23 +53,27 @@ impl Layout {
             };
             let range = start..start + size;
             start = range.end;
-            prefix.truncate(size.min(64) as usize);
-            if &prefix[4..8] != b"uuid" || !prefix[header_size..].starts_with(&C2PA_BOX_TYPE) {
-                boxes.push((range, header_size, prefix));
-            }
+            prefix.truncate(size.min(BOX_PREFIX_SIZE) as usize);
+            boxes.push((range, header_size, prefix));
+        }
+        // The C2PA hash excludes every box of this type, so nothing would cover a further one.
+        if let Some((_, header_size, prefix)) = boxes.get(1)
+            && &prefix[4..8] == b"uuid"
+            && let Some(body) = prefix[*header_size..].strip_prefix(&C2PA_BOX_TYPE)
+            && body.starts_with(C2PA_MANIFEST_PREFIX)
+        {
+            boxes.remove(1);
         }
         let version = boxes.iter().find_map(|(_, header_size, prefix)| {
-            prefix[*header_size..]
-                .strip_prefix(&CHAIN_BOX_PREFIX[..16])?
-                .first()
+            prefix[*header_size..].strip_prefix(CHAIN_BOX_TYPE)?.first()
         });
-        match version {
+        let version = match version {
             None => return Err(ClipError::Unsigned),
-            Some(&version) if version != CHAIN_BOX_PREFIX[16] => {
-                return Err(ClipError::UnsupportedVersion(version));
-            }
-            Some(_) => {}
-        }
+            Some(1) => ClipVersion::PositionGaps,
+            Some(2) => ClipVersion::LinkGaps,
+            Some(&version) => return Err(ClipError::UnsupportedVersion(version)),
+        };
+        let chain_header = encode_chain_header(version);
         match &boxes[..] {
             [
                 (_, _, file_type),
@@ -67,12 +84,13 @@ impl Layout {
                 && file_type == FILE_TYPE
                 && &media_prefix[4..8] == b"mdat"
                 && &chain_prefix[4..8] == b"uuid"
-                && &chain_prefix[16..] == CHAIN_BOX_PREFIX =>
+                && chain_prefix[16..].starts_with(&chain_header) =>
             {
                 Ok(Self {
+                    version,
                     media: media.start + 16..media.end,
                     movie: movie.clone(),
-                    pieces: chain.start + chain_prefix.len() as u64..chain.end,
+                    pieces: chain.start + 16 + chain_header.len() as u64..chain.end,
                 })
             }
             _ => Err(ClipError::Altered(
@@ -99,6 +117,11 @@ fn parse_header(mut prefix: &[u8]) -> Option<(u64, usize)> {
         size => (size, 8),
     };
     (size >= header_size as u64).then_some((size, header_size))
+}
+
+/// Returns what precedes the pieces in the body of the `uuid` box.
+pub(super) fn encode_chain_header(version: ClipVersion) -> Vec<u8> {
+    [&CHAIN_BOX_TYPE[..], &[version as u8]].concat()
 }
 
 pub(super) fn encode_large_header(kind: &[u8; 4], body_size: u64) -> Vec<u8> {

@@ -14,7 +14,7 @@ use gust_viewer::fetch::{RecordingContents, RecordingError, RecordingReader};
 
 use crate::{Mp4Error, PlayedPart};
 pub use layout::EmbeddedRecording;
-use layout::{CHAIN_BOX_PREFIX, FILE_TYPE, Layout, encode_large_header};
+use layout::{ClipVersion, FILE_TYPE, Layout, encode_chain_header, encode_large_header};
 use movie::Movie;
 
 /// Why a clip cannot be written, or is not authentic.
@@ -53,14 +53,21 @@ pub fn write_clip(
     output.write_all(FILE_TYPE)?;
     output.write_all(&encode_large_header(b"mdat", 0))?;
     let media_offset = output.stream_position()?;
-    scratch.write_all(CHAIN_BOX_PREFIX)?;
-    let (movie, contents) = split_recording(recording, channel, |remainder, media| {
-        layout::write_piece(scratch, remainder, media.len())?;
-        output.write_all(media)
-    })?;
+    let (movie, contents, version) = split_recording(
+        recording,
+        channel,
+        ClipVersion::LinkGaps,
+        |remainder, media| {
+            layout::write_piece(scratch, remainder, media.len())?;
+            output.write_all(media)
+        },
+    )?;
     let media_size = output.stream_position()? - media_offset;
     output.write_all(&movie.encode_moov(media_offset)?)?;
-    output.write_all(&encode_large_header(b"uuid", scratch.stream_position()?))?;
+    let chain_header = encode_chain_header(version);
+    let chain_size = chain_header.len() as u64 + scratch.stream_position()?;
+    output.write_all(&encode_large_header(b"uuid", chain_size))?;
+    output.write_all(&chain_header)?;
     scratch.rewind()?;
     io::copy(scratch, output)?;
     output.seek(SeekFrom::Start(FILE_TYPE.len() as u64))?;
@@ -74,7 +81,7 @@ pub fn open_recording<R: Read + Seek>(mut clip: R) -> Result<EmbeddedRecording<R
     Ok(Layout::read(&mut clip)?.open_recording(clip))
 }
 
-/// Verifies that `clip`, apart from its C2PA boxes, is what [`write_clip`] makes of a recording
+/// Verifies that `clip`, apart from its C2PA box, is what [`write_clip`] makes of a recording
 /// of `channel`. The caller must check the trust of the returned contents.
 pub fn verify_clip(
     clip: &mut (impl Read + Seek),
@@ -84,9 +91,10 @@ pub fn verify_clip(
     // Equal hashes show that the `mdat` holds the media and nothing else, in the same positions.
     let mut expected_media = blake3::Hasher::new();
     let recording = BufReader::new(layout.open_recording(&mut *clip));
-    let (movie, contents) = split_recording(recording, channel, |_, media| {
-        expected_media.write_all(media)
-    })?;
+    let (movie, contents, version) =
+        split_recording(recording, channel, layout.version, |_, media| {
+            expected_media.write_all(media)
+        })?;
     let mut hash_range = |range: &std::ops::Range<u64>| {
         clip.seek(SeekFrom::Start(range.start))?;
         let mut hasher = blake3::Hasher::new();
@@ -95,7 +103,9 @@ pub fn verify_clip(
     if hash_range(&layout.media)? != expected_media.finalize() {
         return Err(ClipError::Altered("its media data is not the signed media"));
     }
-    if hash_range(&layout.movie)? != blake3::hash(&movie.encode_moov(layout.media.start)?) {
+    if version != layout.version
+        || hash_range(&layout.movie)? != blake3::hash(&movie.encode_moov(layout.media.start)?)
+    {
         return Err(ClipError::Altered(
             "its tracks do not describe the signed media",
         ));
@@ -103,23 +113,29 @@ pub fn verify_clip(
     Ok(contents)
 }
 
-/// Calls `handle_piece` with consecutive pieces of `recording`: other bytes, then media.
+/// Calls `handle_piece` with consecutive pieces of `recording`: other bytes, then media. Also returns the
+/// lowest version that gives the same tracks as `max_version`.
 fn split_recording(
     recording: impl Read,
     channel: ChannelId,
+    max_version: ClipVersion,
     mut handle_piece: impl FnMut(&[u8], &[u8]) -> io::Result<()>,
-) -> Result<(Movie, RecordingContents), ClipError> {
+) -> Result<(Movie, RecordingContents, ClipVersion), ClipError> {
     let consumed = RefCell::new(Vec::new());
     let mut reader = RecordingReader::new(CopyingReader(recording, &consumed), channel)?;
     let (mut movie, mut next_position) = (Movie::default(), None);
+    let mut version = ClipVersion::PositionGaps;
     while let Some(part) = reader.read_part()? {
-        if next_position
+        let skips_positions = next_position
             .replace(part.header.next_position())
-            .is_some_and(|next| next != part.header.position)
-        {
-            movie.handle_gap();
-        }
+            .is_some_and(|next| next != part.header.position);
         let (part, mut bytes) = (PlayedPart::from(&part), consumed.borrow_mut());
+        if skips_positions {
+            match max_version == ClipVersion::LinkGaps && movie.is_continued_by(&part) {
+                true => version = ClipVersion::LinkGaps,
+                false => movie.restart_at_keyframe(),
+            }
+        }
         if !part.payload.is_empty() {
             let offset = memchr::memmem::rfind(&bytes, &part.payload)
                 .ok_or(Mp4Error::Unsupported("a payload is not stored verbatim"))?;
@@ -129,7 +145,7 @@ fn split_recording(
         movie.push_part(part)?;
     }
     handle_piece(&consumed.borrow(), &[])?;
-    Ok((movie, reader.into_contents()))
+    Ok((movie, reader.into_contents(), version))
 }
 
 /// Appends what it reads to a buffer.

@@ -61,8 +61,12 @@ impl Movie {
         Ok(())
     }
 
-    pub fn handle_gap(&mut self) {
-        self.assembler.handle_gap();
+    pub fn is_continued_by(&self, part: &PlayedPart) -> bool {
+        self.assembler.is_continued_by(part)
+    }
+
+    pub fn restart_at_keyframe(&mut self) {
+        self.assembler.restart_at_keyframe();
     }
 
     /// `media_offset` is the file position of the first payload.

@@ -91,14 +91,14 @@ impl HlsGateway {
         self.push_variants(&[], |_, _| part.clone())
     }
 
-    /// Marks the next segment as a discontinuity.
+    /// Marks the next segment as a discontinuity, unless the next part links to the last one.
     pub fn handle_gap(&mut self) {
         self.update_variants(|variant| variant.assembler.handle_gap());
     }
 
     /// Stops serving everything added so far, after a revocation or a conflict.
     pub fn discard_segments(&mut self) {
-        self.handle_gap();
+        self.update_variants(|variant| variant.assembler.restart_at_keyframe());
         self.update_variants(|variant| variant.playlist.discard_segments());
     }
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use gust_log::{Manifest, VerifiedPart};
+use gust_log::{Hash, Manifest, VerifiedPart};
 use gust_viewer::Play;
 
 use crate::mp4::boxes::BoxBody;
@@ -34,6 +34,10 @@ pub struct PlayedPart {
     pub needs_init: bool,
     /// The codec init. `None` keeps the previous one.
     pub init: Option<Bytes>,
+    /// The hash of the part's header.
+    pub header_hash: Option<Hash>,
+    /// The hash of the header that it links to.
+    pub previous_hash: Option<Hash>,
 }
 
 impl PlayedPart {
@@ -54,6 +58,8 @@ impl PlayedPart {
             is_discontinuity: part.header.flags.is_discontinuity,
             needs_init: part.header.init_hash.is_some(),
             init,
+            header_hash: Some(part.header.hash()),
+            previous_hash: part.header.previous.map(|link| link.hash),
         }
     }
 }
@@ -141,6 +147,9 @@ pub struct FragmentAssembler {
     /// A part since the last fragment had the discontinuity flag.
     is_discontinuity_pending: bool,
     last_sequence_number: u32,
+    last_header_hash: Option<Hash>,
+    /// Positions were skipped since the last part.
+    is_gap_pending: bool,
     splicer: Splicer,
 }
 
@@ -148,11 +157,27 @@ impl FragmentAssembler {
     /// Adds a part and returns the fragments that it completes. An error acts like a gap.
     pub fn push_part(&mut self, part: PlayedPart) -> Result<Vec<Fragment>, Mp4Error> {
         self.pushed_size += part.payload.len() as u64;
-        self.append_part(part).inspect_err(|_| self.handle_gap())
+        if std::mem::take(&mut self.is_gap_pending) && !self.is_continued_by(&part) {
+            self.restart_at_keyframe();
+        }
+        self.last_header_hash = part.header_hash;
+        self.append_part(part)
+            .inspect_err(|_| self.restart_at_keyframe())
+    }
+
+    /// Reports that positions are skipped before the next part. Media is missing only if that part does
+    /// not link to the last one, since a pause or a revocation skips sequences but no media.
+    pub fn handle_gap(&mut self) {
+        self.is_gap_pending = true;
+    }
+
+    /// Returns whether `part` links to the last part that was pushed.
+    pub(crate) fn is_continued_by(&self, part: &PlayedPart) -> bool {
+        part.previous_hash.is_some() && part.previous_hash == self.last_header_hash
     }
 
     /// Discards the incomplete fragment, and every part before the next keyframe.
-    pub fn handle_gap(&mut self) {
+    pub fn restart_at_keyframe(&mut self) {
         self.is_synchronized = false;
         self.entry_time = None;
         self.buffer.clear();
@@ -181,7 +206,7 @@ impl FragmentAssembler {
     fn start_keyframe(&mut self, init: Option<Bytes>) -> Result<(), Mp4Error> {
         if !self.buffer.is_empty() {
             // The publisher crashed between two parts of a fragment.
-            self.handle_gap();
+            self.restart_at_keyframe();
         }
         let current = self.init.as_ref().map(|init| &init.data);
         if let Some(data) = init.filter(|data| Some(data) != current) {

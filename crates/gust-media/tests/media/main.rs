@@ -1,6 +1,7 @@
 //! Encodes with ffmpeg, runs the result through this crate, and decodes it with ffmpeg again.
 
 mod browser;
+mod clips;
 mod codecs;
 mod encoders;
 mod hls;

@@ -129,6 +129,7 @@ pub fn split_into_parts(chunks: &[MediaChunk]) -> Vec<PlayedPart> {
                     is_discontinuity: chunk.is_discontinuity && index == 0,
                     needs_init: true,
                     init,
+                    ..PlayedPart::default()
                 }
             })
     });

@@ -1,0 +1,111 @@
+//! Files and clips made from signed recordings.
+
+use std::io::Cursor;
+
+use gust_log::fixtures::{create_session_key, derive_key};
+use gust_log::{
+    BroadcastId, ChannelId, ChannelVerifier, LogWriter, Part, PartDraft, PartFlags, Payload,
+};
+use gust_media::clip::{ClipError, verify_clip, write_clip};
+use gust_media::{OutputAssembler, PlayedPart};
+use gust_viewer::fetch::RecordingWriter;
+
+use crate::support::*;
+
+fn get_channel() -> ChannelId {
+    derive_key("channel", 0).public_key().into()
+}
+
+/// Signs the default clip, one chunk per sequence. A second broadcast starts between two keyframes,
+/// after skipped sequences. Also returns the hashes of the frames.
+fn sign_interrupted_show(is_linked: bool) -> (Vec<Part>, Vec<String>) {
+    let (clip, key) = (
+        encode_clip(""),
+        create_session_key(&derive_key("channel", 0), 1, 0..=1000),
+    );
+    let start_broadcast = |first_sequence, link| {
+        LogWriter::new(
+            BroadcastId {
+                first_sequence,
+                nonce: 0,
+            },
+            link,
+        )
+    };
+    let (mut writer, mut parts) = (start_broadcast(0, None), Vec::new());
+    for (index, chunk) in transmux_tags(read_tags(&clip)).into_iter().enumerate() {
+        if index == 2 {
+            assert!(!chunk.is_keyframe);
+            writer = start_broadcast(100, writer.head().filter(|_| is_linked));
+        }
+        for part in split_into_parts(std::slice::from_ref(&chunk)) {
+            let draft = PartDraft {
+                payload: Payload::new(part.payload),
+                init: Some(Payload::new(chunk.init.clone())),
+                flags: PartFlags {
+                    is_last: true,
+                    is_keyframe: part.is_keyframe,
+                    ..PartFlags::default()
+                },
+                capture_time_ms: 0,
+            };
+            parts.push(writer.append_part(&key, draft).unwrap());
+        }
+    }
+    (parts, decode_frames(&clip).video)
+}
+
+fn export_clip(parts: &[Part]) -> Vec<u8> {
+    let mut writer = RecordingWriter::new(Vec::new()).unwrap();
+    parts
+        .iter()
+        .for_each(|part| writer.write_part(part).unwrap());
+    let (recording, mut clip) = (writer.finish(Vec::new()).unwrap(), Cursor::new(Vec::new()));
+    write_clip(
+        &recording[..],
+        get_channel(),
+        &mut clip,
+        &mut Cursor::new(Vec::new()),
+    )
+    .unwrap();
+    clip.into_inner()
+}
+
+#[test]
+fn skipped_sequences_remove_frames_only_if_the_link_is_missing() {
+    for is_linked in [true, false] {
+        let (parts, expected) = sign_interrupted_show(is_linked);
+        let (mut assembler, mut file) = (OutputAssembler::default(), Vec::new());
+        for part in &parts {
+            if part.header.is_broadcast_start() {
+                assembler.handle_gap();
+            }
+            let part = ChannelVerifier::new(get_channel()).verify_part(part.clone());
+            file.extend(
+                assembler
+                    .push_part(PlayedPart::from(&part.unwrap()))
+                    .concat(),
+            );
+        }
+        let clip = export_clip(&parts);
+        verify_clip(&mut Cursor::new(&clip), get_channel()).unwrap();
+        let clip_file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&clip_file, clip).unwrap();
+        let clip_frames = decode_input(&format!("-i {}", clip_file.path().display()), &[]);
+        for frames in [decode_frames(&file).video, clip_frames.video] {
+            assert_eq!(frames == expected, is_linked);
+            assert!(frames.ends_with(&expected[30..]));
+        }
+    }
+}
+
+#[test]
+fn clip_with_a_further_box_of_the_c2pa_type_is_rejected() {
+    let clip = export_clip(&sign_interrupted_show(true).0);
+    let c2pa_type = 0xd8fec3d6_1b0e_483c_9297_5828877ec481_u128.to_be_bytes();
+    for purpose in [b"manifest\0", b"anything\0"] {
+        let altered = [&clip[..], b"\0\0\0\x25uuid", &c2pa_type, &[0; 4], purpose].concat();
+        let result = verify_clip(&mut Cursor::new(altered), get_channel());
+        assert!(matches!(result, Err(ClipError::Altered(_))));
+    }
+}
