@@ -2,10 +2,13 @@
 
 use std::fs::{self, File, Permissions};
 use std::io::{self, Seek};
+use std::os::fd::AsFd;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use tempfile::NamedTempFile;
+
+use crate::output_file::{OutputKind, check_replaceable, is_same_file};
 
 /// Collects data in a temporary file. Dropping it leaves the destination unchanged.
 pub struct StagedOutput {
@@ -22,11 +25,20 @@ enum Destination {
 }
 
 impl StagedOutput {
-    /// Stages output for `path`, where `-` is standard output.
+    /// Stages a recording for `path`, where `-` is standard output.
     pub fn create(path: &Path) -> io::Result<Self> {
-        crate::output_file::check_not_key_file(path)?;
+        Self::create_with_kind(path, OutputKind::Recording)
+    }
+
+    /// Like [`Self::create`], for output of any `kind`.
+    pub fn create_with_kind(path: &Path, kind: OutputKind) -> io::Result<Self> {
+        check_replaceable(path, kind)?;
+        let standard_output = File::from(io::stdout().as_fd().try_clone_to_owned()?).metadata()?;
         let destination = match fs::metadata(path) {
             _ if path == Path::new("-") => Destination::StandardOutput,
+            Ok(metadata) if is_same_file(&metadata, &standard_output) => {
+                Destination::StandardOutput
+            }
             Ok(metadata) if metadata.is_dir() => return Err(io::ErrorKind::IsADirectory.into()),
             Ok(metadata) if metadata.is_file() => Destination::File(path.canonicalize()?),
             Ok(_) => Destination::Device(path.to_owned()),

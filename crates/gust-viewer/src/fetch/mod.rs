@@ -24,7 +24,7 @@ pub use exchange::StatementExchange;
 pub use node::Fetcher;
 pub use range::RangeFetcher;
 pub use recording::{
-    RecordingContents, RecordingError, RecordingReader, RecordingWriter, TrustError,
-    append_statements, read_claimed_channel,
+    RECORDING_MAGIC, RecordingContents, RecordingError, RecordingReader, RecordingWriter,
+    TrustError, append_statements, read_claimed_channel,
 };
 pub use types::{FetchConfig, FetchItem, FetchMode, FetchedSegment, MissingRange, MissingReason};

@@ -10,7 +10,7 @@ use gust_viewer::StallReason;
 use serde_json::json;
 
 use crate::options::ViewerOptions;
-use crate::output_file::check_not_key_file;
+use crate::output_file::{OutputKind, check_replaceable};
 
 #[derive(Args, Debug)]
 pub struct StatusArgs {
@@ -26,7 +26,8 @@ pub struct StatusArgs {
 
 pub async fn run_status(args: StatusArgs) -> anyhow::Result<()> {
     if let Some(path) = &args.proof_output {
-        check_not_key_file(path).with_context(|| format!("cannot write {}", path.display()))?;
+        check_replaceable(path, OutputKind::Proof)
+            .with_context(|| format!("cannot write {}", path.display()))?;
     }
     let (link, config) = args.viewer.resolve_config().await?;
     let status = query_status(config, link.channel).await?;

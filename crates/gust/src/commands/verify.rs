@@ -19,6 +19,7 @@ use indicatif::{DecimalBytes, ProgressStyle};
 
 use crate::exit::{UsageError, VerificationError};
 use crate::options::{ChannelArgument, NetworkOption};
+use crate::output_file::OutputKind;
 use crate::staged_output::StagedOutput;
 
 /// A proof file takes about 1 KB.
@@ -88,7 +89,8 @@ pub async fn run_verify(args: VerifyArgs) -> anyhow::Result<()> {
     let output = args
         .output
         .map(|path| {
-            StagedOutput::create(&path).with_context(|| format!("cannot write {}", path.display()))
+            StagedOutput::create_with_kind(&path, OutputKind::Unsigned)
+                .with_context(|| format!("cannot write {}", path.display()))
         })
         .transpose()?;
     let file_clone = output.as_ref().map(|output| output.as_file().try_clone());

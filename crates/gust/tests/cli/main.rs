@@ -12,6 +12,7 @@ mod history;
 mod input_age;
 mod key_files;
 mod network;
+mod output_files;
 mod publish;
 mod relay;
 mod renditions;

@@ -15,7 +15,7 @@ pub use self::contents::{RecordingContents, TrustError};
 use super::branches::is_link_broken;
 
 /// The first bytes of a recording. The version follows.
-const RECORDING_MAGIC: &[u8; 8] = b"GUSTRECD";
+pub const RECORDING_MAGIC: &[u8; 8] = b"GUSTRECD";
 /// Version of the recording format. Version 1 lacks only `Statement` and `Omission`.
 const RECORDING_VERSION: u8 = 2;
 

@@ -15,6 +15,7 @@ use gust_viewer::fetch::RecordingError;
 use crate::credentials::read_identity_file;
 use crate::exit::{UsageError, VerificationError};
 use crate::options::ChannelArgument;
+use crate::output_file::OutputKind;
 use crate::staged_output::StagedOutput;
 
 #[derive(Args, Debug)]
@@ -50,7 +51,8 @@ pub fn run_export(args: ExportArgs) -> anyhow::Result<()> {
     let recording = File::open(&args.recording)
         .with_context(|| format!("cannot read {}", args.recording.display()))?;
     let describe_failure = || format!("cannot write {}", args.output.display());
-    let output = StagedOutput::create(&args.output).with_context(describe_failure)?;
+    let output = StagedOutput::create_with_kind(&args.output, OutputKind::Clip)
+        .with_context(describe_failure)?;
     let create_scratch = || output.create_scratch_file().with_context(describe_failure);
     let mut unsigned = create_scratch()?;
     let contents = clip::write_clip(

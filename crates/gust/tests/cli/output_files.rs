@@ -1,0 +1,70 @@
+//! No command replaces a file that could not be recreated.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use gust_log::fixtures::{create_session_key, create_stream, derive_key};
+use gust_viewer::fetch::RecordingWriter;
+
+use crate::harness::{assert_failure, assert_success, create_command_in};
+
+/// Writes `show.gust`, and returns the command that extracts it to `output`.
+fn create_verify_command(directory: &Path, output: &str) -> Command {
+    let key = create_session_key(&derive_key("channel", 0), 1, 100..=101);
+    let mut writer = RecordingWriter::new(Vec::new()).unwrap();
+    for part in create_stream(&key, 100..=101, 0) {
+        writer.write_part(&part).unwrap();
+    }
+    fs::write(
+        directory.join("show.gust"),
+        writer.finish(Vec::new()).unwrap(),
+    )
+    .unwrap();
+    let channel = key.delegation.channel.to_string();
+    create_command_in(
+        directory,
+        &[
+            "verify",
+            "show.gust",
+            "--channel",
+            &channel,
+            "--output",
+            output,
+        ],
+    )
+}
+
+#[test]
+fn payload_replaces_neither_a_recording_nor_a_network_file() {
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path();
+    std::os::unix::fs::symlink("show.gust", directory.join("link")).unwrap();
+    fs::write(
+        directory.join("network.toml"),
+        "format = \"gust-network\"\n",
+    )
+    .unwrap();
+    for output in ["show.gust", "link", "network.toml"] {
+        let mut command = create_verify_command(directory, output);
+        let expected = fs::read(directory.join(output)).unwrap();
+        assert_failure(command.output().unwrap(), 1, "choose another path");
+        assert_eq!(fs::read(directory.join(output)).unwrap(), expected);
+    }
+}
+
+#[test]
+fn output_to_dev_stdout_appends_to_the_redirected_file() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("payloads");
+    fs::write(&path, "earlier").unwrap();
+    let mut command = create_verify_command(directory.path(), "/dev/stdout");
+    command.stdout(fs::File::options().append(true).open(&path).unwrap());
+    assert_success(command.output().unwrap());
+    let bytes = fs::read(path).unwrap();
+    assert!(
+        bytes
+            .strip_prefix(b"earlier")
+            .is_some_and(|rest| !rest.is_empty())
+    );
+}
