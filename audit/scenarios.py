@@ -259,7 +259,7 @@ def build_vouches(builder: Builder) -> None:
 
 
 def build_domain(builder: Builder) -> None:
-    """One failure domain has all relays but four, and loses its disks after copies are released."""
+    """One failure domain has all relays but four, and loses its disks after blocks are spread."""
     relays = builder.plan.relays
     del relays[26:]
     for relay in relays[4:]:
@@ -273,7 +273,7 @@ def build_domain(builder: Builder) -> None:
 
 
 def build_attrition(builder: Builder) -> None:
-    """After the plain copies are released, two relays lose their disks every 31 s."""
+    """After the blocks are spread, two relays lose their disks every 31 s."""
     generator = random.Random(builder.seed)
     builder.start_network(680)
     for index in range(8):

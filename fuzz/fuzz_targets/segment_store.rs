@@ -130,6 +130,7 @@ fn create_seeds() -> [Vec<u8>; 6] {
             token: 0,
             clock_seconds: 1,
             parts: parts[..2].to_vec(),
+            options: Default::default(),
         });
     }
     store.submit(DiskRequest::WriteStatement {

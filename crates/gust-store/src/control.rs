@@ -1,10 +1,12 @@
 //! Durable control records, in a redb database.
 
+use std::fs::{File, TryLockError};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use gust_log::ControlRecord;
 pub use redb::StorageBackend as ControlStorageBackend;
+use redb::backends::InMemoryBackend;
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 
 use crate::{FileSystem, OsFileSystem};
@@ -27,6 +29,8 @@ pub struct ControlStore {
     database: Option<Database>,
     /// `None` on an injected backend.
     path: Option<PathBuf>,
+    /// Excludes other relays from the directory, also while `database` is closed.
+    _directory_lock: Option<File>,
 }
 
 /// A failed operation on the control store.
@@ -54,26 +58,26 @@ impl<E: Into<redb::Error>> From<E> for ControlStoreError {
 
 impl ControlStore {
     /// Opens or creates the store in `directory`. A corrupt database is renamed to
-    /// `control.corrupt` and replaced by an empty one, which the relay fills from its peers.
+    /// `control.corrupt` and replaced by an empty one, which the relay fills from its peers. One that
+    /// cannot be opened, as on a full disk, is opened again by each write.
     pub fn open(directory: &Path) -> Result<Self, ControlStoreError> {
         OsFileSystem.create_directory(directory, 0o777)?;
+        let directory_lock = File::open(directory)?;
+        if let Err(TryLockError::WouldBlock) = directory_lock.try_lock() {
+            return Err(ControlStoreError::Locked);
+        }
         let path = directory.join(CONTROL_FILE_NAME);
-        // redb reports some corruption by panicking.
-        let database = match std::panic::catch_unwind(|| open_file(&path)) {
-            Ok(result) if !result.as_ref().is_err_and(is_corruption) => result?,
-            _ => {
-                tracing::warn!(
-                    "{} is corrupt; its records will be fetched from other relays",
-                    path.display()
-                );
-                std::fs::rename(&path, path.with_extension("corrupt"))?;
-                open_file(&path)?
+        let database = match open_or_replace_file(&path) {
+            Err(error @ ControlStoreError::Database(_)) => {
+                tracing::error!(%error, "control records cannot be stored");
+                None
             }
+            result => Some(result?),
         };
-        OsFileSystem.sync_path(directory)?;
         Ok(Self {
-            database: Some(database),
+            database,
             path: Some(path),
+            _directory_lock: Some(directory_lock),
         })
     }
 
@@ -87,25 +91,33 @@ impl ControlStore {
         Ok(Self {
             database: Some(initialize_database(database)?),
             path: None,
+            _directory_lock: None,
         })
     }
 
-    /// Returns every record. A corrupt one is skipped, and reconciliation restores it.
+    /// Returns every record. A corrupt or unreadable one is skipped, and reconciliation restores it.
     pub fn load_records(&self) -> Result<Vec<ControlRecord>, ControlStoreError> {
-        let database = self.database.as_ref().ok_or(redb::Error::PreviousIo)?;
-        let table = database.begin_read()?.open_table(RECORDS)?;
-        let mut records = Vec::new();
-        for entry in table.iter()? {
-            records.extend(decode_record(entry?.1.value()));
+        if let Some(database) = &self.database {
+            return read_records(database);
         }
-        Ok(records)
+        let path = self.path.as_ref().ok_or(redb::Error::PreviousIo)?;
+        match std::panic::catch_unwind(|| read_records(&open_memory_copy(path)?)) {
+            Err(_) | Ok(Err(ControlStoreError::Database(_))) => {
+                tracing::warn!(
+                    "{} is unreadable; its records will be fetched from other relays",
+                    path.display()
+                );
+                Ok(Vec::new())
+            }
+            Ok(result) => result,
+        }
     }
 
     /// Replaces the records with the same keys as `records`. They are durable on return.
     pub fn write_records(&mut self, records: &[ControlRecord]) -> Result<(), ControlStoreError> {
         let database = match self.database.take() {
             Some(database) => database,
-            None => open_file(self.path.as_ref().ok_or(redb::Error::PreviousIo)?)?,
+            None => open_or_replace_file(self.path.as_ref().ok_or(redb::Error::PreviousIo)?)?,
         };
         let transaction = database.begin_write()?;
         let mut table = transaction.open_table(RECORDS)?;
@@ -121,6 +133,40 @@ impl ControlStore {
         self.database = Some(database);
         Ok(())
     }
+}
+
+fn read_records(database: &Database) -> Result<Vec<ControlRecord>, ControlStoreError> {
+    let table = database.begin_read()?.open_table(RECORDS)?;
+    let mut records = Vec::new();
+    for entry in table.iter()? {
+        records.extend(decode_record(entry?.1.value()));
+    }
+    Ok(records)
+}
+
+/// redb writes whenever it opens a database that was not closed cleanly, so only a copy opens on a full disk.
+fn open_memory_copy(path: &Path) -> Result<Database, ControlStoreError> {
+    let (bytes, backend) = (std::fs::read(path)?, InMemoryBackend::new());
+    backend.set_len(bytes.len() as u64)?;
+    backend.write(0, &bytes)?;
+    initialize_database(Database::builder().create_with_backend(backend)?)
+}
+
+fn open_or_replace_file(path: &Path) -> Result<Database, ControlStoreError> {
+    // redb reports some corruption by panicking.
+    let database = match std::panic::catch_unwind(|| open_file(path)) {
+        Ok(result) if !result.as_ref().is_err_and(is_corruption) => result?,
+        _ => {
+            tracing::warn!(
+                "{} is corrupt; its records will be fetched from other relays",
+                path.display()
+            );
+            std::fs::rename(path, path.with_extension("corrupt"))?;
+            open_file(path)?
+        }
+    };
+    OsFileSystem.sync_path(&path.with_file_name("."))?;
+    Ok(database)
 }
 
 fn open_file(path: &Path) -> Result<Database, ControlStoreError> {

@@ -7,6 +7,9 @@ use std::io::{self, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
+/// Free space that segments leave on their file system, or an eighth of a smaller one.
+const MAX_RESERVED_BYTES: u64 = 64 << 20;
+
 /// Creates and removes files.
 pub trait FileSystem: Debug + Send + Sync {
     /// Creates an empty file at `path`, replacing any existing one.
@@ -15,6 +18,19 @@ pub trait FileSystem: Debug + Send + Sync {
     fn remove_file(&self, path: &Path) -> io::Result<()>;
     /// Makes the content of the existing file or directory at `path` durable.
     fn sync_path(&self, path: &Path) -> io::Result<()>;
+
+    /// Returns the bytes that segments may still take on the file system of `path`. The rest is
+    /// reserved for control records and logs.
+    fn measure_free_bytes(&self, path: &Path) -> u64 {
+        let statistics = rustix::fs::statvfs(path)
+            .ok()
+            .filter(|statistics| statistics.f_blocks > 0);
+        statistics.map_or(u64::MAX, |statistics| {
+            let [free_bytes, total_bytes] = [statistics.f_bavail, statistics.f_blocks]
+                .map(|block_count| block_count.saturating_mul(statistics.f_frsize));
+            free_bytes.saturating_sub(MAX_RESERVED_BYTES.min(total_bytes / 8))
+        })
+    }
 
     /// Creates the directory at `path` and its missing ancestors durably, with permissions `mode`.
     fn create_directory(&self, path: &Path, mode: u32) -> io::Result<()> {

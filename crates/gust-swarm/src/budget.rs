@@ -121,6 +121,11 @@ impl Budgets {
         self.download_rate = bytes_per_second / DOWNLOAD_BYTES_PER_OPERATION;
     }
 
+    /// Returns the bytes a second that backlogs and repair may download: half of the spare downlink.
+    pub fn get_background_downlink(&self) -> u64 {
+        (self.download_rate / 2).saturating_mul(DOWNLOAD_BYTES_PER_OPERATION)
+    }
+
     /// Scales the retry budget to the number of carried channels.
     pub fn set_channel_count(&mut self, channel_count: usize) {
         self.retries

@@ -232,11 +232,6 @@ impl Block {
         &self.manifest
     }
 
-    /// Returns whether the manifest commits to the shards of these bytes.
-    pub fn matches_manifest(&self) -> bool {
-        encode_shards(&self.bytes, |_, _| {}).root() == self.manifest.root
-    }
-
     /// Returns all shards in order, or `None` if the manifest commits to other bytes.
     pub fn to_shards(&self) -> Option<Vec<Shard>> {
         let mut pieces = Vec::new();

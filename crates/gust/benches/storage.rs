@@ -198,6 +198,7 @@ fn fill_store(
                 token: 0,
                 clock_seconds: 0,
                 parts,
+                options: Default::default(),
             });
             write_count += 1;
         }

@@ -36,6 +36,10 @@ pub(super) enum Problem {
     StorageFull,
     #[error("writes to the data directory fail, so it saves no new segment")]
     StorageFailed,
+    #[error(
+        "still downloading segments that it should hold; erase no other relay's disk until it is done"
+    )]
+    Rebuilding,
     #[error("at capacity, so it refers new viewers to other relays")]
     AtCapacity,
     #[error("the certificate expires within {CERTIFICATE_WARNING_DAYS} days; have it renewed")]
@@ -43,7 +47,7 @@ pub(super) enum Problem {
 }
 
 impl Problem {
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::Denied,
         Self::Expired,
         Self::CutOff,
@@ -51,6 +55,7 @@ impl Problem {
         Self::Synchronizing,
         Self::StorageFull,
         Self::StorageFailed,
+        Self::Rebuilding,
         Self::AtCapacity,
         Self::CertificateExpiring,
     ];
@@ -65,6 +70,7 @@ impl Problem {
             Self::Synchronizing => "synchronizing",
             Self::StorageFull => "storage_full",
             Self::StorageFailed => "storage_failed",
+            Self::Rebuilding => "rebuilding",
             Self::AtCapacity => "at_capacity",
             Self::CertificateExpiring => "certificate_expiring",
         }
@@ -79,7 +85,7 @@ impl Problem {
     pub fn is_routine(self) -> bool {
         matches!(
             self,
-            Self::Draining | Self::Synchronizing | Self::AtCapacity
+            Self::Draining | Self::Synchronizing | Self::Rebuilding | Self::AtCapacity
         )
     }
 }
@@ -96,6 +102,7 @@ pub(super) struct HealthFacts {
     pub knows_other_relay: bool,
     pub write_error: Option<DiskError>,
     pub is_quota_exhausted: bool,
+    pub missing_segment_count: u64,
     pub cpu_percent: u64,
     pub bandwidth_percent: u64,
 }
@@ -117,6 +124,7 @@ impl HealthFacts {
                 self.is_quota_exhausted || self.write_error == Some(DiskError::Full)
             }
             Problem::StorageFailed => self.write_error == Some(DiskError::Io),
+            Problem::Rebuilding => self.missing_segment_count > 0,
             Problem::AtCapacity => {
                 self.cpu_percent >= FULL_CPU_PERCENT
                     || self.bandwidth_percent >= FULL_BANDWIDTH_PERCENT

@@ -124,7 +124,9 @@ impl<N: RelayNode> RelayHost<N> {
     }
 
     fn handle_disk_response(&mut self, now: Now, response: DiskResponse) {
-        if let DiskResponse::Written { result, .. } = response {
+        if let DiskResponse::Written { result, .. } = response
+            && result != Err(DiskError::Reserved)
+        {
             let get_stored_bytes = || self.relay().archive_stats().stored_bytes;
             self.status.write_failure = result.err().map(|error| (error, get_stored_bytes()));
         }

@@ -287,6 +287,7 @@ impl Publisher {
         self.keys.check_floor(self.control.floor())?;
         if now.instant >= self.next_tick_at {
             self.next_tick_at = now.instant + TICK_INTERVAL;
+            self.spreading.skip_expired(now.unix_ms);
             self.handle_tick(now.instant);
             self.release_acknowledgements(now);
             self.check_reachability(now.instant)?;

@@ -27,6 +27,8 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(6);
 const UPLOAD_DELAY: Duration = Duration::from_secs(30);
 /// A block with too few receipts to outlast its colluders is tried for this long, in case of a partition.
 const MAX_BLOCK_AGE: Duration = Duration::from_secs(300);
+/// Relays take shards for two hours from a segment's sequence. This leaves [`MAX_BLOCK_AGE`] of them.
+const MAX_SEGMENT_AGE: Duration = Duration::from_secs(7200).saturating_sub(MAX_BLOCK_AGE);
 /// Statements that wait for a block: those of four hours.
 const MAX_STATEMENT_COUNT: usize = 1024;
 
@@ -59,8 +61,6 @@ struct PendingBlock {
     /// Bit `i` is set if shard `i` has a receipt.
     receipt_mask: u32,
     receipts: Vec<Signed<ShardReceipt>>,
-    /// The receipts came in several answers, so no home has them all.
-    is_split: bool,
     tried_homes: Vec<RelayId>,
     /// The home whose answer is awaited.
     home: Option<(ConnectionId, RelayId)>,
@@ -141,6 +141,13 @@ impl Spreading {
         std::mem::take(&mut self.finished)
     }
 
+    /// Skips the segments whose shards relays would refuse as too old. They get supplementary copies instead.
+    pub fn skip_expired(&mut self, unix_ms: u64) {
+        let first_sequence = (unix_ms / 1000).saturating_sub(MAX_SEGMENT_AGE.as_secs());
+        let expired = self.waiting.extract_if(..first_sequence, |_, _| true);
+        self.finished.extend(expired.map(|(sequence, _)| sequence));
+    }
+
     /// Closes a block if one is due, which it is at once if the broadcast `has_ended`.
     pub fn close_block(&mut self, now: Instant, has_ended: bool, output: &mut Output) {
         let (mut total_bytes, mut run) = (0, Vec::new());
@@ -194,6 +201,11 @@ impl Spreading {
             }
         }
         if !segments.is_empty() {
+            if self.key.delegation.is_for_statements() {
+                let last_parts = segments.iter().filter_map(|parts| parts.last());
+                let links: Vec<_> = last_parts.map(|part| part.header.link()).collect();
+                self.add_statements(Statement::sign_vouches(&self.key, &links).into_iter());
+            }
             let statement_count = self.statements.len().min(MAX_BLOCK_STATEMENT_COUNT);
             let statements = self.statements.drain(..statement_count).collect();
             let blocks = Block::sign_blocks(&self.key, &segments, &holders, statements);
@@ -203,7 +215,6 @@ impl Spreading {
                     created_at: now,
                     receipt_mask: 0,
                     receipts: Vec::new(),
-                    is_split: false,
                     tried_homes: Vec::new(),
                     home: None,
                     next_attempt_at: now,
@@ -228,7 +239,6 @@ impl Spreading {
             return;
         };
         let home = pending.home.take_if(|(other, _)| *other == connection);
-        pending.is_split |= !pending.receipts.is_empty();
         // A holder can give the home an invalid receipt, so that is no fault of the sender.
         for receipt in receipts
             .iter()
@@ -319,7 +329,7 @@ impl Spreading {
                 None => {}
             }
         }
-        self.finish_blocks(now, homes, output);
+        self.finish_blocks(now, output);
         for pending in self
             .blocks
             .iter_mut()
@@ -410,7 +420,7 @@ impl Spreading {
         }
     }
 
-    fn finish_blocks(&mut self, now: Instant, homes: &Homes, output: &mut Output) {
+    fn finish_blocks(&mut self, now: Instant, output: &mut Output) {
         let mut index = 0;
         while let Some(pending) = self.blocks.get_mut(index) {
             let receipt_count = pending.receipt_mask.count_ones() as usize;
@@ -420,15 +430,6 @@ impl Spreading {
             if is_complete && is_safe || now - pending.created_at >= MAX_BLOCK_AGE {
                 let missing = pending.iter_missing(&self.unavailable);
                 self.suspects.extend(missing.map(|(_, holder)| holder));
-                for home in homes.iter_responsive(now).filter(|_| pending.is_split) {
-                    let (manifest, receipts) =
-                        (pending.block.manifest().clone(), pending.receipts.clone());
-                    output.outbox.send(
-                        home.connection,
-                        ShardMessage::Release { manifest, receipts },
-                        Priority::Bulk,
-                    );
-                }
                 let PendingBlock {
                     block, receipts, ..
                 } = self.blocks.remove(index);
@@ -453,5 +454,25 @@ impl Spreading {
             }
             index += 1;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use gust_log::fixtures::derive_key;
+
+    use super::*;
+
+    #[test]
+    fn backlog_past_the_retention_takes_no_block() {
+        const NOW_SECONDS: u64 = 1_800_000_000;
+        let mut spreading = Spreading::new(SessionKey::from_identity(&derive_key("channel", 0)));
+        let [old_sequence, recent_sequence] = [NOW_SECONDS - 7200, NOW_SECONDS - 3600];
+        for sequence in [old_sequence, recent_sequence] {
+            spreading.add_segment(Instant::default(), sequence, 1000);
+        }
+        spreading.skip_expired(NOW_SECONDS * 1000);
+        assert_eq!(spreading.take_finished(), [old_sequence]);
+        assert!(spreading.waiting.keys().eq([&recent_sequence]));
     }
 }

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -10,9 +10,7 @@ use gust_log::Part;
 use gust_swarm::archive::{DiskError, Location};
 use gust_wire::Shard;
 
-use super::format::{
-    RECORD_HEADER_LENGTH, decode_index, decode_record, encode_file_header, encode_index,
-};
+use super::format::{decode_record, encode_file_header};
 use super::shard_file;
 use crate::{FileSystem, WritableFile};
 
@@ -96,40 +94,6 @@ impl Directory {
         })
     }
 
-    /// Frees the disk blocks of the records at `locations`, all in `file`, and removes them from its
-    /// index. Their headers stay, so that a scan can step over them.
-    pub fn release_records(&self, file: u32, locations: &[Location]) -> io::Result<()> {
-        let index = fs::read(self.get_index_path(file)).ok();
-        if let Some(mut headers) = index.and_then(|bytes| decode_index(&bytes)) {
-            headers.retain(|header| {
-                locations
-                    .binary_search_by_key(&header.offset, |location| location.offset)
-                    .is_err()
-            });
-            self.write_metadata(self.get_index_path(file), &encode_index(&headers));
-        }
-        let segments = File::options()
-            .write(true)
-            .open(self.get_segment_path(file))?;
-        for location in locations {
-            let header_length = RECORD_HEADER_LENGTH as u64;
-            punch_hole(
-                &segments,
-                u64::from(location.offset) + header_length,
-                u64::from(location.length) - header_length,
-            )?;
-        }
-        Ok(())
-    }
-
-    /// Returns the bytes of segment file `file` that take no disk space.
-    pub fn measure_holes(&self, file: u32) -> u64 {
-        let metadata = fs::metadata(self.get_segment_path(file));
-        metadata.map_or(0, |metadata| {
-            metadata.len().saturating_sub(metadata.blocks() * 512)
-        })
-    }
-
     /// Writes an index or the clock without fsync. Recovery works without either.
     pub fn write_metadata(&self, path: PathBuf, content: &[u8]) {
         if let Err(error) = self
@@ -166,18 +130,6 @@ impl Directory {
             shard_file::decode_record,
         )
     }
-}
-
-#[cfg(target_os = "linux")]
-fn punch_hole(file: &File, offset: u64, length: u64) -> io::Result<()> {
-    use rustix::fs::{FallocateFlags, fallocate};
-    let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-    Ok(fallocate(file, flags, offset, length)?)
-}
-
-#[cfg(not(target_os = "linux"))]
-fn punch_hole(_: &File, _: u64, _: u64) -> io::Result<()> {
-    Err(ErrorKind::Unsupported.into())
 }
 
 fn read_record<T>(

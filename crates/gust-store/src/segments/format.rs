@@ -1,11 +1,13 @@
 //! Encoding of segment, index and statement files, and the clock file. Integers are little-endian.
 
+use std::collections::BTreeMap;
 use std::io;
 
 use bytes::{Buf, BufMut, Bytes};
 use gust_log::{ChannelId, Hash, Part, Statement};
 use gust_swarm::archive::{Location, StoredSegment};
 use gust_wire::SegmentId;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// Version of the segment, index, statement and clock files.
@@ -16,6 +18,8 @@ pub(super) const RECORD_HEADER_LENGTH: usize = 111;
 pub(super) const CHECKSUM_LENGTH: usize = 4;
 pub(super) const CLOCK_FILE_LENGTH: usize = FILE_HEADER_LENGTH + 8 + CHECKSUM_LENGTH;
 const FILE_MAGIC: &[u8; 8] = b"GUSTSEGS";
+/// Starts a save time in a statements file. No statement has this tag, so version 0.5.0 skips the entry.
+const SAVE_TIME_TAG: u8 = 127;
 const RECORD_MAGIC: &[u8; 4] = b"GREC";
 
 /// Describes one record. An index file is a copy of its segment file's record headers.
@@ -41,6 +45,7 @@ impl RecordHeader {
                 offset: self.offset,
                 length: self.length,
             },
+            saved_at_seconds: None,
         }
     }
 
@@ -138,18 +143,36 @@ pub(super) fn decode_index(bytes: &[u8]) -> Option<Vec<RecordHeader>> {
 }
 
 pub(super) fn encode_statement(statement: &Statement, clock_seconds: u64) -> io::Result<Vec<u8>> {
-    let entry = postcard::to_vec(&(clock_seconds, statement)).map_err(io::Error::other)?;
+    encode_checked_entry(&(clock_seconds, statement))
+}
+
+/// Returns the entry of a statements file that dates the save of the record at `offset`.
+pub(super) fn encode_save_time(offset: u32, saved_at_seconds: u64) -> io::Result<Vec<u8>> {
+    encode_checked_entry(&(saved_at_seconds, SAVE_TIME_TAG, offset))
+}
+
+fn encode_checked_entry(content: &impl Serialize) -> io::Result<Vec<u8>> {
+    let entry = postcard::to_vec(content).map_err(io::Error::other)?;
     postcard::to_vec(&Bytes::from(append_checksum(entry))).map_err(io::Error::other)
 }
 
 /// Returns the intact statements, each with the retention clock at its write. Verifying their
 /// signatures again would add 45 ms to a start for each channel.
-pub(super) fn decode_statements(bytes: &[u8]) -> Vec<(u64, Statement)> {
-    let decode_entry = |entry: Bytes| postcard::from_bytes_exact(strip_checksum(&entry)?).ok();
-    decode_entries(bytes)
-        .into_iter()
-        .filter_map(decode_entry)
+pub(super) fn decode_statements(bytes: &[u8]) -> impl Iterator<Item = (u64, Statement)> {
+    decode_checked_entries(bytes)
+}
+
+/// Returns the save times in a statements file, by the offset of their record.
+pub(super) fn decode_save_times(bytes: &[u8]) -> BTreeMap<u32, u64> {
+    decode_checked_entries::<(u64, u8, u32)>(bytes)
+        .filter(|&(_, tag, _)| tag == SAVE_TIME_TAG)
+        .map(|(saved_at_seconds, _, offset)| (offset, saved_at_seconds))
         .collect()
+}
+
+fn decode_checked_entries<T: DeserializeOwned>(bytes: &[u8]) -> impl Iterator<Item = T> {
+    let decode_entry = |entry: Bytes| postcard::from_bytes_exact(strip_checksum(&entry)?).ok();
+    decode_entries(bytes).into_iter().filter_map(decode_entry)
 }
 
 /// Returns the seals in an endorsement file of version 0.4.0. Their signatures serve as checksums.

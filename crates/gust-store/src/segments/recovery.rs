@@ -3,8 +3,10 @@
 use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 
-use gust_swarm::archive::Recovered;
+use gust_swarm::archive::{Recovered, StoredSegment};
 
 use super::SegmentStoreError;
 use super::directory::Directory;
@@ -28,81 +30,131 @@ pub(super) fn recover_store(
         .list_files()
         .map_err(SegmentStoreError::at_path(&directory.path))?
     {
-        let path = directory.get_segment_path(file);
-        let length = fs::metadata(&path)
-            .map_err(SegmentStoreError::at_path(&path))?
-            .len();
-        let index = fs::read(directory.get_index_path(file))
-            .ok()
-            .and_then(|bytes| format::decode_index(&bytes));
-        let mut headers = index.map_or_else(|| rebuild_index(directory, file, length), Ok)?;
-        let [statements, seals] = [
-            Directory::get_statements_path,
-            Directory::get_endorsements_path,
-        ]
-        .map(|get_path| fs::read(get_path(directory, file)).unwrap_or_default());
-        let (shard_bytes, shards) =
-            super::shard_file::scan_file(&directory.get_shards_path(file), file);
-        let total_length = length + (statements.len() + seals.len()) as u64;
-        let mut summary = FileSummary::new(file, total_length, &headers);
-        summary.shard_bytes = shard_bytes;
-        summary.hole_bytes = directory.measure_holes(file);
-        for (clock_seconds, shard, location) in shards {
-            summary.clock_seconds = summary.clock_seconds.max(clock_seconds);
-            recovered.shards.push((shard, location));
-        }
-        recovered
-            .statements
-            .extend(format::decode_endorsements(&seals).map(|seal| (file, seal)));
-        for (clock_seconds, statement) in format::decode_statements(&statements) {
-            summary.clock_seconds = summary.clock_seconds.max(clock_seconds);
-            recovered.statements.push((file, statement));
-        }
-        headers.retain(|header| u64::from(header.offset) + u64::from(header.length) <= length);
-        recovered
-            .segments
-            .extend(headers.iter().map(|header| header.to_stored_segment(file)));
-        recovered.clock_seconds = recovered.clock_seconds.max(summary.clock_seconds);
-        summaries.push_back(summary);
+        summaries.push_back(recover_file(directory, file, &mut recovered)?);
     }
-    Ok((recovered, summaries))
+    // A file that could not be read may be intact, so it expires no earlier than the next one.
+    let mut next_clock_seconds = recovered.clock_seconds;
+    for (summary, is_readable) in summaries.iter_mut().rev() {
+        if !*is_readable {
+            summary.clock_seconds = summary.clock_seconds.max(next_clock_seconds);
+        } else if summary.clock_seconds > 0 {
+            next_clock_seconds = summary.clock_seconds;
+        }
+    }
+    Ok((
+        recovered,
+        summaries.into_iter().map(|(summary, _)| summary).collect(),
+    ))
 }
 
+/// Adds the content of the files numbered `file` to `recovered`. Returns their summary, and whether
+/// all could be read.
+fn recover_file(
+    directory: &Directory,
+    file: u32,
+    recovered: &mut Recovered,
+) -> Result<(FileSummary, bool), SegmentStoreError> {
+    let (path, mut is_readable) = (directory.get_segment_path(file), true);
+    let mut report_error = |path: &Path, error: &io::Error| {
+        if error.kind() != io::ErrorKind::NotFound {
+            is_readable = false;
+            tracing::warn!(path = %path.display(), %error, "cannot read a file of the segment store");
+        }
+    };
+    let metadata = fs::metadata(&path).inspect_err(|error| report_error(&path, error));
+    let (length, allocated_bytes) =
+        metadata.map_or((0, 0), |metadata| (metadata.len(), metadata.blocks() * 512));
+    let index = fs::read(directory.get_index_path(file))
+        .ok()
+        .and_then(|bytes| format::decode_index(&bytes));
+    let has_index = index.is_some();
+    let mut headers = index.unwrap_or_default();
+    if !has_index {
+        check_version(&path)?;
+        if let Err(error) = rebuild_index(directory, file, &mut headers) {
+            report_error(&path, &error);
+        }
+    }
+    let [statements, seals] = [
+        directory.get_statements_path(file),
+        directory.get_endorsements_path(file),
+    ]
+    .map(|path| {
+        fs::read(&path)
+            .inspect_err(|error| report_error(&path, error))
+            .unwrap_or_default()
+    });
+    let (shard_bytes, shards) =
+        super::shard_file::scan_file(&directory.get_shards_path(file), file);
+    // Version 0.5.0 punched holes in segment files.
+    let total_length = length.min(allocated_bytes) + (statements.len() + seals.len()) as u64;
+    let mut summary = FileSummary::new(file, total_length, &headers);
+    summary.shard_bytes = shard_bytes;
+    is_readable &= shard_bytes == 0 || !shards.is_empty();
+    for (clock_seconds, shard, location) in shards {
+        summary.clock_seconds = summary.clock_seconds.max(clock_seconds);
+        recovered.shards.push((shard, location));
+    }
+    recovered
+        .statements
+        .extend(format::decode_endorsements(&seals).map(|seal| (file, seal)));
+    for (clock_seconds, statement) in format::decode_statements(&statements) {
+        summary.clock_seconds = summary.clock_seconds.max(clock_seconds);
+        recovered.statements.push((file, statement));
+    }
+    headers.retain(|header| u64::from(header.offset) + u64::from(header.length) <= length);
+    let save_times = format::decode_save_times(&statements);
+    recovered
+        .segments
+        .extend(headers.iter().map(|header| StoredSegment {
+            saved_at_seconds: save_times.get(&header.offset).copied(),
+            ..header.to_stored_segment(file)
+        }));
+    recovered.clock_seconds = recovered.clock_seconds.max(summary.clock_seconds);
+    Ok((summary, is_readable))
+}
+
+/// Fails only if the file at `path` has an intact header of another version.
+fn check_version(path: &Path) -> Result<(), SegmentStoreError> {
+    let mut file_header = [0; FILE_HEADER_LENGTH];
+    let result = File::open(path).and_then(|mut file| file.read_exact(&mut file_header));
+    match result
+        .ok()
+        .and_then(|()| format::decode_file_version(&file_header))
+    {
+        None | Some(SEGMENT_FORMAT_VERSION) => Ok(()),
+        Some(version) => Err(SegmentStoreError::UnsupportedVersion {
+            path: path.to_owned(),
+            version,
+        }),
+    }
+}
+
+/// After an error, `headers` has the records that precede it.
 fn rebuild_index(
     directory: &Directory,
     file: u32,
-    length: u64,
-) -> Result<Vec<RecordHeader>, SegmentStoreError> {
+    headers: &mut Vec<RecordHeader>,
+) -> io::Result<()> {
     let path = directory.get_segment_path(file);
-    let to_error = SegmentStoreError::at_path(&path);
-    // After a kill, the tail may exist only in the page cache.
-    directory.file_system.sync_path(&path).map_err(&to_error)?;
-    let mut reader = BufReader::new(File::open(&path).map_err(&to_error)?);
-    let mut file_header = Vec::new();
-    reader
-        .by_ref()
-        .take(FILE_HEADER_LENGTH as u64)
-        .read_to_end(&mut file_header)
-        .map_err(&to_error)?;
-    if let Some(version) = format::decode_file_version(&file_header)
-        .filter(|&version| version != SEGMENT_FORMAT_VERSION)
-    {
-        return Err(SegmentStoreError::UnsupportedVersion {
-            path: path.clone(),
-            version,
-        });
-    }
-    let mut headers = Vec::new();
-    match scan_records(&mut reader, length, &mut headers) {
-        Ok(()) => directory.write_metadata(
-            directory.get_index_path(file),
-            &format::encode_index(&headers),
-        ),
-        Err(error) => {
-            tracing::warn!(path = %path.display(), %error, "cannot scan the rest of a segment file")
+    let mut reader = BufReader::new(File::open(&path)?);
+    reader.seek_relative(FILE_HEADER_LENGTH as i64)?;
+    scan_records(&mut reader, fs::metadata(&path)?.len(), headers)?;
+    // After a kill, the tails may exist only in the page cache.
+    for path in [
+        path,
+        directory.get_statements_path(file),
+        directory.get_shards_path(file),
+    ] {
+        if path.exists() {
+            directory.file_system.sync_path(&path)?;
         }
     }
-    Ok(headers)
+    directory.write_metadata(
+        directory.get_index_path(file),
+        &format::encode_index(headers),
+    );
+    Ok(())
 }
 
 /// Collects the headers of the intact records. It skips a torn tail, and after a corrupt header

@@ -7,7 +7,9 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::Receiver;
 
 use gust_log::{Part, Statement};
-use gust_swarm::archive::{DiskError, DiskRequest, DiskResponse, Location, compute_shard_quota};
+use gust_swarm::archive::{
+    DiskError, DiskRequest, DiskResponse, Location, WriteClass, WriteOptions, compute_shard_quota,
+};
 use gust_wire::Shard;
 
 use super::directory::Directory;
@@ -31,13 +33,16 @@ pub(super) struct FileSummary {
     number: u32,
     /// Length of the file, its index and its statements.
     byte_count: u64,
-    /// The part of `byte_count` that released segments have freed.
-    pub hole_bytes: u64,
     /// Length of its shard file.
     pub shard_bytes: u64,
     /// The retention clock at the last write.
     pub clock_seconds: u64,
 }
+
+/// The cause of a write error that becomes [`DiskError::Reserved`].
+#[derive(Debug, thiserror::Error)]
+#[error("the remaining space is reserved for saves")]
+struct SpaceReserved;
 
 pub(super) struct Writer {
     directory: Directory,
@@ -64,6 +69,8 @@ struct ActiveFile {
     /// Created with the first statement.
     statements: Option<Box<dyn WritableFile>>,
     statements_length: u64,
+    /// A statement or a save time awaits fsync.
+    has_unsynced_entries: bool,
     /// Created with the first shard.
     shards: Option<Box<dyn WritableFile>>,
     shards_length: u32,
@@ -75,6 +82,7 @@ impl ActiveFile {
     fn append_statement(&mut self, directory: &Directory, bytes: &[u8]) -> io::Result<()> {
         self.statements_length =
             self.statements_length.max(FILE_HEADER_LENGTH as u64) + bytes.len() as u64;
+        self.has_unsynced_entries = true;
         let path = directory.get_statements_path(self.number);
         let file = self
             .statements
@@ -112,7 +120,6 @@ impl FileSummary {
         Self {
             number,
             byte_count: measure_files(length, headers.len()),
-            hole_bytes: 0,
             shard_bytes: 0,
             clock_seconds: headers
                 .iter()
@@ -160,7 +167,8 @@ impl Writer {
                         token,
                         clock_seconds,
                         parts,
-                    } => match self.append_record(&parts, clock_seconds) {
+                        options,
+                    } => match self.append_record(&parts, clock_seconds, options) {
                         Ok(location) => self.unsynced_writes.push((token, location)),
                         Err(error) => {
                             let result = Err(self.report_error(&error));
@@ -187,10 +195,9 @@ impl Writer {
                         Ok(location) => self.unsynced_shards.push((token, location)),
                         Err(error) => self.responses.push(DiskResponse::ShardWritten {
                             token,
-                            result: Err(error),
+                            result: Err(self.report_error(&error)),
                         }),
                     },
-                    DiskRequest::Release { locations } => self.release_records(locations),
                     DiskRequest::Expire {
                         clock_seconds,
                         cutoff_seconds,
@@ -208,7 +215,12 @@ impl Writer {
         self.close_file();
     }
 
-    fn append_record(&mut self, parts: &[Part], clock_seconds: u64) -> io::Result<Location> {
+    fn append_record(
+        &mut self,
+        parts: &[Part],
+        clock_seconds: u64,
+        options: WriteOptions,
+    ) -> io::Result<Location> {
         self.close_long_file();
         let offset = self
             .active_file
@@ -216,10 +228,23 @@ impl Writer {
             .map_or(FILE_HEADER_LENGTH as u32, |active| active.length);
         let header = format::encode_record(parts, clock_seconds, offset, &mut self.buffer)
             .ok_or(ErrorKind::InvalidInput)?;
-        let active = self.take_file(u64::from(header.length) + RECORD_HEADER_LENGTH as u64)?;
+        let save_time = (options.saved_at_seconds)
+            .map(|seconds| format::encode_save_time(offset, seconds))
+            .transpose()?;
+        let extra_length = RECORD_HEADER_LENGTH
+            + save_time
+                .as_ref()
+                .map_or(0, |bytes| FILE_HEADER_LENGTH + bytes.len());
+        let active = self.take_file(
+            u64::from(header.length) + extra_length as u64,
+            options.class,
+        )?;
         let active = self.active_file.insert(active);
         active.length += header.length;
-        if let Err(error) = active.file.append(&self.buffer) {
+        let result = save_time.map_or(Ok(()), |bytes| {
+            active.append_statement(&self.directory, &bytes)
+        });
+        if let Err(error) = result.and_then(|()| active.file.append(&self.buffer)) {
             self.close_file();
             return Err(error);
         }
@@ -229,32 +254,27 @@ impl Writer {
 
     fn append_statement(&mut self, statement: &Statement, clock_seconds: u64) -> io::Result<()> {
         let bytes = format::encode_statement(statement, clock_seconds)?;
-        let active = self.take_file((FILE_HEADER_LENGTH + bytes.len()) as u64)?;
+        let active = self.take_file(
+            (FILE_HEADER_LENGTH + bytes.len()) as u64,
+            WriteClass::Required,
+        )?;
         let active = self.active_file.insert(active);
         active.clock_seconds = clock_seconds;
         let result = active.append_statement(&self.directory, &bytes);
         result.inspect_err(|_| self.close_file())
     }
 
-    fn append_shard(&mut self, shard: &Shard, clock_seconds: u64) -> Result<Location, DiskError> {
-        let bytes = shard_file::encode_record(shard, clock_seconds).map_err(|_| DiskError::Io)?;
-        let byte_count = (FILE_HEADER_LENGTH + bytes.len()) as u64;
-        if self.measure_shards() + byte_count > compute_shard_quota(self.quota_bytes.load(Relaxed))
-        {
-            return Err(DiskError::Full);
-        }
+    fn append_shard(&mut self, shard: &Shard, clock_seconds: u64) -> io::Result<Location> {
+        let bytes = shard_file::encode_record(shard, clock_seconds)?;
         self.close_long_file();
-        let active = self
-            .take_file(byte_count)
-            .map_err(|error| self.report_error(&error))?;
+        let active = self.take_file(
+            (FILE_HEADER_LENGTH + bytes.len()) as u64,
+            WriteClass::Supplementary,
+        )?;
         let active = self.active_file.insert(active);
         active.clock_seconds = clock_seconds;
-        active
-            .append_shard(&self.directory, &bytes)
-            .map_err(|error| {
-                self.close_file();
-                self.report_error(&error)
-            })
+        let result = active.append_shard(&self.directory, &bytes);
+        result.inspect_err(|_| self.close_file())
     }
 
     fn close_long_file(&mut self) {
@@ -267,18 +287,65 @@ impl Writer {
         }
     }
 
-    /// Takes or creates the active file, if the quota has room for `byte_count` more.
-    fn take_file(&mut self, byte_count: u64) -> io::Result<ActiveFile> {
-        let quota_bytes = self.quota_bytes.load(Relaxed);
-        if self.measure_usage() + byte_count + FILE_OVERHEAD_BYTES > quota_bytes {
+    /// Takes or creates the active file, if `class` has room for `byte_count` more.
+    fn take_file(&mut self, byte_count: u64, class: WriteClass) -> io::Result<ActiveFile> {
+        let free_bytes = self
+            .directory
+            .file_system
+            .measure_free_bytes(&self.directory.path);
+        let used_bytes = self.measure_usage();
+        let quota_bytes = self
+            .quota_bytes
+            .load(Relaxed)
+            .min(used_bytes.saturating_add(free_bytes));
+        let required_bytes = used_bytes + byte_count + FILE_OVERHEAD_BYTES;
+        if class != WriteClass::Required && required_bytes > compute_shard_quota(quota_bytes) {
+            return Err(io::Error::other(SpaceReserved));
+        }
+        if required_bytes > quota_bytes && !self.evict_shards(required_bytes - quota_bytes) {
             return Err(io::Error::new(
                 ErrorKind::QuotaExceeded,
-                format!("the disk quota of {quota_bytes} bytes is exhausted"),
+                format!(
+                    "the {quota_bytes} bytes that the disk quota and the file system allow are exhausted"
+                ),
             ));
         }
         self.active_file
             .take()
             .map_or_else(|| self.create_file(), Ok)
+    }
+
+    /// Deletes the oldest shard files if that frees `byte_count`, and returns whether it did.
+    fn evict_shards(&mut self, byte_count: u64) -> bool {
+        if self.measure_shards() < byte_count {
+            return false;
+        }
+        // Their answers must precede `ShardsEvicted`. After a failed fsync the active file is evicted too.
+        let is_synced = self.sync_shards();
+        let mut freed_bytes = 0;
+        let mut remove_shards = |last_file| {
+            let path = self.directory.get_shards_path(last_file);
+            self.responses
+                .push(DiskResponse::ShardsEvicted { last_file });
+            self.directory.file_system.remove_file(&path).is_ok()
+        };
+        for file in self
+            .closed_files
+            .iter_mut()
+            .filter(|file| file.shard_bytes > 0)
+        {
+            if (freed_bytes < byte_count || !is_synced) && remove_shards(file.number) {
+                freed_bytes += std::mem::take(&mut file.shard_bytes);
+            }
+        }
+        if let Some(active) = self.active_file.as_mut()
+            && (freed_bytes < byte_count || !is_synced)
+            && remove_shards(active.number)
+        {
+            active.shards = None;
+            freed_bytes += u64::from(std::mem::take(&mut active.shards_length));
+        }
+        freed_bytes >= byte_count
     }
 
     fn create_file(&mut self) -> io::Result<ActiveFile> {
@@ -294,6 +361,7 @@ impl Writer {
             headers: Vec::new(),
             statements: None,
             statements_length: 0,
+            has_unsynced_entries: false,
             shards: None,
             shards_length: 0,
             clock_seconds: 0,
@@ -328,10 +396,11 @@ impl Writer {
         let Some(active) = self
             .active_file
             .as_mut()
-            .filter(|_| !self.unsynced_statements.is_empty())
+            .filter(|active| active.has_unsynced_entries)
         else {
             return true;
         };
+        active.has_unsynced_entries = false;
         let result = active
             .statements
             .as_mut()
@@ -369,6 +438,12 @@ impl Writer {
     }
 
     fn report_error(&self, error: &io::Error) -> DiskError {
+        if error
+            .get_ref()
+            .is_some_and(|cause| cause.is::<SpaceReserved>())
+        {
+            return DiskError::Reserved;
+        }
         tracing::warn!(directory = %self.directory.path.display(), %error, "cannot store a segment");
         match error.kind() {
             ErrorKind::StorageFull | ErrorKind::QuotaExceeded => DiskError::Full,
@@ -405,31 +480,14 @@ impl Writer {
             .front()
             .filter(|file| file.clock_seconds < cutoff_seconds)
         {
+            // The next start tries again. Until then the file must not hold up the expiry of the others.
             if let Err(error) = self.directory.remove_files(file.number) {
                 tracing::warn!(file.number, %error, "cannot remove an expired segment file");
-                break;
             }
             last_file = self.closed_files.pop_front().map(|file| file.number);
         }
         self.responses
             .extend(last_file.map(|last_file| DiskResponse::Expired { last_file }));
-    }
-
-    fn release_records(&mut self, mut locations: Vec<Location>) {
-        locations.sort_unstable();
-        for locations in locations.chunk_by(|left, right| left.file == right.file) {
-            let number = locations[0].file;
-            if let Some(file) = self
-                .closed_files
-                .iter_mut()
-                .find(|file| file.number == number)
-            {
-                if let Err(error) = self.directory.release_records(number, locations) {
-                    tracing::warn!(number, %error, "cannot free the space of surplus segments");
-                }
-                file.hole_bytes = self.directory.measure_holes(number);
-            }
-        }
     }
 
     fn measure_shards(&self) -> u64 {
@@ -455,7 +513,7 @@ impl Writer {
             + self
                 .closed_files
                 .iter()
-                .map(|file| file.byte_count.saturating_sub(file.hole_bytes))
+                .map(|file| file.byte_count)
                 .sum::<u64>()
     }
 }

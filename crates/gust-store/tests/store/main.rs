@@ -1,3 +1,4 @@
 //! Tests of the stores on real files.
 
+mod control;
 mod segments;

@@ -9,7 +9,9 @@ use std::sync::{Arc, Mutex, mpsc};
 use gust_log::fixtures::{create_session_key, create_stream, derive_key};
 use gust_log::{Part, Statement};
 use gust_store::{FileSystem, SegmentStore, SegmentStoreError, StoreOptions, WritableFile};
-use gust_swarm::archive::{DiskError, DiskRequest, DiskResponse, Location, Recovered};
+use gust_swarm::archive::{
+    DiskError, DiskRequest, DiskResponse, Location, Recovered, WriteOptions,
+};
 use gust_wire::{Block, SHARD_COUNT, Shard};
 use tempfile::TempDir;
 
@@ -45,6 +47,7 @@ impl TestStore {
             token: 1,
             clock_seconds,
             parts: parts.to_vec(),
+            options: Default::default(),
         });
         let Ok(DiskResponse::Written { token: 1, result }) = self.responses.recv() else {
             panic!("expected Written")
@@ -102,6 +105,7 @@ struct FaultyDisk(Arc<Mutex<DiskState>>);
 struct DiskState {
     operation_count: usize,
     failing_operation: Option<usize>,
+    free_bytes: Option<u64>,
     /// Each file's synced length, and whether its directory entry is synced.
     files: BTreeMap<PathBuf, (u64, bool)>,
 }
@@ -171,6 +175,10 @@ impl FileSystem for FaultyDisk {
             file: File::create(path)?,
             has_lost_pages: false,
         }))
+    }
+
+    fn measure_free_bytes(&self, _: &Path) -> u64 {
+        self.0.lock().unwrap().free_bytes.unwrap_or(u64::MAX)
     }
 
     fn remove_file(&self, path: &Path) -> io::Result<()> {
@@ -485,7 +493,7 @@ fn shards_leave_room_for_segments_across_restarts_and_expire() {
 
     let store = open_store();
     assert!(store.read_recovered_shards() == shards[..stored_count]);
-    assert_eq!(store.write_shard(&shards[23]), Err(DiskError::Full));
+    assert_eq!(store.write_shard(&shards[23]), Err(DiskError::Reserved));
     for parts in create_segments(5) {
         store.write_segment(&parts, 5).unwrap();
     }
@@ -500,4 +508,113 @@ fn shards_leave_room_for_segments_across_restarts_and_expire() {
     store.write_shard(&shards[23]).unwrap();
     drop(store);
     assert!(open_store().read_recovered_shards() == shards[23..]);
+}
+
+#[test]
+fn shards_are_evicted_before_a_save_is_refused() {
+    let (segments, shards) = (create_segments(40), create_shards());
+    let count_saves = |shard_count: usize, is_reopened: bool| {
+        let directory = TempDir::new().unwrap();
+        let open_store = || TestStore::open_with(directory.path(), StoreOptions::new(40_000));
+        let mut store = open_store();
+        for shard in &shards[..shard_count] {
+            store.write_shard(shard).unwrap();
+        }
+        if is_reopened {
+            drop(store);
+            store = open_store();
+        }
+        for parts in &segments {
+            let (parts, options) = (parts.clone(), WriteOptions::default());
+            store.store.submit(DiskRequest::Write {
+                token: 1,
+                clock_seconds: 5,
+                parts,
+                options,
+            });
+        }
+        drop(store.store);
+        let is_eviction =
+            |response| matches!(response, DiskResponse::ShardsEvicted { last_file: 0 });
+        assert_eq!(store.responses.iter().any(is_eviction), shard_count > 0);
+        let store = open_store();
+        assert_eq!(store.recovered.shards, []);
+        store.read_recovered().len()
+    };
+    assert_eq!(
+        [count_saves(2, false), count_saves(2, true)],
+        [count_saves(0, false); 2]
+    );
+}
+
+#[test]
+fn segments_leave_the_reserve_of_the_file_system() {
+    let (directory, disk) = (TempDir::new().unwrap(), FaultyDisk::default());
+    let (store, segments) = (
+        TestStore::open_with(directory.path(), disk.to_options()),
+        create_segments(1),
+    );
+    disk.0.lock().unwrap().free_bytes = Some(100);
+    assert_eq!(store.write_segment(&segments[0], 0), Err(DiskError::Full));
+    disk.0.lock().unwrap().free_bytes = Some(10_000);
+    store.write_segment(&segments[0], 0).unwrap();
+}
+
+#[test]
+fn save_time_survives_a_power_loss() {
+    let (directory, disk) = (TempDir::new().unwrap(), FaultyDisk::default());
+    let store = TestStore::open_with(directory.path(), disk.to_options());
+    let save_times = [None, Some(50_000), None];
+    for (parts, saved_at_seconds) in create_segments(3).into_iter().zip(save_times) {
+        let options = WriteOptions {
+            saved_at_seconds,
+            ..Default::default()
+        };
+        store.store.submit(DiskRequest::Write {
+            token: 1,
+            clock_seconds: 5,
+            parts,
+            options,
+        });
+        store.responses.recv().unwrap();
+    }
+    let recovered = TestStore::open(disk.copy_durable_state().path()).recovered;
+    assert!(
+        recovered
+            .segments
+            .iter()
+            .map(|segment| segment.saved_at_seconds)
+            .eq(save_times)
+    );
+    assert_eq!(
+        (recovered.statements.len(), recovered.clock_seconds),
+        (0, 5)
+    );
+}
+
+#[test]
+fn unreadable_file_neither_prevents_a_start_nor_expires_early() {
+    let (directory, segments) = (TempDir::new().unwrap(), create_segments(2));
+    for parts in &segments {
+        TestStore::open(directory.path())
+            .write_segment(parts, 100)
+            .unwrap();
+    }
+    let (path, moved_path) = (
+        directory.path().join(FIRST_FILE),
+        directory.path().join("moved"),
+    );
+    fs::rename(&path, &moved_path).unwrap();
+    fs::remove_file(directory.path().join(FIRST_INDEX)).unwrap();
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+    let store = TestStore::open(directory.path());
+    assert_eq!(store.read_recovered(), segments[1..]);
+    store.store.submit(DiskRequest::Expire {
+        clock_seconds: 160,
+        cutoff_seconds: 50,
+    });
+    drop(store);
+    assert!(path.is_symlink());
+    fs::rename(&moved_path, &path).unwrap();
+    assert_eq!(TestStore::open(directory.path()).read_recovered(), segments);
 }

@@ -7,16 +7,14 @@ use gust_log::{
     CLOCK_TOLERANCE_SECONDS, ChannelId, ConflictProof, Part, Rejection, SignedHeader, Statement,
     is_conflict,
 };
-use gust_wire::{
-    ConnectionId, Digest, Instant, Now, SegmentId, Shard, ShardSummary, compute_digest,
-};
+use gust_wire::{ConnectionId, Digest, Instant, Now, SegmentId, compute_digest};
 
 use super::disk::{
-    DiskError, DiskRequest, DiskResponse, Location, Recovered, StoredSegment, measure_part,
+    DiskError, DiskRequest, DiskResponse, Location, Recovered, StoredSegment, WriteClass,
+    WriteOptions, measure_part,
 };
 use super::disk_queue::{DiskClass, DiskQueue};
-use super::index::{Entry, Index, Redundancy, has_variant_capacity};
-use super::markers::{self, Markers};
+use super::index::{Entry, Index, has_variant_capacity};
 use super::reads::{PendingRead, ReadPurpose, Reads};
 use super::settings::{ArchiveSettings, MAX_BUFFERED_BYTES};
 use super::statements::{self, Statements};
@@ -28,6 +26,10 @@ const CURRENT_SEGMENT_SECONDS: u64 = 10;
 const WRITE_FAILURE_BACKOFF: Duration = Duration::from_secs(15);
 /// How long a full disk refuses a publisher's segments, which may need this relay's domain to be saved.
 const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// How long the archive refuses supplementary copies once its store has no space to spare.
+const SUPPLEMENTARY_BACKOFF: Duration = Duration::from_secs(240);
+/// Segments of one sequence beyond which a vouch admits no further one.
+const MAX_VOUCHED_VARIANTS: usize = 64;
 /// Inventories omit a segment for this long, while the other homes receive it from the publisher.
 const OFFER_DELAY: Duration = Duration::from_secs(2);
 /// Digests in one generation of [`Catalog::header_digests`], 9 MB: two hours of twelve channels.
@@ -40,19 +42,21 @@ pub struct Catalog {
     statements: Statements,
     disk: DiskQueue,
     reads: Reads,
-    markers: Markers,
     writes: BTreeMap<u64, PendingWrite>,
     next_token: u64,
     queued_bytes: u64,
     /// After a failed write: when a publisher's segments are tried again, and when repair is.
     retry_at: Instant,
     repair_at: Instant,
+    /// The same for supplementary copies.
+    supplementary_at: Instant,
     /// The headers of the segments that were read for a comparison. Their replays need no read.
     header_digests: RecentSet<Digest, HEADER_DIGEST_COUNT>,
     pending_head_count: usize,
     /// When the retention clock had the given value.
     clock_origin: (Instant, u64),
     next_expiry_at: Instant,
+    last_expired_file: Option<u32>,
     events: VecDeque<CatalogEvent>,
 }
 
@@ -61,6 +65,7 @@ struct PendingWrite {
     id: SegmentId,
     last_header: SignedHeader,
     byte_count: u64,
+    saved_at_seconds: u64,
     origins: Vec<Origin>,
 }
 
@@ -69,7 +74,10 @@ struct PendingWrite {
 pub enum Origin {
     Live,
     Upload(ConnectionId),
-    Repair,
+    Repair {
+        class: WriteClass,
+        saved_at_seconds: u64,
+    },
 }
 
 #[derive(Debug)]
@@ -104,16 +112,17 @@ impl Catalog {
             statements: Statements::new(recovered.statements),
             disk: DiskQueue::default(),
             reads: Reads::default(),
-            markers: Markers::default(),
             writes: BTreeMap::new(),
             next_token: 0,
             queued_bytes: 0,
             retry_at: Instant::default(),
             repair_at: Instant::default(),
+            supplementary_at: Instant::default(),
             header_digests: RecentSet::default(),
             pending_head_count: 0,
             clock_origin: (now.instant, recovered.clock_seconds),
             next_expiry_at: now.instant + settings.expiry_interval(),
+            last_expired_file: None,
             events: VecDeque::new(),
             settings,
         };
@@ -121,6 +130,7 @@ impl Catalog {
             channel,
             id,
             location,
+            saved_at_seconds,
         } in recovered.segments
         {
             let entry = Entry {
@@ -128,8 +138,8 @@ impl Catalog {
                 location,
                 is_recovered: true,
                 offer_from: now.instant,
-                offer_until: catalog.estimate_retention_end(now, id.sequence),
-                redundancy: Redundancy::Copies,
+                saved_at_seconds: saved_at_seconds.unwrap_or(id.sequence),
+                is_from_publisher: false,
             };
             catalog.index.insert_entry(channel, entry);
         }
@@ -159,6 +169,24 @@ impl Catalog {
     /// Returns false while the disk is full, failing or too far behind.
     pub fn accepts_repair(&self, now: Instant) -> bool {
         now >= self.repair_at && self.queued_bytes < MAX_BUFFERED_BYTES / 2
+    }
+
+    pub fn accepts_supplementary(&self, now: Instant) -> bool {
+        now >= self.supplementary_at && self.accepts_repair(now)
+    }
+
+    /// Returns the entries that an inventory has included for at least `delay`. A shortened segment is
+    /// included beside a longer one, since the index cannot tell a prefix from another branch.
+    pub fn iter_offered(
+        &self,
+        channel: ChannelId,
+        now: Now,
+        delay: Duration,
+    ) -> impl Iterator<Item = &Entry> {
+        let max_age = (self.settings.retention).saturating_add(self.settings.expiry_margin() / 2);
+        self.index.get_entries(channel).iter().filter(move |entry| {
+            now.instant >= entry.offer_from + delay && entry.measure_age(now) < max_age
+        })
     }
 
     /// Returns the lowest sequence within retention, by the wall clock.
@@ -203,76 +231,29 @@ impl Catalog {
                 },
                 0,
             );
+            self.expire_statements(now);
         }
         is_due
     }
 
-    /// Applies and stores the marker of a spread block.
-    pub fn write_marker(&mut self, now: Instant, marker: Shard) {
-        self.mark_spread(now, &marker.to_summary());
-        let request = self
-            .markers
-            .start_write(marker, self.read_retention_clock(now));
-        self.request_disk(DiskClass::Background, request);
-    }
-
-    pub fn recover_marker(&mut self, now: Instant, marker: &ShardSummary, location: Location) {
-        self.mark_spread(now, marker);
-        self.markers.insert_marker(marker, location);
-    }
-
-    /// Ends the repair of the segments in `block`. Surplus copies still serve recent rewinds for a while.
-    fn mark_spread(&mut self, now: Instant, block: &ShardSummary) {
-        let redundancy = match markers::is_surplus(block) {
-            true => Redundancy::Surplus(now + self.settings.expiry_interval() / 3),
-            false => Redundancy::Shards,
-        };
-        for id in &block.content.segments {
-            if let Some(entry) = self
-                .index
-                .find_entry(block.channel, id.sequence, id.last_hash)
-            {
-                self.index.insert_entry(
-                    block.channel,
-                    Entry {
-                        redundancy,
-                        ..entry
-                    },
-                );
-            }
-        }
-    }
-
-    /// Deletes the surplus copies that are due, and returns their number. A channel's newest
-    /// segment stays, since a publisher resumes from it.
-    pub fn release_surplus(&mut self, now: Instant) -> u64 {
-        let mut locations = Vec::new();
-        for channel in self.index.list_channels() {
-            let heads = self.index.find_head_entries(channel);
-            let is_due = |entry: &Entry| {
-                matches!(entry.redundancy, Redundancy::Surplus(due_at) if now >= due_at)
-                    && heads.iter().all(|head| head.id != entry.id)
-                    && !self.reads.is_reading(entry.location)
-            };
-            let entries = self.index.get_entries(channel).iter();
-            locations.extend(
-                entries
-                    .filter(|entry| is_due(entry))
-                    .map(|entry| entry.location),
-            );
-            self.index.remove_entries(channel, is_due);
-        }
-        let count = locations.len() as u64;
-        if count > 0 {
-            self.request_disk(DiskClass::Background, DiskRequest::Release { locations });
-        }
-        count
-    }
-
     /// Returns whether repair should download segment `id`.
     pub fn needs_segment(&self, channel: ChannelId, id: SegmentId) -> bool {
+        self.iter_variants(channel, id.sequence)
+            .all(|held| held != id)
+            && self.accepts_variant(channel, id, true)
+    }
+
+    /// A newer key's vouch lifts the limit on variants, which a thief can reach first.
+    fn accepts_variant(&self, channel: ChannelId, id: SegmentId, is_repair: bool) -> bool {
         let iter_variants = || self.iter_variants(channel, id.sequence);
-        !iter_variants().any(|held| held == id) && has_variant_capacity(id, true, iter_variants())
+        let find_vouch = || {
+            self.statements
+                .get(channel)?
+                .find_vouch(id.link(), id.serial.checked_add(1)?)
+        };
+        iter_variants().any(|held| held == id)
+            || has_variant_capacity(id, is_repair, iter_variants())
+            || find_vouch().is_some() && iter_variants().count() < MAX_VOUCHED_VARIANTS
     }
 
     /// Stores a verified chain of parts from part 0, unless it is already stored.
@@ -284,7 +265,7 @@ impl Catalog {
             last_header.channel,
             SegmentId::from_last_header(&last_header),
         );
-        if self.has_full_retention(now.instant, channel, id) {
+        if self.has_full_retention(now, channel, id) {
             return self.report_stored(channel, id, vec![origin]);
         }
         if let Some(write) = self.writes.values_mut().find(|write| write.id == id) {
@@ -296,16 +277,15 @@ impl Catalog {
         for part in &parts {
             self.compare_header(&part.header);
         }
-        let iter_variants = || self.iter_variants(channel, id.sequence);
-        let has_capacity = iter_variants().any(|held| held == id)
-            || has_variant_capacity(id, origin == Origin::Repair, iter_variants());
+        let has_capacity =
+            self.accepts_variant(channel, id, matches!(origin, Origin::Repair { .. }));
         let (class, limit, accepted_at) = match origin {
             Origin::Live => (DiskClass::Current, MAX_BUFFERED_BYTES, self.retry_at),
             Origin::Upload(_) if !is_backlog(now, id.sequence) => {
                 (DiskClass::Current, MAX_BUFFERED_BYTES, self.retry_at)
             }
             Origin::Upload(_) => (DiskClass::Background, MAX_BUFFERED_BYTES / 2, self.retry_at),
-            Origin::Repair => (
+            Origin::Repair { .. } => (
                 DiskClass::Background,
                 MAX_BUFFERED_BYTES / 2,
                 self.repair_at,
@@ -322,12 +302,25 @@ impl Catalog {
         let (token, byte_count) = (self.next_token, parts.iter().map(measure_part).sum());
         self.next_token += 1;
         self.queued_bytes += byte_count;
+        let (write_class, saved_at_seconds) = match origin {
+            Origin::Repair {
+                class,
+                saved_at_seconds,
+            } => (class, saved_at_seconds),
+            _ => (WriteClass::Required, now.unix_ms / 1000),
+        };
+        let options = WriteOptions {
+            class: write_class,
+            saved_at_seconds: (saved_at_seconds > sequence + CURRENT_SEGMENT_SECONDS)
+                .then_some(saved_at_seconds),
+        };
         self.writes.insert(
             token,
             PendingWrite {
                 id,
                 last_header,
                 byte_count,
+                saved_at_seconds,
                 origins,
             },
         );
@@ -338,6 +331,7 @@ impl Catalog {
                 token,
                 clock_seconds,
                 parts,
+                options,
             },
             byte_count,
         );
@@ -397,20 +391,12 @@ impl Catalog {
 
     /// Returns whether only a read can show that no stored header conflicts with `header`.
     pub fn needs_comparison(&self, header: &SignedHeader) -> bool {
-        (self.iter_possible_rivals(header).next().is_some()
-            || self.iter_released_rivals(header).next().is_some())
+        self.iter_possible_rivals(header).next().is_some()
             && !self.header_digests.contains(&compute_digest(header))
     }
 
     /// Compares `header` with the stored segments of its sequence. Returns false if a read exceeds a limit.
     pub fn compare_header(&mut self, header: &SignedHeader) -> bool {
-        for location in Vec::from_iter(self.iter_released_rivals(header)) {
-            match self.markers.start_read(location, header) {
-                Ok(Some(request)) => self.request_disk(DiskClass::Background, request),
-                Ok(None) => {}
-                Err(()) => return false,
-            }
-        }
         let entries: Vec<_> = self.iter_possible_rivals(header).collect();
         entries.into_iter().all(|entry| {
             self.try_read_segment(
@@ -426,41 +412,42 @@ impl Catalog {
         match response {
             DiskResponse::Written { token, result } => self.handle_written(now, token, result),
             DiskResponse::StatementWritten { token, result } => {
-                self.handle_statement_written(now.instant, token, result.ok())
+                self.handle_statement_written(now, token, result.ok())
             }
             DiskResponse::Read { token, result } => self.handle_read(token, result),
-            DiskResponse::ShardWritten { token, result } => {
-                self.markers.finish_write(token, result.ok())
-            }
-            DiskResponse::ShardRead { token, result } => {
-                let (headers, proof) = self.markers.finish_read(token, result.ok());
-                for header in &headers {
-                    self.header_digests.insert(compute_digest(header));
-                }
-                self.events.extend(proof.map(CatalogEvent::Conflict));
-            }
+            DiskResponse::ShardWritten { .. }
+            | DiskResponse::ShardRead { .. }
+            | DiskResponse::ShardsEvicted { .. } => {}
             DiskResponse::Expired { last_file } => {
-                self.markers.expire_files(last_file);
                 for channel in self.index.list_channels() {
                     self.index
                         .remove_entries(channel, |entry| entry.location.file <= last_file);
                 }
-                let is_needed = |statement: &Statement| {
-                    let entries = self
-                        .index
-                        .get_range(statement.channel(), statement.sequences());
-                    entries
-                        .iter()
-                        .any(|entry| statement.names_segment(entry.id.link()))
-                };
-                let clock_seconds = self.read_retention_clock(now.instant);
-                for request in self
-                    .statements
-                    .expire_files(last_file, clock_seconds, is_needed)
-                {
-                    self.disk.push(DiskClass::Current, request, 0);
-                }
+                self.last_expired_file = Some(last_file);
+                self.expire_statements(now.instant);
             }
+        }
+    }
+
+    /// Drops the statements of the deleted files, and stores those again whose segments remain.
+    fn expire_statements(&mut self, now: Instant) {
+        let Some(last_file) = self.last_expired_file else {
+            return;
+        };
+        let is_needed = |statement: &Statement| {
+            let entries = self
+                .index
+                .get_range(statement.channel(), statement.sequences());
+            entries
+                .iter()
+                .any(|entry| statement.names_segment(entry.id.link()))
+        };
+        let clock_seconds = self.read_retention_clock(now);
+        for request in self
+            .statements
+            .expire_files(last_file, clock_seconds, is_needed)
+        {
+            self.disk.push(DiskClass::Current, request, 0);
         }
     }
 
@@ -469,6 +456,7 @@ impl Catalog {
             id,
             last_header,
             byte_count,
+            saved_at_seconds,
             origins,
         }) = self.writes.remove(&token)
         else {
@@ -477,12 +465,16 @@ impl Catalog {
         let (channel, sequence) = (last_header.channel, id.sequence);
         self.queued_bytes -= byte_count;
         let Ok(location) = result else {
-            self.repair_at = now.instant + WRITE_FAILURE_BACKOFF;
-            // Each write to a failing disk abandons a file, so only a full disk is retried early.
-            self.retry_at = match result {
-                Err(DiskError::Full) => now.instant + WRITE_RETRY_INTERVAL,
-                _ => self.repair_at,
-            };
+            if result == Err(DiskError::Reserved) {
+                self.supplementary_at = now.instant + SUPPLEMENTARY_BACKOFF;
+            } else {
+                self.repair_at = now.instant + WRITE_FAILURE_BACKOFF;
+                // Each write to a failing disk abandons a file, so only a full disk is retried early.
+                self.retry_at = match result {
+                    Err(DiskError::Full) => now.instant + WRITE_RETRY_INTERVAL,
+                    _ => self.repair_at,
+                };
+            }
             return self.events.push_back(CatalogEvent::Refused {
                 channel,
                 sequence,
@@ -494,11 +486,10 @@ impl Catalog {
             location,
             is_recovered: false,
             offer_from: now.instant + OFFER_DELAY,
-            offer_until: match origins[..] {
-                [Origin::Repair] => self.estimate_retention_end(now, sequence),
-                _ => now.instant + self.settings.retention,
-            },
-            redundancy: Redundancy::Copies,
+            saved_at_seconds,
+            is_from_publisher: !origins
+                .iter()
+                .all(|origin| matches!(origin, Origin::Repair { .. })),
         };
         self.index.insert_entry(channel, entry);
         self.index.insert_head(&last_header);
@@ -515,7 +506,7 @@ impl Catalog {
     }
 
     /// `file` is `None` if the write failed.
-    fn handle_statement_written(&mut self, now: Instant, token: u64, file: Option<u32>) {
+    fn handle_statement_written(&mut self, now: Now, token: u64, file: Option<u32>) {
         let Some(statements::PendingWrite {
             statement,
             sender: Some(sender),
@@ -631,21 +622,6 @@ impl Catalog {
             .filter(|entry| may_conflict(entry.id, header))
     }
 
-    /// Returns the markers that hold the headers of such segments, once those are released.
-    fn iter_released_rivals(&self, header: &SignedHeader) -> impl Iterator<Item = Location> {
-        let variants = self
-            .markers
-            .iter_variants(header.channel, header.position.sequence);
-        let is_released = |id: SegmentId| {
-            self.index
-                .find_entry(header.channel, id.sequence, id.last_hash)
-                .is_none()
-        };
-        variants
-            .filter(move |&(id, _)| may_conflict(id, header) && is_released(id))
-            .map(|(_, location)| location)
-    }
-
     fn load_heads(&mut self, channel: ChannelId) {
         for entry in self.index.find_head_entries(channel) {
             self.pending_head_count += 1;
@@ -655,23 +631,17 @@ impl Catalog {
 
     /// Returns whether a record of `id` outlasts a receipt issued now. If not, the segment is
     /// written again, since retention counts from the receipt.
-    fn has_full_retention(&self, now: Instant, channel: ChannelId, id: SegmentId) -> bool {
+    fn has_full_retention(&self, now: Now, channel: ChannelId, id: SegmentId) -> bool {
         self.index
             .find_entry(channel, id.sequence, id.last_hash)
             .is_some_and(|entry| {
-                !entry.is_recovered && now - entry.offer_from < self.settings.expiry_margin() / 2
+                let age = entry.measure_age(now).max(now.instant - entry.offer_from);
+                !entry.is_recovered && age < self.settings.expiry_margin() / 2
             })
     }
 
     pub fn read_retention_clock(&self, now: Instant) -> u64 {
         self.clock_origin.1 + (now - self.clock_origin.0).as_secs()
-    }
-
-    /// Estimates the end of retention for a segment whose save this process did not see. The wall
-    /// clock only limits repair here, and deletes nothing.
-    fn estimate_retention_end(&self, now: Now, sequence: u64) -> Instant {
-        let age = Duration::from_secs((now.unix_ms / 1000).saturating_sub(sequence));
-        now.instant + self.settings.retention.saturating_sub(age)
     }
 }
 

@@ -15,6 +15,7 @@ pub enum DiskRequest {
         token: u64,
         clock_seconds: u64,
         parts: Vec<Part>,
+        options: WriteOptions,
     },
     /// Stores a seal or vouch. Answered by `StatementWritten` once it is durable.
     WriteStatement {
@@ -22,8 +23,8 @@ pub enum DiskRequest {
         clock_seconds: u64,
         statement: Statement,
     },
-    /// Stores a shard. Answered by `ShardWritten` once it is durable. Shards get no more than their
-    /// share of the quota, so that they cannot keep a segment from being saved.
+    /// Stores a shard. Answered by `ShardWritten` once it is durable. It is limited like a
+    /// [`WriteClass::Supplementary`] segment, and evicted when a save needs its space.
     WriteShard {
         token: u64,
         clock_seconds: u64,
@@ -33,14 +34,31 @@ pub enum DiskRequest {
     ReadShard { token: u64, location: Location },
     /// Reads a segment. Answered by `Read`.
     Read { token: u64, location: Location },
-    /// Deletes segments that were stored before the latest `Expire`. It is not answered.
-    Release { locations: Vec<Location> },
     /// Records the clock, and deletes the files that were last written before `cutoff_seconds`.
     /// Answered by `Expired` if there were any.
     Expire {
         clock_seconds: u64,
         cutoff_seconds: u64,
     },
+}
+
+/// What a store needs to know of a segment beside its parts.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct WriteOptions {
+    /// Decides how much of the quota it may use.
+    pub class: WriteClass,
+    /// The Unix time of its save, if that was long after its sequence.
+    pub saved_at_seconds: Option<u64>,
+}
+
+/// Why a segment is stored.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum WriteClass {
+    /// A save, or the repair of one of its five copies.
+    #[default]
+    Required,
+    /// A further copy. It is refused once the store's usage exceeds [`compute_shard_quota`].
+    Supplementary,
 }
 
 /// What a store tells the archive.
@@ -74,6 +92,8 @@ pub enum DiskResponse {
     },
     /// Every file numbered up to `last_file` is deleted.
     Expired { last_file: u32 },
+    /// The shards in every file numbered up to `last_file` are deleted.
+    ShardsEvicted { last_file: u32 },
 }
 
 /// Why a disk request failed.
@@ -81,6 +101,8 @@ pub enum DiskResponse {
 pub enum DiskError {
     /// The quota or the file system has no space.
     Full,
+    /// The remaining space is reserved for [`WriteClass::Required`].
+    Reserved,
     /// The record is missing or fails its checksum.
     Corrupt,
     /// Any other I/O error. It may be transient.
@@ -107,6 +129,8 @@ pub struct StoredSegment {
     pub id: SegmentId,
     /// Its record.
     pub location: Location,
+    /// [`WriteOptions::saved_at_seconds`] of its write.
+    pub saved_at_seconds: Option<u64>,
 }
 
 /// What a store found when it opened. The default is an empty disk.
@@ -127,7 +151,7 @@ pub(super) fn measure_part(part: &Part) -> u64 {
     (400 + part.payload.len() + part.init.as_ref().map_or(0, |init| init.len())) as u64
 }
 
-/// Returns the part of `quota_bytes` that shards may use. The rest holds one or two plain copies.
+/// Returns the total usage up to which a store with `quota_bytes` takes shards and supplementary copies.
 pub fn compute_shard_quota(quota_bytes: u64) -> u64 {
     quota_bytes / 3 * 2
 }

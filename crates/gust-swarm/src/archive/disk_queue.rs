@@ -157,6 +157,7 @@ mod tests {
             token: 0,
             clock_seconds: 0,
             parts: Vec::new(),
+            options: Default::default(),
         };
         queue.push(DiskClass::Current, write, MIB);
         let tokens = start_tokens(&mut queue, start);

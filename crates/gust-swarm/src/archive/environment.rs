@@ -2,11 +2,14 @@
 
 use std::collections::VecDeque;
 
-use gust_log::{ChannelId, ConflictProof, Rejection, Statement};
+use gust_log::{
+    ChannelId, ConflictProof, ControlRecord, RecordKey, RecordKind, Rejection, RelayId, Statement,
+};
 use gust_wire::{ConnectionId, Now, Outbox};
 
 use super::catalog::Catalog;
 use super::placement::Placement;
+use super::repair_rate::RepairRate;
 use super::settings::ArchiveStats;
 use super::shards::ShardIndex;
 use crate::Budgets;
@@ -49,6 +52,7 @@ pub(super) struct Environment<'a> {
     pub catalog: &'a mut Catalog,
     pub shards: &'a mut ShardIndex,
     pub placement: &'a mut Placement,
+    pub repair_rate: &'a mut RepairRate,
     pub rng: &'a mut fastrand::Rng,
     pub stats: &'a mut ArchiveStats,
     pub events: &'a mut VecDeque<ArchiveEvent>,
@@ -63,6 +67,27 @@ impl Environment<'_> {
                 || self
                     .placement
                     .is_ranked(self.control.records().roster(), channel))
+    }
+
+    /// Returns whether offers of `relay` are taken. A relay outlasts its certificate for this purpose,
+    /// since it may hold the only copies of what it acknowledged.
+    pub fn is_repair_source(&self, relay: RelayId) -> bool {
+        let records = self.control.records();
+        let key = RecordKey {
+            subject: relay.into(),
+            kind: RecordKind::Advertisement,
+        };
+        !records.is_denied(relay)
+            && matches!(records.get(key), Some(ControlRecord::Advertisement(entry))
+                if entry.certificate.expires_at_seconds >= self.catalog.compute_retained_from(self.now))
+    }
+
+    /// Returns whether this relay's own certificate has expired.
+    pub fn is_certificate_expired(&self) -> bool {
+        self.control
+            .advertisement()
+            .certificate
+            .is_expired(self.now.unix_ms)
     }
 
     /// Stores a seal or vouch that the relay is responsible for, and then acknowledges it to `sender`.

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use gust_log::{ChannelId, Hash, SignedHeader};
-use gust_wire::{Instant, SegmentId};
+use gust_wire::{Instant, Now, SegmentId};
 
 use super::disk::Location;
 use super::settings::ArchiveStats;
@@ -21,25 +22,20 @@ pub struct Entry {
     pub is_recovered: bool,
     /// When inventories start to include the segment.
     pub offer_from: Instant,
-    /// When they stop. It precedes every holder's expiry, so repair never revives a segment.
-    pub offer_until: Instant,
-    pub redundancy: Redundancy,
-}
-
-/// What keeps a segment from being lost.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Redundancy {
-    /// Repair maintains five plain copies.
-    Copies,
-    /// Its block is spread. This copy stays, and is not repaired.
-    Shards,
-    /// Its block is spread, and this copy is deleted after the given time.
-    Surplus(Instant),
+    /// The Unix time of the save. Restarts and repair preserve it, so repair cannot prolong itself.
+    pub saved_at_seconds: u64,
+    /// This run stored it for a publisher, so `offer_from` dates the save despite any clock step.
+    pub is_from_publisher: bool,
 }
 
 impl Entry {
-    pub fn is_spread(&self) -> bool {
-        self.redundancy != Redundancy::Copies
+    /// Returns the time since the save.
+    pub fn measure_age(&self, now: Now) -> Duration {
+        let age = Duration::from_secs((now.unix_ms / 1000).saturating_sub(self.saved_at_seconds));
+        match self.is_from_publisher {
+            true => age.min(now.instant - self.offer_from),
+            false => age,
+        }
     }
 }
 

@@ -3,35 +3,18 @@
 use std::collections::BTreeMap;
 
 use gust_log::{ChannelId, Hash, Part, Statement};
-use gust_wire::{INVENTORY_BLOCK_LENGTH, Instant, InventoryBlock, MAX_INVENTORY_BLOCKS};
+use gust_wire::{INVENTORY_BLOCK_LENGTH, InventoryBlock, MAX_INVENTORY_BLOCKS, SegmentId};
 
-use super::index::{Entry, Index};
-use super::statements::Statements;
+use super::environment::Environment;
+use super::settings::ROUND_INTERVAL;
 
 /// Bytes that an audit samples from each part: too many to guess.
 const AUDIT_SAMPLE_LENGTH: usize = 32;
 
-/// How an offered inventory differs from the index.
-#[derive(Debug, Default)]
-pub(super) struct Difference {
-    /// The offered blocks that differ, in ascending order.
-    pub blocks: Vec<InventoryBlock>,
-    /// Offered sequences of which no segment is held.
-    pub missing_count: u32,
-}
-
-/// Returns the entries that an inventory includes at `now`. A shortened segment is included beside a
-/// longer one, since the index cannot tell a prefix from another branch.
-pub(super) fn select_offered(entries: &[Entry], now: Instant) -> impl Iterator<Item = &Entry> {
-    entries.iter().filter(move |entry| {
-        !entry.is_spread() && (entry.offer_from..entry.offer_until).contains(&now)
-    })
-}
-
-/// Summarizes `entries` and `statements`, keeping the newest [`MAX_INVENTORY_BLOCKS`] blocks. A block
+/// Summarizes `ids` and `statements`, keeping the newest [`MAX_INVENTORY_BLOCKS`] blocks. A block
 /// without segments is included only from `retained_from_sequence` on, so that repair revives nothing.
 pub(super) fn summarize_inventory<'a>(
-    entries: impl Iterator<Item = &'a Entry>,
+    ids: impl Iterator<Item = SegmentId>,
     statements: impl Iterator<Item = &'a Statement>,
     retained_from_sequence: u64,
 ) -> Vec<InventoryBlock> {
@@ -42,7 +25,7 @@ pub(super) fn summarize_inventory<'a>(
         digest: 0,
         statement_digest: 0,
     };
-    for Entry { id, .. } in entries {
+    for id in ids {
         let block = blocks
             .entry(to_block_start(id.sequence))
             .or_insert_with_key(create_block);
@@ -73,31 +56,49 @@ pub(super) fn is_well_formed(blocks: &[InventoryBlock]) -> bool {
             .all(|block| block.first_sequence.is_multiple_of(INVENTORY_BLOCK_LENGTH))
 }
 
-/// Compares only the offered sequences, so holders whose ranges differ at the ends still match.
+/// Returns the `offered` blocks that differ, each with the mask of the sequences of which no segment
+/// is held. Only the offered sequences count, so holders whose ranges differ at the ends still match.
 pub(super) fn compare_inventory(
-    index: &Index,
-    statements: &Statements,
+    environment: &Environment,
     channel: ChannelId,
-    floor: u64,
     offered: &[InventoryBlock],
-) -> Difference {
-    let mut difference = Difference::default();
+    is_supplementary: bool,
+) -> Vec<(InventoryBlock, u64)> {
+    let (catalog, floor) = (
+        &*environment.catalog,
+        environment.control.records().floor(channel),
+    );
+    let coded = match is_supplementary {
+        true => environment.shards.list_segments(channel),
+        false => Vec::new(),
+    };
+    let mut differences = Vec::new();
     for block in offered {
         let sequences = block.first_sequence..=get_last_sequence(block);
-        let entries = index.get_range(channel, sequences.clone()).iter();
-        let held = summarize_inventory(
-            entries.filter(|entry| includes_sequence(block, entry.id.sequence)),
-            statements.iter_range(channel, sequences, floor),
-            block.first_sequence,
-        )
-        .pop();
-        if held != Some(*block) {
-            difference.blocks.push(*block);
-            difference.missing_count +=
-                (block.sequence_mask ^ held.map_or(0, |held| held.sequence_mask)).count_ones();
+        let entries = catalog.index().get_range(channel, sequences.clone()).iter();
+        let coded = coded[coded.partition_point(|id| id.sequence < block.first_sequence)..].iter();
+        let mut ids: Vec<_> = (entries.map(|entry| entry.id))
+            .chain(
+                coded
+                    .copied()
+                    .take_while(|id| sequences.contains(&id.sequence)),
+            )
+            .filter(|id| includes_sequence(block, id.sequence))
+            .collect();
+        ids.sort_unstable();
+        ids.dedup();
+        let statements = catalog.statements().iter_range(channel, sequences, floor);
+        let held = summarize_inventory(ids.into_iter(), statements, block.first_sequence).pop();
+        let (held_mask, held_digest) =
+            held.map_or((0, 0), |held| (held.sequence_mask, held.digest));
+        // A recent block gains a vouch every second, which would take a listing in every round.
+        let is_recent = environment.now.unix_ms / 1000
+            <= get_last_sequence(block).saturating_add(ROUND_INTERVAL.as_secs());
+        if held != Some(*block) && !(is_supplementary && is_recent && held_digest == block.digest) {
+            differences.push((*block, block.sequence_mask ^ held_mask));
         }
     }
-    difference
+    differences
 }
 
 pub(super) fn get_last_sequence(block: &InventoryBlock) -> u64 {
@@ -120,7 +121,7 @@ pub(super) fn compute_audit_hash(nonce: u64, parts: &[Part]) -> Hash {
     Hash(hasher.finalize().into())
 }
 
-fn to_block_start(sequence: u64) -> u64 {
+pub(super) fn to_block_start(sequence: u64) -> u64 {
     sequence - sequence % INVENTORY_BLOCK_LENGTH
 }
 
@@ -128,6 +129,6 @@ fn to_digest(hash: Hash) -> u64 {
     u64::from_le_bytes(hash.0.as_chunks::<8>().0[0])
 }
 
-fn to_mask_bit(sequence: u64) -> u64 {
+pub(super) fn to_mask_bit(sequence: u64) -> u64 {
     1 << (sequence % INVENTORY_BLOCK_LENGTH)
 }

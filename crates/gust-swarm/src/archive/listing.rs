@@ -6,10 +6,14 @@ use std::ops::RangeInclusive;
 use gust_log::ChannelId;
 use gust_wire::{
     ArchiveMessage, ConnectionId, Instant, LISTING_WATCH_DURATION, Listing, MAX_LISTING_LENGTH,
-    SegmentId,
+    MAX_LISTING_STATEMENT_BYTES, SegmentId,
 };
 
 use super::environment::Environment;
+use super::rebuild_status::RebuildStatus;
+
+/// The frame space that a listing saves with each segment below [`MAX_LISTING_LENGTH`].
+const SEGMENT_ID_BYTES: usize = 48;
 
 #[derive(Debug, Default)]
 pub(super) struct Listings {
@@ -28,8 +32,13 @@ impl Listings {
         channel: ChannelId,
         sequences: RangeInclusive<u64>,
         is_repair: bool,
+        status: &RebuildStatus,
     ) {
-        let listing = create_listing(environment, channel, sequences.clone(), is_repair);
+        let listing = Listing {
+            rebuilding_through_sequence: status.find_last_incomplete(channel),
+            started_at_sequence: Some(status.started_at_sequence()),
+            ..create_listing(environment, channel, sequences.clone(), is_repair)
+        };
         environment
             .outbox
             .send_control(connection, ArchiveMessage::Listing(Box::new(listing)));
@@ -97,6 +106,7 @@ fn create_listing(
         is_synchronized: control.is_channel_synchronized(now, channel),
         rebuilding_through_sequence: None,
         save_ages_seconds: None,
+        started_at_sequence: None,
     };
     if environment.placement.is_blocked(control, channel) {
         return listing;
@@ -139,10 +149,20 @@ fn create_listing(
             break;
         }
     }
+    listing.save_ages_seconds = is_repair.then(|| {
+        let listed = entries.iter().take(listing.segments.len());
+        listed
+            .map(|entry| entry.measure_age(now).as_secs())
+            .collect()
+    });
+    let max_bytes = MAX_LISTING_STATEMENT_BYTES
+        + SEGMENT_ID_BYTES * (MAX_LISTING_LENGTH - listing.segments.len());
     let floor = control.records().floor(channel);
-    listing.statements =
-        catalog
-            .statements()
-            .select_listed(channel, first_sequence..=last_sequence, floor);
+    listing.statements = catalog.statements().select_listed(
+        channel,
+        first_sequence..=last_sequence,
+        floor,
+        max_bytes,
+    );
     listing
 }

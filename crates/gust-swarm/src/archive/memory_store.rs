@@ -6,8 +6,8 @@ use gust_log::{ChannelId, Part, Statement};
 use gust_wire::{SegmentId, Shard};
 
 use super::disk::{
-    DiskError, DiskRequest, DiskResponse, Location, Recovered, StoredSegment, compute_shard_quota,
-    measure_part,
+    DiskError, DiskRequest, DiskResponse, Location, Recovered, StoredSegment, WriteClass,
+    WriteOptions, compute_shard_quota, measure_part,
 };
 use super::statements::measure_statement;
 
@@ -25,8 +25,9 @@ pub struct MemoryStore {
 
 #[derive(Clone, Debug, Default)]
 struct Record {
-    /// Empty if the record is a statement or a shard, or is released.
+    /// Empty if the record is a statement or a shard.
     parts: Box<[Part]>,
+    options: WriteOptions,
     statement: Option<Statement>,
     shard: Option<Box<Shard>>,
     clock_seconds: u64,
@@ -70,10 +71,12 @@ impl MemoryStore {
                 token,
                 clock_seconds,
                 parts,
+                options,
             } => {
                 let record = Record {
                     length: parts.iter().map(measure_part).sum::<u64>() as u32,
                     parts: parts.into(),
+                    options,
                     clock_seconds,
                     ..Record::default()
                 };
@@ -126,18 +129,6 @@ impl MemoryStore {
                     .ok_or(DiskError::Corrupt);
                 Some(DiskResponse::Read { token, result })
             }
-            DiskRequest::Release { locations } => {
-                for location in locations {
-                    let index = location.file.checked_sub(self.first_file);
-                    if let Some(record) =
-                        index.and_then(|index| self.records.get_mut(index as usize))
-                    {
-                        self.used_bytes -= u64::from(std::mem::take(&mut record.length));
-                        record.parts = Box::default();
-                    }
-                }
-                None
-            }
             DiskRequest::Expire { cutoff_seconds, .. } => {
                 let count = self
                     .records
@@ -184,6 +175,7 @@ impl MemoryStore {
                 channel: header.channel,
                 id: SegmentId::from_last_header(header),
                 location: self.get_location(index),
+                saved_at_seconds: record.options.saved_at_seconds,
             })
         });
         Recovered {
@@ -220,17 +212,39 @@ impl MemoryStore {
     }
 
     fn append_record(&mut self, token: u64, record: Record) -> Option<DiskResponse> {
-        let shard_bytes = self.shard_bytes + record.measure_shard();
-        if self.used_bytes + u64::from(record.length) > self.quota_bytes
-            || record.shard.is_some() && shard_bytes > compute_shard_quota(self.quota_bytes)
+        let length = u64::from(record.length);
+        if (record.shard.is_some() || record.options.class != WriteClass::Required)
+            && self.used_bytes + length > compute_shard_quota(self.quota_bytes)
         {
+            return Some(record.create_response(token, Err(DiskError::Reserved)));
+        }
+        let unsynced = self.records.range(self.synced_count()..);
+        let evictable_bytes = self.shard_bytes - unsynced.map(Record::measure_shard).sum::<u64>();
+        if self.used_bytes - evictable_bytes + length > self.quota_bytes {
             return Some(record.create_response(token, Err(DiskError::Full)));
         }
-        self.used_bytes += u64::from(record.length);
-        self.shard_bytes = shard_bytes;
+        self.used_bytes += length;
+        self.shard_bytes += record.measure_shard();
         self.unsynced_tokens.push(token);
         self.records.push_back(record);
-        None
+        self.evict_shards()
+    }
+
+    /// Deletes the oldest shards until the usage is within the quota.
+    fn evict_shards(&mut self) -> Option<DiskResponse> {
+        let mut response = None;
+        for (last_file, record) in (self.first_file..).zip(&mut self.records) {
+            if self.used_bytes <= self.quota_bytes {
+                break;
+            }
+            if record.shard.take().is_some() {
+                let length = u64::from(std::mem::take(&mut record.length));
+                self.used_bytes -= length;
+                self.shard_bytes -= length;
+                response = Some(DiskResponse::ShardsEvicted { last_file });
+            }
+        }
+        response
     }
 
     fn synced_count(&self) -> usize {

@@ -12,29 +12,33 @@ mod environment;
 mod index;
 mod inventory;
 mod listing;
-mod markers;
 #[cfg(any(test, feature = "fixtures"))]
 mod memory_store;
 mod placement;
 mod proxy;
 mod reads;
+mod rebuild_status;
 mod repair;
+mod repair_job;
+mod repair_rate;
 mod replicate;
 mod save;
 mod serve;
 mod settings;
 mod shards;
 mod statements;
+mod targets;
 
 use std::collections::VecDeque;
 
 use gust_log::{ChannelId, Rejection, RelayId, SignedHeader, StatementSet, VerifiedPart};
-use gust_wire::{ArchiveMessage, ConnectionId, Input, Instant, Message, Now};
+use gust_wire::{ArchiveMessage, ConnectionId, Input, Instant, Message, Now, SHARD_COUNT};
 use rustc_hash::FxHashMap;
 
 use self::catalog::{Catalog, CatalogEvent, Origin};
 pub use self::disk::{
-    DiskError, DiskRequest, DiskResponse, Location, Recovered, StoredSegment, compute_shard_quota,
+    DiskError, DiskRequest, DiskResponse, Location, Recovered, StoredSegment, WriteClass,
+    WriteOptions, compute_shard_quota,
 };
 use self::disk_queue::DiskClass;
 use self::environment::Environment;
@@ -43,6 +47,7 @@ pub use self::environment::{ArchiveContext, ArchiveEvent};
 pub use self::memory_store::MemoryStore;
 use self::placement::Placement;
 use self::reads::ReadPurpose;
+use self::repair_rate::RepairRate;
 use self::serve::Get;
 use self::settings::TICK_INTERVAL;
 pub use self::settings::{ArchiveSettings, ArchiveStats, DEFAULT_RETENTION};
@@ -55,6 +60,7 @@ pub struct Archive {
     catalog: Catalog,
     shard_index: ShardIndex,
     placement: Placement,
+    repair_rate: RepairRate,
     protocols: Protocols,
     rng: fastrand::Rng,
     stats: ArchiveStats,
@@ -82,10 +88,10 @@ impl Archive {
     pub fn new(settings: ArchiveSettings, mut recovered: Recovered, now: Now) -> Self {
         let mut shard_index = ShardIndex::default();
         let shards = std::mem::take(&mut recovered.shards);
-        let mut catalog = Catalog::new(settings.clone(), recovered, now);
+        let catalog = Catalog::new(settings.clone(), recovered, now);
         for (summary, location) in shards {
-            if markers::is_marker(&summary) {
-                catalog.recover_marker(now.instant, &summary, location);
+            // Version 0.5.0 marked spread blocks with higher indices.
+            if usize::from(summary.index) >= SHARD_COUNT {
                 continue;
             }
             shard_index.insert_entry(ShardEntry {
@@ -97,12 +103,13 @@ impl Archive {
         let mut archive = Self {
             shard_index,
             placement: Placement::new(settings.key.public_key().into()),
+            repair_rate: RepairRate::new(settings.repair_bytes_per_second),
             protocols: Protocols {
                 saves: save::Saves::new(settings.key.clone()),
                 listings: Default::default(),
                 readers: Default::default(),
                 replication: Default::default(),
-                repairs: repair::Repairs::new(settings.repair_bytes_per_second),
+                repairs: repair::Repairs::new(now, settings.repair_bytes_per_second),
                 proxy: Default::default(),
                 accepted_peers: FxHashMap::default(),
                 shards: Shards::new(&settings),
@@ -166,6 +173,7 @@ impl Archive {
         self.catalog.index().add_gauges(ArchiveStats {
             shard_count,
             shard_bytes,
+            missing_count: self.protocols.repairs.status().count_missing(),
             ..self.stats
         })
     }
@@ -290,7 +298,6 @@ impl Archive {
                 .replication
                 .handle_tick(environment, &mut protocols.repairs);
             if environment.catalog.expire_files(now) {
-                environment.stats.released_count += environment.catalog.release_surplus(now);
                 environment.placement.remove_expired(now);
             }
         });
@@ -337,6 +344,7 @@ impl Archive {
             catalog: &mut self.catalog,
             shards: &mut self.shard_index,
             placement: &mut self.placement,
+            repair_rate: &mut self.repair_rate,
             rng: &mut self.rng,
             stats: &mut self.stats,
             events: &mut self.events,
@@ -381,6 +389,7 @@ impl Protocols {
     ) -> Result<(), Rejection> {
         // A relay that repairs pulls over the connection on which it got the offer.
         let is_repair = self.replication.is_dialled(connection);
+        let is_supplementary = matches!(message, ArchiveMessage::SupplementaryOffer(_));
         match message {
             message if self.proxy.is_dialled(connection) => {
                 self.proxy.forward_reply(environment, connection, message)
@@ -406,6 +415,7 @@ impl Protocols {
                 channel,
                 first_sequence..=last_sequence,
                 is_repair,
+                self.repairs.status(),
             ),
             ArchiveMessage::Get {
                 request,
@@ -438,10 +448,15 @@ impl Protocols {
             ArchiveMessage::Received { token } => {
                 self.readers.handle_received(environment, connection, token)
             }
-            ArchiveMessage::Offer(offer) => {
+            ArchiveMessage::Offer(offer) | ArchiveMessage::SupplementaryOffer(offer) => {
                 let source = self.accepted_peers.get(&connection).copied();
-                self.repairs
-                    .handle_offer(environment, connection, source, &offer)?
+                self.repairs.handle_offer(
+                    environment,
+                    connection,
+                    source,
+                    *offer,
+                    is_supplementary,
+                )?
             }
             ArchiveMessage::OfferReply { channel, status } => self.replication.handle_offer_reply(
                 environment,
@@ -486,7 +501,8 @@ impl Protocols {
                 origins,
                 is_sealed,
             } => {
-                environment.stats.repaired_count += u64::from(origins == [Origin::Repair]);
+                environment.stats.repaired_count +=
+                    u64::from(matches!(origins[..], [Origin::Repair { .. }]));
                 self.replication
                     .add_channel(environment.now.instant, channel, environment.rng);
                 self.listings.announce_segment(environment, channel, id);

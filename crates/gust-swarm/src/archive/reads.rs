@@ -65,10 +65,6 @@ impl Reads {
         }
     }
 
-    pub fn is_reading(&self, location: Location) -> bool {
-        self.tokens.contains_key(&location)
-    }
-
     pub fn start_read(
         &mut self,
         disk: &mut DiskQueue,

@@ -6,18 +6,21 @@ use std::time::Duration;
 
 use gust_log::{ChannelId, ChannelVerifier, Part, Rejection, RelayId, VerifiedPart};
 use gust_wire::{
-    ArchiveMessage, ConnectionId, Instant, InventoryBlock, Listing, MAX_LISTING_LENGTH, Offer,
+    ArchiveMessage, ConnectionId, Instant, InventoryBlock, Listing, MAX_LISTING_LENGTH, Now, Offer,
     Outbox, ReplicaStatus, SegmentDownload, SegmentId,
 };
 
 use super::catalog::Origin;
-use super::disk::measure_part;
+use super::disk::{WriteClass, measure_part};
 use super::environment::Environment;
 use super::inventory::{
     compare_inventory, compute_audit_hash, get_last_sequence, includes_sequence, is_well_formed,
 };
 use super::reads::ReadPurpose;
-use super::settings::{REPLICA_TIMEOUT, TICK_INTERVAL};
+use super::rebuild_status::RebuildStatus;
+use super::repair_job::{Job, ListedSegment, RepairPriority, RepairRequest, update_priorities};
+use super::repair_rate::{RepairRate, compute_transfer_time};
+use super::settings::REPLICA_TIMEOUT;
 use crate::WorkClass;
 
 /// Downloads in progress: the default rate with typical segments at a round trip of 300 ms.
@@ -34,6 +37,11 @@ const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(4);
 const MIN_DOWNLOAD_BYTES_PER_SECOND: u64 = 125_000;
 /// For this long after a failed download, a relay's downloads do not exclude other sources.
 const SUSPICION_DURATION: Duration = Duration::from_secs(120);
+/// A relay that lacks no more sequences than this downloads them before it answers the offer. One that
+/// follows a live channel by repair always lacks the newest, and would otherwise never be complete.
+const MAX_DEFERRED_MISSING_COUNT: u32 = 32;
+/// How long it may defer that answer, which leaves time for the audit within [`REPLICA_TIMEOUT`].
+const MAX_REPLY_DELAY: Duration = Duration::from_secs(4);
 
 #[derive(Debug)]
 pub(super) struct Repairs {
@@ -45,9 +53,11 @@ pub(super) struct Repairs {
     tests: BTreeMap<RelayId, SupplyTest>,
     failed_channels: Vec<ChannelId>,
     next_request: u32,
-    bytes_per_second: u64,
-    /// When the bytes received so far conform to `bytes_per_second`.
-    rate_limited_until: Instant,
+    /// Limits the segments that have under three copies, apart from all other repair.
+    urgent_rate: RepairRate,
+    /// The incomplete blocks of the offers that await an answer, with its deadline.
+    deferred_offers: BTreeMap<(ConnectionId, ChannelId), (Offer, Instant)>,
+    status: RebuildStatus,
 }
 
 /// A download from a relay that counts as a copy. An audit shows only that it keeps the data.
@@ -55,19 +65,6 @@ pub(super) struct Repairs {
 struct SupplyTest {
     expires_at: Instant,
     has_failed: bool,
-}
-
-/// What remains of one relay's offer of one channel. The newest segments go first, since they
-/// have the fewest copies and the most retention left.
-#[derive(Debug)]
-struct Job {
-    connection: ConnectionId,
-    source: RelayId,
-    channel: ChannelId,
-    blocks: Vec<InventoryBlock>,
-    /// The block whose listing is awaited, and the deadline.
-    listing: Option<(InventoryBlock, Instant)>,
-    segments: Vec<SegmentId>,
 }
 
 #[derive(Debug)]
@@ -80,10 +77,12 @@ struct Download {
     started_at: Instant,
     deadline: Instant,
     is_test: bool,
+    priority: RepairPriority,
+    saved_at_seconds: u64,
 }
 
 impl Repairs {
-    pub fn new(bytes_per_second: u64) -> Self {
+    pub fn new(now: Now, bytes_per_second: u64) -> Self {
         Self {
             jobs: VecDeque::new(),
             downloads: BTreeMap::new(),
@@ -91,12 +90,19 @@ impl Repairs {
             tests: BTreeMap::new(),
             failed_channels: Vec::new(),
             next_request: 0,
-            bytes_per_second: bytes_per_second.max(1),
-            rate_limited_until: Instant::default(),
+            urgent_rate: RepairRate::new(bytes_per_second),
+            deferred_offers: BTreeMap::new(),
+            status: RebuildStatus::new(now),
         }
     }
 
+    pub fn status(&self) -> &RebuildStatus {
+        &self.status
+    }
+
     pub fn remove_connection(&mut self, connection: ConnectionId) {
+        self.deferred_offers
+            .retain(|&(other, _), _| other != connection);
         self.jobs.retain(|job| job.connection != connection);
         self.downloads
             .retain(|_, download| download.connection != connection);
@@ -134,27 +140,25 @@ impl Repairs {
             .find(|job| job.connection == connection && job.channel == channel)
     }
 
-    fn insert_job(
+    /// Returns the job of `channel` on `connection`, which is new unless that exceeds a limit.
+    fn get_or_insert_job(
         &mut self,
+        environment: &mut Environment,
         connection: ConnectionId,
         source: RelayId,
         channel: ChannelId,
-        blocks: Vec<InventoryBlock>,
-    ) {
-        if let Some(job) = self.find_job(connection, channel) {
-            job.blocks = blocks;
-        } else if self.jobs.len() < MAX_JOBS
-            && self.jobs.iter().filter(|job| job.source == source).count() < MAX_JOBS / 8
+        is_supplementary: bool,
+    ) -> Option<&mut Job> {
+        let max_count = MAX_JOBS >> u32::from(is_supplementary);
+        if self.find_job(connection, channel).is_none()
+            && self.jobs.len() < max_count
+            && self.jobs.iter().filter(|job| job.source == source).count() < max_count / 8
         {
-            self.jobs.push_back(Job {
-                connection,
-                source,
-                channel,
-                blocks,
-                listing: None,
-                segments: Vec::new(),
-            });
+            let (now, order_seed) = (environment.now.instant, environment.rng.u64(..));
+            self.jobs
+                .push_back(Job::new(now, connection, source, channel, order_seed));
         }
+        self.find_job(connection, channel)
     }
 
     fn take_download(&mut self, connection: ConnectionId, request: u32) -> Option<Download> {
@@ -166,99 +170,64 @@ impl Repairs {
             .map(|(_, download)| download)
     }
 
+    /// Keeps `offer` as a pointer, and starts to download what the relay lacks.
     pub fn handle_offer(
         &mut self,
         environment: &mut Environment,
         connection: ConnectionId,
         source: Option<RelayId>,
-        offer: &Offer,
+        mut offer: Offer,
+        is_supplementary: bool,
     ) -> Result<(), Rejection> {
         if !is_well_formed(&offer.blocks) {
             return Err(Rejection::Malformed(
                 "the inventory is empty, too long, unaligned or unsorted",
             ));
         }
-        let channel = offer.channel;
-        let mut status = self.evaluate_offer(environment, connection, source, offer);
-        if let (ReplicaStatus::Complete { .. }, Some(audit)) = (status, offer.audit) {
-            let variants = environment
-                .catalog
-                .index()
-                .get_variants(channel, audit.sequence);
-            status = match variants
-                .iter()
-                .find(|entry| entry.id.last_hash == audit.last_hash)
-                .copied()
-            {
-                Some(entry)
-                    if environment.catalog.try_read_segment(
-                        channel,
-                        entry,
-                        ReadPurpose::AnswerAudit {
-                            connection,
-                            nonce: audit.nonce,
-                        },
-                    ) =>
-                {
-                    return Ok(());
-                }
-                Some(_) => ReplicaStatus::Refused,
-                // The relay holds another variant of the audited sequence.
-                None => ReplicaStatus::Repairing { missing_count: 1 },
-            };
-        }
-        environment
-            .outbox
-            .send_control(connection, ArchiveMessage::OfferReply { channel, status });
-        Ok(())
-    }
-
-    /// Keeps `offer` as a pointer, and starts to download what the index lacks.
-    fn evaluate_offer(
-        &mut self,
-        environment: &mut Environment,
-        connection: ConnectionId,
-        source: Option<RelayId>,
-        offer: &Offer,
-    ) -> ReplicaStatus {
-        let Offer {
-            channel,
-            ref blocks,
-            ..
-        } = *offer;
-        let roster = environment.control.records().roster();
+        let (now, channel, blocks) = (environment.now.instant, offer.channel, &offer.blocks);
         let Some(source) = source.filter(|&source| {
-            roster.get(source).is_some() && environment.is_storage_candidate(channel)
+            environment.is_repair_source(source) && environment.is_storage_candidate(channel)
         }) else {
-            return ReplicaStatus::Refused;
+            send_status(environment, connection, channel, ReplicaStatus::Refused);
+            return Ok(());
         };
         let sequences = blocks[0].first_sequence..=get_last_sequence(&blocks[blocks.len() - 1]);
-        environment.placement.insert_pointer(
-            environment.now.instant,
-            roster,
-            channel,
-            source,
-            sequences,
-        );
-        let floor = environment.control.records().floor(channel);
-        let difference = compare_inventory(
-            environment.catalog.index(),
-            environment.catalog.statements(),
-            channel,
-            floor,
-            blocks,
-        );
-        if !difference.blocks.is_empty() {
-            if !environment.catalog.accepts_repair(environment.now.instant) {
-                return ReplicaStatus::Refused;
+        let roster = environment.control.records().roster();
+        environment
+            .placement
+            .insert_pointer(now, roster, channel, source, sequences);
+        let differences = compare_inventory(environment, channel, blocks, is_supplementary);
+        if !differences.is_empty() {
+            let has_capacity = match is_supplementary {
+                true => environment.catalog.accepts_supplementary(now),
+                false => environment.catalog.accepts_repair(now),
+            };
+            if !has_capacity {
+                send_status(environment, connection, channel, ReplicaStatus::Refused);
+                return Ok(());
             }
-            self.insert_job(connection, source, channel, difference.blocks);
+            if let Some(job) =
+                self.get_or_insert_job(environment, connection, source, channel, is_supplementary)
+            {
+                job.set_blocks(&differences, is_supplementary);
+            }
             self.advance_jobs(environment);
         }
-        match difference.missing_count {
-            0 => ReplicaStatus::Complete { audit_hash: None },
-            missing_count => ReplicaStatus::Repairing { missing_count },
+        let missing_count = count_missing(&differences);
+        if !is_supplementary
+            && (1..=MAX_DEFERRED_MISSING_COUNT).contains(&missing_count)
+            && self.deferred_offers.len() < MAX_JOBS
+        {
+            let incomplete = differences
+                .iter()
+                .filter(|&&(_, missing_mask)| missing_mask != 0);
+            offer.blocks = incomplete.map(|&(block, _)| block).collect();
+            self.deferred_offers
+                .insert((connection, channel), (offer, now + MAX_REPLY_DELAY));
+        } else {
+            answer_offer(environment, connection, &offer, missing_count);
         }
+        Ok(())
     }
 
     pub fn handle_listing(
@@ -270,12 +239,23 @@ impl Repairs {
         if let Some(job) = self.find_job(connection, listing.channel)
             && let Some((block, _)) = job.listing.take()
         {
-            let listed = listing
-                .segments
-                .into_iter()
-                .filter(|id| includes_sequence(&block, id.sequence))
-                .take(MAX_LISTING_LENGTH);
-            job.segments.splice(..0, listed);
+            let now_seconds = environment.now.unix_ms / 1000;
+            let coded = match job.is_supplementary() {
+                true => environment.shards.list_segments(listing.channel),
+                false => Vec::new(),
+            };
+            let mut ages = listing.save_ages_seconds.into_iter().flatten();
+            let listed = listing.segments.into_iter().map(|id| {
+                let saved_at_seconds = ages.next().map_or(0, |age| now_seconds.saturating_sub(age));
+                ListedSegment {
+                    id,
+                    saved_at_seconds: saved_at_seconds.max(id.sequence).min(now_seconds),
+                }
+            });
+            let is_requested = |ListedSegment { id, .. }: &ListedSegment| {
+                includes_sequence(&block, id.sequence) && coded.binary_search(id).is_err()
+            };
+            job.add_segments(listed.filter(is_requested).take(MAX_LISTING_LENGTH));
             for statement in listing.statements {
                 environment.store_statement(statement, None)?;
             }
@@ -296,9 +276,13 @@ impl Repairs {
             return Ok(());
         };
         let byte_count = measure_part(&part);
-        // Unused time carries over for one tick, which is how often a limited repair resumes.
-        self.rate_limited_until = self.rate_limited_until.max(now - TICK_INTERVAL)
-            + compute_transfer_time(byte_count, self.bytes_per_second);
+        if download.priority.is_urgent() {
+            let bytes_per_second = environment.budgets.get_background_downlink();
+            self.urgent_rate
+                .charge_bytes(now, byte_count, bytes_per_second);
+        } else {
+            environment.repair_rate.charge_bytes(now, byte_count, 0);
+        }
         download.deadline += compute_transfer_time(byte_count, MIN_DOWNLOAD_BYTES_PER_SECOND);
         match download.segment.push_part(&mut download.verifier, part) {
             Ok(None) => {
@@ -306,10 +290,7 @@ impl Repairs {
             }
             Ok(Some(_)) if download.is_test => {}
             Ok(Some(parts)) => {
-                let parts = parts.iter().map(VerifiedPart::to_part).collect();
-                environment
-                    .catalog
-                    .write_segment(environment.now, parts, Origin::Repair);
+                self.store_download(environment, &download, &parts);
                 self.advance_jobs(environment);
             }
             Err(rejection) => {
@@ -319,6 +300,37 @@ impl Repairs {
             }
         }
         Ok(())
+    }
+
+    fn store_download(
+        &mut self,
+        environment: &mut Environment,
+        download: &Download,
+        parts: &[VerifiedPart],
+    ) {
+        let Download {
+            channel,
+            saved_at_seconds,
+            ..
+        } = *download;
+        let class = match download.priority {
+            RepairPriority::Supplementary => WriteClass::Supplementary,
+            _ => WriteClass::Required,
+        };
+        let parts = parts.iter().map(VerifiedPart::to_part).collect();
+        environment.catalog.write_segment(
+            environment.now,
+            parts,
+            Origin::Repair {
+                class,
+                saved_at_seconds,
+            },
+        );
+        self.status
+            .record_download(environment.now.instant, channel);
+        for job in self.jobs.iter_mut().filter(|job| job.channel == channel) {
+            job.mark_stored(download.segment.id().sequence);
+        }
     }
 
     pub fn handle_not_held(
@@ -369,8 +381,42 @@ impl Repairs {
                 && environment
                     .placement
                     .has_pointer(now, job.channel, job.source)
+                && (!job.is_supplementary() || environment.catalog.accepts_supplementary(now))
+        });
+        update_priorities(&mut self.jobs, now, |source| {
+            self.suspects.contains_key(&source)
         });
         self.advance_jobs(environment);
+        self.deferred_offers
+            .retain(|&(connection, channel), (offer, deadline)| {
+                let missing_count = count_missing(&compare_inventory(
+                    environment,
+                    channel,
+                    &offer.blocks,
+                    false,
+                ));
+                let is_due = missing_count == 0 || now >= *deadline;
+                if is_due {
+                    answer_offer(environment, connection, offer, missing_count);
+                }
+                !is_due
+            });
+        self.update_status(environment);
+    }
+
+    fn update_status(&mut self, environment: &Environment) {
+        let offered = (self.jobs.iter())
+            .filter(|job| !job.is_supplementary())
+            .filter_map(|job| Some((job.channel, job.measure_missing()?)));
+        let downloading = (self.downloads.values())
+            .filter(|download| !download.is_test && download.priority <= RepairPriority::Normal)
+            .map(|download| (download.channel, (1, download.segment.id().sequence)));
+        let is_synchronized = environment.control.is_synchronized(environment.now);
+        self.status.handle_tick(
+            environment.now.instant,
+            is_synchronized,
+            offered.chain(downloading),
+        );
     }
 
     /// Downloads segment `id` from `source`, unless it was tested recently or repair needs the slots.
@@ -400,6 +446,8 @@ impl Repairs {
             started_at: now,
             deadline: now + REPLICA_TIMEOUT,
             is_test: true,
+            priority: RepairPriority::Normal,
+            saved_at_seconds: id.sequence,
         };
         self.start_download(environment.outbox, download);
     }
@@ -417,50 +465,64 @@ impl Repairs {
         }
     }
 
-    /// Gives each job a turn until the limits are reached or none can proceed.
+    /// Starts requests, the most urgent first, until the limits are reached or no job can proceed.
     fn advance_jobs(&mut self, environment: &mut Environment) {
-        if environment.now.instant < self.rate_limited_until
-            || !environment.catalog.accepts_repair(environment.now.instant)
-        {
-            return;
+        let now = environment.now.instant;
+        for priority in RepairPriority::ALL {
+            let rate = match priority.is_urgent() {
+                true => &self.urgent_rate,
+                false => &*environment.repair_rate,
+            };
+            if !rate.is_exhausted(now) && environment.catalog.accepts_repair(now) {
+                self.rotate_jobs(environment, priority);
+            }
         }
+    }
+
+    /// Gives each job of at least `priority` a turn, for as long as one can proceed.
+    fn rotate_jobs(&mut self, environment: &mut Environment, priority: RepairPriority) {
         let mut blocked_count = 0;
         while self.downloads.len() < MAX_DOWNLOADS
             && blocked_count < self.jobs.len()
             && let Some(mut job) = self.jobs.pop_front()
         {
-            let download_count = self
-                .downloads
-                .values()
-                .filter(|download| download.source == job.source)
-                .count();
-            let download_limit = if self.suspects.contains_key(&job.source) {
-                1
-            } else {
-                MAX_DOWNLOADS_PER_SOURCE
-            };
-            // The job outlasts the downloads from other sources, which may fail.
-            let is_waiting = job.blocks.is_empty()
-                && !job.segments.is_empty()
-                && job.segments.iter().all(|&id| self.is_downloading(id));
-            if job.listing.is_some() || download_count >= download_limit || is_waiting {
+            if job.listing.is_none() && job.get_priority().is_none() {
+                continue;
+            }
+            if job.listing.is_some()
+                || job.get_priority() > Some(priority)
+                || self.is_source_saturated(job.source)
+                || job.is_waiting(|id| self.is_downloading(id))
+            {
                 blocked_count += 1;
-                self.jobs.push_back(job);
-            } else if !environment.budgets.try_acquire(
+            } else if environment.budgets.try_acquire(
                 environment.now.instant,
                 WorkClass::Repair,
                 SEGMENT_OPERATION_COUNT,
             ) {
-                return self.jobs.push_front(job);
-            } else if self.send_next_request(environment, &mut job) {
+                self.send_next_request(environment, &mut job);
                 blocked_count = 0;
-                self.jobs.push_back(job);
+            } else {
+                return self.jobs.push_front(job);
             }
+            self.jobs.push_back(job);
         }
     }
 
-    /// Requests the job's next segment or listing, and returns false if the job is finished.
-    fn send_next_request(&mut self, environment: &mut Environment, job: &mut Job) -> bool {
+    fn is_source_saturated(&self, source: RelayId) -> bool {
+        let download_limit = match self.suspects.contains_key(&source) {
+            true => 1,
+            false => MAX_DOWNLOADS_PER_SOURCE,
+        };
+        self.downloads
+            .values()
+            .filter(|download| download.source == source)
+            .count()
+            >= download_limit
+    }
+
+    /// Requests the job's next segment or listing, if it has one.
+    fn send_next_request(&mut self, environment: &mut Environment, job: &mut Job) {
         let Job {
             connection,
             source,
@@ -468,39 +530,79 @@ impl Repairs {
             ..
         } = *job;
         let deadline = environment.now.instant + DOWNLOAD_TIMEOUT;
-        let mut deferred = Vec::new();
-        let next_id = std::iter::from_fn(|| job.segments.pop()).find(|&id| {
-            let is_downloading = self.is_downloading(id);
-            deferred.extend(Some(id).filter(|id| is_downloading && !deferred.contains(id)));
-            !is_downloading && environment.catalog.needs_segment(channel, id)
-        });
-        job.segments.append(&mut deferred);
-        if let Some(id) = next_id {
-            let download = Download {
-                connection,
-                source,
-                channel,
-                verifier: ChannelVerifier::new(channel)
-                    .with_network(environment.control.network_id()),
-                segment: SegmentDownload::new(id),
-                started_at: environment.now.instant,
-                deadline,
-                is_test: false,
-            };
-            self.start_download(environment.outbox, download);
-        } else if let Some(block) = job.blocks.pop() {
-            job.listing = Some((block, deadline));
-            let request = ArchiveMessage::List {
-                channel,
-                first_sequence: block.first_sequence,
-                last_sequence: get_last_sequence(&block),
-            };
-            environment.outbox.send_control(connection, request);
-        } else {
-            return !job.segments.is_empty();
+        let is_needed = |id| environment.catalog.needs_segment(channel, id);
+        match job.pop_request(|id| self.is_downloading(id), is_needed) {
+            Some(RepairRequest::Segment(
+                ListedSegment {
+                    id,
+                    saved_at_seconds,
+                },
+                priority,
+            )) => {
+                let download = Download {
+                    connection,
+                    source,
+                    channel,
+                    verifier: ChannelVerifier::new(channel)
+                        .with_network(environment.control.network_id()),
+                    segment: SegmentDownload::new(id),
+                    started_at: environment.now.instant,
+                    deadline,
+                    is_test: false,
+                    priority,
+                    saved_at_seconds,
+                };
+                self.start_download(environment.outbox, download);
+            }
+            Some(RepairRequest::Listing(block)) => {
+                job.listing = Some((block, deadline));
+                let request = ArchiveMessage::List {
+                    channel,
+                    first_sequence: block.first_sequence,
+                    last_sequence: get_last_sequence(&block),
+                };
+                environment.outbox.send_control(connection, request);
+            }
+            None => {}
         }
-        true
     }
+}
+
+fn count_missing(differences: &[(InventoryBlock, u64)]) -> u32 {
+    differences
+        .iter()
+        .map(|(_, missing_mask)| missing_mask.count_ones())
+        .sum()
+}
+
+/// Answers `offer`, after the read for its audit if `missing_count` is 0.
+fn answer_offer(
+    environment: &mut Environment,
+    connection: ConnectionId,
+    offer: &Offer,
+    missing_count: u32,
+) {
+    let (channel, catalog) = (offer.channel, &mut *environment.catalog);
+    let status = match (missing_count, offer.audit) {
+        (0, None) => ReplicaStatus::Complete { audit_hash: None },
+        (0, Some(audit)) => {
+            let purpose = ReadPurpose::AnswerAudit {
+                connection,
+                nonce: audit.nonce,
+            };
+            match catalog
+                .index()
+                .find_entry(channel, audit.sequence, audit.last_hash)
+            {
+                Some(entry) if catalog.try_read_segment(channel, entry, purpose) => return,
+                Some(_) => ReplicaStatus::Refused,
+                // The relay holds another variant of the audited sequence.
+                None => ReplicaStatus::Repairing { missing_count: 1 },
+            }
+        }
+        _ => ReplicaStatus::Repairing { missing_count },
+    };
+    send_status(environment, connection, channel, status);
 }
 
 /// Answers an offer's audit with the hash of `parts`, which is empty if the read failed.
@@ -512,12 +614,21 @@ pub(super) fn answer_audit(
     parts: &[Part],
 ) {
     let audit_hash = (!parts.is_empty()).then(|| compute_audit_hash(nonce, parts));
-    let status = ReplicaStatus::Complete { audit_hash };
+    send_status(
+        environment,
+        connection,
+        channel,
+        ReplicaStatus::Complete { audit_hash },
+    );
+}
+
+fn send_status(
+    environment: &mut Environment,
+    connection: ConnectionId,
+    channel: ChannelId,
+    status: ReplicaStatus,
+) {
     environment
         .outbox
         .send_control(connection, ArchiveMessage::OfferReply { channel, status });
-}
-
-fn compute_transfer_time(byte_count: u64, bytes_per_second: u64) -> Duration {
-    Duration::from_micros(byte_count * 1_000_000 / bytes_per_second)
 }

@@ -1,25 +1,26 @@
 //! The holder's side of repair: rounds that offer each channel's inventory along its storage
-//! order until five relays in three domains count as copies.
+//! order until five relays in three domains count as copies. Further relays are then offered
+//! supplementary copies of the segments that have no shards.
 //!
 //! Every holder runs its own rounds and believes no other, so one honest holder is enough.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use gust_log::{
-    Advertisement, ChannelId, HOME_COUNT, Hash, Part, RelayId, SAVED_DOMAIN_COUNT, count_domains,
-};
+use gust_log::{Advertisement, ChannelId, HOME_COUNT, Hash, Part, RelayId, SAVED_DOMAIN_COUNT};
 use gust_wire::{
-    ArchiveMessage, Audit, ConnectionId, Contact, Instant, Offer, ReplicaStatus, SessionMessage,
+    ArchiveMessage, Audit, Capabilities, ConnectionId, Contact, Instant, InventoryBlock, Message,
+    Offer, ReplicaStatus, SHARD_COUNT, SessionMessage,
 };
 use rustc_hash::FxHashMap;
 
 use super::disk_queue::DiskClass;
 use super::environment::Environment;
-use super::inventory::{compute_audit_hash, select_offered, summarize_inventory};
-use super::placement::{MAX_ORDER_LENGTH, SHORT_ORDER_LENGTH};
+use super::inventory::{compute_audit_hash, summarize_inventory};
 use super::reads::ReadPurpose;
 use super::repair::{Repairs, SEGMENT_OPERATION_COUNT};
 use super::settings::{REPLICA_TIMEOUT, ROUND_INTERVAL};
+use super::targets::{list_supplementary_targets, list_targets};
 use crate::WorkClass;
 
 /// Consecutive passed audits after which a relay that failed one counts as a copy again.
@@ -27,6 +28,12 @@ const PROBATION_AUDIT_COUNT: u8 = 3;
 /// Copies that count although they failed a test download. The other three outlast two crashes, and
 /// replacing every one would add a stream to most channels.
 const MAX_WITHHOLDING_COUNT: usize = HOME_COUNT - SAVED_DOMAIN_COUNT;
+/// Relays that a round replaces because they catch up too slowly. Each goes on downloading, so
+/// without a limit an overloaded source would copy its channel to every rank.
+const MAX_LAGGING_COUNT: usize = HOME_COUNT - 1;
+/// In a network with shards, a segment gets supplementary copies once it is this old. Spreading
+/// normally takes 25 s.
+const SPREAD_TIMEOUT: Duration = Duration::from_secs(55);
 
 #[derive(Debug, Default)]
 pub(super) struct Replication {
@@ -51,6 +58,9 @@ struct Round {
     expected_audit_hash: Option<Hash>,
     outcomes: Vec<(RelayId, Outcome)>,
     withholding_count: usize,
+    lagging_count: usize,
+    /// The five copies are settled, and `offer` goes to the relays beyond them.
+    is_supplementary: bool,
     /// The retry budget has postponed an offer.
     awaits_dial: bool,
 }
@@ -127,12 +137,16 @@ impl Replication {
         self.links.close_idle(environment, is_late);
         let (mut due_channels, mut stalled_channels) = (Vec::new(), Vec::new());
         for (&channel, state) in &mut self.channels {
+            state
+                .round
+                .take_if(|round| round.is_supplementary && now >= state.next_round_at);
             if let Some(round) = &mut state.round {
                 if round.skip_unresponsive(now, is_late, &mut self.links) || round.awaits_dial {
                     stalled_channels.push(channel);
                 }
             } else if now >= state.next_round_at
-                && environment.control.is_synchronized(environment.now)
+                && (environment.control.is_synchronized(environment.now)
+                    || environment.is_certificate_expired())
             {
                 due_channels.push((state.next_round_at, channel));
             }
@@ -161,7 +175,10 @@ impl Replication {
         if entries.is_empty() {
             self.channels.remove(&channel);
         }
-        let offered: Vec<_> = select_offered(entries, environment.now.instant).collect();
+        let offered: Vec<_> = environment
+            .catalog
+            .iter_offered(channel, environment.now, Duration::ZERO)
+            .collect();
         if !environment
             .placement
             .is_permitted(environment.control, channel)
@@ -181,7 +198,7 @@ impl Replication {
                 ReadPurpose::PrepareAudit(audit),
             );
         } else {
-            // The statements of spread segments still need their copies.
+            // Statements may still need their copies.
             self.start_round(environment, channel, None, &[]);
         }
     }
@@ -194,21 +211,7 @@ impl Replication {
         audit: Option<Audit>,
         parts: &[Part],
     ) {
-        let (now, floor) = (
-            environment.now,
-            environment.control.records().floor(channel),
-        );
-        let blocks = summarize_inventory(
-            select_offered(
-                environment.catalog.index().get_entries(channel),
-                now.instant,
-            ),
-            environment
-                .catalog
-                .statements()
-                .iter_range(channel, 0..=u64::MAX, floor),
-            environment.catalog.compute_retained_from(now),
-        );
+        let blocks = summarize_channel(environment, channel, Duration::ZERO);
         if let Some(state) = self.channels.get_mut(&channel)
             && state.round.is_none()
             && !blocks.is_empty()
@@ -223,6 +226,8 @@ impl Replication {
                 },
                 expected_audit_hash,
                 withholding_count: 0,
+                lagging_count: 0,
+                is_supplementary: false,
                 awaits_dial: false,
                 outcomes: vec![(environment.placement.own_id(), Outcome::Counted)],
             }));
@@ -255,6 +260,14 @@ impl Replication {
         else {
             return;
         };
+        if round.is_supplementary {
+            // No audit is needed, since the number of copies allows for every colluder.
+            *outcome = match status {
+                ReplicaStatus::Refused => Outcome::Skipped,
+                _ => Outcome::Counted,
+            };
+            return self.advance_round(environment, channel);
+        }
         let mut history = histories.remove(&relay).unwrap_or_default();
         let is_copy = match status {
             ReplicaStatus::Complete { audit_hash }
@@ -279,7 +292,10 @@ impl Replication {
                     .iter()
                     .map(|block| block.sequence_mask.count_ones())
                     .sum();
-                missing_count <= offered_count && history.record_progress(missing_count)
+                let is_lagging = !history.record_progress(missing_count);
+                round.lagging_count += usize::from(is_lagging);
+                missing_count <= offered_count
+                    && (!is_lagging || round.lagging_count > MAX_LAGGING_COUNT)
             }
             ReplicaStatus::Refused => false,
         };
@@ -319,21 +335,26 @@ impl Replication {
         let Some(round) = &mut state.round else {
             return;
         };
-        let roster = environment.control.records().roster();
+        let offer = Box::new(round.offer.clone());
         let is_available =
             |relay: &Advertisement| round.get_outcome(relay.id()) != Some(Outcome::Skipped);
-        let mut targets = Vec::new();
-        for order_length in [SHORT_ORDER_LENGTH, MAX_ORDER_LENGTH] {
-            let order = environment
-                .placement
-                .get_order(roster, channel, order_length);
-            targets = choose_targets(order.iter().filter(|relay| is_available(relay)));
-            if targets.len() == HOME_COUNT
-                && count_domains(targets.iter().map(|relay| relay.domain())) >= SAVED_DOMAIN_COUNT
-            {
-                break;
-            }
-        }
+        let (targets, message) = if round.is_supplementary {
+            let message = Message::from(ArchiveMessage::SupplementaryOffer(offer));
+            let is_capable = |relay: &Advertisement| {
+                round.get_outcome(relay.id()).is_some()
+                    || Capabilities::from_relay(relay).contains(message.message_type())
+            };
+            let is_eligible = |relay: &Advertisement| is_available(relay) && is_capable(relay);
+            (
+                list_supplementary_targets(environment, channel, is_eligible),
+                message,
+            )
+        } else {
+            (
+                list_targets(environment, channel, is_available),
+                ArchiveMessage::Offer(offer).into(),
+            )
+        };
         round.awaits_dial = false;
         for relay in targets {
             if round.get_outcome(relay.id()).is_some() {
@@ -343,10 +364,7 @@ impl Replication {
                 round.awaits_dial = true;
                 continue;
             };
-            environment.outbox.send_control(
-                connection,
-                ArchiveMessage::Offer(Box::new(round.offer.clone())),
-            );
+            environment.outbox.send_control(connection, message.clone());
             let deadline = environment.now.instant + REPLICA_TIMEOUT;
             round.outcomes.push((
                 relay.id(),
@@ -356,19 +374,50 @@ impl Replication {
                 },
             ));
         }
-        if !round.awaits_dial
-            && !round
-                .outcomes
-                .iter()
-                .any(|(_, outcome)| matches!(outcome, Outcome::Pending { .. }))
-        {
+        let is_pending =
+            |(_, outcome): &(RelayId, Outcome)| matches!(outcome, Outcome::Pending { .. });
+        if round.awaits_dial || round.outcomes.iter().any(is_pending) {
+            return;
+        }
+        if !std::mem::replace(&mut round.is_supplementary, true) {
             state
                 .histories
                 .retain(|&relay, _| round.get_outcome(relay).is_some());
             state.is_degraded = round.has_skipped();
-            state.round = None;
+            let has_shards = environment.control.records().roster().len() >= SHARD_COUNT;
+            round.offer.blocks =
+                summarize_channel(environment, channel, SPREAD_TIMEOUT * u32::from(has_shards));
+            round.offer.audit = None;
+            if round
+                .offer
+                .blocks
+                .iter()
+                .any(|block| block.sequence_mask != 0)
+            {
+                return self.advance_round(environment, channel);
+            }
         }
+        state.round = None;
     }
+}
+
+/// Returns the inventory of the statements of `channel`, and of the segments stored `delay` ago or earlier.
+fn summarize_channel(
+    environment: &Environment,
+    channel: ChannelId,
+    delay: Duration,
+) -> Vec<InventoryBlock> {
+    let (now, catalog) = (environment.now, &*environment.catalog);
+    let floor = environment.control.records().floor(channel);
+    summarize_inventory(
+        catalog
+            .iter_offered(channel, now, delay)
+            .map(|entry| entry.id),
+        catalog
+            .statements()
+            .iter_range(channel, 0..=u64::MAX, floor),
+        catalog.compute_retained_from(now),
+    )
 }
 
 impl ChannelReplication {
@@ -442,10 +491,10 @@ impl Links {
         }
         let link = self.by_relay.entry(relay.id()).or_insert_with(|| {
             let connection = environment.outbox.connect(Contact::from_relay(relay));
-            environment.outbox.send_control(
-                connection,
-                SessionMessage::Hello(environment.control.advertisement().clone()),
-            );
+            if !environment.is_certificate_expired() {
+                let hello = SessionMessage::Hello(environment.control.advertisement().clone());
+                environment.outbox.send_control(connection, hello);
+            }
             self.relays.insert(connection, relay.id());
             Link {
                 connection,
@@ -495,23 +544,4 @@ impl Links {
             environment.outbox.close(link.connection);
         }
     }
-}
-
-/// Returns the first five `candidates` that span three domains, or as many domains as there are.
-fn choose_targets<'a>(candidates: impl Iterator<Item = &'a Advertisement>) -> Vec<Advertisement> {
-    let (mut targets, mut fallbacks) = (Vec::new(), Vec::new());
-    for candidate in candidates {
-        targets.push(candidate.clone());
-        if targets.len() - count_domains(targets.iter().map(|relay| relay.domain()))
-            > HOME_COUNT - SAVED_DOMAIN_COUNT
-        {
-            fallbacks.extend(targets.pop());
-        }
-        if targets.len() == HOME_COUNT {
-            break;
-        }
-    }
-    targets.append(&mut fallbacks);
-    targets.truncate(HOME_COUNT);
-    targets
 }

@@ -249,7 +249,7 @@ impl Saves {
                     recipients.extend(publishers.map(|&(_, connection)| connection));
                 }
                 Origin::Upload(connection) => recipients.extend([connection]),
-                Origin::Repair => {}
+                Origin::Repair { .. } => {}
             }
         }
         recipients

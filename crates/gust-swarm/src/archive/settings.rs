@@ -70,8 +70,8 @@ pub struct ArchiveStats {
     pub shard_bytes: u64,
     /// Lost shards that the relay encoded again.
     pub repaired_shard_count: u64,
-    /// Plain copies that were deleted because their block is spread.
-    pub released_count: u64,
+    /// Segments that repair has yet to download.
+    pub missing_count: u64,
     /// Receipts signed.
     pub receipt_count: u64,
     /// Segments refused, or lost to a failed write.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 
 use gust_log::{ChannelId, Rejection, Statement, StatementSet};
-use gust_wire::{ConnectionId, INVENTORY_BLOCK_LENGTH, MAX_LISTING_STATEMENT_BYTES};
+use gust_wire::{ConnectionId, INVENTORY_BLOCK_LENGTH};
 
 use super::disk::DiskRequest;
 
@@ -15,7 +15,7 @@ const OVERHEAD_BYTES: usize = 320;
 /// sequence, twice over. A stolen key thus cannot use up the space of the key that replaces it.
 const MAX_BLOCK_BYTES: usize = 2 * INVENTORY_BLOCK_LENGTH as usize * (OVERHEAD_BYTES + 32);
 /// Statements of one channel about sequences past retention, which only a late backlog needs.
-const MAX_EXPIRED_COUNT: usize = 8192;
+const MAX_EXPIRED_COUNT: usize = 32_768;
 /// Statements that may wait for the disk.
 const MAX_PENDING_COUNT: usize = 1024;
 
@@ -25,6 +25,8 @@ pub(super) struct Statements {
     /// Each durable statement with the number of its file, oldest first.
     files: VecDeque<(u32, Statement)>,
     writes: BTreeMap<u64, PendingWrite>,
+    /// The statements that outlast their file and are being written again, by token.
+    renewals: BTreeMap<u64, Statement>,
     next_token: u64,
 }
 
@@ -72,19 +74,20 @@ impl Statements {
             .filter(move |statement| !statement.is_void(floor))
     }
 
-    /// Returns as many statements about `sequences` as fit in a listing, those of the newest keys first.
+    /// Returns as many statements about `sequences` as fit in `max_bytes`, those of the newest keys first.
     pub fn select_listed(
         &self,
         channel: ChannelId,
         sequences: RangeInclusive<u64>,
         floor: u64,
+        max_bytes: usize,
     ) -> Vec<Statement> {
         let mut statements: Vec<_> = self.iter_range(channel, sequences, floor).collect();
         statements.sort_by_key(|statement| Reverse(statement.serial()));
         let mut byte_count = 0;
         let fits = |statement: &&Statement| {
             byte_count += measure_statement(statement);
-            byte_count <= MAX_LISTING_STATEMENT_BYTES
+            byte_count <= max_bytes
         };
         statements.into_iter().take_while(fits).cloned().collect()
     }
@@ -109,11 +112,21 @@ impl Statements {
             return Ok(None);
         }
         statement.verify(statement.channel())?;
-        Ok(Some(self.create_request(write, clock_seconds)))
+        let statement = statement.clone();
+        self.writes.insert(self.next_token, write);
+        Ok(Some(self.create_request(statement, clock_seconds)))
     }
 
     /// Completes a write, and returns it if it reached `file`.
     pub fn finish_write(&mut self, token: u64, file: Option<u32>) -> Option<PendingWrite> {
+        if let Some(statement) = self.renewals.remove(&token) {
+            match file {
+                Some(file) => self.files.push_back((file, statement)),
+                // The next expiry tries again.
+                None => self.files.push_front((0, statement)),
+            }
+            return None;
+        }
         let write = self.writes.remove(&token)?;
         if let Some(file) = file {
             self.insert_durable(file, write.statement.clone());
@@ -132,23 +145,20 @@ impl Statements {
     ) -> Vec<DiskRequest> {
         let mut requests = Vec::new();
         while let Some((_, statement)) = self.files.pop_front_if(|(file, _)| *file <= last_file) {
-            if let Some(set) = self.channels.get_mut(&statement.channel()) {
-                set.remove(&statement);
-            }
             if is_needed(&statement) {
-                let sender = None;
-                requests
-                    .push(self.create_request(PendingWrite { statement, sender }, clock_seconds));
+                self.renewals.insert(self.next_token, statement.clone());
+                requests.push(self.create_request(statement, clock_seconds));
+            } else if let Some(set) = self.channels.get_mut(&statement.channel()) {
+                set.remove(&statement);
             }
         }
         self.channels.retain(|_, set| !set.is_empty());
         requests
     }
 
-    fn create_request(&mut self, write: PendingWrite, clock_seconds: u64) -> DiskRequest {
-        let (token, statement) = (self.next_token, write.statement.clone());
+    fn create_request(&mut self, statement: Statement, clock_seconds: u64) -> DiskRequest {
+        let token = self.next_token;
         self.next_token += 1;
-        self.writes.insert(token, write);
         DiskRequest::WriteStatement {
             token,
             clock_seconds,

@@ -169,6 +169,7 @@ impl Relay {
                     retained_from_sequence: 0,
                     rebuilding_through_sequence: None,
                     save_ages_seconds: None,
+                    started_at_sequence: None,
                     is_synchronized: true,
                 };
                 vec![ArchiveMessage::Listing(Box::new(listing)).into()]

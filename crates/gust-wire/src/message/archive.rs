@@ -13,7 +13,7 @@ use crate::SegmentId;
 pub const MAX_LISTING_LENGTH: usize = 1024;
 /// Most pointers in one [`Listing`].
 pub const MAX_LISTING_POINTERS: usize = 16;
-/// Most bytes of statements in one [`Listing`].
+/// Most bytes of statements in a [`Listing`] of [`MAX_LISTING_LENGTH`] segments.
 pub const MAX_LISTING_STATEMENT_BYTES: usize = 160 * 1024;
 /// How long after a `List` a relay announces further segments by `Stored`.
 pub const LISTING_WATCH_DURATION: Duration = Duration::from_secs(16);
@@ -85,6 +85,9 @@ define_messages! {
         Stored { channel: ChannelId, id: SegmentId } = 19,
         /// The relay is short of CPU or downlink. For `delay_ms`, upload only segments that are still current.
         PauseBacklog { delay_ms: u16 } = 20,
+        /// An `Offer` to a relay beyond the five copies, which stores only the segments of which it
+        /// holds no shard. Answered by `OfferReply`.
+        SupplementaryOffer(Box<Offer>) = 21,
     }
 }
 
@@ -116,6 +119,9 @@ pub struct Listing {
     /// For a relay that repairs: how long ago each of `segments` was saved.
     #[serde(default, deserialize_with = "crate::decode_appended")]
     pub save_ages_seconds: Option<Vec<u64>>,
+    /// The Unix time at which the relay's process started.
+    #[serde(default, deserialize_with = "crate::decode_appended")]
+    pub started_at_sequence: Option<u64>,
 }
 
 impl Listing {

@@ -24,7 +24,6 @@ define_messages! {
         List { channel: ChannelId, blocks: Vec<(u64, Hash)> } = 5,
         /// Answers `List` in the same order, and says whether the relay would store another shard.
         Listing { channel: ChannelId, indices: Vec<Option<u8>>, has_capacity: bool } = 6,
-        /// To the relays with plain copies, from whoever has the receipts: the proof that a block is spread.
-        Release { manifest: Delegated<BlockManifest>, receipts: Vec<Signed<ShardReceipt>> } = 7,
+        // Version 0.5.0 used number 7.
     }
 }

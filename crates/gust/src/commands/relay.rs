@@ -128,10 +128,12 @@ async fn run_relay(config_path: &Path) -> anyhow::Result<()> {
         }
     }
     tracing::info!("handing peers to other relays; signal again to stop now");
-    tokio::select! {
-        () = relay.drain_peers() => {}
-        () = shutdown.recv() => {}
-    }
+    // Closing the stores waits for the disk. Everything that was acknowledged is already durable.
+    tokio::spawn(async move {
+        shutdown.recv().await;
+        std::process::exit(0);
+    });
+    relay.drain_peers().await;
     Ok(relay.close().await?)
 }
 

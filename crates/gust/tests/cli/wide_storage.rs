@@ -86,26 +86,13 @@ fn measure_disk_usage(cluster: &Cluster) -> u64 {
 }
 
 #[test]
-fn segments_take_five_times_their_size_at_most_and_outlive_all_homes_and_a_revocation() {
+fn segments_take_eight_times_their_size_and_outlive_all_homes_and_a_revocation() {
     let (mut cluster, payload) = (Cluster::start(RELAY_COUNT, 6), generate_bytes(1, 8_000_000));
     let mut publisher = start_publisher(&cluster, &payload);
     assert_eq!(publisher.wait_for_exit(), Some(0));
-    let measure_ratio =
-        |cluster: &Cluster| measure_disk_usage(cluster) as f64 / payload.len() as f64;
-    println!(
-        "before the release: {:.2} times the stream",
-        measure_ratio(&cluster)
-    );
-    wait_until(
-        "the release of surplus copies",
-        Duration::from_secs(180),
-        || measure_ratio(&cluster) <= 5.0,
-    );
+    let ratio = measure_disk_usage(&cluster) as f64 / payload.len() as f64;
+    assert!((7.5..10.0).contains(&ratio), "{ratio:.2} times the stream");
     let homes = select_relays(&cluster, "stored_segments");
-    println!(
-        "after the release: {:.2} times the stream",
-        measure_ratio(&cluster)
-    );
     assert_history(&cluster, &get_sequences(&publisher), &payload);
     for &index in &homes {
         cluster.kill_relay(index);

@@ -49,10 +49,8 @@ impl Snapshot {
             write_error: (status.write_failure)
                 .filter(|&(_, stored_bytes)| archive.stored_bytes >= stored_bytes)
                 .map(|(error, _)| error),
-            is_quota_exhausted: is_quota_exhausted(
-                archive.stored_bytes + archive.shard_bytes,
-                limits.disk_bytes,
-            ),
+            is_quota_exhausted: is_quota_exhausted(archive.stored_bytes, limits.disk_bytes),
+            missing_segment_count: archive.missing_count,
             cpu_percent: transport.cpu_load_percent.get(),
             bandwidth_percent: stats.committed_bytes_per_second * 100
                 / limits.get_bytes_per_second(),

@@ -3,6 +3,7 @@
 mod probe;
 
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use gust_log::ControlRecord;
@@ -289,9 +290,7 @@ fn check_disk(config: &RelayConfig) -> Outcome {
             );
         }
     };
-    let entries = walkdir::WalkDir::new(config.data_directory.join("segments")).into_iter();
-    let metadata = entries.flatten().flat_map(|entry| entry.metadata());
-    let used_bytes: u64 = metadata.map(|metadata| metadata.len()).sum();
+    let used_bytes = measure_used_bytes(&config.data_directory.join("segments"));
     let (quota_bytes, used_mb) = (convert_mb(limit_mb), used_bytes / BYTES_PER_MB);
     let usable_bytes = used_bytes + free_bytes;
     let usage = format!("{directory} holds {used_mb} of {limit_mb} MB");
@@ -309,6 +308,15 @@ fn check_disk(config: &RelayConfig) -> Outcome {
     } else {
         (Verdict::Passed, usage)
     }
+}
+
+/// Omits shards, which are evicted when a save needs their space, and the holes that version 0.5.0 punched.
+fn measure_used_bytes(directory: &Path) -> u64 {
+    (walkdir::WalkDir::new(directory).into_iter().flatten())
+        .filter(|entry| entry.path().extension() != Some("shards".as_ref()))
+        .flat_map(|entry| entry.metadata())
+        .map(|metadata| metadata.len().min(metadata.blocks() * 512))
+        .sum()
 }
 
 /// Returns the free space of the file system of `directory`, if it is writable.
@@ -347,4 +355,25 @@ fn check_congestion_control() -> Outcome {
     }
     let advice = "load tcp_bbr and add it to net.ipv4.tcp_allowed_congestion_control";
     (Verdict::Warning, format!("BBR is unavailable; {advice}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn holes_and_shards_do_not_count_as_used_storage() {
+        let directory = tempfile::TempDir::new().unwrap();
+        let path = directory.path().join("0000000000.segments");
+        std::fs::File::create(&path)
+            .unwrap()
+            .set_len(50 * BYTES_PER_MB)
+            .unwrap();
+        std::fs::write(
+            path.with_extension("shards"),
+            vec![1; BYTES_PER_MB as usize],
+        )
+        .unwrap();
+        assert!(measure_used_bytes(directory.path()) < BYTES_PER_MB);
+    }
 }

@@ -3,6 +3,7 @@
 mod fetching;
 mod network;
 mod recording;
+mod redundancy;
 mod repair;
 mod saving;
 mod shards;

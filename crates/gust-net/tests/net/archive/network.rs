@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use gust_log::fixtures::{create_relay, create_session_key, create_stream, derive_key};
 use gust_log::{
-    Advertisement, ChannelId, ControlRecord, Part, RelayId, Revocation, SecretKey, Signed,
-    Statement,
+    AddedFields, Advertisement, ChannelId, ControlRecord, Part, RelayId, Revocation, SecretKey,
+    Signed, Statement,
 };
 use gust_swarm::archive::{DiskRequest, DiskResponse, MemoryStore};
 use gust_swarm::control::RecordSet;
@@ -46,6 +46,10 @@ pub struct VirtualNetwork {
     pub fetcher: Option<Fetcher>,
     /// What the probe has received.
     pub replies: Vec<Message>,
+    /// The fields in the roster entries of the relays that are added next.
+    pub added_fields: AddedFields,
+    /// When the certificates of those relays expire.
+    pub expires_at_seconds: u64,
     records: RecordSet,
     network: gust_testnet::VirtualNetwork,
 }
@@ -62,6 +66,29 @@ pub fn sign_stream(serial: u64, sequences: RangeInclusive<u64>, variant: u32) ->
         START - 40_000..=START + 40_000,
     );
     create_stream(&key, sequences, variant)
+}
+
+/// Signs a broadcast of `segment_count` segments of 250 KB that ends at [`START`].
+pub fn sign_large_stream(segment_count: u64) -> Vec<Part> {
+    let first_sequence = START + 1 - segment_count;
+    let key = create_session_key(&derive_key("channel", 0), 1, first_sequence..=START);
+    let broadcast = gust_log::BroadcastId {
+        first_sequence,
+        nonce: 0,
+    };
+    let mut writer = gust_log::LogWriter::new(broadcast, None);
+    let payload = gust_log::Payload::new(vec![7; 50_000]);
+    let drafts = (0..5 * segment_count).map(|index| gust_log::PartDraft {
+        payload: payload.clone(),
+        flags: gust_log::PartFlags {
+            is_last: index % 5 == 4,
+            ..Default::default()
+        },
+        ..Default::default()
+    });
+    drafts
+        .map(|draft| writer.append_part(&key, draft).unwrap())
+        .collect()
 }
 
 /// Seals the segment that ends with `parts`, with the key numbered `serial`.
@@ -129,9 +156,19 @@ impl VirtualNetwork {
             hosts: Vec::new(),
             fetcher: None,
             replies: Vec::new(),
+            added_fields: AddedFields::default(),
+            expires_at_seconds: gust_log::MAX_SEQUENCE,
             records: RecordSet::default(),
             network: Default::default(),
         };
+        network.add_relays(relay_count, u64::MAX);
+        network
+    }
+
+    /// The same for relays that state their capabilities, and so get supplementary copies.
+    pub fn start_with_capabilities(relay_count: usize) -> Self {
+        let mut network = Self::start(0);
+        network.added_fields = gust_wire::describe_build();
         network.add_relays(relay_count, u64::MAX);
         network
     }
@@ -155,6 +192,11 @@ impl VirtualNetwork {
                 &format!("d{}", get_domain(index)),
                 1000,
             );
+            let mut content = advertisement.content().clone();
+            let mut certificate = content.certificate.content().clone();
+            certificate.expires_at_seconds = self.expires_at_seconds;
+            content.certificate = Signed::sign(certificate, &derive_key("authority", 0));
+            let advertisement = Signed::sign_with_fields(content, self.added_fields.clone(), &key);
             self.records
                 .insert_verified(ControlRecord::Advertisement(advertisement.clone()));
             let disk = MemoryStore::new(quota_bytes);
@@ -193,6 +235,16 @@ impl VirtualNetwork {
         self.hosts[index].disk.lose_power();
         self.disconnect_host(index);
         self.deliver_packets();
+    }
+
+    pub fn restart_relay(&mut self, index: usize) {
+        self.cut_power(index);
+        self.start_relay(index);
+    }
+
+    pub fn replace_disk(&mut self, index: usize) {
+        self.hosts[index].disk = MemoryStore::new(u64::MAX);
+        self.restart_relay(index);
     }
 
     pub fn get_relay(&self, index: usize) -> &Relay {

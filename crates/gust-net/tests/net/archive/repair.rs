@@ -2,14 +2,14 @@
 
 use std::ops::RangeInclusive;
 
-use gust_log::fixtures::{create_session_key, derive_key};
-use gust_log::{BroadcastId, LogWriter, Part, PartDraft, PartFlags, Payload};
+use gust_log::{Part, Payload};
 use gust_swarm::archive::{DiskError, DiskRequest, DiskResponse, Location, MemoryStore};
 use gust_viewer::fetch::FetchItem;
 use gust_wire::{ArchiveMessage, ReplicaStatus};
 
 use super::network::{
-    START, VirtualNetwork, collect_branches, collect_parts, sign_seal, sign_stream, sign_vouches,
+    START, VirtualNetwork, collect_branches, collect_parts, sign_large_stream, sign_seal,
+    sign_stream, sign_vouches,
 };
 
 const SEQUENCES: RangeInclusive<u64> = START - 99..=START;
@@ -129,7 +129,7 @@ fn withholding_and_altering_sources_do_not_block_repair() {
     assert_eq!(collect_parts(&network.fetch_range(SEQUENCES)), parts);
 }
 
-fn withhold_segments(network: &mut VirtualNetwork, index: usize) {
+pub fn withhold_segments(network: &mut VirtualNetwork, index: usize) {
     network.hosts[index].message_filter =
         Box::new(|message| (!matches!(message, ArchiveMessage::Data { .. })).then_some(message));
 }
@@ -310,28 +310,8 @@ fn shorter_fragments_do_not_exclude_a_saved_one_from_repair() {
 
 #[test]
 fn repair_keeps_to_its_rate_limit() {
-    let key = create_session_key(&derive_key("channel", 0), 1, START - 399..=START);
-    let mut writer = LogWriter::new(
-        BroadcastId {
-            first_sequence: START - 399,
-            nonce: 0,
-        },
-        None,
-    );
-    let payload = Payload::new(vec![7; 50_000]);
-    let drafts = (0..2000).map(|index| PartDraft {
-        payload: payload.clone(),
-        flags: PartFlags {
-            is_last: index % 5 == 4,
-            ..Default::default()
-        },
-        ..Default::default()
-    });
-    let parts: Vec<_> = drafts
-        .map(|draft| writer.append_part(&key, draft).unwrap())
-        .collect();
-    let mut network = VirtualNetwork::start(2);
-    network.store_parts(&[0], &parts);
+    let mut network = VirtualNetwork::start(4);
+    network.store_parts(&[0, 2, 3], &sign_large_stream(400));
 
     let mut repair_seconds = 0;
     for _ in 0..30 {

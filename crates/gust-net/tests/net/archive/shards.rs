@@ -3,11 +3,14 @@
 use std::ops::RangeInclusive;
 
 use gust_log::fixtures::{create_session_key, derive_key};
-use gust_log::{HOME_COUNT, Part, RelayId, Signed};
-use gust_swarm::archive::MemoryStore;
-use gust_wire::{Block, BlockManifest, Message, SHARD_COUNT, ShardMessage, ShardReceipt};
+use gust_log::{HOME_COUNT, Part};
+use gust_swarm::archive::{DiskRequest, MemoryStore};
+use gust_viewer::fetch::FetchItem;
+use gust_wire::{Block, Message, SHARD_COUNT, ShardMessage};
 
-use super::network::{START, VirtualNetwork, collect_parts, get_channel, sign_stream};
+use super::network::{
+    START, VirtualNetwork, collect_parts, get_channel, sign_large_stream, sign_stream, sign_vouches,
+};
 
 const SEQUENCES: RangeInclusive<u64> = START - 19..=START;
 
@@ -29,18 +32,7 @@ fn sign_block(network: &VirtualNetwork, serial: u64, parts: &[Part]) -> Block {
 /// Returns a network whose homes have spread the stream and then failed, and the other ranks.
 fn start_with_shards(relay_count: usize) -> (VirtualNetwork, Vec<usize>, Vec<Part>) {
     let mut network = VirtualNetwork::start(relay_count);
-    let (mut order, parts) = (network.get_order(), sign_stream(1, SEQUENCES, 0));
-    network.store_parts(&order[..HOME_COUNT], &parts);
-    let manifest = sign_block(&network, 1, &parts).manifest().clone();
-    network.send_messages(
-        order[0],
-        [ShardMessage::Spread {
-            manifest,
-            index_mask: u32::MAX,
-        }],
-    );
-    network.run_for_seconds(1);
-    assert_eq!(count_shards(&network), SHARD_COUNT as u64);
+    let (mut order, parts) = (network.get_order(), spread_stream(&mut network));
     order
         .drain(..HOME_COUNT)
         .for_each(|index| network.cut_power(index));
@@ -75,11 +67,10 @@ fn eight_holders_suffice_after_a_power_loss() {
 #[test]
 fn repair_outlasts_the_loss_of_more_holders_than_the_code_tolerates() {
     let (mut network, order, parts) = start_with_shards(50);
-    // Shards stay within the first 39 ranks, and failed relays keep theirs.
-    for (lost, expected_count) in order.chunks(6).zip([24, 22, 16]) {
+    for lost in order.chunks(6).take(3) {
         lost.iter().for_each(|&index| network.cut_power(index));
         network.run_for_seconds(600);
-        assert_eq!(count_shards(&network), expected_count);
+        assert_eq!(count_shards(&network), SHARD_COUNT as u64);
     }
     assert_eq!(collect_parts(&network.fetch_range(SEQUENCES)), parts);
 }
@@ -106,156 +97,176 @@ fn altered_shards_and_those_of_a_revoked_key_get_no_receipt() {
     }
 }
 
-/// Returns a network in which the homes hold the stream, and the other ranks its shards.
-fn start_and_release(relay_count: usize) -> (VirtualNetwork, Vec<usize>, Vec<Part>) {
-    let mut network = VirtualNetwork::start(relay_count);
+/// Stores the stream on the homes, has it spread, and returns it.
+fn spread_stream(network: &mut VirtualNetwork) -> Vec<Part> {
     let (order, parts) = (network.get_order(), sign_stream(1, SEQUENCES, 0));
     network.store_parts(&order[..HOME_COUNT], &parts);
-    let manifest = sign_block(&network, 1, &parts).manifest().clone();
-    let index_mask = u32::MAX;
-    network.send_messages(
-        order[0],
-        [ShardMessage::Spread {
-            manifest,
-            index_mask,
-        }],
-    );
-    network.run_for_seconds(130);
-    assert_eq!(count_copies(&network), 1);
-    (network, order, parts)
+    spread_block(network, &parts);
+    assert_eq!(count_shards(network), SHARD_COUNT as u64);
+    parts
 }
 
-/// Returns the number of relays with a plain copy of the first segment.
-fn count_copies(network: &VirtualNetwork) -> usize {
-    network
-        .find_holders(*SEQUENCES.start()..=*SEQUENCES.start())
-        .len()
+fn spread_block(network: &mut VirtualNetwork, parts: &[Part]) {
+    let (manifest, index_mask) = (sign_block(network, 1, parts).manifest().clone(), u32::MAX);
+    let request = ShardMessage::Spread {
+        manifest,
+        index_mask,
+    };
+    network.send_messages(network.get_order()[0], [request]);
+    network.run_for_seconds(1);
 }
 
 #[test]
-fn released_copies_stay_released_after_a_restart_and_a_rival_still_yields_a_proof() {
-    let (mut network, order, _) = start_and_release(30);
-    for &index in &order[..HOME_COUNT] {
-        network.cut_power(index);
-        network.start_relay(index);
-    }
+fn spread_segments_keep_exactly_five_plain_copies_through_restarts_and_losses() {
+    let mut network = VirtualNetwork::start_with_capabilities(30);
+    spread_stream(&mut network);
+    let order = network.get_order();
     network.run_for_seconds(130);
-    let sequences = *SEQUENCES.start()..=*SEQUENCES.start();
-    let [keeper] = network.find_holders(sequences.clone())[..] else {
-        panic!("expected one copy");
-    };
-    network.cut_power(keeper);
-    let home = *order.iter().find(|&&index| index != keeper).unwrap();
-    network.store_parts(&[home], &sign_stream(1, sequences, 1));
+    assert_eq!(network.find_holders(SEQUENCES), order[..HOME_COUNT]);
+    for &index in &order[..2 * HOME_COUNT] {
+        network.restart_relay(index);
+        network.run_for_seconds(2);
+    }
+    order[..2]
+        .iter()
+        .for_each(|&index| network.cut_power(index));
+    network.run_for_seconds(130);
+    assert_eq!(network.find_holders(SEQUENCES), order[2..2 + HOME_COUNT]);
+
+    let sequence = *SEQUENCES.start();
+    network.store_parts(&order[2..3], &sign_stream(1, sequence..=sequence, 1));
     assert!(
         network
-            .get_relay(home)
+            .get_relay(order[2])
             .records()
             .is_compromised(get_channel())
     );
 }
 
 #[test]
-fn homes_keep_their_copies_unless_distinct_holders_confirm_the_right_shards() {
-    type Edit = fn(&mut BlockManifest);
-    let cases: [(&str, Edit, usize, usize); 8] = [
-        ("complete", |_| {}, 24, 1),
-        ("one receipt missing", |_| {}, 23, 2),
-        ("two missing", |_| {}, 22, 5),
-        ("three missing", |_| {}, 21, 5),
-        ("other root", |manifest| manifest.root.0[0] ^= 1, 24, 5),
-        ("other length", |manifest| manifest.length -= 1, 24, 5),
-        (
-            "repeated holders",
-            |manifest| manifest.holders.copy_within(..3, 3),
-            24,
-            5,
-        ),
-        (
-            "unknown holders",
-            |manifest| {
-                manifest.holders[..3]
-                    .iter_mut()
-                    .zip(100..)
-                    .for_each(|(holder, index)| {
-                        *holder = derive_key("relay", index).public_key().into()
-                    })
-            },
-            24,
-            5,
-        ),
-    ];
-    for (name, edit_manifest, receipt_count, expected_count) in cases {
-        let mut network = VirtualNetwork::start(30);
-        let (order, parts) = (network.get_order(), sign_stream(1, SEQUENCES, 0));
-        network.store_parts(&order[..HOME_COUNT], &parts);
-        let mut manifest = sign_block(&network, 1, &parts).manifest().content().clone();
-        edit_manifest(&mut manifest);
-        let manifest =
-            create_session_key(&derive_key("channel", 0), 1, SEQUENCES).sign_record(manifest);
-        let sign_receipt = |(index, holder): (u8, &RelayId)| {
-            let mut keys = (0..).map(|index| derive_key("relay", index));
-            let key = keys
-                .find(|key| RelayId::from(key.public_key()) == *holder)
-                .unwrap();
-            Signed::sign(
-                ShardReceipt {
-                    block: manifest.hash(),
-                    index,
-                },
-                &key,
-            )
-        };
-        let mut receipts: Vec<_> = (0..)
-            .zip(&manifest.holders)
-            .take(receipt_count)
-            .map(sign_receipt)
-            .collect();
-        // A colluder signs for the holders that gave no receipt.
-        let forge_receipt = |index| sign_receipt((index as u8, &manifest.holders[0]));
-        receipts.extend((receipt_count..SHARD_COUNT).map(forge_receipt));
-        for &index in &order[..HOME_COUNT] {
-            let (manifest, receipts) = (manifest.clone(), receipts.clone());
-            network.send_messages(index, [ShardMessage::Release { manifest, receipts }]);
-        }
-        network.run_for_seconds(130);
-        assert_eq!(count_copies(&network), expected_count, "{name}");
+fn spread_segments_and_a_later_vouch_outlast_two_lost_disks_every_30_seconds() {
+    let mut network = VirtualNetwork::start(30);
+    let (parts, order) = (spread_stream(&mut network), network.get_order());
+    network.run_for_seconds(130);
+    network.revoke_keys(2);
+    network.send_messages(order[0], sign_vouches(2, &parts));
+    for indices in order.chunks(2).chain(order[..6].chunks(2)) {
+        network.run_for_seconds(30);
+        indices
+            .iter()
+            .for_each(|&index| network.replace_disk(index));
     }
+    network.run_for_seconds(30);
+    assert!(network.find_holders(SEQUENCES).len() >= HOME_COUNT);
+    let items = network.fetch_range(SEQUENCES);
+    assert_eq!(collect_parts(&items), parts);
+    let is_vouched =
+        |item: &FetchItem| matches!(item, FetchItem::Segment(segment) if !segment.is_revoked);
+    assert!(items.iter().all(is_vouched));
 }
 
 #[test]
-fn released_segments_outlast_two_lost_disks_every_30_seconds() {
-    let (mut network, order, parts) = start_and_release(30);
-    for indices in order.chunks(2) {
-        for &index in indices {
-            network.cut_power(index);
-            network.hosts[index].disk = MemoryStore::new(u64::MAX);
-            network.start_relay(index);
-        }
+fn spread_segments_outlast_a_network_that_shrinks_below_eight_relays() {
+    let mut network = VirtualNetwork::start(30);
+    let parts = spread_stream(&mut network);
+    network.run_for_seconds(130);
+    for indices in network.get_order()[..24].chunks(2) {
+        indices.iter().for_each(|&index| network.cut_power(index));
         network.run_for_seconds(30);
     }
+    assert!(network.find_holders(SEQUENCES).len() >= HOME_COUNT);
     assert_eq!(collect_parts(&network.fetch_range(SEQUENCES)), parts);
 }
 
+/// Version 0.5.0 left one plain copy, and on each home a marker with shard index 24 or 25.
 #[test]
-fn homes_keep_their_copies_if_the_shards_would_not_outlast_two_domains() {
-    let one_large_domain: fn(usize) -> usize = |index| index.min(4);
-    for get_domain in [one_large_domain, |index| index % 3] {
-        let mut network = VirtualNetwork::start(3);
-        network.add_relays_in_domains(27, u64::MAX, get_domain);
-        network.run_for_seconds(10);
-        let (order, parts) = (network.get_order(), sign_stream(1, SEQUENCES, 0));
-        network.store_parts(&order[..HOME_COUNT], &parts);
-        let (manifest, index_mask) = (sign_block(&network, 1, &parts).manifest().clone(), u32::MAX);
-        network.send_messages(
-            order[0],
-            [ShardMessage::Spread {
-                manifest,
-                index_mask,
-            }],
-        );
-        network.run_for_seconds(130);
-        assert_eq!(count_shards(&network), SHARD_COUNT as u64);
-        assert_eq!(count_copies(&network), HOME_COUNT);
+fn copies_that_an_earlier_version_released_are_served_and_restored() {
+    let (mut network, _, parts) = start_with_shards(30);
+    let homes = network.get_order()[..HOME_COUNT].to_vec();
+    let mut marker = sign_block(&network, 1, &parts)
+        .to_shards()
+        .unwrap()
+        .remove(0);
+    for &index in &homes {
+        let is_keeper = index == homes[0];
+        let disk = &mut network.hosts[index].disk;
+        if !is_keeper {
+            *disk = MemoryStore::new(u64::MAX);
+        }
+        marker.index = 25 - u8::from(is_keeper);
+        disk.submit(DiskRequest::WriteShard {
+            token: 0,
+            clock_seconds: 5,
+            shard: Box::new(marker.clone()),
+        });
+        disk.sync();
     }
+    homes[1..]
+        .iter()
+        .for_each(|&index| network.start_relay(index));
+    network.run_for_seconds(5);
+    assert_eq!(collect_parts(&network.fetch_range(SEQUENCES)), parts);
+    network.start_relay(homes[0]);
+    network.run_for_seconds(30);
+    assert_eq!(network.find_holders(SEQUENCES), homes);
+    assert_eq!(count_shards(&network), SHARD_COUNT as u64);
+}
+
+#[test]
+fn lost_shards_go_to_the_domains_that_hold_the_fewest() {
+    const LARGE_DOMAIN: usize = 19;
+    let mut network = VirtualNetwork::start(0);
+    network.add_relays_in_domains(39, u64::MAX, |index| index.min(LARGE_DOMAIN));
+    spread_stream(&mut network);
+    let list_small_holders = |network: &VirtualNetwork| {
+        let has_shard = |&index: &usize| {
+            let relay = network.hosts[index].relay.as_ref();
+            relay.is_some_and(|relay| relay.archive_stats().shard_count > 0)
+        };
+        Vec::from_iter((0..LARGE_DOMAIN).filter(has_shard))
+    };
+    let holders = list_small_holders(&network);
+    holders[..5]
+        .iter()
+        .for_each(|&index| network.cut_power(index));
+    network.run_for_seconds(300);
+    assert_eq!(count_shards(&network), SHARD_COUNT as u64);
+    assert_eq!(list_small_holders(&network).len(), holders.len());
+}
+
+#[test]
+fn shard_repair_keeps_to_the_rate_limit() {
+    let mut network = VirtualNetwork::start(30);
+    let (order, parts) = (network.get_order(), sign_large_stream(240));
+    network.store_parts(&order[..HOME_COUNT], &parts);
+    for block in parts.chunks(6 * 5) {
+        spread_block(&mut network, block);
+    }
+    order[5..9]
+        .iter()
+        .for_each(|&index| network.replace_disk(index));
+    let mut samples = Vec::new();
+    for _ in 0..120 {
+        network.run_for_seconds(1);
+        let count_blocks = |index| {
+            network
+                .get_relay(index)
+                .archive_stats()
+                .repaired_shard_count
+                / 4
+        };
+        samples.push(Vec::from_iter((0..30).map(count_blocks)));
+    }
+    assert_eq!(count_shards(&network), 40 * SHARD_COUNT as u64);
+    let count_peak = |window: &[Vec<u64>]| {
+        (0..30)
+            .map(|index| window[4][index] - window[0][index])
+            .max()
+    };
+    let block_count = samples.windows(5).filter_map(count_peak).max().unwrap();
+    // A block takes ten shards of 190 KB. Unused time carries over for half a second.
+    assert!(
+        (block_count - 1) * 1_900_000 <= 12_500_000 * 9 / 2,
+        "{block_count} blocks in 4 s"
+    );
 }

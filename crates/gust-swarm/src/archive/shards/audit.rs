@@ -16,6 +16,7 @@ use gust_wire::{
 use super::links::{Links, list_candidates};
 use crate::WorkClass;
 use crate::archive::environment::Environment;
+use crate::archive::placement::MAX_ORDER_LENGTH;
 use crate::archive::settings::{REPLICA_TIMEOUT, ROUND_INTERVAL};
 
 /// The shards of a block whose last segment is younger may still be on their way.
@@ -42,6 +43,8 @@ struct Audit {
     blocks: Vec<(u64, Hash)>,
     /// The sample showed a loss, so `blocks` covers the whole channel.
     is_exhaustive: bool,
+    /// Ranks asked beyond [`SHARD_CANDIDATE_COUNT`], in place of relays that did not answer.
+    extra_rank_count: usize,
     query: Option<Query>,
 }
 
@@ -68,6 +71,8 @@ struct Repair {
     lost_indices: Vec<u8>,
     /// The relays that hold no shard of the block and can take one.
     recipients: Vec<Advertisement>,
+    /// The relays that hold one.
+    holders: Vec<Advertisement>,
 }
 
 impl Auditor {
@@ -103,16 +108,38 @@ impl Auditor {
                 .query
                 .take_if(|query| query.pending.is_empty() || now >= query.deadline)
             {
-                let repairs = query.plan_repairs(environment, channel);
-                if !repairs.is_empty() && !std::mem::replace(&mut audit.is_exhaustive, true) {
-                    audit.blocks = list_blocks(environment, channel);
+                let silent_count = query
+                    .relays
+                    .iter()
+                    .filter(|(_, answer)| answer.is_none())
+                    .count();
+                let roster_length = environment.control.records().roster().len();
+                let spare_count = roster_length
+                    .min(MAX_ORDER_LENGTH)
+                    .saturating_sub(SHARD_CANDIDATE_COUNT);
+                if silent_count > MAX_MISSING_SHARD_COUNT
+                    && silent_count.min(spare_count) > audit.extra_rank_count
+                {
+                    audit.extra_rank_count = silent_count.min(spare_count);
+                    audit.blocks.extend(query.blocks);
+                } else {
+                    let repairs = query.plan_repairs(
+                        environment,
+                        channel,
+                        SHARD_CANDIDATE_COUNT + audit.extra_rank_count,
+                    );
+                    if !repairs.is_empty() && !std::mem::replace(&mut audit.is_exhaustive, true) {
+                        audit.blocks = list_blocks(environment, channel);
+                    }
+                    self.repairs.extend(repairs);
                 }
-                self.repairs.extend(repairs);
             }
             // Each page is listed just before its repair, so several holders share the work.
             let is_repairing = self.repairs.iter().any(|repair| repair.channel == channel);
             if audit.query.is_none() && !is_repairing && !audit.blocks.is_empty() {
-                audit.query = Query::start(environment, links, channel, &mut audit.blocks);
+                let rank_count = SHARD_CANDIDATE_COUNT + audit.extra_rank_count;
+                audit.query =
+                    Query::start(environment, links, channel, rank_count, &mut audit.blocks);
             }
             audit.query.is_some() || !audit.blocks.is_empty()
         });
@@ -154,7 +181,7 @@ impl Auditor {
     }
 
     /// Sends the lost shards of block `hash`, if it was restored. Each goes to its own holder if that
-    /// can take it.
+    /// can take it, and otherwise to the failure domain that holds the fewest.
     pub fn finish_repair(
         &mut self,
         environment: &mut Environment,
@@ -178,10 +205,23 @@ impl Auditor {
         // Holders that repair one block at the same time choose alike, and those of a later cycle do not.
         let cycle = environment.now.unix_ms / 1000 / ROUND_INTERVAL.as_secs() / SHARD_COUNT as u64;
         let mut rng = fastrand::Rng::with_seed(cycle << 8 | u64::from(hash.0[0]));
-        for shard in shards.into_iter().take(repair.recipients.len()) {
-            let index = find_holder(&repair.recipients, &shard)
-                .unwrap_or_else(|| rng.usize(..repair.recipients.len()));
+        rng.shuffle(&mut repair.recipients);
+        for shard in shards {
+            let count_in_domain = |&index: &usize| {
+                let domain = repair.recipients[index].domain();
+                repair
+                    .holders
+                    .iter()
+                    .filter(|holder| holder.domain() == domain)
+                    .count()
+            };
+            let Some(index) = find_holder(&repair.recipients, &shard)
+                .or_else(|| (0..repair.recipients.len()).min_by_key(count_in_domain))
+            else {
+                break;
+            };
             let relay = repair.recipients.remove(index);
+            repair.holders.push(relay.clone());
             environment.stats.repaired_shard_count += 1;
             links.send_message(environment, &relay, ShardMessage::Put(Box::new(shard)));
         }
@@ -194,11 +234,12 @@ impl Query {
         environment: &mut Environment,
         links: &mut Links,
         channel: ChannelId,
+        rank_count: usize,
         blocks: &mut Vec<(u64, Hash)>,
     ) -> Option<Self> {
         let (now, candidates) = (
             environment.now.instant,
-            list_candidates(environment, channel),
+            list_candidates(environment, channel, rank_count),
         );
         let operation_count = OPERATIONS_PER_RELAY * candidates.len() as u64;
         if !environment
@@ -223,12 +264,17 @@ impl Query {
         })
     }
 
-    fn plan_repairs(self, environment: &Environment, channel: ChannelId) -> Vec<Repair> {
+    fn plan_repairs(
+        self,
+        environment: &Environment,
+        channel: ChannelId,
+        rank_count: usize,
+    ) -> Vec<Repair> {
         let answers = self
             .relays
             .iter()
             .filter_map(|(relay, answer)| Some((relay, answer.as_ref()?)));
-        let is_candidate = self.relays.len() < SHARD_CANDIDATE_COUNT;
+        let is_candidate = self.relays.len() < rank_count;
         let plan_repair = |(position, &(first_sequence, block)): (usize, &(u64, Hash))| {
             let own_index = environment
                 .shards
@@ -248,7 +294,11 @@ impl Query {
             let is_due = lost_indices.len() > MAX_MISSING_SHARD_COUNT
                 && (held.len() >= DATA_SHARD_COUNT || !is_candidate)
                 && !recipients.is_empty();
-            is_due.then_some(Repair {
+            let holders = answers
+                .clone()
+                .filter(|(_, answer)| answer.indices[position].is_some());
+            is_due.then(|| Repair {
+                holders: holders.map(|(relay, _)| relay.clone()).collect(),
                 channel,
                 block,
                 lost_indices,

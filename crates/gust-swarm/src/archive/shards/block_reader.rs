@@ -59,22 +59,6 @@ impl BlockReader {
         self.segments.iter().all(Option::is_some)
     }
 
-    pub fn manifest(&self) -> &Delegated<BlockManifest> {
-        &self.manifest
-    }
-
-    /// Returns whether no read has failed.
-    pub fn is_intact(&self) -> bool {
-        self.segments
-            .iter()
-            .flatten()
-            .all(|parts| !parts.is_empty())
-    }
-
-    pub fn iter_parts(&self) -> impl Iterator<Item = &Part> {
-        self.segments.iter().flatten().flatten()
-    }
-
     /// Returns the block, unless the manifest describes other lengths.
     pub fn to_block(&self) -> Option<Block> {
         let segments: Vec<_> = self.segments.iter().flatten().cloned().collect();

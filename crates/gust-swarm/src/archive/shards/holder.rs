@@ -210,7 +210,7 @@ impl Holder {
     }
 }
 
-/// Returns whether the relay spreads or releases the block of the unverified `manifest`.
+/// Returns whether the relay spreads the block of the unverified `manifest`.
 pub fn is_acceptable(environment: &mut Environment, manifest: &Delegated<BlockManifest>) -> bool {
     !is_revoked(environment, manifest) && is_storable(environment, manifest)
 }

@@ -79,6 +79,13 @@ impl ShardIndex {
         entries.flat_map(|entry| entry.summary.content.segments.iter().copied())
     }
 
+    /// Returns the same in ascending order.
+    pub fn list_segments(&self, channel: ChannelId) -> Vec<SegmentId> {
+        let mut ids: Vec<_> = self.iter_segments(channel).collect();
+        ids.sort_unstable();
+        ids
+    }
+
     /// Returns all the stripes of a run that includes segment `id`, in order and none of them `excluded`.
     /// The newest key's run is preferred, since a stolen key can describe garbage.
     pub fn find_stripes(

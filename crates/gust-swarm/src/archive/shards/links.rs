@@ -41,13 +41,9 @@ impl Links {
             connection
         });
         let priority = match message {
-            ShardMessage::Put(_) | ShardMessage::Release { .. } => Priority::Bulk,
+            ShardMessage::Put(_) => Priority::Bulk,
             _ => Priority::Control,
         };
-        // A report gets no answer, so it must keep its link open by itself.
-        if matches!(message, ShardMessage::Release { .. }) {
-            self.active_at.insert(connection, environment.now.instant);
-        }
         outbox.send(connection, message, priority);
         connection
     }
@@ -82,14 +78,17 @@ impl Links {
     }
 }
 
-/// Returns the other relays that may hold shards of `channel`, the likeliest first.
-pub fn list_candidates(environment: &mut Environment, channel: ChannelId) -> Vec<Advertisement> {
+/// Returns the other relays among the first `rank_count` of `channel`, the likeliest shard holders first.
+pub fn list_candidates(
+    environment: &mut Environment,
+    channel: ChannelId,
+    rank_count: usize,
+) -> Vec<Advertisement> {
     let roster = environment.control.records().roster();
-    let order = environment
-        .placement
-        .get_order(roster, channel, SHARD_CANDIDATE_COUNT);
-    let mut candidates: Vec<_> = order.iter().take(SHARD_CANDIDATE_COUNT).cloned().collect();
-    candidates.rotate_left(HOME_COUNT.min(order.len()));
+    let order = environment.placement.get_order(roster, channel, rank_count);
+    let mut candidates: Vec<_> = order.iter().take(rank_count).cloned().collect();
+    let usual_count = SHARD_CANDIDATE_COUNT.min(candidates.len());
+    candidates[..usual_count].rotate_left(HOME_COUNT.min(usual_count));
     candidates.retain(|relay| relay.id() != environment.placement.own_id());
     candidates
 }

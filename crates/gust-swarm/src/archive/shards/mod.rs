@@ -1,6 +1,6 @@
 //! Wide storage: a relay as the spreader of a publisher's blocks, and as the holder of one shard of each.
 //!
-//! [`Shards`] only routes between `holder`, `spread`, `release`, `rebuild` and `audit`.
+//! [`Shards`] only routes between `holder`, `spread`, `rebuild` and `audit`.
 
 mod audit;
 mod block_reader;
@@ -8,7 +8,6 @@ mod holder;
 mod index;
 mod links;
 mod rebuild;
-mod release;
 mod spread;
 
 use std::time::Duration;
@@ -24,10 +23,8 @@ use self::holder::{Holder, Reader};
 pub use self::index::{ShardEntry, ShardIndex};
 use self::links::Links;
 use self::rebuild::{Progress, Rebuilder};
-use self::release::Releaser;
 use self::spread::Spreader;
 use super::environment::Environment;
-use super::markers::FIRST_MARKER_TOKEN;
 use super::{ArchiveSettings, DiskResponse};
 use crate::WorkClass;
 
@@ -50,7 +47,6 @@ pub struct Shards {
     links: Links,
     holder: Holder,
     spreader: Spreader,
-    releaser: Releaser,
     next_read_token: u64,
     rebuilder: Rebuilder,
     auditor: Auditor,
@@ -66,7 +62,6 @@ impl Shards {
             links: Links::default(),
             holder: Holder::new(settings.key.clone()),
             spreader: Spreader::default(),
-            releaser: Releaser::default(),
             next_read_token: 0,
             rebuilder: Rebuilder::default(),
             auditor: Auditor::default(),
@@ -107,21 +102,6 @@ impl Shards {
                 index_mask,
                 &mut self.next_read_token,
             )?,
-            ShardMessage::Release { manifest, receipts } => {
-                if !environment
-                    .catalog
-                    .index()
-                    .get_entries(manifest.channel)
-                    .is_empty()
-                {
-                    self.releaser.handle_report(
-                        environment.now.instant,
-                        Some(connection),
-                        manifest,
-                        receipts,
-                    )
-                }
-            }
             ShardMessage::Put(shard) => {
                 self.store_shard(environment, *shard, Some(connection), is_relay)?
             }
@@ -180,7 +160,6 @@ impl Shards {
     /// Takes a segment that was read for a block. It has no parts if the read failed.
     pub fn handle_segment(&mut self, environment: &mut Environment, token: u64, parts: Vec<Part>) {
         self.has_changed = true;
-        self.releaser.handle_segment(environment, token, &parts);
         if let Some(shard) =
             self.spreader
                 .handle_segment(environment, &mut self.links, token, &parts)
@@ -197,11 +176,6 @@ impl Shards {
         response: DiskResponse,
     ) -> Option<DiskResponse> {
         match response {
-            DiskResponse::ShardWritten { token, .. } | DiskResponse::ShardRead { token, .. }
-                if token >= FIRST_MARKER_TOKEN =>
-            {
-                return Some(response);
-            }
             DiskResponse::ShardWritten { token, result } => {
                 let (sender, block, receipts) =
                     self.holder.handle_written(environment, token, result)?;
@@ -218,7 +192,7 @@ impl Shards {
                     (Reader::Rebuild, _) => {}
                 }
             }
-            DiskResponse::Expired { last_file } => {
+            DiskResponse::Expired { last_file } | DiskResponse::ShardsEvicted { last_file } => {
                 environment
                     .shards
                     .remove_entries(|entry| entry.location.file <= last_file);
@@ -261,10 +235,7 @@ impl Shards {
         if !std::mem::take(&mut self.has_changed) {
             return finished;
         }
-        self.spreader
-            .finish_jobs(environment, &mut self.links, &mut self.releaser);
-        self.releaser
-            .advance_job(environment, &mut self.next_read_token);
+        self.spreader.finish_jobs(environment);
         self.rebuilder.advance_jobs(environment, &mut self.links);
         for (request, mut excluded) in std::mem::take(&mut self.requests) {
             let segment = (request.channel, request.id);

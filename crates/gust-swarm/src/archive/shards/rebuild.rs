@@ -17,6 +17,7 @@ use super::links::{Links, list_candidates};
 use super::measure_operations;
 use crate::WorkClass;
 use crate::archive::environment::Environment;
+use crate::archive::placement::MAX_ORDER_LENGTH;
 
 /// Holders asked beyond those needed, since a fifth may never answer.
 const EXTRA_REQUEST_COUNT: usize = 3;
@@ -76,12 +77,20 @@ impl Rebuilder {
         let now = environment.now.instant;
         if !self.jobs.contains_key(&block)
             && self.jobs.len() < MAX_BLOCK_COUNT
+            && !(class == WorkClass::Repair && environment.repair_rate.is_exhausted(now))
             && environment
                 .budgets
                 .try_acquire(now, class, measure_operations(MAX_BLOCK_LENGTH))
         {
+            if class == WorkClass::Repair
+                && let Some(entry) = environment.shards.find_entry(channel, block)
+            {
+                let shard_count = (DATA_SHARD_COUNT + EXTRA_REQUEST_COUNT) as u64;
+                let byte_count = shard_count * u64::from(entry.location.length);
+                environment.repair_rate.charge_bytes(now, byte_count, 0);
+            }
             let is_reading = holder.read_shard(environment, channel, block, Reader::Rebuild);
-            let candidates = list_candidates(environment, channel);
+            let candidates = list_candidates(environment, channel, MAX_ORDER_LENGTH);
             let known = candidates.iter().map(|relay| relay.id());
             let job = Job {
                 channel,

@@ -3,16 +3,13 @@
 
 use std::time::Duration;
 
-use gust_log::{Delegated, HOME_COUNT, Hash, Part, Rejection, Signed};
-use gust_wire::{
-    BlockManifest, ConnectionId, Instant, SHARD_COUNT, Shard, ShardMessage, ShardReceipt,
-};
+use gust_log::{Delegated, Hash, Part, Rejection, Signed};
+use gust_wire::{BlockManifest, ConnectionId, Instant, Shard, ShardMessage, ShardReceipt};
 
 use super::block_reader::BlockReader;
 use super::holder::is_acceptable;
 use super::links::Links;
 use super::measure_operations;
-use super::release::{MAX_UNCONFIRMED_COUNT, Releaser};
 use crate::WorkClass;
 use crate::archive::environment::Environment;
 use crate::recent_set::RecentSet;
@@ -154,14 +151,8 @@ impl Spreader {
         }
     }
 
-    /// Answers the publishers whose jobs are complete or overdue, and reports the spread blocks to
-    /// every relay with a plain copy.
-    pub fn finish_jobs(
-        &mut self,
-        environment: &mut Environment,
-        links: &mut Links,
-        releaser: &mut Releaser,
-    ) {
+    /// Answers the publishers whose jobs are complete or overdue.
+    pub fn finish_jobs(&mut self, environment: &mut Environment) {
         let now = environment.now.instant;
         let is_finished =
             |job: &mut Job| job.reader.is_none() && job.pending.is_empty() || now >= job.deadline;
@@ -172,34 +163,7 @@ impl Spreader {
             ..
         } in self.jobs.extract_if(.., is_finished)
         {
-            let (channel, block) = (manifest.channel, manifest.hash());
-            if receipts.len() + MAX_UNCONFIRMED_COUNT >= SHARD_COUNT {
-                let (roster, placement) = (
-                    environment.control.records().roster(),
-                    &mut *environment.placement,
-                );
-                let mut relays =
-                    placement.find_holders(now, roster, channel, &manifest.content.sequences());
-                relays.extend(
-                    placement
-                        .get_order(roster, channel, HOME_COUNT)
-                        .iter()
-                        .take(HOME_COUNT)
-                        .cloned(),
-                );
-                relays.retain(|relay| relay.id() != placement.own_id());
-                relays.sort_by_key(|relay| relay.id());
-                relays.dedup_by_key(|relay| relay.id());
-                for relay in &relays {
-                    let (manifest, receipts) = (manifest.clone(), receipts.clone());
-                    links.send_message(
-                        environment,
-                        relay,
-                        ShardMessage::Release { manifest, receipts },
-                    );
-                }
-                releaser.handle_report(now, None, manifest, receipts.clone());
-            }
+            let block = manifest.hash();
             environment
                 .outbox
                 .send_control(publisher, ShardMessage::Receipts { block, receipts });

@@ -149,6 +149,7 @@ impl ModelRelay {
                     retained_from_sequence: 0,
                     rebuilding_through_sequence: None,
                     save_ages_seconds: None,
+                    started_at_sequence: None,
                     is_synchronized,
                 };
                 vec![ArchiveMessage::Listing(Box::new(listing)).into()]

@@ -1,0 +1,222 @@
+//! How many copies repair keeps, for how long, and how fast it restores them.
+
+use std::ops::RangeInclusive;
+
+use gust_log::HOME_COUNT;
+use gust_wire::{ArchiveMessage, Listing, Message};
+
+use super::network::{
+    START, VirtualNetwork, collect_parts, get_channel, sign_large_stream, sign_seal, sign_stream,
+    sign_vouches,
+};
+use super::repair::withhold_segments;
+
+const SEQUENCES: RangeInclusive<u64> = START - 9..=START;
+
+fn request_listing(
+    network: &mut VirtualNetwork,
+    index: usize,
+    sequences: RangeInclusive<u64>,
+) -> Listing {
+    let request = ArchiveMessage::List {
+        channel: get_channel(),
+        first_sequence: *sequences.start(),
+        last_sequence: *sequences.end(),
+    };
+    match network.send_messages(index, [request]).pop() {
+        Some(Message::Archive(ArchiveMessage::Listing(listing))) => *listing,
+        reply => panic!("expected a listing: {reply:?}"),
+    }
+}
+
+#[test]
+fn late_backlog_is_repaired_for_the_retention_despite_restarts_and_then_expires() {
+    let mut network = VirtualNetwork::start(5);
+    let sequences = START - 10_809..=START - 10_800;
+    network.store_parts(&[0, 1, 2, 3, 4], &sign_stream(1, sequences.clone(), 0));
+    for delay_seconds in [30, 6800] {
+        network.run_for_seconds(delay_seconds);
+        for indices in [0, 1, 2, 3, 4].chunks(2) {
+            (0..5).for_each(|index| network.restart_relay(index));
+            indices
+                .iter()
+                .for_each(|&index| network.replace_disk(index));
+            network.run_for_seconds(30);
+            assert_eq!(network.find_holders(sequences.clone()).len(), 5);
+        }
+    }
+    // A repaired copy inherits the time of the save, so repair cannot keep a segment for ever.
+    network.run_for_seconds(400);
+    (1..5).for_each(|index| network.restart_relay(index));
+    network.replace_disk(0);
+    network.run_for_seconds(30);
+    assert_eq!(network.find_holders(sequences).len(), 4);
+}
+
+#[test]
+fn relay_that_started_with_a_fast_clock_repairs_once_the_clock_is_corrected() {
+    let mut network = VirtualNetwork::start(3);
+    network.store_parts(&[0], &sign_stream(1, SEQUENCES, 0));
+    network.now.unix_ms += 3 * 3_600_000;
+    network.restart_relay(0);
+    network.run_for_seconds(5);
+    network.now.unix_ms -= 3 * 3_600_000;
+    network.run_for_seconds(30);
+    assert_eq!(network.find_holders(SEQUENCES).len(), 3);
+}
+
+#[test]
+fn segments_without_shards_outlast_a_withholding_fifth_and_two_crashes() {
+    for (relay_count, delay_seconds) in [(15, 15), (23, 15), (30, 75)] {
+        let mut network = VirtualNetwork::start_with_capabilities(relay_count);
+        let (order, parts) = (network.get_order(), sign_stream(1, SEQUENCES, 0));
+        let colluder_count = relay_count / 5;
+        network.store_parts(&order[..HOME_COUNT], &parts);
+        network.run_for_seconds(delay_seconds);
+        assert_eq!(network.find_holders(SEQUENCES), order[..colluder_count + 3]);
+        for &index in &order[2..2 + colluder_count] {
+            withhold_segments(&mut network, index);
+        }
+        order[..2]
+            .iter()
+            .for_each(|&index| network.cut_power(index));
+        assert_eq!(collect_parts(&network.fetch_range(SEQUENCES)), parts);
+    }
+}
+
+#[test]
+fn substitute_that_follows_a_live_channel_by_repair_counts_as_a_copy() {
+    let mut network = VirtualNetwork::start(20);
+    let (order, parts) = (network.get_order(), sign_stream(1, START..=START + 119, 0));
+    network.cut_power(order[4]);
+    for segment in parts.chunks(5) {
+        network.store_parts(&order[..4], segment);
+        network.run_for_seconds(1);
+    }
+    assert_eq!(network.find_holders(START..=START).len(), HOME_COUNT);
+    assert_eq!(network.find_holders(START..=START + 100).len(), HOME_COUNT);
+}
+
+/// Returns a network in which only the certificates of the first three relays outlast 100 s.
+fn start_with_expiring_certificates() -> VirtualNetwork {
+    let mut network = VirtualNetwork::start(3);
+    network.expires_at_seconds = START + 100;
+    network.add_relays(12, u64::MAX);
+    network.store_parts(&[3, 4, 5], &sign_stream(1, SEQUENCES, 0));
+    network
+}
+
+#[test]
+fn segments_reach_other_relays_before_the_certificates_of_their_holders_expire() {
+    let mut network = start_with_expiring_certificates();
+    network.run_for_seconds(30);
+    let holders = network.find_holders(SEQUENCES);
+    assert!((0..3).all(|index| holders.contains(&index)), "{holders:?}");
+}
+
+#[test]
+fn holders_hand_over_their_segments_after_their_certificates_expired() {
+    let mut network = start_with_expiring_certificates();
+    (0..3).for_each(|index| network.cut_power(index));
+    network.run_for_seconds(200);
+    (0..3).for_each(|index| network.start_relay(index));
+    network.run_for_seconds(60);
+    let holders = network.find_holders(SEQUENCES);
+    assert!((0..3).all(|index| holders.contains(&index)), "{holders:?}");
+    assert_eq!(
+        collect_parts(&network.fetch_range(SEQUENCES)),
+        sign_stream(1, SEQUENCES, 0)
+    );
+}
+
+#[test]
+fn segments_with_under_three_copies_are_repaired_first_and_beyond_the_rate_limit() {
+    let mut network = VirtualNetwork::start(4);
+    let (parts, rare_sequences) = (sign_large_stream(3000), START - 2999..=START - 1400);
+    network.store_parts(&[0], &parts);
+    network.store_parts(&[1, 2], &parts[1600 * 5..]);
+    (1..3).for_each(|index| network.hosts[index].disk.set_quota(0));
+    // The 400 MB with one copy take 32 s at the rate limit.
+    network.run_for_seconds(30);
+    assert!(network.find_holders(rare_sequences).contains(&3));
+    assert!(network.get_relay(3).archive_stats().segment_count < 3000);
+}
+
+#[test]
+fn listing_of_an_emptied_relay_shows_no_absence_until_it_is_refilled() {
+    let mut network = VirtualNetwork::start(4);
+    let sequences = START - 1199..=START;
+    network.store_parts(&[0, 1, 2], &sign_large_stream(1200));
+    network.replace_disk(3);
+    let shows_absence = |network: &mut VirtualNetwork| {
+        request_listing(network, 3, 0..=0).shows_absence_of(*sequences.start())
+    };
+    while network.get_relay(3).archive_stats().segment_count < 1200 {
+        assert!(!shows_absence(&mut network));
+        network.run_for_seconds(1);
+    }
+    network.run_for_seconds(2);
+    assert!(shows_absence(&mut network));
+}
+
+#[test]
+fn listing_carries_a_vouch_and_a_seal_for_each_sequence_of_a_page() {
+    let mut network = VirtualNetwork::start(1);
+    let sequences = START - 255..=START;
+    let parts = sign_stream(1, sequences.clone(), 0);
+    network.store_parts(&[0], &parts);
+    for segment in parts.chunks(5) {
+        network.send_messages(
+            0,
+            sign_vouches(2, segment)
+                .into_iter()
+                .chain([sign_seal(2, segment)]),
+        );
+    }
+    assert_eq!(
+        request_listing(&mut network, 0, sequences).statements.len(),
+        512
+    );
+}
+
+#[test]
+fn vouch_lasts_as_long_as_its_segment_even_on_a_full_disk() {
+    let mut network = VirtualNetwork::start(1);
+    let parts = sign_stream(1, START..=START, 0);
+    network.send_messages(0, sign_vouches(2, &parts));
+    network.run_for_seconds(600);
+    network.store_parts(&[0], &parts);
+    network.hosts[0].disk.set_quota(0);
+    network.run_for_seconds(7000);
+    assert_eq!(
+        request_listing(&mut network, 0, SEQUENCES).statements.len(),
+        1
+    );
+    network.hosts[0].disk.set_quota(u64::MAX);
+    network.run_for_seconds(100);
+    network.restart_relay(0);
+    assert_eq!(
+        request_listing(&mut network, 0, SEQUENCES).statements.len(),
+        1
+    );
+}
+
+#[test]
+fn stolen_key_cannot_exclude_a_vouched_segment_of_the_same_key() {
+    let mut network = VirtualNetwork::start(2);
+    for (index, variants) in [(0, [1, 2]), (1, [3, 4])] {
+        for variant in variants {
+            network.store_parts(&[index], &sign_stream(1, START..=START, variant));
+        }
+    }
+    network.run_for_seconds(20);
+    let parts = sign_stream(1, START..=START, 0);
+    network.send_messages(0, sign_vouches(1, &parts));
+    network.store_parts(&[0], &parts);
+    assert_eq!(network.get_relay(0).archive_stats().segment_count, 4);
+    network.send_messages(0, sign_vouches(2, &parts));
+    network.store_parts(&[0], &parts);
+    network.run_for_seconds(30);
+    let counts = [0, 1].map(|index| network.get_relay(index).archive_stats().segment_count);
+    assert_eq!(counts, [5, 5]);
+}
