@@ -22,6 +22,7 @@ export type Reason =
   | "not_admitted"
   | "relays_busy"
   | "unreachable"
+  | "holders_unreachable"
   | "slow_connection"
   | "delayed"
   | "awaiting_keyframe"

@@ -42,6 +42,10 @@ const REASON_TEXTS: Record<Reason, Text> = {
     "No connection",
     "No relay is reachable. Check your connection, and that the link is complete.",
   ],
+  holders_unreachable: [
+    "Replay unavailable",
+    "The relays that hold this video do not answer.",
+  ],
   slow_connection: [
     "Connection too slow",
     "The stream needs more bandwidth than your connection delivers.",

@@ -63,6 +63,14 @@ pub struct Play {
     pub voucher_serial: Option<u64>,
 }
 
+impl Play {
+    /// Returns the serial of the newest key that signed or vouches for the part. A higher revocation floor
+    /// withdraws the part.
+    pub fn get_trusted_serial(&self) -> u64 {
+        (self.part.header.serial()).max(self.voucher_serial.unwrap_or(0))
+    }
+}
+
 /// One rendition of a stream.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PlayedRendition {
@@ -105,7 +113,7 @@ pub enum GapReason {
     Revoked,
     /// It lies between two broadcasts.
     Restart,
-    /// It does not link to the preceding part, or was unread when a conflict proof arrived.
+    /// It does not link to the preceding part, is forked with no vouch to decide, or was unread when a conflict proof arrived.
     BrokenLink,
 }
 
@@ -153,6 +161,8 @@ pub enum StallReason {
     RelaysBusy,
     #[error("no relay of the network is reachable")]
     Unreachable,
+    #[error("the relays that may hold the next saved segment do not answer")]
+    HoldersUnreachable,
     #[error("the connection is too slow for this stream")]
     SlowConnection,
     #[error("the stream arrives late, or cannot be proven live")]
@@ -248,6 +258,7 @@ impl StallReason {
             Self::NotAdmitted => "not_admitted",
             Self::RelaysBusy => "relays_busy",
             Self::Unreachable => "unreachable",
+            Self::HoldersUnreachable => "holders_unreachable",
             Self::SlowConnection => "slow_connection",
             Self::Delayed => "delayed",
             Self::AwaitingKeyframe => "awaiting_keyframe",

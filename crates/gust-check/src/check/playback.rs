@@ -127,7 +127,10 @@ impl<'a> Replay<'a> {
             }
             let length = u64::from(slice.map_or(sign.length, |slice| slice.length));
             self.check_order(time, sign);
-            self.display_part(time, index);
+            // An empty part has no frame to display.
+            if sign.length > 0 {
+                self.display_part(time, index);
+            }
             self.playback.plays.push((index, time));
             let is_timely = time - sign.capture_time
                 <= self

@@ -72,7 +72,7 @@ async fn start_relay(directory: &Path, behaviours: &str) -> (Child, Network) {
     (relay, network)
 }
 
-/// Publishes empty parts in the background, and returns the key and a viewer of the channel.
+/// Publishes small parts in the background, and returns the key and a viewer of the channel.
 fn start_channel(network: &Network) -> (SessionKey, Watcher) {
     let now_s = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
     let key = create_session_key(
@@ -83,8 +83,15 @@ fn start_channel(network: &Network) -> (SessionKey, Watcher) {
     let config = PublisherConfig::new(network.clone(), Credentials::Session(key.clone()));
     let mut publication = Publication::open(config, None, DriverOptions::default()).unwrap();
     tokio::spawn(async move {
+        let mut interval = tokio::time::interval(Duration::from_millis(200));
         loop {
-            publication.next_event().await;
+            tokio::select! {
+                _ = publication.next_event() => {}
+                _ = interval.tick() => {
+                    let chunk = gust_publisher::Chunk::from_bytes(vec![0], publication.now().instant);
+                    publication.push_chunk(chunk).unwrap();
+                }
+            }
         }
     });
     let mut watcher = Watcher::new(ViewerConfig::new(network)).unwrap();

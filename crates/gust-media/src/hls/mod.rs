@@ -8,12 +8,12 @@ use axum::extract::{Path, State};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use gust_log::{Rendition, RenditionSet};
+use gust_log::{ChannelId, Rendition, RenditionSet};
 use gust_viewer::Play;
 use tokio::sync::watch;
 
 use crate::{FragmentAssembler, Mp4Error, PlayedPart, PlayerAdapter};
-use playlist::Playlist;
+use playlist::{ChannelKey, Playlist};
 
 /// The URL path of the playlist, which is a master playlist if the stream has renditions.
 pub const PLAYLIST_PATH: &str = "/stream.m3u8";
@@ -66,7 +66,8 @@ impl HlsGateway {
             .filter(|_| is_complete)
             .map(|played| &played.manifest);
         let renditions = manifest.map_or(&[][..], |manifest| &manifest.renditions);
-        self.push_variants(renditions, |variant_index, variant| {
+        let key = (play.part.header.channel, play.get_trusted_serial());
+        self.push_variants(renditions, Some(key), |variant_index, variant| {
             let (Some(manifest), Some(rendition)) = (manifest, &variant.rendition) else {
                 return PlayedPart::from(play);
             };
@@ -88,7 +89,7 @@ impl HlsGateway {
 
     /// Adds a verified part of a stream with one quality.
     pub fn push_part(&mut self, part: PlayedPart) -> Result<(), Mp4Error> {
-        self.push_variants(&[], |_, _| part.clone())
+        self.push_variants(&[], None, |_, _| part.clone())
     }
 
     /// Marks the next segment as a discontinuity, unless the next part links to the last one.
@@ -100,6 +101,11 @@ impl HlsGateway {
     pub fn discard_segments(&mut self) {
         self.update_variants(|variant| variant.assembler.restart_at_keyframe());
         self.update_variants(|variant| variant.playlist.discard_segments());
+    }
+
+    /// Stops serving what depends on a key of `channel` below `floor`, and everything before that.
+    pub fn remove_revoked(&mut self, channel: ChannelId, floor: u64) {
+        self.update_variants(|variant| variant.playlist.remove_revoked(channel, floor));
     }
 
     /// Ends the playlists, after the signed end of the stream.
@@ -115,6 +121,7 @@ impl HlsGateway {
     fn push_variants(
         &self,
         renditions: &[Rendition],
+        key: Option<ChannelKey>,
         select_part: impl Fn(usize, &Variant) -> PlayedPart,
     ) -> Result<(), Mp4Error> {
         let mut result = Ok(());
@@ -131,7 +138,7 @@ impl HlsGateway {
                 match variant.assembler.push_part(select_part(index, variant)) {
                     Ok(fragments) => (fragments.into_iter())
                         .filter_map(|fragment| variant.adapter.adapt_fragment(fragment))
-                        .for_each(|fragment| variant.playlist.push_fragment(&fragment)),
+                        .for_each(|fragment| variant.playlist.push_fragment(&fragment, key)),
                     Err(error) => result = Err(error),
                 }
             }

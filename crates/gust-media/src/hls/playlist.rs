@@ -5,6 +5,7 @@ use std::fmt;
 use std::time::Duration;
 
 use bytes::Bytes;
+use gust_log::ChannelId;
 
 use crate::Fragment;
 
@@ -44,10 +45,15 @@ struct SegmentInfo {
     init: Bytes,
     duration: Duration,
     starts_with_keyframe: bool,
+    /// The lowest key on which its parts depend.
+    key: Option<ChannelKey>,
 }
 
+/// A channel, and the serial of one of its session keys.
+pub(super) type ChannelKey = (ChannelId, u64);
+
 impl Playlist {
-    pub fn push_fragment(&mut self, fragment: &Fragment) {
+    pub fn push_fragment(&mut self, fragment: &Fragment, key: Option<ChannelKey>) {
         let duration = fragment.time.end - fragment.time.start;
         let data = fragment.encode_boxes();
         let is_discontinuity = fragment.is_discontinuity || fragment.has_new_init;
@@ -62,7 +68,9 @@ impl Playlist {
         }
         if self.open_data.is_empty() {
             self.open_info.starts_with_keyframe = fragment.is_keyframe;
+            self.open_info.key = key;
         }
+        self.open_info.key = self.open_info.key.min(key);
         self.open_info.discontinuity_number += u64::from(is_discontinuity);
         self.open_info.init_number += u64::from(fragment.has_new_init);
         self.mime_type.clone_from(&fragment.init.mime_type);
@@ -79,6 +87,20 @@ impl Playlist {
     pub fn discard_segments(&mut self) {
         self.close_segment();
         self.segments.clear();
+    }
+
+    /// Drops the segments up to the last one that depends on a key of `channel` below `floor`.
+    pub fn remove_revoked(&mut self, channel: ChannelId, floor: u64) {
+        let is_revoked = |info: &SegmentInfo| {
+            info.key
+                .is_some_and(|(signer, serial)| signer == channel && serial < floor)
+        };
+        if is_revoked(&self.open_info) {
+            self.close_segment();
+        }
+        if let Some(index) = self.segments.iter().rposition(|(info, _)| is_revoked(info)) {
+            self.segments.drain(..=index);
+        }
     }
 
     /// Returns whether a player can start on this playlist.

@@ -113,3 +113,56 @@ async fn discarded_segments_are_no_longer_served() {
         );
     }
 }
+
+#[tokio::test]
+async fn a_revocation_withdraws_only_the_segments_of_its_keys() {
+    use gust_log::fixtures::{create_session_key, derive_key};
+    use gust_log::{BroadcastId, ChannelVerifier, LogWriter, PartDraft, PartFlags, Payload};
+
+    let (mut gateway, address) = start_gateway().await;
+    let identity = derive_key("identity", 0);
+    let channel = identity.public_key().into();
+    let parts = split_into_parts(&transmux_tags(read_tags(&encode_clip(""))));
+    for serial in [1, 2] {
+        let key = create_session_key(&identity, serial, 1000..=1600);
+        let mut writer = LogWriter::new(
+            BroadcastId {
+                first_sequence: 1000,
+                nonce: 0,
+            },
+            None,
+        );
+        for (part, sequence) in parts.iter().zip(1000..) {
+            let draft = PartDraft {
+                payload: Payload::new(part.payload.clone()),
+                init: parts[0].init.clone().map(Payload::new),
+                flags: PartFlags {
+                    is_keyframe: part.is_keyframe,
+                    is_last: true,
+                    ..Default::default()
+                },
+                capture_time_ms: sequence * 1000,
+            };
+            let part = writer.append_part(&key, draft).unwrap();
+            let play = gust_viewer::Play {
+                part: ChannelVerifier::new(channel).verify_part(part).unwrap(),
+                rendition: None,
+                relay: identity.public_key().into(),
+                lag_ms: 0,
+                voucher_serial: None,
+            };
+            gateway.push_play(&play).unwrap();
+        }
+    }
+    gateway.remove_revoked(derive_key("identity", 1).public_key().into(), 3);
+    assert!(fetch_response(address, "/0.m4s").await.contains("200 OK"));
+    gateway.remove_revoked(channel, 2);
+    assert!(
+        fetch_response(address, "/3.m4s")
+            .await
+            .contains("404 Not Found")
+    );
+    assert!(fetch_response(address, "/4.m4s").await.contains("200 OK"));
+    let playlist = fetch_response(address, PLAYLIST_PATH).await;
+    assert!(playlist.contains("MEDIA-SEQUENCE:4\n"), "{playlist}");
+}

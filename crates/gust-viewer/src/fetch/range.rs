@@ -131,17 +131,22 @@ impl RangeFetcher {
         self.search.settle();
     }
 
-    /// Drops the relays that are slow to send the next item, until the next search. If most relays
-    /// say that they are busy, none is to blame.
-    pub fn drop_stalled_holders(&mut self, now: Now, outbox: &mut Outbox) {
-        if !self.search.answers().is_overloaded(now.instant) {
-            let mut awaited = self.window.list_awaited(&self.search, true);
-            awaited.retain(|&id| !self.downloads.is_arriving(now.instant, id));
-            for index in self.downloads.list_owing(&awaited, now.instant) {
-                self.search.fail_holder(outbox, index);
-            }
-            self.update_requests(now.instant, outbox);
+    /// Applies the records that a viewer already has, which the first relays to answer may withhold.
+    pub(crate) fn add_records(&mut self, outbox: &mut Outbox, control: &ChannelControl) {
+        for record in control.to_records() {
+            // Only a record that was restored from another network fails.
+            let _ = self.search.add_record(outbox, record);
         }
+    }
+
+    /// Returns whether the next sequence cannot be saved unless a relay that answers holds it.
+    pub(crate) fn is_conclusive(&self, now: Instant) -> bool {
+        (self.search.answers()).is_conclusive(now, self.window.cursor())
+    }
+
+    /// Returns the first header of the retrieved segment that follows the next sequence.
+    pub(crate) fn find_successor(&self) -> Option<&gust_log::SignedHeader> {
+        self.collect_evidence().next
     }
 
     /// Raises the end of the range to `last_sequence`.
@@ -489,11 +494,7 @@ impl RangeFetcher {
     /// Returns whether substitutes may hold a branch that the homes lack. A channel keeps only one
     /// proof, so the proof does not show which sequences or keys forked.
     fn may_have_remote_branch(&self) -> bool {
-        match self.search.config().mode {
-            FetchMode::Playback => false,
-            FetchMode::Recording => self.control().proof().is_some(),
-            FetchMode::Evidence => true,
-        }
+        self.search.config().mode == FetchMode::Evidence || self.control().proof().is_some()
     }
 
     /// Returns whether to ask beyond the homes: the next segment is neither here nor arriving, and

@@ -47,7 +47,7 @@ pub struct FetchConfig {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FetchMode {
     /// Release the first sealed, valid and linked segment, without its rivals. Where there is none,
-    /// release whatever exists.
+    /// release whatever exists. If the channel has a conflict proof, retrieve every branch first.
     Playback,
     /// Retrieve every listed branch, from beyond the homes too if the channel has a conflict proof.
     /// A segment that is not sealed counts as missing, unless its sequence forked.

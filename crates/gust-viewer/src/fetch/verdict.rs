@@ -23,6 +23,7 @@ impl Judge<'_> {
         self.find_valid_length(branch)
             .is_some_and(|length| self.is_sealed(branch, length))
             && !self.breaks_link(branch)
+            && !self.is_other_vouched(branch)
     }
 
     /// Returns whether the end of `branch`, or of a prefix, is signed.
@@ -125,10 +126,21 @@ impl Judge<'_> {
             .is_some_and(|previous| is_link_broken(previous, branch.first_header()))
     }
 
+    /// Returns whether a newer key than that of `segment` vouches for another branch, and none for it.
+    fn is_other_vouched(&self, segment: &FetchedSegment) -> bool {
+        let floor = self.control.floor();
+        self.find_voucher(segment.id.sequence) > Some(segment.id.serial)
+            && (segment.parts.iter()).all(|part| {
+                self.statements
+                    .find_vouch(part.header.link(), floor)
+                    .is_none()
+            })
+    }
+
     /// A revoked key disputes nothing that is valid. A channel keeps only one proof, so while it is
     /// compromised, a listed branch disputes a segment even if nobody supplies it.
     fn is_disputed(&self, segment: &FetchedSegment) -> bool {
-        let mut headers = segment.parts.iter().map(|part| &part.header);
+        let headers = segment.parts.iter().map(|part| &part.header);
         let proven = self.control.proof().into_iter();
         let proven_rivals = proven
             .flat_map(|proof| [&proof.first, &proof.second])
@@ -136,12 +148,8 @@ impl Judge<'_> {
             .map(|rival| self.control.is_revoked(rival.serial()));
         let mut rivals = proven_rivals.chain(segment.rivals.iter().map(|rival| rival.is_revoked));
         let has_valid_rival = rivals.any(|is_revoked| !is_revoked || segment.is_revoked);
-        let floor = self.control.floor();
-        let is_other_vouched = segment.is_sealed
-            && self.find_voucher(segment.id.sequence) > Some(segment.id.serial)
-            && headers.all(|header| self.statements.find_vouch(header.link(), floor).is_none());
         has_valid_rival
-            || is_other_vouched
+            || segment.is_sealed && self.is_other_vouched(segment)
             || segment.has_unsupplied_claim && self.control.is_compromised()
     }
 }

@@ -144,7 +144,9 @@ impl Window {
 
     /// Returns the claimed segments of `sequence` that remain to be retrieved.
     pub fn list_pending(&self, search: &Search, sequence: u64) -> Vec<SegmentId> {
-        if search.config().mode == FetchMode::Playback && self.has_playable_branch(search, sequence)
+        if search.config().mode == FetchMode::Playback
+            && search.control().proof().is_none()
+            && self.has_playable_branch(search, sequence)
         {
             return Vec::new();
         }

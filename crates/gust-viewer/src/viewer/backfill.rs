@@ -8,25 +8,20 @@ use gust_wire::schedule::Want;
 use gust_wire::{Contact, Input, Instant, Now};
 
 use super::events::EventQueue;
+use super::hole_timer::{HoleTimer, MAX_OUTAGE_DURATION, UPLOAD_TIMEOUT};
 use super::link::Link;
 use super::pool::Pool;
 use super::revoked_range::RevokedRange;
 use super::timeline::{HOLE_TIMEOUT, Timeline};
-use crate::fetch::{FetchConfig, FetchItem, FetchMode, MissingRange, MissingReason, RangeFetcher};
-use crate::{GapReason, StartAt};
+use crate::fetch::{
+    FetchConfig, FetchItem, FetchMode, FetchedSegment, MissingRange, MissingReason, RangeFetcher,
+};
+use crate::{GapReason, StallReason, StartAt};
 
 /// A segment this many sequences behind the edge is complete, and normally saved.
 const SAVED_SEQUENCES: u64 = 2;
-/// Time for a publisher that was cut off to upload the next segment, from when its stream resumes.
-/// Meanwhile one fetch polls on open connections. After twice as long the segment becomes a gap, and an
-/// idle fetch is closed. A rewind starts behind its unreachable first segments after this time.
-const UPLOAD_TIMEOUT: Duration = Duration::from_secs(5);
-/// Time without progress after which the rest of a broadcast is given up for a later one. It covers
-/// the upload of a restarted publisher's spool, and leaves time to be live within 5 s.
-const TAIL_TIMEOUT: Duration = Duration::from_millis(3300);
-/// A fetch keeps its connections through a silence of this length, so that they are ready when the
-/// stream resumes. Beyond it the broadcast has probably stopped.
-const MAX_OUTAGE_DURATION: Duration = Duration::from_secs(60);
+/// Time for a vouch to follow the revocation that makes it necessary.
+const VOUCH_TIMEOUT: Duration = Duration::from_secs(2);
 /// Segments fetched ahead of a player, and of a file or pipe.
 const PLAYER_WINDOW_SEGMENTS: usize = 3;
 const LOSSLESS_WINDOW_SEGMENTS: usize = 48;
@@ -46,29 +41,26 @@ pub(super) struct Backfill {
     fetch: Option<Box<Fetch>>,
     /// When the end of a silent broadcast is next searched for.
     next_search_at: Instant,
-    /// No header of a running broadcast arrives, and when that last ended.
-    is_outage: bool,
-    resumed_at: Instant,
+    timer: HoleTimer,
+    /// Until then, a revoked segment is not skipped.
+    vouch_deadline: Instant,
     revoked_range: RevokedRange,
 }
 
 #[derive(Debug)]
 struct Fetch {
     fetcher: RangeFetcher,
+    started_at: Instant,
     searched_at: Instant,
     /// It stays open until then, since a source that lost one part often loses more.
     idle_deadline: Instant,
-    /// When stalled holders are dropped, once, if a rewind has yet to start.
-    start_deadline: Option<Instant>,
     last_sequence: u64,
     /// The unreleased parts of the current segment.
     parts: VecDeque<SavedPart>,
     /// The archive lacked a segment that may yet arrive, so the search must be repeated.
     needs_retry: bool,
-    /// Some relay answered, so a miss is not the viewer's own outage.
-    has_answer: bool,
-    /// The current search is the last for the next segment.
-    is_last_search: bool,
+    /// Too few relays answered the last search to tell whether the next segment is saved.
+    is_inconclusive: bool,
 }
 
 impl Backfill {
@@ -80,8 +72,8 @@ impl Backfill {
             },
             fetch: None,
             next_search_at: Instant::default(),
-            is_outage: false,
-            resumed_at: Instant::default(),
+            timer: HoleTimer::default(),
+            vouch_deadline: Instant::default(),
             revoked_range: RevokedRange::default(),
         }
     }
@@ -102,6 +94,26 @@ impl Backfill {
         }
     }
 
+    /// Drops the verdicts that a revocation has outdated. A vouch may have come with it, or may follow.
+    pub fn handle_revocation(&mut self, now: Instant, timeline: &Timeline, pool: &mut Pool) {
+        self.stop_fetch(pool);
+        self.next_search_at = now;
+        if timeline.has_released() {
+            self.vouch_deadline = now + VOUCH_TIMEOUT;
+        }
+    }
+
+    /// Returns why the archive neither supplies nor denies the next segment.
+    pub fn find_stall_reason(&self, now: Instant) -> Option<StallReason> {
+        let fetch = self.fetch.as_ref()?;
+        match fetch.fetcher.is_busy(now) {
+            true => Some(StallReason::RelaysBusy),
+            false => fetch
+                .is_inconclusive
+                .then_some(StallReason::HoldersUnreachable),
+        }
+    }
+
     /// Starts, extends or stops the fetch.
     pub fn maintain_fetch(
         &mut self,
@@ -111,6 +123,8 @@ impl Backfill {
         has_records: bool,
         pool: &mut Pool,
     ) {
+        let has_resumed =
+            (self.timer).detect_outage(now.instant, timeline, pool.is_isolated(now.instant));
         let is_edge_known = timeline.window.has_slots() && has_records
             || now.instant - timeline.started_at() >= HOLE_TIMEOUT;
         if let Some(offset) = self.offset.take_if(|_| is_edge_known) {
@@ -125,7 +139,6 @@ impl Backfill {
         else {
             return self.stop_fetch(pool);
         };
-        let has_resumed = self.detect_resumption(now.instant, timeline);
         let is_tail_unknown = is_tail_unknown(now, timeline);
         let last_sequence = get_saved_sequence(now, timeline, is_tail_unknown);
         let is_needed = if is_tail_unknown {
@@ -150,30 +163,33 @@ impl Backfill {
             } else {
                 LOSSLESS_WINDOW_SEGMENTS
             };
+            let mut fetcher = RangeFetcher::new(now, config, pool.rng.u64(..), &mut pool.outbox);
+            fetcher.add_records(&mut pool.outbox, control);
             self.fetch = Some(Box::new(Fetch {
-                fetcher: RangeFetcher::new(now, config, pool.rng.u64(..), &mut pool.outbox),
+                fetcher,
                 searched_at: now.instant,
                 idle_deadline: now.instant,
-                start_deadline: timeline
-                    .is_rewinding()
-                    .then(|| now.instant + UPLOAD_TIMEOUT + HOLE_TIMEOUT),
+                started_at: now.instant,
                 last_sequence,
                 parts: VecDeque::new(),
                 needs_retry: false,
-                has_answer: false,
-                is_last_search: false,
+                is_inconclusive: false,
             }));
         }
-        let (upload_deadline, give_up_at) = self.get_deadlines(now, timeline);
+        let (upload_deadline, give_up_at) = self.timer.get_deadlines(now, timeline);
         let Some(fetch) = &mut self.fetch else {
             return;
         };
         fetch.fetcher.set_upload_deadline(upload_deadline);
-        let is_overdue = give_up_at.is_some_and(|deadline| now.instant >= deadline);
-        let is_last_search =
-            !std::mem::replace(&mut fetch.is_last_search, is_overdue) && is_overdue;
+        // The range ended with a fragment, whose rest may yet arrive.
+        fetch.needs_retry |= fetch.parts.is_empty()
+            && fetch.fetcher.is_finished()
+            && missing.sequence <= fetch.last_sequence
+            && last_sequence <= fetch.last_sequence;
+        let is_newly_overdue = give_up_at
+            .is_some_and(|deadline| fetch.searched_at < deadline && deadline <= now.instant);
         let is_retry_due = fetch.needs_retry
-            && (is_last_search || now.instant - fetch.searched_at >= HOLE_TIMEOUT / 2);
+            && (is_newly_overdue || now.instant - fetch.searched_at >= HOLE_TIMEOUT / 2);
         let silence = (now.instant - timeline.released_at()) * u32::from(is_tail_unknown);
         // The source has yet to take over a backlog, so the connections may be needed for the next segment.
         let is_idle = !timeline.has_backlog(now) && now.instant >= fetch.idle_deadline;
@@ -196,20 +212,11 @@ impl Backfill {
             fetcher.extend_to(now, outbox, last_sequence);
         }
         if has_resumed && fetch.parts.is_empty() || is_retry_due {
-            (fetch.searched_at, fetch.needs_retry, fetch.has_answer) = (now.instant, false, false);
+            (fetch.searched_at, fetch.needs_retry) = (now.instant, false);
             fetcher.retry_from(now, outbox, missing.sequence);
         }
         fetcher.skip_to(now, outbox, missing.sequence);
         fetcher.add_bootstrap(now, outbox, contacts);
-        if fetch
-            .start_deadline
-            .take_if(|deadline| now.instant >= *deadline)
-            .is_some()
-            && timeline.last_header().is_none()
-        {
-            fetcher.settle_search();
-            fetcher.drop_stalled_holders(now, outbox);
-        }
         fetcher.handle_timeout(now, outbox);
     }
 
@@ -238,7 +245,6 @@ impl Backfill {
         let Some(fetch) = &mut self.fetch else {
             return Vec::new();
         };
-        fetch.has_answer |= matches!(input, Input::Message { .. });
         fetch.fetcher.handle_input(now, &mut pool.outbox, input);
         while let Some((relay, reason)) = fetch.fetcher.poll_rejection() {
             events.push_rejection(relay, reason);
@@ -252,21 +258,27 @@ impl Backfill {
         now: Now,
         timeline: &mut Timeline,
         pool: &mut Pool,
+        events: &mut EventQueue,
     ) -> Option<SavedPart> {
-        self.fetch.as_ref()?;
-        let (_, give_up_at) = self.get_deadlines(now, timeline);
         let fetch = self.fetch.as_mut()?;
-        fetch.is_last_search &= give_up_at.is_some_and(|deadline| now.instant >= deadline);
-        let is_giving_up = fetch.is_last_search && fetch.has_answer;
-        while fetch.parts.is_empty() && !fetch.needs_retry {
-            if is_giving_up {
+        while fetch.parts.is_empty() && !fetch.needs_retry && !fetch.fetcher.is_finished() {
+            let (_, give_up_at) = self.timer.get_deadlines(now, timeline);
+            let is_overdue = give_up_at.is_some_and(|deadline| now.instant >= deadline);
+            let is_conclusive = fetch.fetcher.is_conclusive(now.instant);
+            if is_overdue && is_conclusive && now.instant - fetch.started_at >= HOLE_TIMEOUT / 2 {
                 fetch.fetcher.set_upload_deadline(now.instant);
                 fetch.fetcher.settle_search();
             }
+            let is_successor_start =
+                (fetch.fetcher.find_successor()).map(|next| next.is_broadcast_start());
             let item = fetch.fetcher.poll_item(now, &mut pool.outbox)?;
-            if timeline.is_rewinding()
-                && let Some(position) =
-                    review_revoked(now.instant, &item, fetch, timeline, &mut self.revoked_range)
+            fetch.is_inconclusive = false;
+            if is_revoked(&item) && now.instant < self.vouch_deadline {
+                fetch.needs_retry = true;
+                break;
+            }
+            if let Some(position) =
+                review_revoked(now.instant, &item, fetch, timeline, &mut self.revoked_range)
                 && timeline.return_to(position)
             {
                 fetch
@@ -274,35 +286,39 @@ impl Backfill {
                     .retry_from(now, &mut pool.outbox, position.sequence);
                 continue;
             }
-            match item {
-                // Homes that were cut off hold a shortened copy of the preceding segment. A new search
-                // finds the complete one.
-                FetchItem::Segment(segment)
-                    if !is_giving_up
-                        && skips_end_of_segment(&segment.parts, timeline.next_position()) =>
-                {
-                    fetch.needs_retry = true
+            let has_successor =
+                is_successor_start.is_some() || matches!(item, FetchItem::Segment(_));
+            if let Some(hole) = find_hole(&item, timeline) {
+                let is_tail = !has_successor && timeline.find_awaited(now).is_none();
+                let is_final = if is_explained(
+                    now.instant,
+                    &hole,
+                    is_successor_start == Some(true),
+                    timeline,
+                ) {
+                    true
+                } else if is_conclusive && !is_tail {
+                    is_overdue
+                } else {
+                    let is_edge_fresh = (timeline.find_edge(now.instant))
+                        .is_some_and(|edge| timeline.is_fresh(now, &edge.header));
+                    fetch.is_inconclusive = !is_tail;
+                    let has_later_video = has_successor || is_edge_fresh && !is_tail;
+                    (self.timer).record_inconclusive_search(now.instant, timeline, has_later_video)
+                };
+                if is_final {
+                    skip_hole(&hole, has_successor, timeline, events);
                 }
-                FetchItem::Segment(segment) => {
-                    if !timeline.is_rewinding() {
-                        fetch.idle_deadline = now.instant + UPLOAD_TIMEOUT * 2;
-                    }
-                    if let Some(relay) = fetch.fetcher.find_advertisement(segment.relay) {
-                        pool.add_archive_source(relay);
-                    }
-                    let (relay, voucher_serial) = (segment.relay, segment.voucher_serial);
-                    let parts = segment.parts.into_iter();
-                    fetch.parts.extend(parts.map(|part| SavedPart {
-                        part,
-                        relay,
-                        voucher_serial,
-                    }));
+                if is_tail {
+                    timeline.declare_disputed_gap(events);
                 }
-                FetchItem::Missing(range) => {
-                    let has_later = range.last_sequence < fetch.last_sequence;
-                    fetch.needs_retry =
-                        !skip_missing_range(now, &range, has_later, is_giving_up, timeline);
-                }
+                fetch.needs_retry = (timeline.get_first_missing())
+                    .is_none_or(|missing| missing.sequence <= hole.last_sequence);
+            }
+            if let FetchItem::Segment(segment) = item
+                && !fetch.needs_retry
+            {
+                fetch.accept_segment(now.instant, segment, timeline, pool, events);
             }
         }
         let saved = fetch
@@ -319,51 +335,50 @@ impl Backfill {
         }
         Some(saved)
     }
+}
 
-    /// Returns whether headers have just resumed after an outage.
-    fn detect_resumption(&mut self, now: Instant, timeline: &Timeline) -> bool {
-        let is_silent = !timeline.is_rewinding()
-            && (timeline.find_edge(now)).is_some_and(|edge| {
-                !edge.header.flags.is_end && now - edge.seen_at >= HOLE_TIMEOUT
-            });
-        let has_resumed = std::mem::replace(&mut self.is_outage, is_silent) && !is_silent;
-        if has_resumed {
-            self.resumed_at = now;
+impl Fetch {
+    /// Queues the parts of `segment`, or skips its sequence if no vouch decides the fork there.
+    fn accept_segment(
+        &mut self,
+        now: Instant,
+        segment: FetchedSegment,
+        timeline: &mut Timeline,
+        pool: &mut Pool,
+        events: &mut EventQueue,
+    ) {
+        if !timeline.is_rewinding() {
+            self.idle_deadline = now + UPLOAD_TIMEOUT * 2;
         }
-        has_resumed
-    }
-
-    /// Returns until when the publisher is expected to upload the next segment, and when that is given up.
-    fn get_deadlines(&self, now: Now, timeline: &Timeline) -> (Instant, Option<Instant>) {
-        let progress_at = timeline.released_at().max(self.resumed_at);
-        // The relays that answer during an outage may be cut off from those that hold the segment.
-        if self.is_outage || timeline.is_rewinding() {
-            let timeout = if self.is_outage {
-                MAX_OUTAGE_DURATION
-            } else {
-                UPLOAD_TIMEOUT * 2
-            };
-            return (Instant::default(), Some(progress_at + timeout));
+        if let Some(relay) = self.fetcher.find_advertisement(segment.relay) {
+            pool.add_archive_source(relay);
         }
-        if let Some(replaced_at) = timeline.find_replacement_time(now.instant) {
-            let deadline = progress_at.max(replaced_at) + TAIL_TIMEOUT;
-            return (deadline, Some(deadline));
+        if segment.is_disputed && !segment.is_revoked {
+            let position = Position::new(segment.id.sequence + 1, 0);
+            timeline.skip_to(position, GapReason::BrokenLink);
+            if let Some(end) = segment.parts.last().filter(|part| part.header.flags.is_end) {
+                timeline.skip_end(end.to_verified_header(), events);
+            }
+            return;
         }
-        // A broadcast that continues has completed each earlier segment.
-        let awaited_at = timeline
-            .find_awaited(now)
-            .map(|awaited| awaited.seen_at.max(progress_at));
-        let upload_deadline = awaited_at
-            .filter(|_| timeline.last_header().is_some())
-            .map(|time| time + UPLOAD_TIMEOUT);
-        (
-            upload_deadline.unwrap_or_default(),
-            awaited_at.map(|time| time + UPLOAD_TIMEOUT * 2),
-        )
+        let (relay, voucher_serial) = (segment.relay, segment.voucher_serial);
+        let parts = segment.parts.into_iter();
+        self.parts.extend(parts.map(|part| SavedPart {
+            part,
+            relay,
+            voucher_serial,
+        }));
     }
 }
 
-/// Returns where a rewind searches again for a vouch, before it acts on `item`.
+fn is_revoked(item: &FetchItem) -> bool {
+    match item {
+        FetchItem::Segment(segment) => segment.is_revoked,
+        FetchItem::Missing(range) => range.reason == MissingReason::Revoked,
+    }
+}
+
+/// Returns where the session searches again for a vouch, before it acts on `item`.
 fn review_revoked(
     now: Instant,
     item: &FetchItem,
@@ -371,64 +386,95 @@ fn review_revoked(
     timeline: &Timeline,
     revoked_range: &mut RevokedRange,
 ) -> Option<Position> {
-    let (sequence, is_revoked, has_successor) = match item {
-        FetchItem::Segment(segment) => (segment.id.sequence, segment.is_revoked, true),
+    let (sequence, has_successor) = match item {
+        FetchItem::Segment(segment) => (segment.id.sequence, true),
         FetchItem::Missing(range) => (
             range.last_sequence,
-            range.reason == MissingReason::Revoked,
             range.last_sequence < fetch.last_sequence || timeline.window.head().is_some(),
         ),
     };
-    if is_revoked {
+    if is_revoked(item) {
         revoked_range.record_skip(now, timeline.next_position()?);
         return None;
     }
-    let position = revoked_range.poll_return(now, sequence, has_successor);
+    let is_vouched = matches!(item, FetchItem::Segment(segment) if fetch.fetcher.control().is_revoked(segment.id.serial));
+    let position = revoked_range.poll_return(now, sequence, has_successor, is_vouched);
     if matches!(item, FetchItem::Segment(_)) {
         revoked_range.record_play();
     }
     position
 }
 
-/// Skips `range` if it will not arrive, and returns whether it did. The fetch `has_later` sequences.
-fn skip_missing_range(
-    now: Now,
-    range: &MissingRange,
-    has_later: bool,
-    is_giving_up: bool,
-    timeline: &mut Timeline,
-) -> bool {
-    let has_successor = has_later || timeline.find_awaited(now).is_some();
-    let is_start_overdue =
-        timeline.last_header().is_none() && now.instant - timeline.started_at() >= UPLOAD_TIMEOUT;
-    let is_final = match range.reason {
-        _ if is_giving_up && has_successor => true,
-        // Relays stop storing a key's segments when it is revoked.
-        MissingReason::Unreachable => {
-            timeline.is_rewinding()
-                && (timeline.is_stopped_by_revocation() && has_successor
-                    || is_start_overdue && has_later)
-        }
-        MissingReason::NeverPublished | MissingReason::Revoked => {
-            timeline.is_rewinding() || timeline.find_replacement_time(now.instant).is_some()
-        }
-        _ => timeline.is_rewinding(),
+/// Returns the needed sequences that `item` shows to be absent or incomplete.
+fn find_hole(item: &FetchItem, timeline: &Timeline) -> Option<MissingRange> {
+    let segment = match item {
+        FetchItem::Missing(range) => return Some(*range),
+        FetchItem::Segment(segment) => segment,
     };
-    // Relays announce no head of a revoked key, but a later segment bounds the range too.
-    let head = timeline.window.head().map(|head| head.position.sequence);
-    let limit =
-        head.or((range.reason != MissingReason::BeyondHead && has_later).then_some(u64::MAX));
-    if let Some(limit) = limit.filter(|_| is_final) {
-        let reason = match range.reason {
-            MissingReason::Revoked => GapReason::Revoked,
-            _ => GapReason::Unavailable,
-        };
-        timeline.skip_to(
-            Position::new((range.last_sequence + 1).min(limit), 0),
-            reason,
-        );
+    // Homes that were cut off hold a shortened copy of a segment. A new search finds the complete one.
+    let missing = timeline.get_first_missing()?;
+    let is_in_rest =
+        |position: Position| position.sequence == missing.sequence && position >= missing;
+    let is_linked = (segment.first_header().previous).is_some_and(|link| is_in_rest(link.position));
+    let is_announced = segment.last_header().position < missing
+        && segment.id.sequence == missing.sequence
+        && (timeline.window.head()).is_some_and(|head| is_in_rest(head.position));
+    (is_linked || is_announced).then_some(MissingRange {
+        first_sequence: missing.sequence,
+        last_sequence: missing.sequence,
+        reason: MissingReason::Unreachable,
+    })
+}
+
+/// Returns whether nothing of `hole` can arrive later. Only the link of a broadcast's first part, if that
+/// follows (`is_successor_start`), proves where the earlier one ended. A thief's broadcast explains
+/// nothing of one that runs.
+fn is_explained(
+    now: Instant,
+    hole: &MissingRange,
+    is_successor_start: bool,
+    timeline: &Timeline,
+) -> bool {
+    let is_absent = match hole.reason {
+        MissingReason::NeverPublished => is_successor_start,
+        MissingReason::Revoked | MissingReason::Expired => true,
+        _ => false,
+    };
+    is_absent && (timeline.is_rewinding() || timeline.find_running_head(now).is_none())
+}
+
+/// Skips `hole`, but no part that is held. Unless a saved segment follows (`has_successor`), the head
+/// bounds it.
+fn skip_hole(
+    hole: &MissingRange,
+    has_successor: bool,
+    timeline: &mut Timeline,
+    events: &mut EventQueue,
+) {
+    let Some(missing) = timeline.get_first_missing() else {
+        return;
+    };
+    let reason = match hole.reason {
+        MissingReason::Revoked => GapReason::Revoked,
+        _ => GapReason::Unavailable,
+    };
+    let end = Position::new(hole.last_sequence + 1, 0);
+    let held = (timeline.window.iter_from(missing))
+        .find_map(|slot| slot.delivery.is_some().then_some(slot.position));
+    let head = timeline.window.head().map(|head| head.header.clone());
+    match (held.filter(|&position| position < end), head) {
+        (Some(position), _) => timeline.skip_to(position, reason),
+        _ if has_successor => timeline.skip_to(end, reason),
+        (_, Some(head)) if head.flags.is_end && (missing..end).contains(&head.position) => {
+            timeline.skip_to(head.next_position(), reason);
+            timeline.skip_end(head, events);
+        }
+        (_, Some(head)) => {
+            timeline.skip_to(end.min(Position::new(head.position.sequence, 0)), reason)
+        }
+        (_, None) if hole.reason == MissingReason::Expired => timeline.skip_to(end, reason),
+        (_, None) => {}
     }
-    is_final
 }
 
 /// Returns the highest sequence that the archive should hold.
@@ -440,15 +486,16 @@ fn get_saved_sequence(now: Now, timeline: &Timeline, is_tail_unknown: bool) -> u
     (timeline.get_edge_sequence(now).max(clock_sequence))
         .saturating_sub(SAVED_SEQUENCES)
         .max(final_edge.map_or(0, |edge| edge.position.sequence))
+        .max(edge.map_or(0, |edge| {
+            edge.header.broadcast.first_sequence.saturating_sub(1)
+        }))
 }
 
 /// Returns whether the broadcast fell silent without an end marker. Its end may have passed while the
-/// relays were down, and then only the archive holds it.
+/// relays were down, or its key may be revoked or expired, and then only the archive holds it.
 fn is_tail_unknown(now: Now, timeline: &Timeline) -> bool {
     !timeline.is_rewinding()
-        && timeline
-            .last_header()
-            .is_some_and(|last| !last.flags.is_end)
+        && timeline.last_header().is_none_or(|last| !last.flags.is_end)
         && now.instant - timeline.released_at() >= HOLE_TIMEOUT * 2
         && timeline.find_awaited(now).is_none()
 }
@@ -474,12 +521,4 @@ fn list_connected_relays(pool: &Pool) -> Vec<Contact> {
         .filter_map(|(_, link)| link.advertisement.as_ref())
         .filter_map(|relay| Contact::from_advertisement(relay, pool.config.transport))
         .collect()
-}
-
-/// Returns whether the first of `parts` links to an unreleased part of the segment of `next`.
-fn skips_end_of_segment(parts: &[VerifiedPart], next: Option<Position>) -> bool {
-    let previous = parts.first().and_then(|part| part.header.previous);
-    previous.zip(next).is_some_and(|(link, next)| {
-        link.position.sequence == next.sequence && link.position >= next
-    })
 }

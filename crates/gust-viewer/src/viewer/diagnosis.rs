@@ -46,6 +46,8 @@ pub(super) struct Evidence<'a> {
     pub has_records: bool,
     /// No parts are requested.
     pub is_query: bool,
+    /// Why the archive does not supply the next part.
+    pub archive_reason: Option<StallReason>,
     pub timeline: &'a Timeline,
     pub pool: &'a Pool,
 }
@@ -184,6 +186,7 @@ impl Diagnosis {
                 }
             }
             ViewerState::Starting if is_flowing => return None,
+            ViewerState::Stalled if let Some(reason) = evidence.archive_reason => reason,
             _ if is_flowing => self.explain_flowing_channel(now, evidence),
             _ => return self.explain_silent_channel(now.instant, evidence),
         })

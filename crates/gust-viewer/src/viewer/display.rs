@@ -127,7 +127,7 @@ impl Display {
     }
 }
 
-/// Returns whether `header` is an empty part of a video stream, which shows only that the publisher runs.
+/// Returns whether `header` is an empty part, which shows only that the publisher runs.
 pub(super) fn is_placeholder(header: &PartHeader) -> bool {
-    header.length == 0 && header.init_hash.is_some()
+    header.length == 0
 }

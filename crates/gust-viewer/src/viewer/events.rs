@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use gust_log::{ControlRecord, Rejection, RelayId};
+use gust_log::{ControlRecord, Rejection, RelayId, VerifiedHeader};
 use gust_wire::Instant;
 
 use super::display::is_placeholder;
@@ -80,29 +80,33 @@ impl EventQueue {
         self.read_capture_ms
     }
 
-    /// Replaces each unread part of a key below `floor` by a gap.
-    pub fn remove_revoked(&mut self, floor: u64) {
-        self.replace_plays(GapReason::Revoked, |serial| serial < floor);
-    }
-
-    /// Replaces every unread part by a gap, because the channel has forked.
-    pub fn remove_compromised(&mut self) {
-        self.replace_plays(GapReason::BrokenLink, |_| true);
-    }
-
-    fn replace_plays(&mut self, reason: GapReason, matches_serial: impl Fn(u64) -> bool) {
+    /// Replaces by a gap each unread part whose [`Play::get_trusted_serial`] is below `floor`.
+    pub fn replace_plays(&mut self, floor: u64, reason: GapReason) {
         for (_, event) in &mut self.events {
-            if let ViewerEvent::Play(Play {
-                part,
-                voucher_serial,
-                ..
-            }) = event
-                && matches_serial(part.header.serial().max(voucher_serial.unwrap_or(0)))
+            if let ViewerEvent::Play(play) = event
+                && play.get_trusted_serial() < floor
             {
-                let (first, next) = (part.header.position, part.header.next_position());
-                *event = ViewerEvent::Gap(Gap::from_range(first..next, reason));
+                let header = &play.part.header;
+                *event = ViewerEvent::Gap(Gap::from_range(
+                    header.position..header.next_position(),
+                    reason,
+                ));
             }
         }
+    }
+
+    /// Removes the unread media from the first such part on, and returns that part's header.
+    pub fn retract_plays(&mut self, floor: u64) -> Option<VerifiedHeader> {
+        let mut first = None;
+        self.events.retain(|(_, event)| {
+            if let ViewerEvent::Play(play) = event
+                && play.get_trusted_serial() < floor
+            {
+                first.get_or_insert_with(|| play.part.to_verified_header());
+            }
+            first.is_none() || !is_media_event(event)
+        });
+        first
     }
 
     /// Drops the unread media of a session that has ended.

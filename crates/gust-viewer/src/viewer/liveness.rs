@@ -72,7 +72,10 @@ impl Liveness {
         let has_unread_play = find_unread_play(timeline, events).is_some();
         let state = if is_compromised {
             ViewerState::Compromised
-        } else if timeline.has_reached_end() && !is_fetching && !has_unread_play {
+        } else if timeline.has_reached_end()
+            && !(is_fetching && timeline.is_rewinding())
+            && !has_unread_play
+        {
             ViewerState::Ended
         } else if lag_ms.is_some() {
             ViewerState::Live

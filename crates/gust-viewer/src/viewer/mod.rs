@@ -19,6 +19,7 @@ mod events;
 mod handover;
 mod header_history;
 mod health;
+mod hole_timer;
 mod introduction;
 mod link;
 mod liveness;

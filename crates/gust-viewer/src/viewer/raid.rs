@@ -15,9 +15,9 @@ use super::link::Link;
 use super::pool::Pool;
 use super::records::compute_records_timeout;
 use super::timeline::Timeline;
-use crate::ViewerEvent;
+use crate::{Playback, ViewerEvent};
 
-/// A raid notice further than this many sequences from the head is a replay.
+/// A raid notice further than this many sequences from the publisher's clock is a replay.
 const MAX_RAID_DISTANCE: u64 = 10;
 /// From the notice to [`ViewerEvent::Raid`]. A relay needs about six round trips to fetch the
 /// target, and the spread keeps its viewers from requesting their backlogs at once.
@@ -177,19 +177,17 @@ impl Raids {
         if control.is_revoked(notice.serial()) {
             return Err(Rejection::Revoked);
         }
-        let is_current = timeline.window.head().is_some_and(|head| {
-            timeline.is_fresh(now, &head.header)
-                && head.position.sequence.abs_diff(notice.sequence) <= MAX_RAID_DISTANCE
+        // The head may be stale: after a pause of the viewer, the notice is read before newer headers.
+        let time_ms = (timeline.window.head()).map_or(now.unix_ms, |head| {
+            timeline.estimate_time_ms(now, &head.header)
         });
-        if !is_current {
+        if (time_ms / 1000).abs_diff(notice.sequence) > MAX_RAID_DISTANCE {
             return Err(Rejection::Replayed);
         }
-        if !timeline.is_rewinding() {
-            let raid = Box::new(Raid::start(now.instant, notice, pool));
-            let records = self.current.replace(raid).map(|raid| raid.finish(pool));
-            self.superseded
-                .extend(records.filter(|records| !records.to_records().is_empty()));
-        }
+        let raid = Box::new(Raid::start(now.instant, notice, pool));
+        let records = self.current.replace(raid).map(|raid| raid.finish(pool));
+        self.superseded
+            .extend(records.filter(|records| !records.to_records().is_empty()));
         Ok(())
     }
 
@@ -197,7 +195,7 @@ impl Raids {
     /// broadcast cuts the preparation short.
     pub fn report_raid(
         &mut self,
-        now: Instant,
+        now: Now,
         timeline: &Timeline,
         control: &ChannelControl,
         events: &mut EventQueue,
@@ -205,13 +203,16 @@ impl Raids {
         let Some(raid) = &mut self.current else {
             return;
         };
+        if has_output_left(now, raid.notice.sequence, timeline, events) {
+            return;
+        }
         let is_ending = timeline
             .window
             .head()
             .is_some_and(|head| head.header.flags.is_end);
         if raid
             .report_at
-            .take_if(|report_at| now >= *report_at || is_ending)
+            .take_if(|report_at| now.instant >= *report_at || is_ending)
             .is_some()
             && !control.is_compromised()
             && !control.is_revoked(raid.notice.serial())
@@ -221,4 +222,20 @@ impl Raids {
             });
         }
     }
+}
+
+/// Returns whether following a raid now would discard parts up to `sequence` that the application is due.
+/// A player that seeks by itself is told at once, and asks its user.
+fn has_output_left(now: Now, sequence: u64, timeline: &Timeline, events: &EventQueue) -> bool {
+    let unread = events.find_unread_play();
+    let is_due = timeline.holds_next_part()
+        || timeline.is_lossless() && timeline.find_awaited(now).is_some();
+    timeline.playback() != Playback::Reported
+        && (unread.is_some_and(|play| play.part.header.position.sequence <= sequence)
+            && (events.is_paused || !timeline.playback().is_player())
+            || timeline
+                .next_position()
+                .map_or(timeline.is_rewinding(), |next| {
+                    is_due && next.sequence <= sequence
+                }))
 }

@@ -127,10 +127,7 @@ impl Renditions {
 
     pub fn set_choice(&mut self, choice: RenditionChoice) {
         self.choice = choice;
-        self.switch = None;
-        if let Some(index) = self.find_chosen_index(self.index) {
-            self.switch_at_keyframe(index);
-        }
+        self.cancel_switch();
     }
 
     /// Reads the codec init that `part` carries, and adopts its init if it `is_next` to play.
@@ -229,8 +226,12 @@ impl Renditions {
         self.needs_keyframe
     }
 
+    /// Cancels a switch that the adaptation began. One that the choice requires stays.
     pub fn cancel_switch(&mut self) {
         self.switch = None;
+        if let Some(index) = self.find_chosen_index(self.index) {
+            self.switch_at_keyframe(index);
+        }
     }
 
     /// Returns whether the parts that are held or on their way have become unplayable, once.

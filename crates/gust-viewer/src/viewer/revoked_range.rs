@@ -1,4 +1,4 @@
-//! Makes a rewind return to revoked segments that it skipped, because their vouch may follow.
+//! Makes a lossless session return to revoked segments that it skipped, because their vouch may follow.
 //!
 //! A gap is declared only with the next played part, so until then a skip can be undone.
 
@@ -30,18 +30,20 @@ impl RevokedRange {
 
     /// Takes an item after the range that ends at `sequence`, and returns where to search again first.
     /// While no later video exists (`has_successor`), passes become rarer, since each is a download.
+    /// If the item plays only because it `is_vouched`, vouches for the range may have come with that one.
     pub fn poll_return(
         &mut self,
         now: Instant,
         sequence: u64,
         has_successor: bool,
+        is_vouched: bool,
     ) -> Option<Position> {
         let (_, started_at) = self.origin?;
         let delay = MAX_VERDICT_AGE.max((now - started_at) / 4 * u32::from(!has_successor));
         let is_new = self.trigger_sequence != Some(sequence);
         let (first, _) = self
             .pass
-            .take_if(|(_, skipped_at)| is_new && now - *skipped_at >= delay)?;
+            .take_if(|(_, skipped_at)| is_new && (is_vouched || now - *skipped_at >= delay))?;
         self.trigger_sequence = Some(sequence);
         Some(first)
     }

@@ -23,7 +23,7 @@ use super::raid::Raids;
 use super::supply::Supply;
 use super::timeline::{MAX_UNREAD_BYTES, Timeline};
 use super::witness::{Relevance, show_broken_link};
-use crate::{GapReason, RenditionChoice, StartAt, ViewerEvent, ViewerState};
+use crate::{GapReason, RenditionChoice, StallReason, StartAt, ViewerEvent, ViewerState};
 
 /// Maintenance intervals: while something is unresolved, and otherwise.
 const BUSY_INTERVAL: Duration = Duration::from_millis(100);
@@ -194,15 +194,12 @@ impl Session {
         let may_play =
             self.authenticator
                 .check_play_allowed(now.instant, context.pool, &self.timeline);
-        if self.has_records() {
-            self.raids.report_raid(
-                now.instant,
-                &self.timeline,
-                self.authenticator.control(),
-                context.events,
-            );
+        if !self.is_query && self.diagnosis.reason() == Some(StallReason::Unreachable) {
+            self.timeline.enter_unannounced_broadcast(now);
         }
         if may_play && !self.is_query {
+            let newest = self.diagnosis.newest_header().map(|header| &**header);
+            self.timeline.enter_missed_broadcast(now, newest);
             self.release_parts(context);
         }
         if is_maintenance_due {
@@ -232,6 +229,7 @@ impl Session {
                 control: self.authenticator.control(),
                 has_records: self.has_records(),
                 is_query: self.is_query,
+                archive_reason: self.backfill.find_stall_reason(now.instant),
                 timeline: &self.timeline,
                 pool: context.pool,
             };
@@ -251,6 +249,14 @@ impl Session {
     }
 
     fn update_state(&mut self, context: &mut Context) -> Option<Instant> {
+        if self.has_records() {
+            self.raids.report_raid(
+                context.now,
+                &self.timeline,
+                self.authenticator.control(),
+                context.events,
+            );
+        }
         let (is_compromised, is_fetching) =
             (self.control().is_compromised(), self.backfill.is_running());
         (self.liveness).update_state(
@@ -275,7 +281,7 @@ impl Session {
             }
             match self
                 .backfill
-                .poll_part(now, &mut self.timeline, context.pool)
+                .poll_part(now, &mut self.timeline, context.pool, context.events)
             {
                 Some(saved) => self.release_saved_part(context, saved),
                 None if self.backfill.is_running() => {
@@ -299,7 +305,10 @@ impl Session {
             self.timeline.renditions.switch_at_keyframe(0);
         }
         let (timeline, control) = (&mut self.timeline, self.authenticator.control());
-        if control.is_compromised() || timeline.next_position().is_none() {
+        if control.is_compromised()
+            || timeline.next_position().is_none()
+            || timeline.enter_linked_broadcast(context.now, &header)
+        {
             self.backfill.stop_fetch(context.pool);
         } else if control.is_revoked(header.serial().max(voucher_serial.unwrap_or(0))) {
             timeline.record_revoked_key();
@@ -598,24 +607,29 @@ impl Session {
 
     /// Drops the media that a new record rules out.
     fn apply_change(&mut self, context: &mut Context, change: Option<TrustChange>) {
-        let (now, Context { pool, events, .. }) = (context.now.instant, context);
+        // The application may have read the end marker since the last input.
+        if change.is_some() && self.timeline.has_reached_end() {
+            self.update_state(context);
+        }
+        let (time, Context { pool, events, .. }) = (context.now, context);
+        let now = time.instant;
         match change {
             None => return,
             Some(TrustChange::Conflict { compromises }) => {
                 self.liveness.cancel_handover();
+                self.backfill.stop_fetch(pool);
                 if compromises {
-                    events.remove_compromised();
-                    self.timeline.flush_display(events);
+                    self.timeline.remove_compromised(events);
                 }
             }
             Some(TrustChange::Revocation { floor }) => {
-                // A vouch may have come with the revocation, so saved segments are fetched again.
-                if self.timeline.is_rewinding() {
-                    self.backfill.stop_fetch(pool);
-                }
+                self.backfill.handle_revocation(now, &self.timeline, pool);
                 self.diagnosis.remove_revoked(floor);
                 self.liveness.start_handover(now, &self.timeline, events);
                 self.timeline.remove_revoked(now, floor, events);
+                if !self.is_query {
+                    self.timeline.enter_unannounced_broadcast(time);
+                }
                 self.supply.remove_revoked(pool, &self.timeline);
             }
         }

@@ -38,6 +38,7 @@ fn create_jump(offset: u64) -> Vec<Part> {
         create_key(1),
     );
     let drafts = parts.into_iter().map(|part| PartDraft {
+        payload: gust_log::Payload::new(vec![0]),
         flags: part.header.flags,
         capture_time_ms: part.header.capture_time_ms - offset * 1000,
         ..Default::default()
@@ -267,6 +268,7 @@ fn branch_that_avoids_checkpoints_is_shown_within_7_seconds() {
     let (mut writer, key) = (LogWriter::from_head(&parts[24 * 5].header), create_key(1));
     for _ in 0..50 {
         let draft = PartDraft {
+            payload: gust_log::Payload::new(vec![0]),
             capture_time_ms: parts.last().unwrap().header.capture_time_ms + 200,
             ..Default::default()
         };
@@ -329,6 +331,7 @@ fn create_late_stream(key: &SessionKey, late_second: u64, delay_ms: u64) -> Vec<
     let sign_part = |Part { header, .. }: Part| {
         let is_late = header.position.sequence >= BASE + late_second;
         let draft = PartDraft {
+            payload: gust_log::Payload::new(vec![0]),
             flags: header.flags,
             capture_time_ms: header.capture_time_ms + u64::from(is_late) * delay_ms,
             ..Default::default()
@@ -401,6 +404,7 @@ fn buffer_postdated_parts() -> Harness {
     let sign_part = |Part { header, .. }: Part| {
         let delay_ms = header.capture_time_ms.saturating_sub((BASE + 23) * 1000) * 2;
         let draft = PartDraft {
+            payload: gust_log::Payload::new(vec![0]),
             flags: header.flags,
             capture_time_ms: header.capture_time_ms + delay_ms,
             ..Default::default()
@@ -441,7 +445,7 @@ fn postdated_frame_is_dated_by_its_own_arrival_in_a_handover() {
 
 #[test]
 fn unread_parts_are_dropped_when_a_conflict_proof_arrives() {
-    let mut harness = Harness::start_live(|_| {});
+    let mut harness = Harness::start_live(|config| config.playback = Playback::Streamed);
     let next = harness.get_next_position();
     let parts = harness.relays[0].parts.clone().into_iter();
     let unread = parts.filter(|part| part.header.position >= next).take(3);

@@ -138,6 +138,7 @@ fn frame_before_a_buffered_encoder_stall_keeps_ageing() {
     let drafts = parts.iter().map(|part| {
         let second = part.header.position.sequence - BASE;
         PartDraft {
+            payload: gust_log::Payload::new(vec![0]),
             flags: PartFlags {
                 is_keyframe: part.header.flags.is_keyframe && second <= 18,
                 ..part.header.flags

@@ -102,6 +102,7 @@ impl Harness {
                 advertisement: advertisement.clone(),
                 parts: PARTS.clone(),
                 archive: None,
+                statements: Vec::new(),
                 keys: keys.clone(),
                 freshness_key: None,
                 records: Vec::new(),

@@ -14,6 +14,7 @@ fn create_harness(part_ms: u64, keyframe_interval_ms: u64, playback: Playback) -
         (10_000..60_000)
             .step_by(part_ms as usize)
             .map(|time_ms| PartDraft {
+                payload: gust_log::Payload::new(vec![0]),
                 flags: PartFlags {
                     is_keyframe: time_ms % keyframe_interval_ms == 0,
                     is_last: (time_ms + part_ms).is_multiple_of(1000),

@@ -16,6 +16,7 @@ fn play_with_latency(latency_ms: u64) -> Harness {
             .into_iter()
             .enumerate()
             .map(move |(index, offset_ms)| PartDraft {
+                payload: gust_log::Payload::new(vec![0]),
                 flags: PartFlags {
                     is_keyframe: time_ms % 1000 == 0 && index == 0,
                     is_last: time_ms % 1000 != 0 && offset_ms > 0,

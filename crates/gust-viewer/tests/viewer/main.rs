@@ -13,6 +13,7 @@ mod integrity;
 mod introduction;
 mod join;
 mod long_parts;
+mod lossless;
 mod outage;
 mod raid;
 mod recovery;

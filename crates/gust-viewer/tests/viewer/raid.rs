@@ -19,7 +19,7 @@ fn start_with_target() -> (Harness, ChannelId) {
     (harness, key.delegation.channel)
 }
 
-fn create_notice(sequence: u64, target: ChannelId) -> LiveMessage {
+pub fn create_notice(sequence: u64, target: ChannelId) -> LiveMessage {
     let signer = create_key(1);
     LiveMessage::Raid(signer.sign_record(RaidNotice {
         channel: get_channel(),
@@ -121,4 +121,28 @@ fn raid_is_reported_before_the_end_of_the_broadcast() {
             .unwrap()
     });
     assert!(raid_index < end_index);
+}
+
+#[test]
+fn notice_that_is_read_before_newer_headers_is_followed() {
+    let (mut harness, target) = start_with_target();
+    harness.send_from(0, create_notice(BASE + 23, target));
+    harness.elapsed_ms += 6000;
+    harness.run_for(2500);
+    assert!(harness.find_event(&ViewerEvent::Raid { target }).is_some());
+}
+
+#[test]
+fn rewinding_player_is_told_of_a_raid() {
+    let (_, target) = start_with_target();
+    let mut harness = Harness::new(5, |config| {
+        config.playback = gust_viewer::Playback::Reported
+    });
+    harness
+        .viewer
+        .watch(harness.now(), get_channel(), StartAt::Sequence(BASE));
+    harness.run_for(3000);
+    harness.send_from(0, create_notice(BASE + 23, target));
+    harness.run_for(2500);
+    assert!(harness.find_event(&ViewerEvent::Raid { target }).is_some());
 }

@@ -182,6 +182,7 @@ fn player_is_not_live_the_moment_that_a_stalled_broadcast_resumes() {
     for index in 0..4 {
         let capture_time_ms = (BASE + 31) * 1000 + index * 200;
         let draft = PartDraft {
+            payload: gust_log::Payload::new(vec![0]),
             capture_time_ms,
             ..Default::default()
         };
@@ -369,6 +370,7 @@ fn start_with_replaced_broadcast(linked_index: usize) -> (Harness, Vec<Part>, Ve
     let mut writer = LogWriter::new(broadcast, Some(first[linked_index].header.link()));
     let key = create_key(1);
     let drafts = harness.relays[0].parts[175..].iter().map(|part| PartDraft {
+        payload: gust_log::Payload::new(vec![0]),
         flags: part.header.flags,
         capture_time_ms: part.header.capture_time_ms,
         ..Default::default()

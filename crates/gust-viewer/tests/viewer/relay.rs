@@ -23,6 +23,8 @@ pub struct Relay {
     pub parts: Vec<Part>,
     /// The parts of the stored segments, or `None` if archive requests are ignored.
     pub archive: Option<Vec<Part>>,
+    /// Seals and vouches, each listed while the archive holds its sequence.
+    pub statements: Vec<gust_log::Statement>,
     /// The keys that answer challenges.
     pub keys: Vec<SessionKey>,
     /// Signs the freshness statements instead of `keys`.
@@ -155,13 +157,20 @@ impl Relay {
                 first_sequence,
                 last_sequence,
             } => {
+                let is_listed = |statement: &&gust_log::Statement| {
+                    let sequence = *statement.sequences().start();
+                    (first_sequence..=last_sequence).contains(&sequence)
+                        && archive
+                            .iter()
+                            .any(|part| part.header.position.sequence == sequence)
+                };
                 let listing = Listing {
                     channel,
                     segments: segments
                         .map(|parts| SegmentId::from_last_header(&parts[parts.len() - 1].header))
                         .filter(|id| (first_sequence..=last_sequence).contains(&id.sequence))
                         .collect(),
-                    statements: Vec::new(),
+                    statements: self.statements.iter().filter(is_listed).cloned().collect(),
                     previous_sequence: None,
                     coded_sequences: Vec::new(),
                     is_truncated: false,

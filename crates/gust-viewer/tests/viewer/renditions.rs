@@ -237,3 +237,21 @@ fn relays_that_send_advice_in_place_of_parts_are_replaced() {
     assert_uninterrupted(&harness);
     assert_eq!(list_played(&harness).last(), Some(&0));
 }
+
+#[test]
+fn choice_of_video_after_audio_is_not_cancelled_by_the_low_delivery_rate() {
+    let mut harness = create_player(&[60_000, 360, 0], RenditionChoice::Auto);
+    harness.watch_for(8000);
+    harness.viewer.set_rendition(harness.now(), "0p".into());
+    harness.run_for(9000);
+    // A short queue gives the source a measured rate, which is that of the audio.
+    for relay in &mut harness.relays {
+        relay.filter = crate::delivery::delay_parts(|count| Some(190 * (count % 2)));
+    }
+    harness.run_for(3000);
+    harness
+        .viewer
+        .set_rendition(harness.now(), "highest".into());
+    harness.run_for(5000);
+    assert_eq!(list_played(&harness).last(), Some(&0));
+}

@@ -142,3 +142,30 @@ fn range_of_an_ended_show_covers_its_earlier_broadcasts() {
     assert_eq!(harness.viewer.available_range(), Some(expected));
     assert_eq!(harness.viewer.stall_reason(), Some(StallReason::Ended));
 }
+
+#[test]
+fn empty_parts_of_a_byte_stream_are_not_live() {
+    for (media_end_ms, is_live_at_first) in [(25_000, true), (15_000, false)] {
+        let mut harness = Harness::new(5, |_| {});
+        harness.set_drafts(
+            (10_000..60_000)
+                .step_by(200)
+                .map(|time_ms| gust_log::PartDraft {
+                    payload: gust_log::Payload::new(vec![0; usize::from(time_ms < media_end_ms)]),
+                    flags: gust_log::PartFlags {
+                        is_keyframe: time_ms % 1000 == 0,
+                        is_last: time_ms % 1000 == 800,
+                        ..Default::default()
+                    },
+                    capture_time_ms: BASE * 1000 + time_ms,
+                    init: None,
+                }),
+        );
+        harness.watch_for(9300);
+        assert_eq!(harness.has_state(ViewerState::Live), is_live_at_first);
+        assert_eq!(
+            harness.viewer.stall_reason(),
+            Some(StallReason::EncoderStopped)
+        );
+    }
+}

@@ -169,6 +169,7 @@ fn join_leaves_a_source_that_stays_behind_every_entry_point() {
     let mut writer = LogWriter::from_head(&harness.relays[0].parts[49].header);
     let key = create_key(1);
     let drafts = (100..300).map(|index| PartDraft {
+        payload: gust_log::Payload::new(vec![0]),
         flags: PartFlags {
             is_keyframe: index % 10 == 0,
             is_last: index % 10 == 9,

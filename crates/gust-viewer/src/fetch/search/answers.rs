@@ -136,6 +136,21 @@ impl<'a> Answers<'a> {
             || count_domains(unreachable.map(|relay| relay.domain())) >= SAVED_DOMAIN_COUNT
     }
 
+    /// Returns whether `sequence` cannot be saved unless a usable relay holds it. A relay that listed it
+    /// and then failed has not denied it.
+    pub fn is_conclusive(self, now: Instant, sequence: u64) -> bool {
+        let is_claimant =
+            |holder: &Holder| !holder.is_banned() && holder.get_claims(sequence).next().is_some();
+        let possible_holders = self.order.iter().take(WIDE_SEARCH_DEPTH).filter(|relay| {
+            self.find_holder(relay).is_none_or(|holder| {
+                holder.is_unreachable() || !holder.is_usable() && is_claimant(holder)
+            })
+        });
+        self.has_home_quorum()
+            && !self.is_overloaded(now)
+            && count_domains(possible_holders.map(|relay| relay.domain())) < SAVED_DOMAIN_COUNT
+    }
+
     /// Returns the median of the relays' retention boundaries, which a minority cannot move.
     pub fn estimate_retained_from(self) -> u64 {
         let listings = self.holders.iter().flat_map(|holder| &holder.listing);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use gust_log::{PartHeader, Position, SignedHeader};
 use gust_wire::Now;
 
-use super::{Slot, Timeline, get_broadcast_start, get_keyframe};
+use super::{FRESH_AGE_MS, MEMORY_SEQUENCES, Slot, Timeline, get_broadcast_start, get_keyframe};
 use crate::Playback;
 
 /// An entry point counts only if a header this close to the newest one names it, so that a replay
@@ -29,6 +29,64 @@ impl Timeline {
             return self.next;
         }
         self.find_held_entry(now)
+    }
+
+    /// Moves a recording that has released nothing back to the time of its own start, if it has missed
+    /// video since. `newest` is the highest unrevoked header, which may be stale or expired.
+    pub fn enter_missed_broadcast(&mut self, now: Now, newest: Option<&SignedHeader>) {
+        let Some(newest) = newest.filter(|_| self.is_waiting_recording()) else {
+            return;
+        };
+        let broadcast_start = get_broadcast_start(newest);
+        if let Some(slot) = self.window.get_slot(broadcast_start) {
+            self.enter_linked_broadcast(now, &slot.header.clone());
+        }
+        let start = self.get_session_start(now, self.estimate_time_ms(now, newest));
+        if self.next.is_none()
+            && self.clock.estimate_age_ms(now, newest) > *FRESH_AGE_MS.end()
+            && (broadcast_start >= start
+                || newest.flags.is_end && newest.position.sequence > start.sequence + 1)
+        {
+            (self.next, self.uncovered) = (Some(start), Some(start));
+        }
+    }
+
+    /// The same if `header` starts a broadcast, and links to such video. Returns whether the position moved.
+    pub fn enter_linked_broadcast(&mut self, now: Now, header: &PartHeader) -> bool {
+        let start = self.get_session_start(now, self.estimate_time_ms(now, header));
+        let has_missed = self.is_waiting_recording()
+            && header.is_broadcast_start()
+            && (header.previous).is_some_and(|link| link.position.sequence > start.sequence + 1);
+        if has_missed {
+            (self.next, self.uncovered) = (Some(start), Some(start));
+        }
+        has_missed
+    }
+
+    /// The same after a revocation or an outage, when relays may announce no header of the missed video.
+    pub fn enter_unannounced_broadcast(&mut self, now: Now) {
+        if self.is_waiting_recording()
+            && (now.instant - self.started_at).as_secs() > MEMORY_SEQUENCES
+        {
+            let start = self.get_session_start(now, self.clock.get_unix_ms(now.instant));
+            (self.next, self.uncovered) = (Some(start), Some(start));
+        }
+    }
+
+    fn is_waiting_recording(&self) -> bool {
+        self.playback == Playback::Lossless && !self.is_rewinding && self.uncovered.is_none()
+    }
+
+    /// Returns the segment in which the session started, by a clock that now reads `time_ms`.
+    fn get_session_start(&self, now: Now, time_ms: u64) -> Position {
+        let session_ms = (now.instant - self.started_at).as_millis() as u64;
+        Position::new(time_ms.saturating_sub(session_ms) / 1000, 0)
+    }
+
+    /// Returns whether a thief has led the session to `position`, far ahead of the streamer's broadcast.
+    pub(super) fn is_ahead_of_stream(&self, now: Now, position: Position) -> bool {
+        (self.iter_eligible(now).last())
+            .is_some_and(|slot| self.is_far_ahead(now, position, &slot.header))
     }
 
     /// Returns the entry point to fetch: one whose part has arrived, else the newest.

@@ -2,6 +2,7 @@
 
 mod entry;
 mod missing;
+mod withdrawal;
 
 use std::time::Duration;
 
@@ -78,12 +79,14 @@ pub(super) struct Timeline {
     uncovered: Option<Position>,
     /// Why positions between `uncovered` and the next released part are skipped.
     gap_reason: GapReason,
-    /// The newest released header, unless its key has been revoked.
+    /// The newest released header, unless it has been revoked or retracted.
     last: Option<VerifiedHeader>,
     /// The same regardless of revocations.
     last_link: Option<Link>,
-    /// The serial before the newest key change, and the capture time of that change.
-    key_change: Option<(u64, i64)>,
+    /// The [`Play::get_trusted_serial`] of the newest released part.
+    last_serial: Option<u64>,
+    /// The earlier ones of parts that may not be displayed yet, each with the capture time at which it changed.
+    key_changes: Vec<(u64, i64)>,
     is_rewinding: bool,
 }
 
@@ -111,7 +114,8 @@ impl Timeline {
             gap_reason: GapReason::Unavailable,
             last: None,
             last_link: None,
-            key_change: None,
+            last_serial: None,
+            key_changes: Vec::new(),
             is_rewinding: start != StartAt::Live,
             pace: Pace::default(),
             renditions: Box::new(Renditions::new(config.resolve_rendition())),
@@ -232,7 +236,12 @@ impl Timeline {
         if !self.renditions.is_playable(&part) {
             return;
         }
-        let skipped_from = self.uncovered.filter(|&first| first < header.position);
+        let is_first_since = |first| {
+            header.is_broadcast_start() && header.previous.is_none_or(|link| link.position < first)
+        };
+        let was_waiting = !self.is_rewinding && !self.has_released();
+        let skipped_from = (self.uncovered)
+            .filter(|&first| first < header.position && !(was_waiting && is_first_since(first)));
         let queueing_ms = self.display.get_queueing_ms(now.instant, &header);
         let lag_ms = self.get_time_ms(now, &header) - header.capture_time_ms as i64;
         let is_buffer_stale = !self.is_rewinding
@@ -243,10 +252,9 @@ impl Timeline {
             self.restart_display(events);
         }
         if let Some(first) = skipped_from {
-            let is_restart = header.is_broadcast_start()
+            let is_restart = is_first_since(first)
                 && self.last.is_some()
-                && self.gap_reason != GapReason::Revoked
-                && header.previous.is_none_or(|link| link.position < first);
+                && self.gap_reason != GapReason::Revoked;
             let reason = if is_restart {
                 GapReason::Restart
             } else {
@@ -255,7 +263,9 @@ impl Timeline {
             let start = get_broadcast_start(&header);
             let gap = Gap {
                 superseded_from: Some(start.sequence).filter(|_| {
-                    self.last.is_none() && self.last_link.is_some_and(|last| start <= last.position)
+                    self.last.is_none()
+                        && self.last_serial < Some(header.serial())
+                        && self.last_link.is_some_and(|last| start <= last.position)
                 }),
                 ..Gap::from_range(first..header.position, reason)
             };
@@ -268,15 +278,44 @@ impl Timeline {
         let slot = self.window.get_slot(header.position);
         let seen_at = slot.map_or(now.instant, |slot| slot.seen_at);
         self.display.handle_release(now.instant, &header, seen_at);
-        self.advance_past(header);
-        let lag_ms = lag_ms.max(0) as u64;
-        events.push(ViewerEvent::Play(Play {
+        let play = Play {
             rendition: self.renditions.to_played(&part),
             part,
             relay,
-            lag_ms,
+            lag_ms: lag_ms.max(0) as u64,
             voucher_serial,
-        }));
+        };
+        self.record_serial(now.instant, &play);
+        self.advance_past(header);
+        events.push(ViewerEvent::Play(play));
+    }
+
+    /// Declares the skips so far, which include the end marker `end`, so that the session ends without it.
+    pub fn skip_end(&mut self, end: VerifiedHeader, events: &mut EventQueue) {
+        if self.next == Some(end.next_position()) {
+            self.declare_gap(events);
+            self.advance_past(end);
+        }
+    }
+
+    /// Declares the skip of forked segments, since no later part may ever follow it.
+    pub fn declare_disputed_gap(&mut self, events: &mut EventQueue) {
+        if self.gap_reason == GapReason::BrokenLink {
+            self.declare_gap(events);
+        }
+    }
+
+    fn declare_gap(&mut self, events: &mut EventQueue) {
+        if let Some((first, next)) = self.uncovered.zip(self.next)
+            && first < next
+        {
+            events.push(ViewerEvent::Gap(Gap::from_range(
+                first..next,
+                self.gap_reason,
+            )));
+            (self.uncovered, self.last_link) = (self.next, None);
+            self.gap_reason = GapReason::Unavailable;
+        }
     }
 
     /// Returns whether a player that starts each part at a lag of `lag_ms` stays live. The whole of a
@@ -300,13 +339,10 @@ impl Timeline {
     }
 
     fn advance_past(&mut self, header: VerifiedHeader) {
-        if let Some(last) = &self.last {
-            if last.next_position() == header.position {
-                self.pace.record_step(last, &header);
-            }
-            if last.serial() != header.serial() {
-                self.key_change = Some((last.serial(), header.capture_time_ms as i64));
-            }
+        if let Some(last) = &self.last
+            && last.next_position() == header.position
+        {
+            self.pace.record_step(last, &header);
         }
         self.next = Some(header.next_position());
         self.uncovered = self.next;
@@ -363,6 +399,10 @@ impl Timeline {
         let Some(next) = self.next else {
             return self.choose_entry(now);
         };
+        if self.is_stopped_by_revocation() && self.is_ahead_of_stream(now, next) {
+            (self.next, self.gap_reason) = (None, GapReason::Revoked);
+            return self.choose_entry(now);
+        }
         let following = self.window.iter_from(next).next()?;
         if following.position == next && self.is_link_broken(&following.header) {
             if now.instant - following.seen_at >= HOLE_TIMEOUT {
@@ -393,16 +433,20 @@ impl Timeline {
         if start <= next || following.position != start {
             return None;
         }
+        // A vouch for skipped parts may have arrived since, which only the archive can tell.
+        let first = self
+            .uncovered
+            .filter(|_| self.gap_reason == GapReason::Revoked && self.is_lossless());
         let has_parts_left = following
             .header
             .previous
-            .is_some_and(|link| link.position >= next);
+            .is_some_and(|link| link.position >= first.unwrap_or(next));
         (!has_parts_left && !self.is_rewinding && self.find_running_head(now).is_none())
             .then_some(start)
     }
 
     /// Returns the newest header of the playing broadcast, unless that has ended or fallen silent.
-    fn find_running_head(&self, now: Instant) -> Option<&Slot> {
+    pub fn find_running_head(&self, now: Instant) -> Option<&Slot> {
         let last = self.last.as_ref()?;
         let mut slots = self.window.iter_from(last.position);
         let head = slots.rfind(|slot| slot.header.broadcast == last.broadcast)?;
@@ -441,13 +485,21 @@ impl Timeline {
             })
     }
 
+    /// Returns whether the next position is within the relays' memory of `position`.
+    pub fn is_near(&self, position: Position) -> bool {
+        (self.next).is_some_and(|next| next.sequence + MEMORY_SEQUENCES >= position.sequence)
+    }
+
     /// Returns when a later broadcast than the playing one first showed at the live edge.
     pub fn find_replacement_time(&self, now: Instant) -> Option<Instant> {
-        let last = self.last.as_ref().filter(|_| !self.is_rewinding)?;
-        let broadcast = self.find_edge(now)?.header.broadcast;
-        let slots = self.window.iter_from(last.position);
-        let later =
-            slots.filter(|slot| broadcast != last.broadcast && slot.header.broadcast == broadcast);
+        let next = self.next.filter(|_| !self.is_rewinding)?;
+        let edge = &self.find_edge(now)?.header;
+        let (position, is_replaced) = match &self.last {
+            Some(last) => (last.position, edge.broadcast != last.broadcast),
+            None => (next, get_broadcast_start(edge) > next),
+        };
+        let slots = self.window.iter_from(position);
+        let later = slots.filter(|slot| is_replaced && slot.header.broadcast == edge.broadcast);
         later.map(|slot| slot.seen_at).min()
     }
 
@@ -530,32 +582,6 @@ impl Timeline {
         self.clock.estimate_age_ms(now, header) > SKIP_AGE_MS
     }
 
-    /// Drops everything that keys below `floor` signed.
-    pub fn remove_revoked(&mut self, now: Instant, floor: u64, events: &mut EventQueue) {
-        self.window
-            .retain_slots(|slot| slot.header.serial() >= floor);
-        self.clock.remove_revoked(floor);
-        events.remove_revoked(floor);
-        let was_playing = self.last.take_if(|last| last.serial() < floor).is_some();
-        let key_change = self.key_change.take_if(|(serial, _)| *serial < floor);
-        let is_buffered = key_change.is_some_and(|(_, changed_at_ms)| {
-            self.display.get_capture_time_ms(now) < Some(changed_at_ms)
-        });
-        if was_playing || is_buffered {
-            self.flush_display(events);
-        }
-        if self.last.is_none() && !self.is_rewinding {
-            self.next = None;
-            self.gap_reason = GapReason::Revoked;
-        }
-        self.has_revoked_key |= was_playing;
-    }
-
-    pub fn flush_display(&mut self, events: &mut EventQueue) {
-        events.push(ViewerEvent::Flush);
-        *self.display = Display::new(self.playback);
-    }
-
     /// Returns whether `position` was passed so long ago that its header is no longer held.
     pub fn is_forgotten(&self, position: Position) -> bool {
         Some(position) < self.next
@@ -605,6 +631,11 @@ impl Timeline {
 
     pub fn is_fresh(&self, now: Now, header: &PartHeader) -> bool {
         FRESH_AGE_MS.contains(&self.clock.estimate_age_ms(now, header))
+    }
+
+    /// Returns the most likely Unix time on the clock of the publisher of `header`.
+    pub fn estimate_time_ms(&self, now: Now, header: &PartHeader) -> u64 {
+        (header.capture_time_ms).saturating_add_signed(self.clock.estimate_age_ms(now, header))
     }
 
     /// Returns the proven bound on the clock of the broadcast of `header`, else the wall clock.
@@ -668,6 +699,10 @@ impl Timeline {
 
     pub fn next_position(&self) -> Option<Position> {
         self.next
+    }
+
+    pub fn has_released(&self) -> bool {
+        self.last_serial.is_some()
     }
 
     pub fn last_header(&self) -> Option<&VerifiedHeader> {

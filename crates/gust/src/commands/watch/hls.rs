@@ -38,6 +38,9 @@ impl HlsOutput {
             }
             ViewerEvent::Gap(_) => self.handle_gap(),
             ViewerEvent::Flush => self.gateway.discard_segments(),
+            ViewerEvent::Revocation(record) if let Some(channel) = record.channel() => {
+                self.gateway.remove_revoked(channel, record.version())
+            }
             ViewerEvent::State(ViewerState::Ended) => self.gateway.end_stream(),
             _ => {}
         }

@@ -1,0 +1,553 @@
+//! A lossless viewer plays every saved part, whatever happens to it, its relays or the streamer's keys.
+
+use std::ops::{Range, RangeInclusive};
+
+use gust_log::fixtures::create_session_key;
+use gust_log::{
+    BroadcastId, ConflictProof, ControlRecord, LogWriter, Part, PartDraft, PartFlags, Payload,
+    Position, SessionKey, Statement,
+};
+use gust_viewer::{GapReason, Playback, StallReason, StartAt, ViewerEvent, ViewerState};
+
+use crate::harness::{BASE, Harness, create_key, create_revocation, get_channel, get_identity};
+use crate::raid::create_notice;
+
+/// Relays that receive and store a publisher's parts as time passes.
+struct Show {
+    harness: Harness,
+    parts: Vec<Part>,
+    floor: u64,
+    /// The time and floor of each revocation that is yet to be published.
+    revocations: Vec<(u64, u64)>,
+    /// The times at which the publisher cannot upload. Its parts of those times reach only the archive.
+    outage_ms: Range<u64>,
+}
+
+fn append_broadcast(
+    parts: &mut Vec<Part>,
+    key: &SessionKey,
+    seconds: RangeInclusive<u64>,
+    has_end: bool,
+) {
+    let broadcast = BroadcastId {
+        first_sequence: BASE + seconds.start(),
+        nonce: key.delegation.serial as _,
+    };
+    let mut writer = LogWriter::new(broadcast, parts.last().map(|part| part.header.link()));
+    let last_ms = seconds.end() * 1000 + 800;
+    for time_ms in (seconds.start() * 1000..=last_ms).step_by(200) {
+        let draft = PartDraft {
+            payload: Payload::new(time_ms.to_le_bytes().to_vec()),
+            init: None,
+            flags: PartFlags {
+                is_keyframe: time_ms % 1000 == 0,
+                is_last: time_ms % 1000 == 800,
+                is_end: has_end && time_ms == last_ms,
+                ..Default::default()
+            },
+            capture_time_ms: BASE * 1000 + time_ms,
+        };
+        parts.push(writer.append_part(key, draft).unwrap());
+    }
+}
+
+fn create_broadcast(key: &SessionKey, seconds: RangeInclusive<u64>) -> Vec<Part> {
+    let mut parts = Vec::new();
+    append_broadcast(&mut parts, key, seconds, true);
+    parts
+}
+
+fn sign_vouches(parts: &[Part]) -> Vec<Statement> {
+    let last_parts = parts.iter().filter(|part| part.header.flags.is_last);
+    let key = create_key(100);
+    last_parts
+        .flat_map(|part| Statement::sign_vouches(&key, &[part.header.link()]))
+        .collect()
+}
+
+impl Show {
+    fn start(parts: Vec<Part>, playback: Playback, start: StartAt) -> Self {
+        let mut harness = Harness::new(5, |config| config.playback = playback);
+        let statements = sign_vouches(&parts);
+        for relay in &mut harness.relays {
+            relay.keys = (1..=4).map(create_key).collect();
+            relay.statements = statements.clone();
+        }
+        harness.viewer.watch(harness.now(), get_channel(), start);
+        Self {
+            harness,
+            parts,
+            floor: 0,
+            revocations: Vec::new(),
+            outage_ms: 0..0,
+        }
+    }
+
+    fn run_until(&mut self, end_ms: u64) {
+        while self.harness.elapsed_ms < end_ms {
+            let elapsed_ms = self.harness.elapsed_ms;
+            let due = self
+                .revocations
+                .extract_if(.., |(time_ms, _)| *time_ms <= elapsed_ms);
+            if let Some((_, floor)) = due.last() {
+                self.revoke_keys(floor);
+            }
+            let get_time_ms = |part: &Part| part.header.capture_time_ms - BASE * 1000;
+            let is_stored = |part: &&Part| {
+                let complete_ms = get_time_ms(part) / 1000 * 1000 + 1000;
+                let is_spooled = self.outage_ms.contains(&get_time_ms(part));
+                elapsed_ms
+                    >= if is_spooled {
+                        self.outage_ms.end + 2000
+                    } else {
+                        complete_ms
+                    }
+            };
+            let is_live = |part: &&Part| {
+                part.header.serial() >= self.floor && !self.outage_ms.contains(&get_time_ms(part))
+            };
+            for relay in &mut self.harness.relays {
+                relay.archive = Some(self.parts.iter().filter(is_stored).cloned().collect());
+                relay.parts = self.parts.iter().filter(is_live).cloned().collect();
+            }
+            self.harness.run_for(100);
+        }
+    }
+
+    /// Lets time pass while the viewer does not run, and its connections close.
+    fn suspend_until(&mut self, end_ms: u64) {
+        self.harness.elapsed_ms = end_ms;
+        self.restart_relays(0..5, end_ms);
+    }
+
+    fn restart_relays(&mut self, indices: Range<usize>, end_ms: u64) {
+        for index in indices.clone() {
+            self.harness.kill_relay(index);
+            while self.harness.find_connection(index).is_some() {
+                self.harness.kill_relay(index);
+            }
+        }
+        self.run_until(end_ms);
+        for relay in &mut self.harness.relays[indices] {
+            relay.is_frozen = false;
+        }
+    }
+
+    fn pause_relays(&mut self, indices: Range<usize>, end_ms: u64) {
+        for is_paused in [true, false] {
+            for relay in &mut self.harness.relays[indices.clone()] {
+                relay.is_paused = is_paused;
+            }
+            self.run_until(end_ms);
+        }
+    }
+
+    fn set_paused(&mut self, is_paused: bool) {
+        self.harness
+            .viewer
+            .set_paused(self.harness.now(), is_paused);
+    }
+
+    fn revoke_keys(&mut self, floor: u64) {
+        self.floor = floor;
+        for index in 0..5 {
+            self.harness.publish_record(index, create_revocation(floor));
+        }
+    }
+
+    #[track_caller]
+    fn assert_complete(&mut self, end_ms: u64) {
+        self.run_until(end_ms);
+        let events = self.harness.events.iter().map(|(_, event)| event);
+        let played: Vec<_> = events
+            .take_while(|&event| *event != ViewerEvent::State(ViewerState::Ended))
+            .filter_map(|event| match event {
+                ViewerEvent::Play(play) => Some(play.part.header.link()),
+                _ => None,
+            })
+            .collect();
+        let expected: Vec<_> = self.parts.iter().map(|part| part.header.link()).collect();
+        assert!(
+            played == expected && self.harness.has_state(ViewerState::Ended),
+            "played {} of {} parts\n{}",
+            played.len(),
+            expected.len(),
+            self.harness.describe_events()
+        );
+    }
+}
+
+fn start_recording(seconds: RangeInclusive<u64>) -> Show {
+    Show::start(
+        create_broadcast(&create_key(1), seconds),
+        Playback::Lossless,
+        StartAt::Live,
+    )
+}
+
+/// Returns a rewind of a broadcast from 0 s that has played its start, and is paused at 23 s.
+fn start_paused_rewind(last_second: u64) -> Show {
+    let parts = create_broadcast(&create_key(1), 0..=last_second);
+    let mut show = Show::start(parts, Playback::Reported, StartAt::Sequence(BASE));
+    show.harness
+        .relays
+        .iter_mut()
+        .for_each(|relay| relay.latency_ms = 100);
+    while show.harness.list_plays().is_empty() {
+        show.run_until(show.harness.elapsed_ms + 100);
+    }
+    show.set_paused(true);
+    show.run_until(23_000);
+    show
+}
+
+#[test]
+fn rewind_continues_after_an_outage_of_every_relay() {
+    for last_second in [19, 70] {
+        for inject_fault in [Show::pause_relays, Show::restart_relays] {
+            let mut show = start_paused_rewind(last_second);
+            show.set_paused(false);
+            inject_fault(&mut show, 0..5, 53_000);
+            show.assert_complete(80_000);
+        }
+    }
+}
+
+#[test]
+fn rewind_waits_for_holders_that_list_a_segment_and_time_out() {
+    use gust_wire::{ArchiveMessage, Message};
+    let mut show = start_paused_rewind(70);
+    for relay in &mut show.harness.relays {
+        relay.filter = Some(Box::new(|message| match message {
+            Message::Archive(ArchiveMessage::Data { .. }) => Vec::new(),
+            message => vec![(0, message)],
+        }));
+    }
+    show.set_paused(false);
+    show.run_until(60_000);
+    assert_eq!(
+        show.harness.viewer.stall_reason().map(StallReason::as_str),
+        Some("holders_unreachable")
+    );
+    show.harness
+        .relays
+        .iter_mut()
+        .for_each(|relay| relay.filter = None);
+    show.assert_complete(80_000);
+}
+
+#[test]
+fn rewind_that_reaches_an_outage_of_the_publisher_waits_for_its_backlog() {
+    let parts = create_broadcast(&create_key(1), 10..=45);
+    let mut show = Show::start(parts, Playback::Lossless, StartAt::Sequence(BASE + 10));
+    show.outage_ms = 18_000..38_000;
+    show.assert_complete(55_000);
+}
+
+#[test]
+fn recording_gets_the_rest_after_the_last_key_has_expired() {
+    let key = create_session_key(&get_identity(), 1, BASE..=BASE + 50);
+    for suspended_ms in [23_000, 28_000] {
+        let mut parts = Vec::new();
+        append_broadcast(&mut parts, &key, 25..=35, false);
+        append_broadcast(&mut parts, &key, 40..=45, true);
+        let mut show = Show::start(parts, Playback::Lossless, StartAt::Live);
+        show.run_until(suspended_ms);
+        show.suspend_until(200_000);
+        show.assert_complete(210_000);
+    }
+}
+
+#[test]
+fn waiting_recording_gets_a_broadcast_that_fell_within_its_outage() {
+    for is_revoked in [false, true] {
+        let mut show = start_recording(25..=35);
+        show.run_until(23_000);
+        show.suspend_until(45_000);
+        if is_revoked {
+            show.revoke_keys(2);
+        }
+        show.assert_complete(55_000);
+    }
+}
+
+#[test]
+fn lost_end_of_a_broadcast_becomes_a_gap_and_the_session_ends() {
+    for stored_count in [75, 97] {
+        let mut harness = Harness::new(5, |_| {});
+        let parts = create_broadcast(&create_key(1), 0..=19);
+        for relay in &mut harness.relays {
+            (relay.parts, relay.memory_ms) = (parts.clone(), 0);
+            relay.archive = Some(parts[..stored_count].to_vec());
+        }
+        harness
+            .viewer
+            .watch(harness.now(), get_channel(), StartAt::Sequence(BASE));
+        harness.run_for(15_000);
+        let gaps = harness.list_gaps();
+        assert_eq!(gaps.len(), 1, "{}", harness.describe_events());
+        assert_eq!(
+            (gaps[0].first, gaps[0].last.sequence),
+            (parts[stored_count].header.position, BASE + 19)
+        );
+        assert_eq!(harness.viewer.state(), ViewerState::Ended);
+    }
+}
+
+#[test]
+fn vouched_backlog_is_played_after_a_revocation() {
+    for playback in [Playback::Lossless, Playback::Streamed] {
+        for has_ended in [false, true] {
+            let mut parts = Vec::new();
+            append_broadcast(&mut parts, &create_key(1), 22..=39, has_ended);
+            if !has_ended {
+                append_broadcast(&mut parts, &create_key(2), 41..=60, true);
+            }
+            let mut show = Show::start(parts, playback, StartAt::Live);
+            show.run_until(25_000);
+            show.set_paused(true);
+            show.run_until(30_000);
+            // This releases the held parts, which then stay unread.
+            show.set_paused(false);
+            show.set_paused(true);
+            show.run_until(40_100);
+            show.revoke_keys(2);
+            show.run_until(45_000);
+            show.set_paused(false);
+            show.assert_complete(65_000);
+        }
+    }
+}
+
+#[test]
+fn unvouched_backlog_becomes_a_revoked_gap() {
+    let mut parts = Vec::new();
+    append_broadcast(&mut parts, &create_key(1), 22..=39, false);
+    append_broadcast(&mut parts, &create_key(2), 41..=60, true);
+    let mut show = Show::start(parts, Playback::Lossless, StartAt::Live);
+    show.harness
+        .relays
+        .iter_mut()
+        .for_each(|relay| relay.statements.clear());
+    show.run_until(25_000);
+    show.set_paused(true);
+    show.run_until(40_100);
+    show.revoke_keys(2);
+    show.run_until(40_500);
+    show.harness.events.clear();
+    show.set_paused(false);
+    show.run_until(45_500);
+    assert_eq!(show.harness.viewer.state(), ViewerState::Live);
+    assert_eq!(
+        show.harness.list_plays()[0].1.part.header.position,
+        Position::new(BASE + 41, 0)
+    );
+    assert_eq!(show.harness.list_gaps()[0].reason, GapReason::Revoked);
+}
+
+#[test]
+fn revocation_does_not_flush_a_replay_of_vouched_video() {
+    let mut show = start_paused_rewind(19);
+    show.revoke_keys(2);
+    show.run_until(24_000);
+    show.set_paused(false);
+    show.assert_complete(35_000);
+    assert_eq!(show.harness.find_event(&ViewerEvent::Flush), None);
+}
+
+#[test]
+fn raid_is_reported_after_the_backlog_of_a_slow_reader() {
+    for playback in [Playback::Lossless, Playback::Streamed] {
+        let mut show = Show::start(
+            create_broadcast(&create_key(1), 22..=60),
+            playback,
+            StartAt::Live,
+        );
+        show.run_until(25_000);
+        show.set_paused(true);
+        show.run_until(35_000);
+        send_notice(&mut show);
+        show.run_until(50_000);
+        show.set_paused(false);
+        show.run_until(52_000);
+        assert!(find_raid_sequence(&show.harness) >= Some(BASE + 35));
+    }
+}
+
+fn send_notice(show: &mut Show) {
+    let target = gust_log::fixtures::derive_key("identity", 1)
+        .public_key()
+        .into();
+    let notice = create_notice(BASE + show.harness.elapsed_ms / 1000, target);
+    (0..5).for_each(|index| show.harness.send_from(index, notice.clone()));
+}
+
+/// Returns the last sequence that had played when a raid was reported.
+fn find_raid_sequence(harness: &Harness) -> Option<u64> {
+    let mut sequence = 0;
+    harness.events.iter().find_map(|(_, event)| {
+        if let ViewerEvent::Play(play) = event {
+            sequence = play.part.header.position.sequence;
+        }
+        matches!(event, ViewerEvent::Raid { .. }).then_some(sequence)
+    })
+}
+
+/// Rewinds a channel that keys 1 and 2 forked. The two nearest relays hold the branch of key 2.
+fn rewind_fork(floor: u64, vouched_count: usize) -> Harness {
+    let branches = [1, 2].map(|serial| create_broadcast(&create_key(serial), 0..=9));
+    let [first, second] = branches.each_ref().map(|parts| parts[0].header.clone());
+    let proof = ControlRecord::Conflict(ConflictProof { first, second });
+    let mut harness = Harness::new(5, |_| {});
+    for (index, relay) in harness.relays.iter_mut().enumerate() {
+        relay.parts.clear();
+        relay.archive = Some(branches[usize::from(index < 2)].clone());
+        relay.statements = sign_vouches(&branches[..vouched_count].concat());
+        relay.records = vec![create_revocation(floor), proof.clone()];
+    }
+    harness
+        .viewer
+        .watch(harness.now(), get_channel(), StartAt::Sequence(BASE + 2));
+    harness.run_for(10_000);
+    harness
+}
+
+#[test]
+fn rewind_plays_neither_branch_of_an_undecided_fork() {
+    let harness = rewind_fork(3, 2);
+    assert_eq!(harness.list_plays().len(), 0);
+    let gap = harness.list_gaps()[0];
+    assert_eq!(
+        (gap.first.sequence, gap.last.sequence, gap.reason),
+        (BASE + 2, BASE + 9, GapReason::BrokenLink)
+    );
+    assert_eq!(harness.viewer.state(), ViewerState::Ended);
+}
+
+#[test]
+fn rewind_plays_the_branch_that_a_vouch_decides_for() {
+    let harness = rewind_fork(2, 1);
+    let plays = harness.list_plays();
+    let serials: Vec<_> = plays
+        .iter()
+        .map(|(_, play)| play.part.header.serial())
+        .collect();
+    assert_eq!(serials, [1; 40]);
+}
+
+/// Set `GUST_SEED_COUNT` for a longer search.
+#[test]
+fn output_equals_the_archive_after_random_faults() {
+    let seed_count = std::env::var("GUST_SEED_COUNT").map_or(40, |count| count.parse().unwrap());
+    let failed_seeds: Vec<_> = (0..seed_count)
+        .filter(|&seed| std::panic::catch_unwind(|| run_random_faults(seed)).is_err())
+        .collect();
+    assert!(failed_seeds.is_empty(), "seeds {failed_seeds:?} failed");
+}
+
+fn run_random_faults(seed: u64) {
+    let mut rng = fastrand::Rng::with_seed(seed);
+    let is_rewind = rng.bool();
+    let first_second = if is_rewind {
+        rng.u64(0..20)
+    } else {
+        rng.u64(22..40)
+    };
+    let (mut parts, mut revocations) = (Vec::new(), Vec::new());
+    let (mut second, mut serial) = (first_second, 1);
+    for remaining_count in (0..rng.u32(1..=4)).rev() {
+        let last_second = second + rng.u64(0..25);
+        println!("seed {seed}: key {serial} signs {second} to {last_second} s");
+        append_broadcast(
+            &mut parts,
+            &create_key(serial),
+            second..=last_second,
+            remaining_count == 0,
+        );
+        if rng.bool() {
+            serial += 1;
+            revocations.push(((last_second + 1) * 1000, serial));
+        }
+        second = last_second + 1 + rng.u64(0..3).pow(3);
+    }
+    let start = if is_rewind {
+        StartAt::Sequence(BASE)
+    } else {
+        StartAt::Live
+    };
+    let mut show = Show::start(parts, Playback::Lossless, start);
+    show.revocations = revocations;
+    if rng.bool() {
+        let start_ms = rng.u64(first_second..second) * 1000;
+        show.outage_ms = start_ms..start_ms + rng.u64(1..30) * 1000;
+    }
+    println!(
+        "seed {seed}: {start:?}, revocations {:?}, publisher outage {:?}",
+        show.revocations, show.outage_ms
+    );
+    let mut raid_sequence = None;
+    while show.harness.elapsed_ms < second * 1000 {
+        let start_ms = show.harness.elapsed_ms + rng.u64(1..100) * 100;
+        show.run_until(start_ms);
+        let end_ms = start_ms + rng.u64(1..10).pow(2) * 1000;
+        let (kind, indices) = (rng.u8(0..5), 0..rng.usize(2..9).min(5));
+        println!("seed {seed}: fault {kind} of relays {indices:?} from {start_ms} to {end_ms} ms");
+        match kind {
+            0 => show.suspend_until(end_ms),
+            1 => show.pause_relays(indices, end_ms),
+            2 => show.restart_relays(indices, end_ms),
+            3 => {
+                show.set_paused(true);
+                show.run_until(end_ms);
+                show.set_paused(false);
+            }
+            _ => {
+                let sequence = BASE + start_ms / 1000;
+                if !show.outage_ms.contains(&start_ms)
+                    && show
+                        .parts
+                        .iter()
+                        .any(|part| part.header.position.sequence == sequence)
+                {
+                    raid_sequence.get_or_insert(sequence);
+                    send_notice(&mut show);
+                }
+            }
+        }
+    }
+    show.assert_complete(show.harness.elapsed_ms.max(show.outage_ms.end) + 40_000);
+    if let Some(played_sequence) = find_raid_sequence(&show.harness) {
+        let skipped = played_sequence + 1..raid_sequence.unwrap();
+        assert!(
+            !show
+                .parts
+                .iter()
+                .any(|part| skipped.contains(&part.header.position.sequence)),
+            "the raid skips {skipped:?}"
+        );
+    }
+}
+
+#[test]
+fn video_from_the_time_of_a_compromise_is_played_after_the_revocation() {
+    let mut parts = Vec::new();
+    append_broadcast(&mut parts, &create_key(1), 22..=44, false);
+    append_broadcast(&mut parts, &create_key(2), 45..=50, true);
+    let (first, second) = (
+        parts[40].header.clone(),
+        create_broadcast(&create_key(1), 30..=30).remove(0).header,
+    );
+    let mut show = Show::start(parts, Playback::Lossless, StartAt::Live);
+    show.run_until(27_000);
+    show.set_paused(true);
+    show.run_until(31_000);
+    show.set_paused(false);
+    show.set_paused(true);
+    show.harness
+        .publish_record(0, ControlRecord::Conflict(ConflictProof { first, second }));
+    show.run_until(45_000);
+    assert_eq!(show.harness.viewer.state(), ViewerState::Compromised);
+    show.set_paused(false);
+    show.revoke_keys(2);
+    show.assert_complete(55_000);
+}

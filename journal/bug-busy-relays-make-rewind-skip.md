@@ -1,0 +1,9 @@
+# Busy relays made a rewind skip saved segments
+
+- **Found by:** a model tester (history).
+- **Symptom:** With relays capped at 8 Mbit/s, up to 9 of 40 rewinds had gaps, and 15 of 20 pinned ones hung.
+- **Cause:** Holders that timed out behind a queue counted as not holding the segment, and a rewind dropped slow
+  holders after 7 s.
+- **Fix:** The rule in [bug-rewind-abandoned-after-outage](bug-rewind-abandoned-after-outage.md). Slow holders are
+  no longer dropped. Cost: a rewind waits for a sole holder that is slow.
+- **Test:** `rewind_waits_for_holders_that_list_a_segment_and_time_out`.
