@@ -49,6 +49,7 @@ impl Context {
         let mut archive = Archive::new(
             ArchiveSettings {
                 retention,
+                memory_bytes: settings.memory_bytes,
                 ..ArchiveSettings::new(key.clone(), rng.u64(..))
             },
             recovered,
@@ -90,6 +91,7 @@ impl Context {
         };
         (self.control).apply_config(self.now, &mut self.outbox, config);
 
+        self.archive.set_memory_bytes(settings.memory_bytes);
         (self.archive).set_channel_policy(settings.channel_policy.clone());
         self.channel_policy = settings.channel_policy;
     }
@@ -102,6 +104,7 @@ impl Context {
                 now: self.now,
                 outbox: &mut self.outbox,
                 control: &self.control,
+                publisher_keys: &self.publisher_keys,
                 budgets: &mut self.budgets,
             },
         )

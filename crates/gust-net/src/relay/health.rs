@@ -34,7 +34,7 @@ pub(super) enum Problem {
     Synchronizing,
     #[error("storage is full, so it saves no new segment; raise limits.disk_mb or free disk space")]
     StorageFull,
-    #[error("writes to the data directory fail, so it saves no new segment")]
+    #[error("writes to the data directory fail or hang, so it saves no new segment or revocation")]
     StorageFailed,
     #[error(
         "still downloading segments that it should hold; erase no other relay's disk until it is done"
@@ -101,6 +101,8 @@ pub(super) struct HealthFacts {
     pub has_neighbour: bool,
     pub knows_other_relay: bool,
     pub write_error: Option<DiskError>,
+    /// Control records cannot be written, or a save hangs.
+    pub is_store_blocked: bool,
     pub is_quota_exhausted: bool,
     pub missing_segment_count: u64,
     pub cpu_percent: u64,
@@ -123,7 +125,9 @@ impl HealthFacts {
             Problem::StorageFull => {
                 self.is_quota_exhausted || self.write_error == Some(DiskError::Full)
             }
-            Problem::StorageFailed => self.write_error == Some(DiskError::Io),
+            Problem::StorageFailed => {
+                self.is_store_blocked || self.write_error == Some(DiskError::Io)
+            }
             Problem::Rebuilding => self.missing_segment_count > 0,
             Problem::AtCapacity => {
                 self.cpu_percent >= FULL_CPU_PERCENT

@@ -40,6 +40,8 @@ pub(super) struct HostStatus {
     pub is_draining: bool,
     /// Why the latest write of a segment failed, and the bytes that were stored then.
     pub write_failure: Option<(DiskError, u64)>,
+    /// The latest write of control records failed. It is repeated every second.
+    pub has_control_write_failed: bool,
 }
 
 impl HostStatus {
@@ -49,6 +51,7 @@ impl HostStatus {
             limits,
             is_draining: false,
             write_failure: None,
+            has_control_write_failed: false,
         }
     }
 }
@@ -192,6 +195,7 @@ fn write_control_records<N: RelayNode>(
             .inspect_err(|error| tracing::error!(%error, "cannot store control records"))
             .is_ok();
         handle.submit_task(move |host, now| {
+            host.status.has_control_write_failed = !is_durable;
             host.relay_mut().handle_persisted(now, batch, is_durable)
         });
     }

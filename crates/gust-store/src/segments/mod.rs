@@ -98,9 +98,8 @@ impl SegmentStore {
                 .is_ok(),
             request => self.writer.send(request).is_ok(),
         };
-        if !is_queued {
-            tracing::error!("a segment store thread has exited; the disk request is dropped");
-        }
+        // A relay without its store must exit, so that its supervisor restarts it.
+        assert!(is_queued, "a segment store thread has panicked");
     }
 
     fn spawn_threads(

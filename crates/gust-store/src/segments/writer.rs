@@ -9,6 +9,7 @@ use std::sync::mpsc::Receiver;
 use gust_log::{Part, Statement};
 use gust_swarm::archive::{
     DiskError, DiskRequest, DiskResponse, Location, WriteClass, WriteOptions, compute_shard_quota,
+    compute_unproven_quota,
 };
 use gust_wire::Shard;
 
@@ -33,6 +34,8 @@ pub(super) struct FileSummary {
     number: u32,
     /// Length of the file, its index and its statements.
     byte_count: u64,
+    /// The part of `byte_count` that this run wrote as [`WriteClass::Unproven`].
+    unproven_bytes: u64,
     /// Length of its shard file.
     pub shard_bytes: u64,
     /// The retention clock at the last write.
@@ -66,6 +69,7 @@ struct ActiveFile {
     file: Box<dyn WritableFile>,
     length: u32,
     headers: Vec<RecordHeader>,
+    unproven_bytes: u64,
     /// Created with the first statement.
     statements: Option<Box<dyn WritableFile>>,
     statements_length: u64,
@@ -120,6 +124,7 @@ impl FileSummary {
         Self {
             number,
             byte_count: measure_files(length, headers.len()),
+            unproven_bytes: 0,
             shard_bytes: 0,
             clock_seconds: headers
                 .iter()
@@ -249,6 +254,9 @@ impl Writer {
             return Err(error);
         }
         active.headers.push(header);
+        if options.class == WriteClass::Unproven {
+            active.unproven_bytes += u64::from(header.length);
+        }
         Ok(header.to_stored_segment(active.number).location)
     }
 
@@ -299,7 +307,14 @@ impl Writer {
             .load(Relaxed)
             .min(used_bytes.saturating_add(free_bytes));
         let required_bytes = used_bytes + byte_count + FILE_OVERHEAD_BYTES;
-        if class != WriteClass::Required && required_bytes > compute_shard_quota(quota_bytes) {
+        let is_reserved = match class {
+            WriteClass::Required => false,
+            WriteClass::Supplementary => required_bytes > compute_shard_quota(quota_bytes),
+            WriteClass::Unproven => {
+                self.measure_unproven() + byte_count > compute_unproven_quota(quota_bytes)
+            }
+        };
+        if is_reserved {
             return Err(io::Error::other(SpaceReserved));
         }
         if required_bytes > quota_bytes && !self.evict_shards(required_bytes - quota_bytes) {
@@ -359,6 +374,7 @@ impl Writer {
             file,
             length: FILE_HEADER_LENGTH as u32,
             headers: Vec::new(),
+            unproven_bytes: 0,
             statements: None,
             statements_length: 0,
             has_unsynced_entries: false,
@@ -462,6 +478,7 @@ impl Writer {
                 FileSummary::new(active.number, active.measure_length(), &active.headers);
             summary.clock_seconds = summary.clock_seconds.max(active.clock_seconds);
             summary.shard_bytes = active.shards_length.into();
+            summary.unproven_bytes = active.unproven_bytes;
             self.closed_files.push_back(summary);
         }
     }
@@ -488,6 +505,13 @@ impl Writer {
         }
         self.responses
             .extend(last_file.map(|last_file| DiskResponse::Expired { last_file }));
+    }
+
+    fn measure_unproven(&self) -> u64 {
+        let active = self.active_file.iter().map(|active| active.unproven_bytes);
+        active
+            .chain(self.closed_files.iter().map(|file| file.unproven_bytes))
+            .sum()
     }
 
     fn measure_shards(&self) -> u64 {

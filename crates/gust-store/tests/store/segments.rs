@@ -10,7 +10,7 @@ use gust_log::fixtures::{create_session_key, create_stream, derive_key};
 use gust_log::{Part, Statement};
 use gust_store::{FileSystem, SegmentStore, SegmentStoreError, StoreOptions, WritableFile};
 use gust_swarm::archive::{
-    DiskError, DiskRequest, DiskResponse, Location, Recovered, WriteOptions,
+    DiskError, DiskRequest, DiskResponse, Location, Recovered, WriteClass, WriteOptions,
 };
 use gust_wire::{Block, SHARD_COUNT, Shard};
 use tempfile::TempDir;
@@ -617,4 +617,36 @@ fn unreadable_file_neither_prevents_a_start_nor_expires_early() {
     assert!(path.is_symlink());
     fs::rename(&moved_path, &path).unwrap();
     assert_eq!(TestStore::open(directory.path()).read_recovered(), segments);
+}
+
+#[test]
+fn unproven_uploads_get_a_sixteenth_of_the_quota_across_files() {
+    let (directory, segments) = (TempDir::new().unwrap(), create_segments(20));
+    let store = TestStore::open_with(directory.path(), StoreOptions::new(160_000));
+    let options = WriteOptions {
+        class: WriteClass::Unproven,
+        ..Default::default()
+    };
+    let mut stored_bytes = 0;
+    for parts in segments.clone() {
+        store.store.submit(DiskRequest::Expire {
+            clock_seconds: 5,
+            cutoff_seconds: 0,
+        });
+        store.store.submit(DiskRequest::Write {
+            token: 1,
+            clock_seconds: 5,
+            parts,
+            options,
+        });
+        if let Ok(DiskResponse::Written {
+            result: Ok(location),
+            ..
+        }) = store.responses.recv()
+        {
+            stored_bytes += location.length;
+        }
+    }
+    assert!((7000..=10_000).contains(&stored_bytes), "{stored_bytes}");
+    store.write_segment(&segments[0], 5).unwrap();
 }

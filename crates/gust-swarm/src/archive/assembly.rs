@@ -7,7 +7,6 @@ use gust_log::{ChannelId, Continuity, MAX_PARTS_PER_SEGMENT, Part};
 use gust_wire::Instant;
 
 use super::disk::measure_part;
-use super::settings::MAX_BUFFERED_BYTES;
 
 /// A segment with no new part for this long was cut short, and is stored as far as it goes.
 const CUT_SHORT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -38,7 +37,7 @@ impl Assembler {
 
     /// Adds a verified part, and returns the segment that it completes. Past a limit the part is
     /// dropped, and the publisher offers the segment again.
-    pub fn insert_part(&mut self, now: Instant, part: &Part) -> Option<Vec<Part>> {
+    pub fn insert_part(&mut self, now: Instant, part: &Part, max_bytes: u64) -> Option<Vec<Part>> {
         let channel = part.header.channel;
         let key = (channel, part.header.position.sequence);
         let has_capacity = self.sequences.contains_key(&key)
@@ -47,7 +46,7 @@ impl Assembler {
                 .range((channel, 0)..=(channel, u64::MAX))
                 .count()
                 < MAX_SEQUENCES_PER_CHANNEL;
-        if !has_capacity || self.buffered_bytes >= MAX_BUFFERED_BYTES {
+        if !has_capacity || self.buffered_bytes >= max_bytes {
             return None;
         }
         let pending = self.sequences.entry(key).or_default();

@@ -16,7 +16,7 @@ use super::disk::{
 use super::disk_queue::{DiskClass, DiskQueue};
 use super::index::{Entry, Index, has_variant_capacity};
 use super::reads::{PendingRead, ReadPurpose, Reads};
-use super::settings::{ArchiveSettings, MAX_BUFFERED_BYTES};
+use super::settings::ArchiveSettings;
 use super::statements::{self, Statements};
 use crate::recent_set::RecentSet;
 
@@ -73,7 +73,11 @@ struct PendingWrite {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Origin {
     Live,
-    Upload(ConnectionId),
+    /// The sender `is_proven` to hold a key of the channel, or could be anyone.
+    Upload {
+        connection: ConnectionId,
+        is_proven: bool,
+    },
     Repair {
         class: WriteClass,
         saved_at_seconds: u64,
@@ -149,6 +153,18 @@ impl Catalog {
         catalog
     }
 
+    pub fn max_buffered_bytes(&self) -> u64 {
+        self.settings.max_buffered_bytes()
+    }
+
+    pub fn set_memory_bytes(&mut self, memory_bytes: u64) {
+        self.settings.memory_bytes = memory_bytes;
+    }
+
+    pub fn has_stalled_write(&self, now: Instant) -> bool {
+        self.disk.measure_save_delay(now).as_secs() >= CURRENT_SEGMENT_SECONDS
+    }
+
     pub fn index(&self) -> &Index {
         &self.index
     }
@@ -168,7 +184,7 @@ impl Catalog {
 
     /// Returns false while the disk is full, failing or too far behind.
     pub fn accepts_repair(&self, now: Instant) -> bool {
-        now >= self.repair_at && self.queued_bytes < MAX_BUFFERED_BYTES / 2
+        now >= self.repair_at && self.queued_bytes < self.max_buffered_bytes() / 2
     }
 
     pub fn accepts_supplementary(&self, now: Instant) -> bool {
@@ -277,19 +293,26 @@ impl Catalog {
         for part in &parts {
             self.compare_header(&part.header);
         }
-        let has_capacity =
-            self.accepts_variant(channel, id, matches!(origin, Origin::Repair { .. }));
-        let (class, limit, accepted_at) = match origin {
-            Origin::Live => (DiskClass::Current, MAX_BUFFERED_BYTES, self.retry_at),
-            Origin::Upload(_) if !is_backlog(now, id.sequence) => {
-                (DiskClass::Current, MAX_BUFFERED_BYTES, self.retry_at)
+        let is_unproven = matches!(
+            origin,
+            Origin::Upload {
+                is_proven: false,
+                ..
             }
-            Origin::Upload(_) => (DiskClass::Background, MAX_BUFFERED_BYTES / 2, self.retry_at),
-            Origin::Repair { .. } => (
-                DiskClass::Background,
-                MAX_BUFFERED_BYTES / 2,
-                self.repair_at,
-            ),
+        );
+        let may_be_held = self
+            .iter_variants(channel, id.sequence)
+            .any(|held| held == id || held.serial == id.serial && held.last_part > id.last_part);
+        // Anyone can upload each prefix of a segment. Without a seal it would get no receipt either.
+        let has_capacity = !(is_unproven && may_be_held && !self.has_signed_end(channel, id))
+            && self.accepts_variant(channel, id, matches!(origin, Origin::Repair { .. }));
+        let max_bytes = self.max_buffered_bytes();
+        let (class, limit, accepted_at) = match origin {
+            Origin::Upload { .. } if is_backlog(now, id.sequence) => {
+                (DiskClass::Background, max_bytes / 2, self.retry_at)
+            }
+            Origin::Live | Origin::Upload { .. } => (DiskClass::Current, max_bytes, self.retry_at),
+            Origin::Repair { .. } => (DiskClass::Background, max_bytes / 2, self.repair_at),
         };
         let (sequence, origins) = (id.sequence, vec![origin]);
         if !has_capacity || self.queued_bytes >= limit || now.instant < accepted_at {
@@ -307,6 +330,11 @@ impl Catalog {
                 class,
                 saved_at_seconds,
             } => (class, saved_at_seconds),
+            _ if is_unproven
+                && (is_backlog(now, sequence) || !self.has_signed_end(channel, id)) =>
+            {
+                (WriteClass::Unproven, now.unix_ms / 1000)
+            }
             _ => (WriteClass::Required, now.unix_ms / 1000),
         };
         let options = WriteOptions {
@@ -466,7 +494,9 @@ impl Catalog {
         self.queued_bytes -= byte_count;
         let Ok(location) = result else {
             if result == Err(DiskError::Reserved) {
-                self.supplementary_at = now.instant + SUPPLEMENTARY_BACKOFF;
+                if matches!(origins[0], Origin::Repair { .. }) {
+                    self.supplementary_at = now.instant + SUPPLEMENTARY_BACKOFF;
+                }
             } else {
                 self.repair_at = now.instant + WRITE_FAILURE_BACKOFF;
                 // Each write to a failing disk abandons a file, so only a full disk is retried early.
@@ -520,7 +550,11 @@ impl Catalog {
                     .find_entry(seal.channel, seal.last.position.sequence, seal.last.hash)
             && self.has_full_retention(now, seal.channel, entry.id)
         {
-            self.report_stored(seal.channel, entry.id, vec![Origin::Upload(sender)]);
+            let origin = Origin::Upload {
+                connection: sender,
+                is_proven: false,
+            };
+            self.report_stored(seal.channel, entry.id, vec![origin]);
         }
         self.events
             .push_back(CatalogEvent::StatementStored(statement, sender));
@@ -599,6 +633,19 @@ impl Catalog {
             origins,
             is_sealed,
         });
+    }
+
+    /// Returns whether `id` is complete, or has a seal that is stored or being written.
+    fn has_signed_end(&self, channel: ChannelId, id: SegmentId) -> bool {
+        let stored = self
+            .statements
+            .iter_range(channel, id.sequence..=id.sequence, 0);
+        id.is_complete
+            || stored
+                .chain(self.statements.iter_pending())
+                .any(|statement| {
+                    matches!(statement, Statement::Seal(_)) && statement.names_segment(id.link())
+                })
     }
 
     /// Returns the stored segments of one sequence, and those that are being written.

@@ -59,6 +59,8 @@ pub enum WriteClass {
     Required,
     /// A further copy. It is refused once the store's usage exceeds [`compute_shard_quota`].
     Supplementary,
+    /// An upload that anyone could have replayed. Together they get [`compute_unproven_quota`].
+    Unproven,
 }
 
 /// What a store tells the archive.
@@ -154,4 +156,10 @@ pub(super) fn measure_part(part: &Part) -> u64 {
 /// Returns the total usage up to which a store with `quota_bytes` takes shards and supplementary copies.
 pub fn compute_shard_quota(quota_bytes: u64) -> u64 {
     quota_bytes / 3 * 2
+}
+
+/// Returns the part of `quota_bytes` for [`WriteClass::Unproven`]. Publishers of version 0.5.0 prove
+/// no key, and need it for their backlogs.
+pub fn compute_unproven_quota(quota_bytes: u64) -> u64 {
+    quota_bytes / 16
 }

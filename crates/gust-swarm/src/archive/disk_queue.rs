@@ -75,14 +75,18 @@ impl DiskQueue {
         }
     }
 
-    /// Releases what the limits allow. A segment's retention counts from `retention_seconds`.
-    pub fn start_requests(&mut self, now: Instant, retention_seconds: u64) {
+    /// Returns how long the oldest current save has been in the store.
+    pub fn measure_save_delay(&self, now: Instant) -> Duration {
         let oldest_save = self.classes[DiskClass::Current as usize]
             .started
             .values()
             .next();
-        let is_saturated =
-            oldest_save.is_some_and(|&(_, started_at)| now - started_at >= SAVE_DELAY_LIMIT);
+        oldest_save.map_or(Duration::ZERO, |&(_, started_at)| now - started_at)
+    }
+
+    /// Releases what the limits allow. A segment's retention counts from `retention_seconds`.
+    pub fn start_requests(&mut self, now: Instant, retention_seconds: u64) {
+        let is_saturated = self.measure_save_delay(now) >= SAVE_DELAY_LIMIT;
         let read_limit = if is_saturated { 0 } else { MAX_READ_BYTES };
         for (class, limit) in self
             .classes

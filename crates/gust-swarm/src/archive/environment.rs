@@ -14,6 +14,7 @@ use super::settings::ArchiveStats;
 use super::shards::ShardIndex;
 use crate::Budgets;
 use crate::control::ControlPlane;
+use crate::publisher_keys::PublisherKeys;
 
 /// What the archive borrows from its relay during a call.
 #[derive(Debug)]
@@ -26,6 +27,7 @@ pub struct ArchiveContext<'a> {
     pub control: &'a ControlPlane,
     /// What repair and redials may spend.
     pub budgets: &'a mut Budgets,
+    pub(crate) publisher_keys: &'a PublisherKeys,
 }
 
 /// What the archive reports to its relay.
@@ -49,6 +51,7 @@ pub(super) struct Environment<'a> {
     pub outbox: &'a mut Outbox,
     pub control: &'a ControlPlane,
     pub budgets: &'a mut Budgets,
+    pub publisher_keys: &'a PublisherKeys,
     pub catalog: &'a mut Catalog,
     pub shards: &'a mut ShardIndex,
     pub placement: &'a mut Placement,

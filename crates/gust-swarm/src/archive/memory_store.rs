@@ -7,7 +7,7 @@ use gust_wire::{SegmentId, Shard};
 
 use super::disk::{
     DiskError, DiskRequest, DiskResponse, Location, Recovered, StoredSegment, WriteClass,
-    WriteOptions, compute_shard_quota, measure_part,
+    WriteOptions, compute_shard_quota, compute_unproven_quota, measure_part,
 };
 use super::statements::measure_statement;
 
@@ -20,6 +20,7 @@ pub struct MemoryStore {
     unsynced_tokens: Vec<u64>,
     used_bytes: u64,
     shard_bytes: u64,
+    unproven_bytes: u64,
     quota_bytes: u64,
 }
 
@@ -37,6 +38,10 @@ struct Record {
 impl Record {
     fn measure_shard(&self) -> u64 {
         u64::from(self.length) * u64::from(self.shard.is_some())
+    }
+
+    fn measure_unproven(&self) -> u64 {
+        u64::from(self.length) * u64::from(self.options.class == WriteClass::Unproven)
     }
 
     fn create_response(&self, token: u64, result: Result<Location, DiskError>) -> DiskResponse {
@@ -60,6 +65,7 @@ impl MemoryStore {
             unsynced_tokens: Vec::new(),
             used_bytes: 0,
             shard_bytes: 0,
+            unproven_bytes: 0,
             quota_bytes,
         }
     }
@@ -213,8 +219,10 @@ impl MemoryStore {
 
     fn append_record(&mut self, token: u64, record: Record) -> Option<DiskResponse> {
         let length = u64::from(record.length);
-        if (record.shard.is_some() || record.options.class != WriteClass::Required)
+        if (record.shard.is_some() || record.options.class == WriteClass::Supplementary)
             && self.used_bytes + length > compute_shard_quota(self.quota_bytes)
+            || record.options.class == WriteClass::Unproven
+                && self.unproven_bytes + length > compute_unproven_quota(self.quota_bytes)
         {
             return Some(record.create_response(token, Err(DiskError::Reserved)));
         }
@@ -225,6 +233,7 @@ impl MemoryStore {
         }
         self.used_bytes += length;
         self.shard_bytes += record.measure_shard();
+        self.unproven_bytes += record.measure_unproven();
         self.unsynced_tokens.push(token);
         self.records.push_back(record);
         self.evict_shards()
@@ -263,6 +272,7 @@ impl MemoryStore {
         for record in self.records.drain(indices) {
             self.used_bytes -= u64::from(record.length);
             self.shard_bytes -= record.measure_shard();
+            self.unproven_bytes -= record.measure_unproven();
         }
     }
 }

@@ -38,7 +38,7 @@ use rustc_hash::FxHashMap;
 use self::catalog::{Catalog, CatalogEvent, Origin};
 pub use self::disk::{
     DiskError, DiskRequest, DiskResponse, Location, Recovered, StoredSegment, WriteClass,
-    WriteOptions, compute_shard_quota,
+    WriteOptions, compute_shard_quota, compute_unproven_quota,
 };
 use self::disk_queue::DiskClass;
 use self::environment::Environment;
@@ -135,6 +135,11 @@ impl Archive {
         self.placement.set_policy(channel_policy);
     }
 
+    /// Sets [`ArchiveSettings::memory_bytes`].
+    pub fn set_memory_bytes(&mut self, memory_bytes: u64) {
+        self.catalog.set_memory_bytes(memory_bytes);
+    }
+
     /// Returns whether the heads are loaded, so that [`Self::head`] reflects the disk.
     pub fn is_ready(&self) -> bool {
         self.catalog.is_ready()
@@ -174,6 +179,7 @@ impl Archive {
             shard_count,
             shard_bytes,
             missing_count: self.protocols.repairs.status().count_missing(),
+            has_stalled_write: self.catalog.has_stalled_write(self.now),
             ..self.stats
         })
     }
@@ -218,8 +224,9 @@ impl Archive {
                 message: Message::Shard(message),
                 ..
             } => {
-                let is_relay = protocols.accepted_peers.contains_key(&connection);
+                let peer = protocols.accepted_peers.get(&connection).copied();
                 self.run_step(context, |protocols, environment| {
+                    let is_relay = peer.is_some_and(|peer| environment.is_repair_source(peer));
                     if let Err(reason) =
                         protocols
                             .shards
@@ -341,6 +348,7 @@ impl Archive {
             outbox: context.outbox,
             control: context.control,
             budgets: context.budgets,
+            publisher_keys: context.publisher_keys,
             catalog: &mut self.catalog,
             shards: &mut self.shard_index,
             placement: &mut self.placement,

@@ -14,7 +14,6 @@ use gust_wire::{
 };
 
 use super::environment::{ArchiveEvent, Environment};
-use super::settings::MAX_BUFFERED_BYTES;
 
 /// The 20 ranks of a wide search, and the pointers of one listing.
 const MAX_TUNNELS_PER_CLIENT: usize = 36;
@@ -110,8 +109,7 @@ impl Proxy {
             let holder = environment.control.records().roster().get(key.1)?;
             self.close_expired(environment);
             if self.tunnels.len() >= MAX_TUNNELS {
-                let (&idle_key, _) = self.tunnels.iter().find(|(_, tunnel)| tunnel.is_idle())?;
-                self.close_tunnel(environment.outbox, idle_key);
+                self.close_tunnel(environment.outbox, self.choose_evicted_tunnel(key.0)?);
             }
             if self.tunnels.range(get_client_keys(key.0)).count() >= MAX_TUNNELS_PER_CLIENT
                 || !self.dial_budget.try_acquire(environment.now.instant, 1)
@@ -135,6 +133,19 @@ impl Proxy {
             );
         }
         self.tunnels.get_mut(&key)
+    }
+
+    /// Returns an idle tunnel, or else one of the client with the most, if it has more than `client` would.
+    fn choose_evicted_tunnel(&self, client: ConnectionId) -> Option<TunnelKey> {
+        if let Some((&key, _)) = self.tunnels.iter().find(|(_, tunnel)| tunnel.is_idle()) {
+            return Some(key);
+        }
+        let keys: Vec<_> = self.tunnels.keys().copied().collect();
+        let largest = keys
+            .chunk_by(|left, right| left.0 == right.0)
+            .max_by_key(|keys| keys.len())?;
+        (largest.len() > self.tunnels.range(get_client_keys(client)).count() + 1)
+            .then_some(largest[0])
     }
 
     /// An idle tunnel closes without notice, and the client's next request reopens it.
@@ -245,7 +256,7 @@ impl Proxy {
         tunnel.forwarded_bytes += length;
         self.unacknowledged_bytes += length;
         environment.outbox.send(client, message, priority);
-        if self.unacknowledged_bytes > MAX_BUFFERED_BYTES / 2
+        if self.unacknowledged_bytes > environment.catalog.max_buffered_bytes() / 2
             && let Some((&key, _)) = self
                 .tunnels
                 .iter()

@@ -13,7 +13,6 @@ use super::assembly::{Assembler, DISCARD_TIMEOUT, is_linked};
 use super::catalog::{Origin, is_backlog};
 use super::disk::measure_part;
 use super::environment::Environment;
-use super::settings::MAX_BUFFERED_BYTES;
 use crate::WorkClass;
 
 /// Beyond the budget, all backlogs together get one operation in this time: two typical segments a second.
@@ -80,7 +79,11 @@ impl Saves {
     }
 
     pub fn handle_live_part(&mut self, environment: &mut Environment, part: &Part) {
-        if let Some(parts) = self.assembler.insert_part(environment.now.instant, part) {
+        let max_bytes = environment.catalog.max_buffered_bytes();
+        if let Some(parts) = self
+            .assembler
+            .insert_part(environment.now.instant, part, max_bytes)
+        {
             environment
                 .catalog
                 .write_segment(environment.now, parts, Origin::Live);
@@ -111,9 +114,19 @@ impl Saves {
         is_final: bool,
     ) -> Result<(), Rejection> {
         let (now, channel, position) = (environment.now, part.header.channel, part.header.position);
+        let is_proven =
+            (environment
+                .publisher_keys
+                .get_serial(environment.control, connection, channel))
+            .is_some();
+        // Uploads that anyone could have replayed leave half of the memory to publishers.
+        let max_bytes = environment.catalog.max_buffered_bytes() / if is_proven { 2 } else { 4 };
         let (is_final, origin) = (
             is_final || part.header.flags.is_last,
-            Origin::Upload(connection),
+            Origin::Upload {
+                connection,
+                is_proven,
+            },
         );
         let mut upload = self
             .take_upload(connection)
@@ -131,7 +144,7 @@ impl Saves {
                 updated_at: now.instant,
             });
         let is_acceptable = upload.parts.len() == usize::from(position.part)
-            && self.upload_bytes < MAX_BUFFERED_BYTES / 2
+            && self.upload_bytes < max_bytes
             && position.sequence <= now.unix_ms / 1000 + CLOCK_TOLERANCE_SECONDS
             && (!is_final || is_authorized(environment, &part.header))
             && environment.is_storage_candidate(channel);
@@ -248,7 +261,7 @@ impl Saves {
                         .range((channel, ConnectionId(0))..=(channel, ConnectionId(u64::MAX)));
                     recipients.extend(publishers.map(|&(_, connection)| connection));
                 }
-                Origin::Upload(connection) => recipients.extend([connection]),
+                Origin::Upload { connection, .. } => recipients.extend([connection]),
                 Origin::Repair { .. } => {}
             }
         }

@@ -10,7 +10,6 @@ use gust_wire::{ArchiveMessage, ConnectionId, Instant, MAX_PENDING_GETS, Priorit
 use super::disk_queue::DiskClass;
 use super::environment::{ArchiveEvent, Environment};
 use super::reads::ReadPurpose;
-use super::settings::MAX_BUFFERED_BYTES;
 use super::shards::SegmentRequest;
 
 /// The largest window of a connection: 640 Mbit/s at a round trip of 100 ms. It starts at an eighth.
@@ -254,7 +253,7 @@ impl Readers {
             .collect();
         silent_readers.sort_unstable();
         let mut silent_bytes: u64 = silent_readers.iter().map(|&(.., length)| length).sum();
-        while silent_bytes > MAX_BUFFERED_BYTES / 4 * 3
+        while silent_bytes > environment.catalog.max_buffered_bytes() / 4 * 3
             && !self.starved.is_empty()
             && let Some((_, connection, length)) = silent_readers.pop()
         {
@@ -270,7 +269,7 @@ impl Readers {
     fn resume_starved(&mut self, environment: &mut Environment) {
         while let Some(connection) = self
             .starved
-            .pop_front_if(|_| self.unacknowledged_bytes < MAX_BUFFERED_BYTES)
+            .pop_front_if(|_| self.unacknowledged_bytes < environment.catalog.max_buffered_bytes())
         {
             if let Some(reader) = self.connections.get_mut(&connection) {
                 reader.is_starved = false;
@@ -301,9 +300,9 @@ impl Readers {
         loop {
             // Above a quarter of the limit each reader gets one segment, so slow ones cannot exclude the others.
             let is_open = match reader.transfers.is_empty() {
-                true => self.unacknowledged_bytes < MAX_BUFFERED_BYTES,
+                true => self.unacknowledged_bytes < environment.catalog.max_buffered_bytes(),
                 false => {
-                    self.unacknowledged_bytes < MAX_BUFFERED_BYTES / 4
+                    self.unacknowledged_bytes < environment.catalog.max_buffered_bytes() / 4
                         && reader.measure_transfers() < reader.window_bytes
                 }
             };

@@ -7,7 +7,9 @@ use gust_log::SecretKey;
 /// Resolution of the archive's timeouts, and of repair pacing.
 pub(super) const TICK_INTERVAL: Duration = Duration::from_millis(500);
 /// Limit on each kind of buffered media: four seconds of 250 typical channels.
-pub(super) const MAX_BUFFERED_BYTES: u64 = 256 << 20;
+const MAX_BUFFERED_BYTES: u64 = 256 << 20;
+/// The same on a relay with little memory. It holds the largest segment.
+const MIN_BUFFERED_BYTES: u64 = 32 << 20;
 /// The interval between repair rounds. It leaves time for two within the 30 s after which further holders may fail.
 pub(super) const ROUND_INTERVAL: Duration = Duration::from_secs(10);
 /// A relay that has not answered an offer or a test in this time is passed over. A shorter timeout
@@ -31,6 +33,8 @@ pub struct ArchiveSettings {
     pub retention: Duration,
     /// Limit on the rate at which repair downloads segments.
     pub repair_bytes_per_second: u64,
+    /// The memory of the whole relay.
+    pub memory_bytes: u64,
 }
 
 impl ArchiveSettings {
@@ -41,7 +45,13 @@ impl ArchiveSettings {
             seed,
             retention: DEFAULT_RETENTION,
             repair_bytes_per_second: DEFAULT_REPAIR_BYTES_PER_SECOND,
+            memory_bytes: u64::MAX,
         }
+    }
+
+    /// Returns the limit on each kind of buffered media.
+    pub(super) fn max_buffered_bytes(&self) -> u64 {
+        (self.memory_bytes / 4).clamp(MIN_BUFFERED_BYTES, MAX_BUFFERED_BYTES)
     }
 
     /// Returns how long a segment is kept beyond `retention`: 3 minutes by default.
@@ -72,6 +82,8 @@ pub struct ArchiveStats {
     pub repaired_shard_count: u64,
     /// Segments that repair has yet to download.
     pub missing_count: u64,
+    /// The store has left a save unanswered for longer than a save may take.
+    pub has_stalled_write: bool,
     /// Receipts signed.
     pub receipt_count: u64,
     /// Segments refused, or lost to a failed write.

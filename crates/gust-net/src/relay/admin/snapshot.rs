@@ -49,6 +49,7 @@ impl Snapshot {
             write_error: (status.write_failure)
                 .filter(|&(_, stored_bytes)| archive.stored_bytes >= stored_bytes)
                 .map(|(error, _)| error),
+            is_store_blocked: status.has_control_write_failed || archive.has_stalled_write,
             is_quota_exhausted: is_quota_exhausted(archive.stored_bytes, limits.disk_bytes),
             missing_segment_count: archive.missing_count,
             cpu_percent: transport.cpu_load_percent.get(),

@@ -5,5 +5,6 @@ mod network;
 mod recording;
 mod redundancy;
 mod repair;
+mod replays;
 mod saving;
 mod shards;

@@ -364,3 +364,20 @@ fn stolen_key_cannot_exhaust_the_space_for_vouches() {
     assert_eq!(count_stored(1, 0..180), 128);
     assert_eq!(count_stored(2, 0..1), 1);
 }
+
+#[test]
+fn hanging_disk_is_reported_until_it_answers() {
+    let mut network = VirtualNetwork::start(1);
+    network.hosts[0].is_sync_blocked = true;
+    network.store_parts(&[0], &sign_stream(1, START..=START, 0));
+    for (is_sync_blocked, seconds, expected) in
+        [(true, 5, false), (true, 6, true), (false, 1, false)]
+    {
+        network.hosts[0].is_sync_blocked = is_sync_blocked;
+        network.run_for_seconds(seconds);
+        assert_eq!(
+            network.get_relay(0).archive_stats().has_stalled_write,
+            expected
+        );
+    }
+}

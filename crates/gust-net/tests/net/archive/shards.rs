@@ -4,9 +4,9 @@ use std::ops::RangeInclusive;
 
 use gust_log::fixtures::{create_session_key, derive_key};
 use gust_log::{HOME_COUNT, Part};
-use gust_swarm::archive::{DiskRequest, MemoryStore};
+use gust_swarm::archive::{DiskError, DiskRequest, DiskResponse, MemoryStore};
 use gust_viewer::fetch::FetchItem;
-use gust_wire::{Block, Message, SHARD_COUNT, ShardMessage};
+use gust_wire::{Block, ConnectionId, Input, Message, Node, SHARD_COUNT, ShardMessage};
 
 use super::network::{
     START, VirtualNetwork, collect_parts, get_channel, sign_large_stream, sign_stream, sign_vouches,
@@ -269,4 +269,54 @@ fn shard_repair_keeps_to_the_rate_limit() {
         (block_count - 1) * 1_900_000 <= 12_500_000 * 9 / 2,
         "{block_count} blocks in 4 s"
     );
+}
+
+#[test]
+fn corrupt_shards_are_found_and_replaced_without_a_reader() {
+    let mut network = VirtualNetwork::start(30);
+    spread_stream(&mut network);
+    let holders = network.get_order()[HOME_COUNT..][..6].to_vec();
+    for &index in &holders {
+        network.hosts[index].disk_filter = Box::new(|request| match *request {
+            DiskRequest::ReadShard { token, location } if location.file == 0 => {
+                Some(DiskResponse::ShardRead {
+                    token,
+                    result: Err(DiskError::Corrupt),
+                })
+            }
+            _ => None,
+        });
+    }
+    network.run_for_seconds(120);
+    assert!(
+        holders
+            .iter()
+            .all(|&index| network.get_relay(index).archive_stats().corrupt_count == 1)
+    );
+    assert_eq!(count_shards(&network), SHARD_COUNT as u64);
+}
+
+#[test]
+fn key_outside_the_roster_cannot_read_shards() {
+    let (mut network, order, parts) = start_with_shards(30);
+    let block = sign_block(&network, 1, &parts).manifest().hash();
+    let (connection, peer) = (
+        ConnectionId(1 << 40),
+        Some(derive_key("stranger", 0).public_key().into()),
+    );
+    let message = ShardMessage::Get {
+        channel: get_channel(),
+        block,
+    }
+    .into();
+    let relay = network.hosts[order[0]].relay.as_mut().unwrap();
+    relay.handle_input(network.now, Input::Accepted { connection, peer });
+    relay.handle_input(
+        network.now,
+        Input::Message {
+            connection,
+            message,
+        },
+    );
+    assert!(relay.poll_disk_request().is_none());
 }

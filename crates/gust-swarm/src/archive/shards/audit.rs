@@ -204,7 +204,11 @@ impl Auditor {
         shards.sort_by_key(|shard| find_holder(&repair.recipients, shard).is_none());
         // Holders that repair one block at the same time choose alike, and those of a later cycle do not.
         let cycle = environment.now.unix_ms / 1000 / ROUND_INTERVAL.as_secs() / SHARD_COUNT as u64;
-        let mut rng = fastrand::Rng::with_seed(cycle << 8 | u64::from(hash.0[0]));
+        // The stripes of a run go to the same relays, since a rebuild needs a shard of each.
+        let first_sequence = shards
+            .first()
+            .map_or(0, |shard| *shard.manifest.content.sequences().start());
+        let mut rng = fastrand::Rng::with_seed(cycle << 32 ^ first_sequence);
         rng.shuffle(&mut repair.recipients);
         for shard in shards {
             let count_in_domain = |&index: &usize| {

@@ -24,6 +24,8 @@ const MAX_BLOCKS_PER_SEQUENCE: usize = 32;
 pub enum Reader {
     Peer(ConnectionId),
     Rebuild,
+    /// The read only verifies the shard.
+    Scrub,
 }
 
 #[derive(Debug)]

@@ -25,6 +25,7 @@ use self::links::Links;
 use self::rebuild::{Progress, Rebuilder};
 use self::spread::Spreader;
 use super::environment::Environment;
+use super::repair::SEGMENT_OPERATION_COUNT;
 use super::{ArchiveSettings, DiskResponse};
 use crate::WorkClass;
 
@@ -128,6 +129,17 @@ impl Shards {
                     .handle_shard(environment, Some(connection), block, shard)?
             }
             ShardMessage::List { channel, blocks } if is_readable(channel) => {
+                // A corrupt shard is forgotten when it is read, so the next audit finds it missing.
+                if let Some(&(_, block)) = environment.rng.choice(&blocks)
+                    && environment.budgets.try_acquire(
+                        environment.now.instant,
+                        WorkClass::Repair,
+                        SEGMENT_OPERATION_COUNT,
+                    )
+                {
+                    self.holder
+                        .read_shard(environment, channel, block, Reader::Scrub);
+                }
                 let blocks = blocks.into_iter().take(MAX_SHARD_LISTING_LENGTH);
                 let listing = ShardMessage::Listing {
                     channel,
@@ -189,7 +201,7 @@ impl Shards {
                     (Reader::Rebuild, ShardMessage::Data { block, shard }) => {
                         let _ = self.rebuilder.handle_shard(environment, None, block, shard);
                     }
-                    (Reader::Rebuild, _) => {}
+                    (Reader::Rebuild | Reader::Scrub, _) => {}
                 }
             }
             DiskResponse::Expired { last_file } | DiskResponse::ShardsEvicted { last_file } => {
