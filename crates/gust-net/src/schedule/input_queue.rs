@@ -189,7 +189,11 @@ fn classify_message(message: &Message, is_newcomer: bool) -> (Lane, CpuClass) {
         Message::Shard(
             gust_wire::ShardMessage::Get { .. } | gust_wire::ShardMessage::Data { .. },
         ) => (Lane::Storage, CpuClass::Bulk),
-        Message::Archive(ArchiveMessage::Store { .. } | ArchiveMessage::Offer(_))
+        Message::Archive(
+            ArchiveMessage::Store { .. }
+            | ArchiveMessage::Offer(_)
+            | ArchiveMessage::SupplementaryOffer(_),
+        )
         | Message::Shard(_)
         | Message::Checkpoint(_)
         | Message::Unknown => (Lane::Storage, CpuClass::Background),

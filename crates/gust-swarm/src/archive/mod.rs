@@ -450,6 +450,9 @@ impl Protocols {
                     },
                 );
             }
+            ArchiveMessage::Expedite => self
+                .readers
+                .handle_expedite(environment.now.instant, connection),
             ArchiveMessage::CancelGet { request } => {
                 self.readers.handle_cancel(environment, connection, request)
             }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use gust_log::{ChannelId, Hash, MAX_PART_LENGTH, Part, RenditionSet};
-use gust_wire::{ArchiveMessage, ConnectionId, Instant, MAX_PENDING_GETS, Priority};
+use gust_wire::{ArchiveMessage, ConnectionId, Instant, MAX_PENDING_GETS, Priority, TokenBucket};
 
 use super::disk_queue::DiskClass;
 use super::environment::{ArchiveEvent, Environment};
@@ -20,9 +20,14 @@ const TARGET_DELAY: Duration = Duration::from_secs(1);
 const READER_TIMEOUT: Duration = Duration::from_secs(60);
 /// The same for the readers in the last quarter of the shared limit, while others wait for it.
 const CONTENDED_READER_TIMEOUT: Duration = Duration::from_secs(2);
+/// Bytes of one fetch that go before rewinds: its share of ten segments of 6 Mbit/s on five holders.
+const MAX_EXPEDITED_BYTES: u64 = 1_500_000;
+/// All fetches together then take as much from live viewers as one of them.
+const EXPEDITED_BYTES_PER_SECOND: u64 = 250_000;
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(super) struct Readers {
+    expedite_budget: TokenBucket,
     connections: BTreeMap<ConnectionId, Reader>,
     /// The readers with no transfer that wait for the shared limit, longest first.
     starved: VecDeque<ConnectionId>,
@@ -40,6 +45,8 @@ struct Reader {
     /// The segments that are being read or sent, oldest first.
     transfers: VecDeque<Transfer>,
     window_bytes: u64,
+    /// What is left of [`MAX_EXPEDITED_BYTES`].
+    expedited_bytes: u64,
     is_starved: bool,
     progressed_at: Instant,
     notified_at: Instant,
@@ -69,6 +76,7 @@ impl Reader {
             queue: VecDeque::new(),
             transfers: VecDeque::new(),
             window_bytes: MAX_WINDOW_BYTES / 8,
+            expedited_bytes: 0,
             is_starved: false,
             progressed_at: now,
             notified_at: now,
@@ -80,7 +88,30 @@ impl Reader {
     }
 }
 
+impl Default for Readers {
+    fn default() -> Self {
+        Self {
+            expedite_budget: TokenBucket::new(EXPEDITED_BYTES_PER_SECOND, MAX_EXPEDITED_BYTES),
+            connections: BTreeMap::new(),
+            starved: VecDeque::new(),
+            unacknowledged_bytes: 0,
+            allowance: 0,
+            rebuild_requests: VecDeque::new(),
+        }
+    }
+}
+
 impl Readers {
+    pub fn handle_expedite(&mut self, now: Instant, connection: ConnectionId) {
+        let reader = self
+            .connections
+            .entry(connection)
+            .or_insert_with(|| Reader::new(now, DiskClass::Read));
+        if reader.transfers.is_empty() {
+            reader.expedited_bytes = MAX_EXPEDITED_BYTES;
+        }
+    }
+
     pub fn remove_connection(&mut self, connection: ConnectionId) {
         if let Some(reader) = self.connections.remove(&connection) {
             self.unacknowledged_bytes -= reader.measure_transfers();
@@ -192,7 +223,7 @@ impl Readers {
                 .find(|transfer| transfer.token == token);
             let renditions = transfer.map_or(RenditionSet::ALL, |transfer| transfer.renditions);
             environment.stats.served_count += 1;
-            let priority = self.choose_priority(connection, token);
+            let priority = self.choose_priority(environment.now.instant, connection, token);
             for part in parts {
                 let part = part.select_renditions(renditions).unwrap_or(part);
                 environment.outbox.send(
@@ -278,8 +309,20 @@ impl Readers {
         }
     }
 
-    /// Only a reader's oldest transfer overtakes, so no later one can make its queue drop frames.
-    fn choose_priority(&mut self, connection: ConnectionId, token: u64) -> Priority {
+    /// Only a reader's oldest transfers overtake, so no later one can make its queue drop frames.
+    fn choose_priority(&mut self, now: Instant, connection: ConnectionId, token: u64) -> Priority {
+        if let Some(reader) = self.connections.get_mut(&connection)
+            && let Some(transfer) = reader
+                .transfers
+                .iter()
+                .find(|transfer| transfer.token == token)
+            && let Some(remaining_bytes) =
+                std::mem::take(&mut reader.expedited_bytes).checked_sub(transfer.length)
+            && self.expedite_budget.try_acquire(now, transfer.length)
+        {
+            reader.expedited_bytes = remaining_bytes;
+            return Priority::Viewer;
+        }
         match self
             .connections
             .get(&connection)
@@ -373,6 +416,36 @@ mod tests {
     use super::*;
 
     #[test]
+    fn first_segments_of_a_fetch_go_before_rewinds_within_a_shared_budget() {
+        let (mut readers, started_at) = (Readers::default(), Instant::from_micros(60_000_000));
+        let priorities = [1, 2].map(ConnectionId).map(|connection| {
+            readers.handle_expedite(started_at, connection);
+            [0, 1, 2].map(|token| {
+                let transfer = Transfer {
+                    token,
+                    length: 600_000,
+                    renditions: RenditionSet::ALL,
+                    started_at,
+                };
+                readers
+                    .connections
+                    .get_mut(&connection)
+                    .unwrap()
+                    .transfers
+                    .push_back(transfer);
+                readers.choose_priority(started_at, connection, token)
+            })
+        });
+        assert_eq!(
+            priorities,
+            [
+                [Priority::Viewer, Priority::Viewer, Priority::Bulk],
+                [Priority::Bulk; 3]
+            ]
+        );
+    }
+
+    #[test]
     fn oldest_transfer_overtakes_live_viewers_until_the_allowance_is_spent() {
         let (connection, started_at) = (ConnectionId(1), Instant::default());
         let mut reader = Reader::new(started_at, DiskClass::Read);
@@ -390,7 +463,7 @@ mod tests {
             ..Readers::default()
         };
         assert_eq!(
-            [7, 8, 8].map(|token| readers.choose_priority(connection, token)),
+            [7, 8, 8].map(|token| readers.choose_priority(started_at, connection, token)),
             [Priority::Bulk, Priority::Relay, Priority::Bulk]
         );
     }

@@ -182,7 +182,10 @@ fn create_budget(rate: u64) -> TokenBucket {
 fn compute_cost(message: &Message) -> u64 {
     match message {
         Message::Archive(
-            ArchiveMessage::List { .. } | ArchiveMessage::Statement(_) | ArchiveMessage::Offer(_),
+            ArchiveMessage::List { .. }
+            | ArchiveMessage::Statement(_)
+            | ArchiveMessage::Offer(_)
+            | ArchiveMessage::SupplementaryOffer(_),
         ) => REQUEST_COST,
         // The control plane and the archive apply their own limits, and say when they refuse.
         Message::Control(_) | Message::Archive(_) | Message::Live(LiveMessage::Unsubscribe(_)) => 0,

@@ -88,6 +88,8 @@ define_messages! {
         /// An `Offer` to a relay beyond the five copies, which stores only the segments of which it
         /// holds no shard. Answered by `OfferReply`.
         SupplementaryOffer(Box<Offer>) = 21,
+        /// Precedes the `Get` requests of a fetch, whose first segments go before those of rewinds.
+        Expedite = 22,
     }
 }
 

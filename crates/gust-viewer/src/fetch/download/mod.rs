@@ -179,6 +179,13 @@ impl Downloads {
         });
         for (_, index) in candidates.into_iter().take(request_count) {
             if self.pipelines[index].has_capacity(now, urgency != Urgency::Prefetch) {
+                let config = search.config();
+                if config.mode != FetchMode::Playback
+                    && !config.is_pinned
+                    && self.pipelines[index].is_empty()
+                {
+                    search.send_message(outbox, index, ArchiveMessage::Expedite);
+                }
                 let request = self.next_request;
                 self.next_request = request.wrapping_add(1);
                 self.pipelines[index].start_download(
