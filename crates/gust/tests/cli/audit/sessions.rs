@@ -86,7 +86,11 @@ fn a_viewer_that_joins_while_the_input_is_idle_gets_no_stale_bytes() {
     stdin.write_all(before_pause).unwrap();
     broadcast.process.wait_for_events("saved", 10);
     let mut viewer = start_viewer(&cluster, "viewer", "");
-    viewer.wait_for_state("live", TIMEOUT);
+    viewer.wait_for_state("stalled", TIMEOUT);
+    assert_eq!(
+        viewer.wait_for_events("stall", 1)["reason"],
+        "encoder_stopped"
+    );
     stdin.write_all(after_pause).unwrap();
     drop(stdin);
     assert_eq!(viewer.wait_for_exit(), Some(0));
