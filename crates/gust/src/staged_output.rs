@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use tempfile::NamedTempFile;
 
 use crate::output_file::{OutputKind, check_replaceable, is_same_file};
+use crate::shutdown::ShutdownSignal;
 
 /// Collects data in a temporary file. Dropping it leaves the destination unchanged.
 pub struct StagedOutput {
@@ -68,6 +69,18 @@ impl StagedOutput {
     /// Creates an unnamed file on the same file system.
     pub fn create_scratch_file(&self) -> io::Result<File> {
         tempfile::tempfile_in(self.file.path().parent().unwrap_or(Path::new(".")))
+    }
+
+    /// Like [`Self::commit`], but `shutdown` ends the wait for the reader of a pipe.
+    pub async fn commit_until_shutdown(self, shutdown: &mut ShutdownSignal) -> io::Result<()> {
+        let is_pipe = !matches!(self.destination, Destination::File(_));
+        if is_pipe {
+            fs::remove_file(self.file.path())?;
+        }
+        tokio::select! {
+            result = tokio::task::spawn_blocking(|| self.commit()) => result?,
+            () = shutdown.recv(), if is_pipe => Err(io::ErrorKind::Interrupted.into()),
+        }
     }
 
     /// Moves the data to the destination. A regular file is durable on return.

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::ops::RangeInclusive;
 
 use gust_log::{ChannelControl, ChannelVerifier, Statement};
 use gust_viewer::fetch::{FetchConfig, FetchItem, Fetcher, StatementExchange};
@@ -115,7 +116,7 @@ impl Fetch {
         self.driver.node().fetcher.control()
     }
 
-    /// Returns whether a relay has recently said that it is busy.
+    /// Returns whether most relays that hold segments have recently said that they are busy.
     pub fn is_busy(&self) -> bool {
         self.driver
             .node()
@@ -123,9 +124,19 @@ impl Fetch {
             .is_busy(self.driver.now().instant)
     }
 
-    /// Returns whether the unreachable relays could together have saved a segment.
-    pub fn may_be_partitioned(&self) -> bool {
-        self.driver.node().fetcher.may_be_partitioned()
+    /// See [`Fetcher::sequences`].
+    pub fn sequences(&self) -> Option<RangeInclusive<u64>> {
+        self.driver.node().fetcher.sequences()
+    }
+
+    /// See [`Fetcher::lacks_records`].
+    pub fn lacks_records(&self) -> bool {
+        self.driver.node().fetcher.lacks_records()
+    }
+
+    /// See [`Fetcher::is_outdated`].
+    pub fn is_outdated(&self) -> bool {
+        self.driver.node().fetcher.is_outdated()
     }
 
     /// Returns the latest connection failure, which may explain an unreachable range.

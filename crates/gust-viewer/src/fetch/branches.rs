@@ -61,6 +61,7 @@ impl BranchSet {
             rivals: Vec::new(),
             is_disputed: false,
             has_unsupplied_claim: false,
+            is_unconfirmed: false,
         };
         self.segments
             .retain(|branch| !segment.has_prefix(branch.id));

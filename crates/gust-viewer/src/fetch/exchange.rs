@@ -60,8 +60,11 @@ impl StatementExchange {
         };
         let mut holders = self.search.holders().iter().enumerate();
         !self.needs_retry()
-            && !self.search.answers().is_searching()
-            && holders.all(|(index, holder)| !holder.is_usable() || is_done(index))
+            && holders.all(|(index, holder)| {
+                !holder.is_usable()
+                    || !holder.is_searching() && is_done(index)
+                    || holder.is_too_slow() && self.is_saved()
+            })
     }
 
     /// Returns whether any relay has answered.
@@ -87,14 +90,11 @@ impl StatementExchange {
                 .clamp(1, SAVED_DOMAIN_COUNT)
     }
 
-    /// Returns what the relays claim, unverified, as the highest stored sequence below the range.
-    pub fn list_previous_sequences(&self) -> BTreeSet<u64> {
-        let first_sequence = *self.search.config().sequences.start();
-        self.search
-            .answers()
-            .iter_previous_claimed()
-            .filter(|&sequence| sequence < first_sequence)
-            .collect()
+    /// Returns whether the relays that did not answer are too few to hide a broadcast in the range.
+    pub fn has_quorum(&self) -> bool {
+        let answers = self.search.answers();
+        answers.has_home_quorum()
+            && answers.has_quorum(self.search.config().sequences.clone(), |_| false)
     }
 
     fn needs_retry(&self) -> bool {

@@ -5,6 +5,7 @@ use std::ops::Range;
 use gust_log::SignedHeader;
 
 use super::types::{MissingRange, MissingReason};
+use super::window::LIVE_SEQUENCE_COUNT;
 
 /// What is known around a range that no relay supplied.
 pub(super) struct Evidence<'a> {
@@ -18,8 +19,13 @@ pub(super) struct Evidence<'a> {
     pub is_next_revoked: bool,
     /// The lowest sequence of the range that an unrevoked key vouches for, and the first after it that none does.
     pub vouched: Option<Range<u64>>,
-    /// The unreachable relays could have saved a segment without the others.
-    pub may_be_partitioned: bool,
+    /// The relays that have not denied holding the range could not have saved a segment of it.
+    pub has_quorum: bool,
+    /// Enough homes were running to have received the rest of a broadcast without an end marker.
+    pub has_tail_witnesses: bool,
+    /// A backlink or end marker shows without a quorum that sequences were skipped. A publisher knows
+    /// nothing of a broadcast beyond a partition, so this suits only a viewer, which reports the gap.
+    pub trusts_links: bool,
     /// The lowest sequence that cannot have been saved when the fetch started.
     pub start_sequence: u64,
 }
@@ -59,10 +65,34 @@ impl Evidence<'_> {
         }
     }
 
+    /// Returns whether `sequence` follows the last stored segment of a broadcast, and was not saved.
+    pub fn is_unsaved_tail(&self, sequence: u64) -> bool {
+        self.has_quorum
+            && self.has_home_quorum
+            && self.has_tail_witnesses
+            && self
+                .next
+                .is_none_or(|next| self.is_next_revoked || sequence < next.broadcast.first_sequence)
+    }
+
+    /// Returns whether one run of a publisher signed the headers on both sides, and linked them.
+    fn is_skipped_by_publisher(&self) -> bool {
+        self.previous
+            .zip(self.next)
+            .is_some_and(|(previous, next)| {
+                next.previous == Some(previous.link())
+                    && !previous.flags.is_end
+                    && !self.is_next_revoked
+                    && (next.delegation_hash == previous.delegation_hash
+                        || next.position.sequence
+                            <= previous.position.sequence + LIVE_SEQUENCE_COUNT)
+            })
+    }
+
     /// A broadcast without an end marker may have gone on beyond a partition.
     fn explain_tail(&self, sequence: u64) -> MissingReason {
-        let has_answers =
-            self.has_home_quorum && (!self.may_be_partitioned || sequence >= self.start_sequence);
+        let has_answers = self.has_home_quorum
+            && (self.has_quorum && self.has_tail_witnesses || sequence >= self.start_sequence);
         if has_answers || self.is_outside_broadcast(sequence) {
             MissingReason::BeyondHead
         } else {
@@ -83,7 +113,11 @@ impl Evidence<'_> {
             .vouched
             .as_ref()
             .is_some_and(|vouched| vouched.contains(&sequence));
-        if is_vouched && sequence >= self.retained_from_sequence {
+        let has_evidence = self.has_quorum
+            || self.trusts_links
+            || sequence >= self.start_sequence
+            || self.is_skipped_by_publisher();
+        if !has_evidence || is_vouched && sequence >= self.retained_from_sequence {
             MissingReason::Unreachable
         } else if backlink.is_some_and(|backlink| backlink < sequence) {
             MissingReason::NeverPublished
@@ -93,7 +127,7 @@ impl Evidence<'_> {
             self.explain_tail(sequence)
         } else if !is_published && (self.has_home_quorum || backlink.is_none()) {
             MissingReason::NeverPublished
-        } else if self.is_next_revoked && self.has_home_quorum && !self.may_be_partitioned {
+        } else if self.is_next_revoked && self.has_home_quorum && self.has_quorum {
             MissingReason::Revoked
         } else {
             MissingReason::Unreachable

@@ -6,10 +6,14 @@
 //! 2. `download` decides who sends each claimed segment, and verifies it.
 //! 3. `window` keeps the verified `branches` of each sequence until they are final.
 //! 4. `verdict` judges them, and `missing` explains their absence, as pure functions.
+//!
+//! `locator` runs the same stages to resolve the range first, and `confirmation` rules out a thief.
 
 mod branches;
+mod confirmation;
 mod download;
 mod exchange;
+mod locator;
 mod missing;
 mod node;
 mod range;
@@ -27,4 +31,6 @@ pub use recording::{
     RECORDING_MAGIC, RecordingContents, RecordingError, RecordingReader, RecordingWriter,
     TrustError, append_statements, read_claimed_channel,
 };
-pub use types::{FetchConfig, FetchItem, FetchMode, FetchedSegment, MissingRange, MissingReason};
+pub use types::{
+    Bound, FetchConfig, FetchItem, FetchMode, FetchedSegment, MissingRange, MissingReason,
+};

@@ -1,5 +1,7 @@
 //! A fetch that runs by itself, outside a viewer.
 
+use std::ops::RangeInclusive;
+
 use gust_log::{ChannelControl, Rejection, RelayId};
 use gust_wire::{Command, Input, Instant, Node, Now, Outbox};
 
@@ -47,9 +49,19 @@ impl Fetcher {
         self.range.is_busy(now)
     }
 
-    /// See [`RangeFetcher::may_be_partitioned`].
-    pub fn may_be_partitioned(&self) -> bool {
-        self.range.may_be_partitioned()
+    /// See [`RangeFetcher::sequences`].
+    pub fn sequences(&self) -> Option<RangeInclusive<u64>> {
+        self.range.sequences()
+    }
+
+    /// See [`RangeFetcher::lacks_records`].
+    pub fn lacks_records(&self) -> bool {
+        self.range.lacks_records()
+    }
+
+    /// See [`RangeFetcher::is_outdated`].
+    pub fn is_outdated(&self) -> bool {
+        self.range.is_outdated()
     }
 
     /// See [`RangeFetcher::control`].

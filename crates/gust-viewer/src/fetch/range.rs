@@ -1,5 +1,6 @@
 //! Drives the stages of a fetch, and decides when the sequence at the cursor is final.
 
+use std::ops::{ControlFlow, RangeInclusive};
 use std::time::Duration;
 
 use gust_log::{
@@ -8,7 +9,9 @@ use gust_log::{
 };
 use gust_wire::{ArchiveMessage, Contact, Input, Instant, Now, Outbox, SegmentId};
 
+use super::confirmation::ReleaseHistory;
 use super::download::{BUSY_TIMEOUT, Downloads, Urgency};
+use super::locator::Locator;
 use super::missing::Evidence;
 use super::search::{Holder, POLL_INTERVAL, RESPONSE_TIMEOUT, Search};
 use super::types::{
@@ -28,6 +31,14 @@ pub struct RangeFetcher {
     search: Search,
     downloads: Downloads,
     window: Window,
+    /// Present until the bounds are resolved. Meanwhile the window holds the probed sequence.
+    locator: Option<Locator>,
+    sequences: RangeInclusive<u64>,
+    history: ReleaseHistory,
+    /// The cursor at which the relays were last asked again for records and vouches.
+    refreshed_sequence: Option<u64>,
+    /// The locator has used up the time for retries.
+    is_retry_exhausted: bool,
     started_at: Now,
     /// When the fetch began to wait for the sequence at the cursor.
     waiting_since: Instant,
@@ -45,9 +56,18 @@ pub struct RangeFetcher {
 impl RangeFetcher {
     /// Starts the fetch that `config` describes.
     pub fn new(now: Now, config: FetchConfig, seed: u64, outbox: &mut Outbox) -> Self {
+        let sequences = match config.bounds {
+            Some(_) => Locator::FIRST_PROBE..=Locator::FIRST_PROBE,
+            None => config.sequences.clone(),
+        };
         let mut fetcher = Self {
             downloads: Downloads::new(&config),
-            window: Window::new(&config.sequences),
+            window: Window::new(&sequences),
+            locator: config.bounds.map(Locator::new),
+            sequences,
+            history: ReleaseHistory::default(),
+            refreshed_sequence: None,
+            is_retry_exhausted: false,
             search: Search::new(now.instant, config, seed),
             started_at: now,
             waiting_since: now.instant,
@@ -66,14 +86,25 @@ impl RangeFetcher {
         self.window.get_remaining().is_empty()
     }
 
-    /// Returns whether a relay has recently said that it is busy.
+    /// Returns whether most relays that hold segments have recently said that they are busy.
     pub fn is_busy(&self, now: Instant) -> bool {
-        self.search.answers().count_busy(now - 2 * RESPONSE_TIMEOUT) > 0
+        self.search.answers().is_overloaded(now)
     }
 
-    /// Returns whether the unreachable relays could together have saved a segment.
-    pub fn may_be_partitioned(&self) -> bool {
-        self.search.answers().may_be_partitioned()
+    /// Returns the initial range, once its bounds are resolved.
+    pub fn sequences(&self) -> Option<RangeInclusive<u64>> {
+        self.locator.is_none().then(|| self.sequences.clone())
+    }
+
+    /// Returns whether a released segment may be revoked, because no synchronized relay has sent the records.
+    pub fn lacks_records(&self) -> bool {
+        self.history.has_revocable_segment() && !self.search.answers().has_records()
+    }
+
+    /// Returns whether a revocation or proof has arrived after a segment that it may concern. A new fetch
+    /// with [`FetchConfig::records`] judges those again.
+    pub fn is_outdated(&self) -> bool {
+        self.history.is_outdated(self.control())
     }
 
     /// Returns the revocation floor and conflict proof that the relays reported.
@@ -89,12 +120,18 @@ impl RangeFetcher {
 
     /// Returns the next item in order. Requests stop once a window of segments is waiting here.
     pub fn poll_item(&mut self, now: Now, outbox: &mut Outbox) -> Option<FetchItem> {
-        if self.is_finished() || !self.is_decided(now.instant) {
-            return None;
+        while !self.is_finished() && self.is_decided(now.instant) {
+            let mut item = None;
+            match self.locator {
+                Some(_) => self.finish_probe(now.instant, outbox),
+                None => item = self.take_item(now.instant, outbox),
+            }
+            self.update_requests(now.instant, outbox);
+            if item.is_some() || self.is_retrying {
+                return item;
+            }
         }
-        let item = self.take_item(now.instant);
-        self.update_requests(now.instant, outbox);
-        item
+        None
     }
 
     /// Returns the next relay that sent something invalid. Each is reported once.
@@ -237,7 +274,7 @@ impl RangeFetcher {
 
     /// Sends every request that the current state calls for.
     fn update_requests(&mut self, now: Instant, outbox: &mut Outbox) {
-        self.search.set_sequences(self.window.get_remaining());
+        self.update_listed_range();
         // Input that waited out the client's own pause may come before the overdue tick.
         if self
             .next_tick_at
@@ -314,9 +351,49 @@ impl RangeFetcher {
         Ok(is_complete)
     }
 
+    fn update_listed_range(&mut self) {
+        self.search.set_sequences(match self.locator {
+            Some(_) => Locator::get_page(self.window.cursor()),
+            None => self.window.get_remaining(),
+        });
+    }
+
+    /// Passes the probed sequence to the locator, unless its absence is uncertain and may be retried.
+    fn finish_probe(&mut self, now: Instant, outbox: &mut Outbox) {
+        let cursor = self.window.cursor();
+        let is_uncertain = match self.search.config().has_show_bound() {
+            true => {
+                self.window.get_branches(cursor).is_empty()
+                    && !self.window.has_quorum(&self.search, cursor)
+            }
+            false => self
+                .search
+                .holders()
+                .iter()
+                .all(|holder| holder.relay().is_none()),
+        };
+        self.is_retrying = is_uncertain && now < self.compute_retry_deadline(now);
+        let Some(locator) = self.locator.as_mut().filter(|_| !self.is_retrying) else {
+            return;
+        };
+        let sequences = match locator.handle_probe(self.started_at, &self.window, &self.search) {
+            ControlFlow::Continue(sequence) => sequence..=sequence,
+            ControlFlow::Break(sequences) => {
+                (self.locator, self.sequences) = (None, sequences.clone());
+                sequences
+            }
+        };
+        self.is_retry_exhausted |= is_uncertain;
+        (self.window, self.released_at) = (Window::new(&sequences), now);
+        self.move_cursor(now, *sequences.start());
+        if !self.is_finished() {
+            self.search.restart(now, outbox);
+        }
+    }
+
     fn move_cursor(&mut self, now: Instant, sequence: u64) {
         self.window.move_cursor(sequence);
-        self.search.set_sequences(self.window.get_remaining());
+        self.update_listed_range();
         self.search.remove_passed_statements();
         (
             self.waiting_since,
@@ -326,9 +403,9 @@ impl RangeFetcher {
     }
 
     /// Removes the item at the cursor, unless it is unreachable and may still be retried.
-    fn take_item(&mut self, now: Instant) -> Option<FetchItem> {
+    fn take_item(&mut self, now: Instant, outbox: &mut Outbox) -> Option<FetchItem> {
         let cursor = self.window.cursor();
-        let segment = self.window.choose_branch(&self.search);
+        let mut segment = self.window.choose_branch(&self.search);
         let missing = match &segment {
             None => Some(self.explain_gap()),
             Some(segment) => self.find_defect(segment).map(|reason| MissingRange {
@@ -337,8 +414,32 @@ impl RangeFetcher {
                 reason,
             }),
         };
-        self.is_retrying = missing.is_some_and(|range| range.reason == MissingReason::Unreachable)
-            && now < self.compute_retry_deadline(now);
+        let last_sequence = missing.map_or(cursor, |range| range.last_sequence);
+        let mut needs_retry =
+            missing.is_some_and(|range| range.reason == MissingReason::Unreachable);
+        if self.search.config().requires_confirmation && !needs_retry {
+            let is_last = last_sequence == *self.window.get_remaining().end();
+            let mut awaits_vouch = false;
+            if let Some(segment) = segment.as_mut().filter(|_| missing.is_none()) {
+                segment.is_disputed |= segment.may_replace_revoked(self.control().floor());
+                segment.is_unconfirmed =
+                    !segment.is_from_identity() && !self.window.has_quorum(&self.search, cursor);
+                (needs_retry, awaits_vouch) =
+                    (segment.is_unconfirmed, self.awaits_vouch(now, segment));
+                self.history.record_segment(segment, self.search.control());
+            }
+            if needs_retry {
+                self.search.widen();
+            } else if (is_last || awaits_vouch)
+                && self.refreshed_sequence.replace(cursor) != Some(cursor)
+            {
+                (self.waiting_since, self.is_rival_wait_over) = (now, false);
+                self.search.restart(now, outbox);
+                return None;
+            }
+            needs_retry |= awaits_vouch || is_last && self.lacks_records();
+        }
+        self.is_retrying = needs_retry && now < self.compute_retry_deadline(now);
         if self.is_retrying {
             return None;
         }
@@ -346,12 +447,28 @@ impl RangeFetcher {
             self.window
                 .set_previous(Some(segment.last_header().clone()));
         }
-        self.move_cursor(now, missing.map_or(cursor, |range| range.last_sequence) + 1);
+        self.move_cursor(now, last_sequence + 1);
         if let Some(range) = missing {
             return Some(FetchItem::Missing(range));
         }
-        self.released_at = now;
+        if !needs_retry {
+            self.released_at = now;
+        }
         segment.map(FetchItem::Segment)
+    }
+
+    /// Returns whether `segment` is so new that the vouch of its publisher may have missed the listings.
+    fn awaits_vouch(&self, now: Instant, segment: &FetchedSegment) -> bool {
+        segment.has_automatic_key()
+            && segment.voucher_serial.is_none()
+            && segment.id.sequence + LIVE_SEQUENCE_COUNT >= self.estimate_start_sequence()
+            && (self.refreshed_sequence != Some(segment.id.sequence)
+                || now < self.waiting_since + 3 * POLL_INTERVAL)
+    }
+
+    /// Returns the time at which the fetch began, by the relays' clocks.
+    fn estimate_start_sequence(&self) -> u64 {
+        self.search.answers().estimate_sequence(self.started_at).1
     }
 
     /// Relays that say they are busy are waited for longer than silent ones.
@@ -359,7 +476,9 @@ impl RangeFetcher {
         let duration = self.search.config().retry_duration;
         let is_busy = self.search.answers().is_overloaded(now);
         self.released_at
-            + if is_busy {
+            + if self.is_retry_exhausted {
+                Duration::ZERO
+            } else if is_busy {
                 BUSY_TIMEOUT.max(duration * 20)
             } else {
                 duration
@@ -381,14 +500,19 @@ impl RangeFetcher {
                 && header.broadcast == last.broadcast
                 && header.previous != Some(last.link())
         };
-        let is_unreachable = self
+        let has_more_parts = self
             .window
             .get_successors(&self.search)
             .iter()
             .any(shows_more_parts)
-            || judge.find_voucher(segment.id.sequence) > segment.voucher_serial
-            || self.search.answers().may_be_partitioned();
-        Some(if is_unreachable {
+            || judge.find_voucher(segment.id.sequence) > segment.voucher_serial;
+        let sequence = segment.id.sequence;
+        Some(if has_more_parts && self.is_unsaved_tail(sequence) {
+            MissingReason::NotStored
+        } else if has_more_parts
+            || !self.window.has_quorum(&self.search, sequence)
+            || !self.search.answers().has_tail_witnesses(sequence)
+        {
             MissingReason::Unreachable
         } else {
             MissingReason::Partial
@@ -396,17 +520,28 @@ impl RangeFetcher {
     }
 
     fn explain_gap(&self) -> MissingRange {
-        let (evidence, remaining) = (self.collect_evidence(), self.window.get_remaining());
-        let next_sequence = evidence
-            .next
-            .map_or(u64::MAX, |next| next.position.sequence);
-        let end_sequence = next_sequence.min(self.search.answers().find_first_unanswered());
-        evidence.explain_range(*remaining.start(), (end_sequence - 1).min(*remaining.end()))
+        let last_sequence = self.window.find_gap_end(&self.search);
+        let mut range = self
+            .collect_evidence()
+            .explain_range(self.window.cursor(), last_sequence);
+        if range.reason == MissingReason::Unreachable && self.is_unsaved_tail(range.last_sequence) {
+            range.reason = MissingReason::NotStored;
+        }
+        range
+    }
+
+    /// A publisher that was killed or revoked may never upload what it signed last. Nobody asked for
+    /// `sequence` by name, so it must not make the rest of the show unavailable.
+    fn is_unsaved_tail(&self, sequence: u64) -> bool {
+        self.search.config().has_show_bound() && self.collect_evidence().is_unsaved_tail(sequence)
     }
 
     fn collect_evidence(&self) -> Evidence<'_> {
-        self.window
-            .collect_evidence(&self.search, self.started_at.unix_ms / 1000)
+        let start_sequence = self
+            .search
+            .answers()
+            .estimate_first_unsaved(self.started_at);
+        self.window.collect_evidence(&self.search, start_sequence)
     }
 
     fn is_decided(&self, now: Instant) -> bool {
@@ -428,6 +563,9 @@ impl RangeFetcher {
     /// Malicious relays may answer first, with a thief's segment and no revocation or proof.
     fn has_current_records(&self, now: Instant) -> bool {
         let search = &self.search;
+        if self.refreshed_sequence == Some(self.window.cursor()) {
+            return search.is_settled();
+        }
         let is_late = now >= search.start().0 + SEARCH_DELAY;
         let has_quorum = || search.answers().count_synchronized() >= SAVED_DOMAIN_COUNT;
         self.window.has_previous()
@@ -502,7 +640,8 @@ impl RangeFetcher {
     fn needs_wide_search(&self, now: Instant) -> bool {
         let (cursor, (started_at, first_sequence)) = (self.window.cursor(), self.search.start());
         let is_arriving = |id| self.downloads.is_arriving(now, id);
-        self.may_have_remote_branch()
+        self.locator.is_some()
+            || self.may_have_remote_branch()
             || !self.is_cursor_playable()
                 && !self.is_playable_pending(cursor, is_arriving)
                 && (now < self.upload_deadline
@@ -528,7 +667,7 @@ impl RangeFetcher {
     /// because its homes have just started.
     fn is_awaiting_publisher(&self, now: Instant) -> bool {
         let cursor = self.window.cursor();
-        let age_seconds = (self.started_at.unix_ms / 1000).checked_sub(cursor);
+        let get_age_seconds = || self.estimate_start_sequence().checked_sub(cursor);
         let is_catching_up = || {
             self.search.config().mode != FetchMode::Playback
                 && self.search.answers().has_unsynchronized_home()
@@ -536,9 +675,11 @@ impl RangeFetcher {
         let is_too_early = || {
             now < self.started_at.instant + Duration::from_secs(LIVE_SEQUENCE_COUNT)
                 && self.window.needs_successor(&self.search)
-                && (age_seconds.is_some_and(|age| age <= LIVE_SEQUENCE_COUNT) || is_catching_up())
+                && (get_age_seconds().is_some_and(|age| age <= LIVE_SEQUENCE_COUNT)
+                    || is_catching_up())
         };
         !self.is_finished()
+            && self.locator.is_none()
             && !self.window.has_sealed_branch(&self.search, cursor)
             && (now < self.upload_deadline || is_too_early())
             && !self.is_outside_broadcast()
@@ -549,6 +690,7 @@ impl RangeFetcher {
     fn needs_new_search(&self, now: Instant) -> bool {
         let (cursor, (started_at, first_sequence)) = (self.window.cursor(), self.search.start());
         first_sequence != cursor
+ && self.locator.is_none()
             && !self.is_cursor_playable()
             // A long run of revoked segments must not cost a search each.
             && (!self.window.has_sealed_branch(&self.search, cursor) || now >= started_at + SEARCH_DELAY)

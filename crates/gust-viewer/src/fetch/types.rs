@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use gust_log::{ChannelId, NetworkId, PublicKey, RelayId, Statement, VerifiedPart};
+use gust_log::{ChannelId, ControlRecord, NetworkId, PublicKey, RelayId, Statement, VerifiedPart};
 use gust_wire::{Contact, KnownPeers, SegmentId, Transport};
 
 use crate::ViewerConfig;
@@ -20,6 +20,14 @@ pub struct FetchConfig {
     pub channel: ChannelId,
     /// The sequences to fetch.
     pub sequences: RangeInclusive<u64>,
+    /// The first and last bound. If present, they replace `sequences`.
+    pub bounds: Option<[Bound; 2]>,
+    /// The channel's floor and proof, as far as they are already known.
+    pub records: Vec<ControlRecord>,
+    /// Sets [`FetchedSegment::is_unconfirmed`], lets a revoked rival dispute an unvouched segment, and asks
+    /// for the control records again before the last item. A fetch whose result is kept needs this. It
+    /// costs a round trip, and a wide search for the video of an exported key.
+    pub requires_confirmation: bool,
     /// Keys that certify relays.
     pub authorities: Arc<[PublicKey]>,
     /// The network, on which the channel's keys must be valid.
@@ -43,6 +51,17 @@ pub struct FetchConfig {
     pub mode: FetchMode,
 }
 
+/// One end of a range.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bound {
+    /// A sequence.
+    Sequence(u64),
+    /// An age by the relays' clocks.
+    SecondsAgo(u64),
+    /// The start or end of the newest show with a valid segment. Only an end marker separates two shows.
+    LastBroadcast,
+}
+
 /// How far a fetch searches before it releases a sequence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FetchMode {
@@ -62,6 +81,9 @@ impl FetchConfig {
         Self {
             channel,
             sequences,
+            bounds: None,
+            records: Vec::new(),
+            requires_confirmation: false,
             authorities: viewer.authorities.clone(),
             network_id: viewer.network_id,
             known_peers: viewer.known_peers.clone(),
@@ -73,6 +95,17 @@ impl FetchConfig {
             mode: FetchMode::Recording,
             allows_proxy: true,
         }
+    }
+
+    /// Returns whether a bound is [`Bound::LastBroadcast`].
+    pub fn has_show_bound(&self) -> bool {
+        self.bounds
+            .is_some_and(|bounds| bounds.contains(&Bound::LastBroadcast))
+    }
+
+    /// Returns whether only the disk of one relay counts.
+    pub(super) fn is_single_disk(&self) -> bool {
+        self.is_pinned && !self.allows_proxy
     }
 }
 
@@ -111,6 +144,8 @@ pub struct FetchedSegment {
     /// A relay listed a further segment of the sequence that was not retrieved, because the relay failed or
     /// the sequence has too many branches. The claim may be false.
     pub has_unsupplied_claim: bool,
+    /// The identity key has not vouched for it, and unreachable relays may have saved another branch.
+    pub is_unconfirmed: bool,
 }
 
 /// An inclusive range of sequences that is absent for one reason.
@@ -139,6 +174,9 @@ pub enum MissingReason {
     Partial,
     /// Only a revoked key indicates that they were published.
     Revoked,
+    /// They were signed at the end of an interrupted broadcast, and enough relays deny holding them. Only
+    /// a range with [`Bound::LastBroadcast`] has this reason; in any other they are unreachable.
+    NotStored,
 }
 
 impl fmt::Display for MissingRange {
@@ -152,6 +190,9 @@ impl fmt::Display for MissingRange {
             MissingReason::Unreachable => "are unreachable: no relay that holds them answered",
             MissingReason::Partial => {
                 "are partial: their publisher stopped before it signed their end"
+            }
+            MissingReason::NotStored => {
+                "are not stored: their publisher signed them, but no relay holds them"
             }
             MissingReason::Revoked => {
                 "were signed by a revoked key, and the streamer has not vouched for them"

@@ -261,6 +261,27 @@ impl Window {
             .choose_branch(branches, search.config().mode == FetchMode::Evidence)
     }
 
+    /// Returns the last sequence of the gap at the cursor, as far as the relays have answered.
+    pub fn find_gap_end(&self, search: &Search) -> u64 {
+        let next_sequence = self.find_next_sequence(search, self.cursor + 1);
+        let end_sequence = next_sequence
+            .unwrap_or(u64::MAX)
+            .min(search.answers().find_first_unanswered());
+        (end_sequence.saturating_sub(1).min(self.last_sequence)).max(self.cursor)
+    }
+
+    /// Returns whether every segment that was saved from the cursor to `last_sequence` is in the window,
+    /// or is claimed by a relay that still answers.
+    pub fn has_quorum(&self, search: &Search, last_sequence: u64) -> bool {
+        search
+            .answers()
+            .has_quorum(self.cursor..=last_sequence, |id| {
+                self.slots
+                    .get(&id.sequence)
+                    .is_none_or(|slot| slot.branches.needs_segment(id))
+            })
+    }
+
     /// Returns what is known around the cursor. `start_sequence` is the time at which the fetch began.
     pub fn collect_evidence<'a>(&'a self, search: &'a Search, start_sequence: u64) -> Evidence<'a> {
         // A sequence was never published only if no valid branch indicates that it was.
@@ -288,6 +309,7 @@ impl Window {
                 false => run,
             })
         });
+        let is_playback = search.config().mode == FetchMode::Playback;
         Evidence {
             previous: self.previous.as_ref(),
             next: next.map(FetchedSegment::first_header),
@@ -295,7 +317,9 @@ impl Window {
             vouched,
             retained_from_sequence: search.answers().estimate_retained_from(),
             has_home_quorum: search.answers().has_home_quorum(),
-            may_be_partitioned: search.answers().may_be_partitioned(),
+            has_quorum: self.has_quorum(search, self.find_gap_end(search)),
+            has_tail_witnesses: is_playback || search.answers().has_tail_witnesses(self.cursor),
+            trusts_links: is_playback,
             start_sequence,
         }
     }

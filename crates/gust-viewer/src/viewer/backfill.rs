@@ -286,8 +286,9 @@ impl Backfill {
                     .retry_from(now, &mut pool.outbox, position.sequence);
                 continue;
             }
-            let has_successor =
-                is_successor_start.is_some() || matches!(item, FetchItem::Segment(_));
+            let missing_sequence = timeline.get_first_missing().map(|missing| missing.sequence);
+            let has_successor = is_successor_start.is_some()
+                || matches!(&item, FetchItem::Segment(segment) if Some(segment.id.sequence) > missing_sequence);
             if let Some(hole) = find_hole(&item, timeline) {
                 let is_tail = !has_successor && timeline.find_awaited(now).is_none();
                 let is_final = if is_explained(

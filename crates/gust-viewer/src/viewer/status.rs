@@ -12,6 +12,9 @@ use crate::{AvailableRange, StallReason, StartAt, ViewerConfig, ViewerEvent, Vie
 
 /// Time for the relays to show the channel's state, or to stop being busy.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(8);
+/// Headers arrive before the publisher's answer to a challenge, and before the next part with media. A
+/// channel with flowing headers is offline only if it stays without those for this long.
+const FLOW_TIMEOUT: Duration = Duration::from_secs(3);
 /// A channel is live if its head is provably at most this old.
 const MAX_HEAD_AGE: Duration = Duration::from_secs(5);
 
@@ -20,6 +23,8 @@ const MAX_HEAD_AGE: Duration = Duration::from_secs(5);
 #[derive(Debug)]
 pub struct StatusQuery {
     viewer: Viewer,
+    /// When headers first flowed that did not show the channel to be live.
+    flowing_since: Option<Instant>,
     result: Option<Result<ChannelStatus, ViewerWarning>>,
 }
 
@@ -87,6 +92,7 @@ impl StatusQuery {
         viewer.start_session(now, channel, StartAt::Live, true);
         Self {
             viewer,
+            flowing_since: None,
             result: None,
         }
     }
@@ -104,6 +110,10 @@ impl StatusQuery {
                 ViewerEvent::Warning(warning) => Some(Err(warning)),
                 _ => None,
             });
+        if let Some(StallReason::Delayed | StallReason::EncoderStopped) = self.viewer.stall_reason()
+        {
+            self.flowing_since.get_or_insert(now.instant);
+        }
         if let Some(result) = warning.or_else(|| self.compute_status(now)) {
             self.result = Some(result);
             self.viewer.leave();
@@ -138,6 +148,12 @@ impl StatusQuery {
             reason if session.control().is_compromised() => (ChannelState::Compromised, reason),
             _ if is_live && needs_manifest && !is_overdue => return None,
             _ if session.has_records() && is_live => (ChannelState::Live, None),
+            _ if self
+                .flowing_since
+                .is_some_and(|since| now.instant < since + FLOW_TIMEOUT) =>
+            {
+                return None;
+            }
             None | Some(StallReason::RelaysBusy) if !is_overdue => return None,
             Some(StallReason::RelaysBusy)
                 if session.has_records() || diagnosis.has_busy_relay(now.instant) =>

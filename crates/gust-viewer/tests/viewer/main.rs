@@ -21,5 +21,6 @@ mod relay;
 mod renditions;
 mod stall_reasons;
 mod starvation;
+mod status;
 mod thinning;
 mod witness;

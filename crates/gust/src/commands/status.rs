@@ -3,10 +3,12 @@
 use std::io::Write;
 use std::path::PathBuf;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use clap::Args;
-use gust_net::client::query_status;
-use gust_viewer::StallReason;
+use gust_log::{ChannelId, MAX_SEQUENCE};
+use gust_net::client::{exchange_statements, query_status};
+use gust_viewer::fetch::{FetchConfig, StatementExchange};
+use gust_viewer::{ChannelState, ChannelStatus, StallReason, ViewerConfig};
 use serde_json::json;
 
 use crate::options::ViewerOptions;
@@ -30,7 +32,7 @@ pub async fn run_status(args: StatusArgs) -> anyhow::Result<()> {
             .with_context(|| format!("cannot write {}", path.display()))?;
     }
     let (link, config) = args.viewer.resolve_config().await?;
-    let status = query_status(config, link.channel).await?;
+    let status = query_confirmed_status(config, link.channel).await?;
     let head_sequence = status.head.as_ref().map(|head| head.position.sequence);
     let first_sequence = status.available_range.map(|range| range.first_sequence);
     let conflict_sequence = status
@@ -93,4 +95,22 @@ pub async fn run_status(args: StatusArgs) -> anyhow::Result<()> {
             .with_context(|| format!("cannot write the proof to {}", path.display()))?;
     }
     Ok(())
+}
+
+/// Fails if `channel` seems offline while its broadcast may run on relays that do not answer.
+async fn query_confirmed_status(
+    config: ViewerConfig,
+    channel: ChannelId,
+) -> anyhow::Result<ChannelStatus> {
+    let fetch_config = FetchConfig::new(&config, channel, MAX_SEQUENCE..=MAX_SEQUENCE);
+    let status = query_status(config, channel).await?;
+    if status.state == ChannelState::Offline && status.reason != Some(StallReason::Retired) {
+        let driver =
+            exchange_statements(fetch_config, Vec::new(), StatementExchange::has_quorum).await?;
+        ensure!(
+            driver.node().has_quorum(),
+            "cannot tell whether the channel is live: no relay that answered has live video, but too many of its relays are unreachable"
+        );
+    }
+    Ok(status)
 }

@@ -149,6 +149,17 @@ pub async fn run_verify(args: VerifyArgs) -> anyhow::Result<()> {
     if let Some(note) = clip_note {
         eprintln!("{note}");
     }
+    print_omissions(&contents);
+    if status.is_none() {
+        eprintln!(
+            "note: revocations issued after the recording was made were not checked; pass --network FILE"
+        );
+    }
+    Ok(())
+}
+
+/// Names the signed media that `contents` lacks.
+pub fn print_omissions(contents: &RecordingContents) {
     for sequences in &contents.omissions {
         let (first, last) = (sequences.start(), sequences.end());
         eprintln!("note: the recording omits signed segments within sequences {first} to {last}");
@@ -159,12 +170,6 @@ pub async fn run_verify(args: VerifyArgs) -> anyhow::Result<()> {
             id.sequence
         );
     }
-    if status.is_none() {
-        eprintln!(
-            "note: revocations issued after the recording was made were not checked; pass --network FILE"
-        );
-    }
-    Ok(())
 }
 
 /// Adds the vouches that relays hold for the segments that are not trusted so far.

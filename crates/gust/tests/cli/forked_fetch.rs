@@ -8,10 +8,10 @@ use gust_log::{ControlRecord, Part, Revocation, SessionKey, Signed, Statement};
 use gust_net::Driver;
 use gust_net::client::submit_record;
 use gust_net::files::TomlFile;
-use gust_viewer::fetch::RecordingReader;
+use gust_viewer::fetch::{RecordingReader, RecordingWriter};
 use gust_wire::{ArchiveMessage, Command, Input, Instant, Message, Network, Node, Now, Outbox};
 
-use crate::harness::{Cluster, TIMEOUT, assert_failure, assert_success, run_fetch};
+use crate::harness::{Cluster, TIMEOUT, assert_failure, assert_success, run_fetch, run_verify};
 
 #[derive(Default)]
 struct Uploader {
@@ -229,4 +229,61 @@ async fn submit_revocation(cluster: &Cluster, record: ControlRecord) {
     submit_record(&network, record, Default::default(), drop)
         .await
         .unwrap();
+}
+
+#[test]
+fn unvouched_segments_inside_a_broadcast_are_omitted_and_named() {
+    let cluster = Cluster::start(3, 3);
+    let sequence = UNIX_EPOCH.elapsed().unwrap().as_secs() - 100;
+    let parts = create_stream(&create_key(1, sequence), sequence..=sequence + 2, 0);
+    store_parts(&cluster, 3, &parts);
+    let links = [4, 14].map(|index| parts[index].header.link());
+    let vouches = Statement::sign_vouches(&create_key(2, sequence + 200), &links);
+    send_messages(
+        &cluster,
+        3,
+        vouches.into_iter().map(ArchiveMessage::Statement),
+        2,
+    );
+    let (channel, floor) = (parts[0].header.channel, 2);
+    let revocation = Signed::sign(Revocation { channel, floor }, &derive_key("channel", 0));
+    submit_revocation(&cluster, ControlRecord::Revocation(revocation));
+    let output = run_fetch(
+        &cluster,
+        &channel.to_string(),
+        &(sequence..=sequence + 2),
+        &[],
+    );
+    assert_failure(output, 0, "revoked key");
+    assert_failure(
+        run_verify(&cluster, &channel.to_string(), &[]),
+        0,
+        "omits signed segments",
+    );
+
+    let mut unrevoked = RecordingWriter::new(Vec::new()).unwrap();
+    for part in [&parts[..5], &parts[10..]].concat() {
+        unrevoked.write_omission().unwrap();
+        unrevoked.write_part(&part).unwrap();
+    }
+    fs::write(
+        cluster.path("recording"),
+        unrevoked.finish(Vec::new()).unwrap(),
+    )
+    .unwrap();
+    assert_failure(
+        run_verify(&cluster, &channel.to_string(), &[]),
+        3,
+        "parts are missing",
+    );
+}
+
+#[test]
+fn status_fails_while_three_domains_are_silent() {
+    let cluster = Cluster::start(5, 5);
+    let run_status = || cluster.run(&["status", &cluster.channel, "--network", "network.toml"]);
+    (0..2).for_each(|index| cluster.kill_relay(index));
+    assert!(assert_success(run_status()).contains("offline"));
+    cluster.kill_relay(2);
+    assert_failure(run_status(), 1, "cannot tell");
 }

@@ -219,17 +219,19 @@ fn segment_is_returned_short_only_if_it_is_sealed() {
 }
 
 #[test]
-fn three_silent_domains_may_hide_the_rest_of_a_broadcast_unless_it_has_ended() {
+fn three_silent_domains_may_hide_the_rest_of_a_broadcast_or_a_later_one() {
     for (is_end, silent_count, expected) in [
         (false, 0, BeyondHead),
         (false, 2, BeyondHead),
         (false, 3, Unreachable),
-        (true, 3, BeyondHead),
+        (true, 2, BeyondHead),
+        (true, 3, Unreachable),
     ] {
         let mut network = VirtualNetwork::start(5);
+        network.run_for_seconds(40);
         let (order, mut parts) = (
             network.get_order(),
-            sign_stream(1, START - 20..=START - 20, 0),
+            sign_stream(1, START + 20..=START + 20, 0),
         );
         let key = create_session_key(
             &derive_key("channel", 0),
@@ -243,10 +245,10 @@ fn three_silent_domains_may_hide_the_rest_of_a_broadcast_unless_it_has_ended() {
         order[..silent_count]
             .iter()
             .for_each(|&index| network.cut_power(index));
-        network.start_fetch(network.configure_fetch(order[4], START - 20..=START - 10));
+        network.start_fetch(network.configure_fetch(order[4], START + 20..=START + 30));
         assert_eq!(
             retain_missing(network.finish_fetch()),
-            [create_missing(START - 19..=START - 10, expected)]
+            [create_missing(START + 21..=START + 30, expected)]
         );
     }
 }

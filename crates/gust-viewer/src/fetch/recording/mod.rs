@@ -29,7 +29,7 @@ enum Entry {
         digest: Hash,
     },
     Statement(Statement),
-    /// The next part belongs to another broadcast, and the segments that it links to are omitted.
+    /// The segments that the next part links to are omitted. Inside a broadcast, the previous key must be revoked.
     Omission,
 }
 
@@ -92,7 +92,8 @@ impl<W: Write> RecordingWriter<W> {
             .try_for_each(|statement| self.write_entry(&Entry::Statement(statement.clone())))
     }
 
-    /// Declares that signed segments are omitted before the next part, which must be of another broadcast.
+    /// Declares that signed segments are omitted before the next part, which must be of another broadcast
+    /// unless the key of the previous part is revoked.
     pub fn write_omission(&mut self) -> io::Result<()> {
         self.write_entry(&Entry::Omission)
     }
@@ -144,6 +145,8 @@ pub struct RecordingReader<R> {
     verifier: ChannelVerifier,
     contents: RecordingContents,
     previous: Option<SignedHeader>,
+    /// The highest serial before an omission inside a broadcast, which must be revoked, and the part after it.
+    inner_omission: Option<(u64, Position)>,
     digest: Hash,
     buffer: Vec<u8>,
     canonical_buffer: Vec<u8>,
@@ -168,6 +171,7 @@ impl<R: Read> RecordingReader<R> {
             verifier: ChannelVerifier::new(channel),
             contents: RecordingContents::new(channel),
             previous: None,
+            inner_omission: None,
             digest: Hash::default(),
             buffer: Vec::new(),
             canonical_buffer: Vec::new(),
@@ -191,13 +195,16 @@ impl<R: Read> RecordingReader<R> {
                     let (header, previous) = (&part.header, self.previous.take());
                     if skips_parts(previous.as_ref(), header) {
                         let (previous, link) = previous
-                            .filter(|previous| {
-                                allows_omission && previous.broadcast != header.broadcast
-                            })
+                            .filter(|_| allows_omission)
                             .zip(header.previous.filter(|_| header.position.part == 0))
                             .ok_or(RecordingError::MissingParts(header.position))?;
                         let omitted = previous.position.sequence + 1..=link.position.sequence;
                         self.contents.omissions.push(omitted);
+                        if previous.broadcast == header.broadcast {
+                            self.inner_omission = self
+                                .inner_omission
+                                .max(Some((previous.serial(), header.position)));
+                        }
                     }
                     self.previous = Some(header.clone());
                     self.contents.add_part(&part);
@@ -225,7 +232,14 @@ impl<R: Read> RecordingReader<R> {
                 Entry::End { .. } if self.input.read(&mut [0])? > 0 => {
                     return Err(to_error(Rejection::Malformed("data follows the end entry")));
                 }
-                Entry::End { .. } => return Ok(None),
+                Entry::End { .. } => {
+                    return match self.inner_omission {
+                        Some((serial, position)) if !self.contents.control.is_revoked(serial) => {
+                            Err(RecordingError::MissingParts(position))
+                        }
+                        _ => Ok(None),
+                    };
+                }
             }
         }
     }

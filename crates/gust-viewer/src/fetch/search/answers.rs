@@ -1,7 +1,9 @@
 //! What the relays of a search have answered so far, taken together.
 
+use std::ops::RangeInclusive;
+
 use gust_log::{Advertisement, HOME_COUNT, SAVED_DOMAIN_COUNT, count_domains};
-use gust_wire::{Instant, StorageOrder};
+use gust_wire::{Instant, Listing, Now, SegmentId, StorageOrder};
 
 use super::holder::{Holder, Origin, RESPONSE_TIMEOUT};
 
@@ -12,11 +14,20 @@ pub(super) const WIDE_SEARCH_DEPTH: usize = 20;
 pub struct Answers<'a> {
     holders: &'a [Holder],
     order: &'a StorageOrder,
+    is_single_disk: bool,
 }
 
 impl<'a> Answers<'a> {
-    pub(super) fn new(holders: &'a [Holder], order: &'a StorageOrder) -> Self {
-        Self { holders, order }
+    pub(super) fn new(
+        holders: &'a [Holder],
+        order: &'a StorageOrder,
+        is_single_disk: bool,
+    ) -> Self {
+        Self {
+            holders,
+            order,
+            is_single_disk,
+        }
     }
 
     pub fn is_searching(self) -> bool {
@@ -36,6 +47,7 @@ impl<'a> Answers<'a> {
     pub fn find_first_unlisted(self) -> u64 {
         let usable = self.holders.iter().filter(|holder| holder.is_usable());
         usable
+            .filter(|holder| !holder.is_too_slow())
             .map(Holder::first_unlisted_sequence)
             .min()
             .unwrap_or(u64::MAX)
@@ -48,11 +60,28 @@ impl<'a> Answers<'a> {
         claims.map(|id| id.sequence).min()
     }
 
-    /// Returns what the relays claim as their highest sequence below their latest listing.
-    pub fn iter_previous_claimed(self) -> impl Iterator<Item = u64> {
-        self.holders
-            .iter()
-            .filter_map(|holder| holder.listing.as_ref()?.previous_sequence)
+    /// Returns whether a synchronized relay has answered the latest request for the channel's records.
+    pub fn has_records(self) -> bool {
+        self.holders.iter().any(|holder| holder.has_records)
+    }
+
+    /// Returns the lower and upper median of the local clock and those of the relays at `time`, in seconds.
+    pub fn estimate_sequence(self, time: Now) -> (u64, u64) {
+        let clocks = self.holders.iter().filter_map(|holder| holder.clock);
+        let mut times_ms: Vec<_> = clocks
+            .map(|(instant, unix_ms)| {
+                unix_ms.saturating_sub((instant - time.instant).as_millis() as u64)
+            })
+            .chain([time.unix_ms])
+            .collect();
+        times_ms.sort_unstable();
+        let count = times_ms.len();
+        (times_ms[(count - 1) / 2] / 1000, times_ms[count / 2] / 1000)
+    }
+
+    /// Returns the lowest sequence that cannot have been saved at `time`, by the local clock or the relays'.
+    pub fn estimate_first_unsaved(self, time: Now) -> u64 {
+        self.estimate_sequence(time).1.max(time.unix_ms / 1000)
     }
 
     pub fn is_awaiting_bootstrap(self) -> bool {
@@ -68,7 +97,7 @@ impl<'a> Answers<'a> {
         let mut unanswered = introducers.filter(|holder| !holder.has_named_order);
         let busy = unanswered.clone().filter(|holder| holder.busy.is_some());
         busy.count() < answered.count()
-            && !unanswered.any(|holder| holder.is_awaiting_relays && !holder.is_polled)
+            && !unanswered.any(|holder| holder.is_awaiting_relays && holder.is_awaited())
     }
 
     /// Returns how many homes have answered or failed.
@@ -127,28 +156,68 @@ impl<'a> Answers<'a> {
             .any(|home| home.listing.is_some() && !home.is_synchronized())
     }
 
-    /// Returns whether the unreachable relays among the first ranks could together have saved a segment.
-    pub fn may_be_partitioned(self) -> bool {
-        let ranked = self.order.iter().take(WIDE_SEARCH_DEPTH);
-        let unreachable =
-            ranked.filter(|relay| self.find_holder(relay).is_none_or(Holder::is_unreachable));
-        self.order.is_empty()
-            || count_domains(unreachable.map(|relay| relay.domain())) >= SAVED_DOMAIN_COUNT
+    /// The rule for every conclusion from absence. Returns whether a saved segment of `sequences` that
+    /// `is_needed` would be claimed by a usable relay.
+    pub fn has_quorum(
+        self,
+        sequences: RangeInclusive<u64>,
+        is_needed: impl Fn(SegmentId) -> bool,
+    ) -> bool {
+        self.is_order_confirmed() && self.has_enough_listings(sequences, is_needed)
+    }
+
+    /// Returns whether the first ranks that are silent, busy or rebuilding span too few domains to have
+    /// saved such a segment. If every one has answered, no wait can reveal more.
+    pub(super) fn has_enough_listings(
+        self,
+        sequences: RangeInclusive<u64>,
+        is_needed: impl Fn(SegmentId) -> bool,
+    ) -> bool {
+        let find_answer = |holder: &'a Holder| holder.find_full_answer(&sequences, &is_needed);
+        // A substitute that has kept running is rebuilding only because it takes over from a silent home.
+        let shows_absence = |rank: usize, listing: &Listing| {
+            listing.shows_absence_of(*sequences.start())
+                || rank >= HOME_COUNT && listing.started_at_sequence <= Some(*sequences.start())
+        };
+        let (mut domains, mut has_silent_relay) = (Vec::new(), false);
+        for (rank, relay) in self.order.iter().take(WIDE_SEARCH_DEPTH).enumerate() {
+            let holder = self.find_holder(relay);
+            match holder.and_then(find_answer) {
+                Some(listing) if shows_absence(rank, listing) => continue,
+                None if holder.is_some_and(Holder::is_banned) => continue,
+                answer => has_silent_relay |= answer.is_none(),
+            }
+            domains.push(relay.domain());
+        }
+        let mut listings = self.holders.iter().filter_map(find_answer);
+        listings.any(|listing| listing.is_synchronized)
+            && (self.is_single_disk
+                || !has_silent_relay
+                || count_domains(domains.into_iter()) < SAVED_DOMAIN_COUNT)
+    }
+
+    /// Returns false if two homes are silent, and at most one other was running at `sequence`. Those three
+    /// may have saved it, so its absence would rest on the word of one relay.
+    pub fn has_tail_witnesses(self, sequence: u64) -> bool {
+        let listings = self.iter_homes().map(|home| home?.listing.as_ref());
+        let (mut silent_count, mut restarted_count) = (0, 0);
+        for listing in listings {
+            match listing {
+                None => silent_count += 1,
+                Some(listing) => {
+                    restarted_count += usize::from(listing.started_at_sequence > Some(sequence))
+                }
+            }
+        }
+        silent_count + 1 < SAVED_DOMAIN_COUNT || silent_count + restarted_count + 1 < HOME_COUNT
     }
 
     /// Returns whether `sequence` cannot be saved unless a usable relay holds it. A relay that listed it
     /// and then failed has not denied it.
     pub fn is_conclusive(self, now: Instant, sequence: u64) -> bool {
-        let is_claimant =
-            |holder: &Holder| !holder.is_banned() && holder.get_claims(sequence).next().is_some();
-        let possible_holders = self.order.iter().take(WIDE_SEARCH_DEPTH).filter(|relay| {
-            self.find_holder(relay).is_none_or(|holder| {
-                holder.is_unreachable() || !holder.is_usable() && is_claimant(holder)
-            })
-        });
         self.has_home_quorum()
             && !self.is_overloaded(now)
-            && count_domains(possible_holders.map(|relay| relay.domain())) < SAVED_DOMAIN_COUNT
+            && self.has_quorum(sequence..=sequence, |_| true)
     }
 
     /// Returns the median of the relays' retention boundaries, which a minority cannot move.

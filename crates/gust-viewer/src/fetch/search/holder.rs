@@ -6,13 +6,15 @@ use std::time::Duration;
 
 use gust_log::{Advertisement, ChannelId, MAX_SEQUENCE, RelayId};
 use gust_wire::{
-    ArchiveMessage, ConnectionId, Contact, Instant, Listing, MAX_LISTING_LENGTH,
+    ArchiveMessage, ConnectionId, Contact, ControlMessage, Instant, Listing, MAX_LISTING_LENGTH,
     MAX_LISTING_POINTERS, Message, Outbox, RelayQuery, SEARCH_STEP_DURATION, SegmentId,
     SessionMessage,
 };
 
 /// A relay that owes an answer and sends nothing for this long has failed.
 pub const RESPONSE_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long in all one relay can keep a search waiting that has enough other answers.
+const MAX_TOTAL_DELAY: Duration = Duration::from_secs(8);
 /// Sequences in one request for a listing. Their statements fit in the answer.
 const PAGE_LENGTH: u64 = MAX_LISTING_LENGTH as u64 / 4;
 /// Claims of one relay for one sequence that count. An honest relay stores at most 12 per key.
@@ -44,9 +46,14 @@ pub struct Holder {
     pub(super) busy: Option<(Instant, Duration)>,
     /// Its latest listing without the segments and statements, while it is usable.
     pub(super) listing: Option<Listing>,
-    /// What the relay has done since it was last dialled anew, even if it then failed.
-    has_connected: bool,
-    has_listed: bool,
+    /// It was synchronized when it answered the latest request for the channel's records.
+    pub(super) has_records: bool,
+    /// When its `Welcome` arrived, and its wall clock in Unix milliseconds.
+    pub(super) clock: Option<(Instant, u64)>,
+    /// How long it has kept the search waiting after enough others had answered.
+    pub(super) total_delay: Duration,
+    /// Its last listing before it failed, until it is dialled anew.
+    final_listing: Option<Listing>,
     connected_at: Instant,
     round_trip: Duration,
     /// Counts the closed connections, each of which voids the pending requests.
@@ -102,6 +109,11 @@ impl Holder {
         self.busy.map(|(instant, _)| instant)
     }
 
+    /// Returns what the relay claims as its highest sequence below its latest listing.
+    pub fn previous_sequence(&self) -> Option<u64> {
+        self.listing.as_ref()?.previous_sequence
+    }
+
     pub fn is_usable(&self) -> bool {
         !matches!(self.state, HolderState::Failed | HolderState::Banned)
     }
@@ -143,8 +155,10 @@ impl Holder {
             progressed_at: Instant::default(),
             busy: None,
             listing: None,
-            has_connected: false,
-            has_listed: false,
+            has_records: false,
+            clock: None,
+            total_delay: Duration::ZERO,
+            final_listing: None,
             connected_at: Instant::default(),
             round_trip: RESPONSE_TIMEOUT / 10,
             epoch: 0,
@@ -169,6 +183,11 @@ impl Holder {
             .connection
             .get_or_insert_with(|| outbox.connect(self.contact.clone()));
         outbox.send_control(connection, message);
+    }
+
+    pub(super) fn request_records(&mut self, outbox: &mut Outbox, channel: ChannelId) {
+        self.has_records = false;
+        self.send_message(outbox, ControlMessage::GetChannel(channel));
     }
 
     pub(super) fn request_order(
@@ -198,7 +217,7 @@ impl Holder {
     ) {
         if !self.is_usable() {
             self.claims.clear();
-            (self.has_listed, self.has_connected) = (false, false);
+            self.final_listing = None;
             self.relay.take_if(|_| self.proxy.is_none());
         }
         let first_sequence = *sequences.start();
@@ -251,7 +270,7 @@ impl Holder {
 
     pub(super) fn handle_connected(&mut self, now: Instant, peer: Option<RelayId>) {
         self.contact.id = peer.or(self.contact.id);
-        (self.connected_at, self.has_connected) = (now, true);
+        self.connected_at = now;
     }
 
     /// Takes the claims of `listing`, and returns whether it was requested.
@@ -273,7 +292,11 @@ impl Holder {
             (first_sequence..=last_sequence).contains(statement.sequences().end())
         });
         // A short page is final, or a malicious relay could prolong the search for ever.
-        let last_listed = if listing.is_truncated && page.len() >= MAX_LISTING_LENGTH / 2 {
+        let sequences = page.chunk_by(|id, next| id.sequence == next.sequence);
+        let claim_count: usize = sequences
+            .map(|ids| ids.len().min(MAX_CLAIMS_PER_SEQUENCE))
+            .sum();
+        let last_listed = if listing.is_truncated && claim_count >= MAX_LISTING_LENGTH / 2 {
             last_claimed.map_or(last_sequence, |sequence| sequence.min(last_sequence))
         } else if last_sequence - first_sequence == PAGE_LENGTH - 1 && !has_statements {
             let next_claimed = last_claimed.filter(|&sequence| sequence > last_sequence);
@@ -290,7 +313,7 @@ impl Holder {
                 self.coded_sequences.insert(sequence);
             }
         }
-        (self.state, self.has_listed) = (HolderState::Listed, true);
+        self.state = HolderState::Listed;
         self.round_trip = self
             .round_trip
             .min(now - self.queried_at.max(self.connected_at));
@@ -339,20 +362,39 @@ impl Holder {
         self.proxy.is_none() && self.busy.is_none() && (is_late || !self.is_usable())
     }
 
-    /// Returns whether the relay may be beyond a partition. One that completed a handshake and then
-    /// failed is reachable, and proves no more than if it had listed nothing.
-    pub(super) fn is_unreachable(&self) -> bool {
-        let is_excused = self.has_connected && !(self.is_polled && self.is_searching());
-        !self.has_listed && !is_excused && !self.is_banned()
+    /// Returns the relay's listing, if that covers `sequences` and it has not failed with a claim among
+    /// them that `is_needed`.
+    pub(super) fn find_full_answer(
+        &self,
+        sequences: &RangeInclusive<u64>,
+        is_needed: impl Fn(SegmentId) -> bool,
+    ) -> Option<&Listing> {
+        let mut claims = self
+            .get_claims_from(*sequences.start())
+            .take_while(|id| id.sequence <= *sequences.end());
+        let listing = self.listing.as_ref().or(self.final_listing.as_ref());
+        listing.filter(|_| {
+            self.first_unlisted_sequence > *sequences.end()
+                && (self.is_usable() || !claims.any(is_needed))
+        })
     }
 
-    pub(super) fn is_searching(&self) -> bool {
+    pub fn is_too_slow(&self) -> bool {
+        self.total_delay >= MAX_TOTAL_DELAY
+    }
+
+    /// Returns whether the search waits for the relay's pending answers.
+    pub(super) fn is_awaited(&self) -> bool {
+        !self.is_polled && !self.is_too_slow()
+    }
+
+    pub fn is_searching(&self) -> bool {
         self.is_awaiting_relays || matches!(self.state, HolderState::AwaitingListing { .. })
     }
 
     /// Returns the lowest sequence for which the search awaits the relay's answer.
     pub(super) fn find_first_unanswered(&self) -> Option<u64> {
-        (self.is_searching() && !self.is_polled).then(|| self.first_unlisted_sequence())
+        (self.is_searching() && self.is_awaited()).then(|| self.first_unlisted_sequence())
     }
 
     /// Until the relay has named the storage order, further relays may have to list everything.
@@ -360,7 +402,7 @@ impl Holder {
         self.first_unlisted_sequence * u64::from(!self.is_awaiting_relays)
     }
 
-    pub(super) fn get_claims_from(&self, sequence: u64) -> impl Iterator<Item = SegmentId> {
+    pub fn get_claims_from(&self, sequence: u64) -> impl Iterator<Item = SegmentId> {
         self.claims
             .range(self.find_claim_index(sequence)..)
             .copied()
@@ -369,7 +411,7 @@ impl Holder {
     /// Closes the connection, and discards the relay's answers and pending requests.
     pub(super) fn disconnect(&mut self, outbox: &mut Outbox, state: HolderState) {
         self.close_connection(outbox, state);
-        self.listing = None;
+        self.final_listing = self.listing.take();
     }
 
     fn close_connection(&mut self, outbox: &mut Outbox, state: HolderState) {

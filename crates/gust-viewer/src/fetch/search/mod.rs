@@ -5,7 +5,7 @@ mod answers;
 mod holder;
 mod proxy;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -49,6 +49,7 @@ pub struct Search {
     rng: fastrand::Rng,
     rejections: VecDeque<(Option<RelayId>, Rejection)>,
     has_changed: bool,
+    last_tick_at: Instant,
 }
 
 impl Search {
@@ -60,11 +61,15 @@ impl Search {
                 .known_peers
                 .order_contacts(&bootstrap, config.transport, &mut rng);
         unused_bootstrap.reverse();
+        let mut control = ChannelControl::new(config.channel).with_network(config.network_id);
+        config
+            .records
+            .retain(|record| control.apply_record(record).is_ok());
         Self {
             sequences: config.sequences.clone(),
             holders: Vec::new(),
             order: StorageOrder::new(config.channel, config.authorities.clone()),
-            control: ChannelControl::new(config.channel).with_network(config.network_id),
+            control,
             statements: StatementSet::default(),
             start: (now, *config.sequences.start()),
             is_wide: false,
@@ -76,6 +81,7 @@ impl Search {
             rng,
             rejections: VecDeque::new(),
             has_changed: false,
+            last_tick_at: now,
             config,
         }
     }
@@ -90,7 +96,7 @@ impl Search {
     }
 
     pub fn answers(&self) -> Answers<'_> {
-        Answers::new(&self.holders, &self.order)
+        Answers::new(&self.holders, &self.order, self.config.is_single_disk())
     }
 
     pub fn control(&self) -> &ChannelControl {
@@ -190,11 +196,16 @@ impl Search {
         self.start = (now, *self.sequences.start());
         for index in 0..self.holders.len() {
             let state = self.holders[index].state;
+            self.holders[index].invalidate_listing();
             match state {
-                HolderState::AwaitingListing { .. } => self.holders[index].invalidate_listing(),
+                HolderState::AwaitingListing { .. } => {
+                    self.holders[index].request_records(outbox, self.config.channel)
+                }
                 HolderState::Listed => self.query_holder(now, outbox, index),
                 HolderState::Failed if self.try_redial(now, index) => {
-                    self.query_holder(now, outbox, index)
+                    self.query_holder(now, outbox, index);
+                    // A fetch that retries waits for this relay only if it has no quorum without it.
+                    self.holders[index].is_polled = !self.config.retry_duration.is_zero();
                 }
                 HolderState::Failed | HolderState::Banned => {}
             }
@@ -215,6 +226,9 @@ impl Search {
             let (state, age) = (holder.state, now - holder.queried_at);
             if state == HolderState::Listed && age >= interval.min(max_interval) {
                 holder.poll_count += 1;
+                if !holder.has_records {
+                    holder.request_records(outbox, self.config.channel);
+                }
                 holder.request_listing(now, outbox, self.config.channel, &self.sequences);
             } else if state == HolderState::Failed
                 && age >= POLL_INTERVAL.mul_f64(1.5 + 2.0 * self.rng.f64())
@@ -351,6 +365,8 @@ impl Search {
                 .iter_mut()
                 .for_each(|holder| holder.progressed_at = now);
         }
+        let elapsed = now - std::mem::replace(&mut self.last_tick_at, now);
+        self.charge_delay(elapsed.min(POLL_INTERVAL));
         self.fail_holders(outbox, |holder| {
             holder
                 .compute_deadline()
@@ -363,6 +379,28 @@ impl Search {
         self.answers().find_first_unanswered() > self.sequences.start().saturating_add(1)
     }
 
+    /// Adds `delay` to the total of the relays that keep the search from settling although it has enough
+    /// other answers. A viewer's fetch lasts for its session, and bounds each wait itself.
+    fn charge_delay(&mut self, delay: Duration) {
+        let sequence = *self.sequences.start();
+        if self.config.mode == FetchMode::Playback
+            || self.is_settled()
+            || !self
+                .answers()
+                .has_enough_listings(sequence..=sequence, |_| true)
+        {
+            return;
+        }
+        for holder in &mut self.holders {
+            if holder
+                .find_first_unanswered()
+                .is_some_and(|first| first <= sequence + 1)
+            {
+                holder.total_delay += delay;
+            }
+        }
+    }
+
     fn handle_message(
         &mut self,
         now: Instant,
@@ -373,6 +411,7 @@ impl Search {
         match message {
             Message::Session(SessionMessage::Welcome(welcome)) => {
                 welcome.verify(&self.config.authorities, holder.contact.id)?;
+                holder.clock = Some((now, welcome.unix_ms));
                 holder.relay = Some(welcome.advertisement);
             }
             Message::Session(SessionMessage::Relays { relays, .. })
@@ -381,13 +420,22 @@ impl Search {
                 (holder.is_awaiting_relays, holder.has_named_order) = (false, true);
                 self.order.add_relays(relays)?;
             }
-            Message::Control(ControlMessage::Channel { records, .. }) => {
+            Message::Control(ControlMessage::Channel {
+                records,
+                is_synchronized,
+                ..
+            }) => {
+                holder.has_records = is_synchronized && holder.relay.is_some();
                 for record in records.iter().filter(|record| record.channel().is_some()) {
                     self.control.apply_record(record)?;
                 }
             }
             Message::Archive(_) if holder.relay.is_none() => return Ok(None),
-            Message::Archive(ArchiveMessage::Listing(listing)) => {
+            Message::Archive(ArchiveMessage::Listing(mut listing)) => {
+                if self.config.is_single_disk() {
+                    let coded = BTreeSet::from_iter(listing.coded_sequences.drain(..));
+                    listing.segments.retain(|id| !coded.contains(&id.sequence));
+                }
                 let statements = listing.statements.clone();
                 let is_requested = holder.handle_listing(now, *listing);
                 for statement in statements.iter().filter(|_| is_requested) {

@@ -1,5 +1,6 @@
 //! The range fetcher against modelled relays, in virtual time.
 
+mod completeness;
 mod forks;
 mod fragments;
 mod latency;

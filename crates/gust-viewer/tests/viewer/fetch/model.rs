@@ -32,7 +32,7 @@ fn list_seeds() -> std::ops::Range<u64> {
     first.parse().unwrap()..end.parse().unwrap()
 }
 
-fn check_seeds(check_seed: fn(u64)) {
+pub fn check_seeds(check_seed: fn(u64)) {
     let failed_seeds: Vec<_> = list_seeds()
         .chain(REGRESSION_SEEDS)
         .filter(|&seed| std::panic::catch_unwind(|| check_seed(seed)).is_err())

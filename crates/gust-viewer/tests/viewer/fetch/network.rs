@@ -84,6 +84,9 @@ pub fn create_relays() -> Vec<ModelRelay> {
         behaviour: Behaviour::Honest,
         round_trip_ms: ROUND_TRIP_MS,
         downtime_ms: 0..0,
+        clock_offset_ms: 0,
+        started_at_sequence: 0,
+        rebuilding_through_sequence: None,
     };
     ROSTER.iter().cloned().map(create_model).collect()
 }
@@ -337,7 +340,10 @@ impl ScriptedRelays for ModelNetwork {
             );
         } else {
             let peer = Some(relay.advertisement.id());
-            let welcome = create_welcome(&relay.advertisement, self.now().unix_ms);
+            let welcome = create_welcome(
+                &relay.advertisement,
+                self.now().unix_ms + relay.clock_offset_ms,
+            );
             inputs.push_event(established_at_ms, Input::Connected { connection, peer });
             inputs.push_event(
                 established_at_ms + relay.round_trip_ms,

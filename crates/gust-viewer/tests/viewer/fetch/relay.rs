@@ -38,6 +38,10 @@ pub enum Behaviour {
     },
     /// Replaces payloads.
     Alter,
+    /// Answers `List` after 2.5 s, with a truncated page of false claims for `page_length` sequences.
+    Paginate {
+        page_length: u64,
+    },
 }
 
 #[derive(Clone)]
@@ -52,6 +56,9 @@ pub struct ModelRelay {
     pub round_trip_ms: u64,
     /// During this interval the relay has no connections and refuses new ones.
     pub downtime_ms: std::ops::Range<u64>,
+    pub clock_offset_ms: u64,
+    pub started_at_sequence: u64,
+    pub rebuilding_through_sequence: Option<u64>,
 }
 
 pub fn get_segment_id(parts: &[Part]) -> SegmentId {
@@ -79,10 +86,12 @@ impl ModelRelay {
     /// Returns the answers to `message`, each with its delay in ms.
     pub fn answer_message(&self, message: Message, order: &[Advertisement]) -> Vec<(u64, Message)> {
         let is_get = matches!(message, Message::Archive(ArchiveMessage::Get { .. }));
+        let is_list = matches!(message, Message::Archive(ArchiveMessage::List { .. }));
         let compute_delay = |index: u64| match self.behaviour {
             Behaviour::Delay { delay_ms } => delay_ms,
             Behaviour::Refuse { delay_ms } | Behaviour::Busy { delay_ms } if is_get => delay_ms,
             Behaviour::Drip { interval_ms } if is_get => interval_ms * index,
+            Behaviour::Paginate { .. } if is_list => 2500,
             _ => 0,
         };
         let busy_seconds = match self.behaviour {
@@ -138,20 +147,35 @@ impl ModelRelay {
                 let ids = self.segments.keys().copied();
                 let next = ids.clone().find(|id| id.sequence > last_sequence);
                 let sequences = first_sequence..=next.map_or(last_sequence, |id| id.sequence);
-                let listing = Listing {
+                let mut listing = Listing {
                     channel,
                     segments: ids.filter(|id| sequences.contains(&id.sequence)).collect(),
                     statements: self.statements.clone(),
-                    previous_sequence: None,
+                    previous_sequence: self
+                        .segments
+                        .keys()
+                        .map(|id| id.sequence)
+                        .rfind(|&sequence| sequence < first_sequence),
                     coded_sequences: Vec::new(),
                     is_truncated: false,
                     pointers: self.pointers.clone(),
                     retained_from_sequence: 0,
-                    rebuilding_through_sequence: None,
+                    rebuilding_through_sequence: self.rebuilding_through_sequence,
                     save_ages_seconds: None,
-                    started_at_sequence: None,
+                    started_at_sequence: Some(self.started_at_sequence),
                     is_synchronized,
                 };
+                if let Behaviour::Paginate { page_length } = self.behaviour {
+                    let create_claim = |index: u64| SegmentId {
+                        sequence: first_sequence + index % page_length,
+                        serial: index,
+                        is_complete: true,
+                        last_part: 0,
+                        last_hash: Hash::default(),
+                    };
+                    listing.segments = (0..512).map(create_claim).collect();
+                    listing.is_truncated = true;
+                }
                 vec![ArchiveMessage::Listing(Box::new(listing)).into()]
             }
             Message::Archive(ArchiveMessage::Get {

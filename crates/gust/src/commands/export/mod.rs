@@ -82,6 +82,7 @@ pub fn run_export(args: ExportArgs) -> anyhow::Result<()> {
         args.output.display(),
         contents.segments.len()
     );
+    super::verify::print_omissions(&contents);
     Ok(())
 }
 

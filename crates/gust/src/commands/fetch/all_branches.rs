@@ -1,7 +1,7 @@
 //! `gust fetch --all-branches`: saves every stored segment, as one recording per unbroken chain.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
@@ -17,11 +17,11 @@ use super::summary::Summary;
 use crate::exit::UsageError;
 use crate::shutdown::ShutdownSignal;
 
-/// One sequence with its rivals, and the control records that were known when it was released.
-type Batch = (FetchedSegment, Vec<ControlRecord>);
+/// Appends to a file without keeping it open, since a stolen key can sign any number of chains.
+struct FileAppender(PathBuf);
 
 struct Recording {
-    writer: RecordingWriter<File>,
+    writer: RecordingWriter<FileAppender>,
     last_header: SignedHeader,
 }
 
@@ -46,7 +46,7 @@ pub async fn save_all_branches(config: FetchConfig, output_directory: &Path) -> 
         .tempdir_in(staging_parent)
         .with_context(describe_failure)?;
 
-    let mut summary = Summary::new(&config.sequences)?;
+    let mut summary = Summary::new(&config)?;
     let mode = FetchMode::Evidence;
     let mut fetch = Fetch::start(FetchConfig { mode, ..config }, Default::default())?;
     let mut shutdown = ShutdownSignal::new()?;
@@ -54,16 +54,19 @@ pub async fn save_all_branches(config: FetchConfig, output_directory: &Path) -> 
     let staging_path = staging.path().to_owned();
     let writer = tokio::task::spawn_blocking(|| write_recordings(staging_path, receiver));
     tokio::select! {
-        () = download_branches(&mut fetch, sender, &mut summary) => {}
+        result = download_branches(&mut fetch, sender, &mut summary) => result?,
         () = shutdown.recv() => bail!("interrupted; {} is unchanged", output_directory.display()),
     }
-    let recording_count = writer.await?.with_context(describe_failure)?;
+    let recordings = writer.await?.with_context(describe_failure)?;
+    let recording_count = recordings.len();
+    finish_recordings(recordings, &fetch.control().to_records()).with_context(describe_failure)?;
     if recording_count > 0 {
         move_recordings(staging.path(), output_directory).with_context(describe_failure)?;
         summary.print_results(output_directory, fetch.control());
         eprintln!("note: recordings written: {recording_count}");
     }
     summary.check_reachable(&fetch)?;
+    summary.check_records(&fetch)?;
     summary.check_not_empty()
 }
 
@@ -80,35 +83,37 @@ fn move_recordings(source: &Path, destination: &Path) -> io::Result<()> {
 }
 
 /// Stops early if the writer has failed.
-async fn download_branches(fetch: &mut Fetch, writer: mpsc::Sender<Batch>, summary: &mut Summary) {
-    while let Some(item) = summary.await_item(fetch).await {
+async fn download_branches(
+    fetch: &mut Fetch,
+    writer: mpsc::Sender<FetchedSegment>,
+    summary: &mut Summary,
+) -> anyhow::Result<()> {
+    while let Some(item) = summary.await_item(fetch).await? {
         match item {
             FetchItem::Segment(segment) => {
                 summary.add_sequence(&segment, segment.rivals.iter().chain([&segment]));
-                if writer
-                    .send((segment, fetch.control().to_records()))
-                    .await
-                    .is_err()
-                {
-                    return;
+                if writer.send(segment).await.is_err() {
+                    break;
                 }
             }
             FetchItem::Missing(range) => summary.add_missing(range),
         }
     }
+    Ok(())
 }
 
-/// Returns the number of recordings. A recording ends at the first sequence that does not continue it.
-fn write_recordings(directory: PathBuf, mut batches: mpsc::Receiver<Batch>) -> io::Result<usize> {
-    let (mut recordings, mut last_records, mut recording_count) =
-        (Vec::<Recording>::new(), Vec::new(), 0);
-    while let Some((segment, records)) = batches.blocking_recv() {
+/// Returns the recordings, which lack the final control records. Each ends at the first sequence that does not continue it.
+fn write_recordings(
+    directory: PathBuf,
+    mut segments: mpsc::Receiver<FetchedSegment>,
+) -> io::Result<Vec<Recording>> {
+    let (mut recordings, mut ended_recordings) = (Vec::<Recording>::new(), Vec::new());
+    while let Some(segment) = segments.blocking_recv() {
         let mut previous_recordings = std::mem::take(&mut recordings);
         for branch in [&segment].into_iter().chain(&segment.rivals) {
             let index = previous_recordings
                 .iter()
                 .position(|recording| recording.is_continued_by(branch));
-            recording_count += usize::from(index.is_none());
             let mut writer = match index {
                 Some(index) => previous_recordings.swap_remove(index).writer,
                 None => create_recording(&directory, branch)?,
@@ -123,28 +128,42 @@ fn write_recordings(directory: PathBuf, mut batches: mpsc::Receiver<Batch>) -> i
                 last_header: branch.last_header().clone(),
             });
         }
-        finish_recordings(previous_recordings, &records)?;
-        last_records = records;
+        ended_recordings.extend(previous_recordings);
     }
-    finish_recordings(recordings, &last_records)?;
-    Ok(recording_count)
+    ended_recordings.extend(recordings);
+    Ok(ended_recordings)
 }
 
 /// The name identifies the first segment, so it is the same for every client.
-fn create_recording(directory: &Path, first: &FetchedSegment) -> io::Result<RecordingWriter<File>> {
+fn create_recording(
+    directory: &Path,
+    first: &FetchedSegment,
+) -> io::Result<RecordingWriter<FileAppender>> {
     let name = format!(
         "{}-{:.32}.gust",
         first.id.sequence,
         first.id.last_hash.to_string()
     );
-    RecordingWriter::new(File::create_new(directory.join(name))?)
+    let path = directory.join(name);
+    File::create_new(&path)?;
+    RecordingWriter::new(FileAppender(path))
 }
 
 fn finish_recordings(recordings: Vec<Recording>, records: &[ControlRecord]) -> io::Result<()> {
     for recording in recordings {
-        recording.writer.finish(records.to_vec())?.sync_all()?;
+        File::open(recording.writer.finish(records.to_vec())?.0)?.sync_all()?;
     }
     Ok(())
+}
+
+impl Write for FileAppender {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        File::options().append(true).open(&self.0)?.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 impl Recording {

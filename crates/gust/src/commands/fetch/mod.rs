@@ -6,16 +6,19 @@ mod summary;
 
 use std::fs::File;
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, bail};
 use clap::Args;
+use gust_log::ChannelControl;
 use gust_net::client::Fetch;
-use gust_viewer::fetch::{FetchConfig, FetchItem, FetchedSegment, RecordingWriter};
+use gust_viewer::fetch::{
+    Bound, FetchConfig, FetchItem, FetchedSegment, MissingRange, MissingReason, RecordingWriter,
+};
 use tokio::sync::mpsc;
 
-use self::range::{Bound, resolve_range};
+use self::range::parse_bound;
 use self::summary::Summary;
 use crate::options::ViewerOptions;
 use crate::shutdown::ShutdownSignal;
@@ -25,6 +28,8 @@ use crate::staged_output::StagedOutput;
 const WRITE_QUEUE_LENGTH: usize = 16;
 /// How long unreachable segments are retried. It outlasts the restart of a relay.
 const RETRY_DURATION: Duration = Duration::from_secs(15);
+/// Fetches of one range. Each further one follows an expiry, a revocation or a conflict proof.
+const MAX_ATTEMPT_COUNT: usize = 4;
 
 #[derive(Args, Debug)]
 pub struct FetchArgs {
@@ -35,11 +40,12 @@ pub struct FetchArgs {
         long,
         value_name = "TIME",
         default_value = "last",
+ value_parser = parse_bound,
         allow_hyphen_values = true
     )]
     from: Bound,
     /// Inclusive end, in the same forms [default: now, or the end of the last broadcast]
-    #[arg(long, value_name = "TIME", allow_hyphen_values = true)]
+    #[arg(long, value_name = "TIME", value_parser = parse_bound, allow_hyphen_values = true)]
     to: Option<Bound>,
     /// Recording to write, or - for standard output. A failed fetch leaves it unchanged
     #[arg(long, value_name = "FILE")]
@@ -53,54 +59,92 @@ pub struct FetchArgs {
 }
 
 pub async fn run_fetch(args: FetchArgs) -> anyhow::Result<()> {
-    if let (Bound::Sequence(first), Some(Bound::Sequence(last))) = (args.from, args.to) {
-        range::check_range(first, last)?;
-    }
+    let to = args.to.unwrap_or(match args.from {
+        Bound::LastBroadcast => Bound::LastBroadcast,
+        _ => Bound::SecondsAgo(0),
+    });
+    let (sequences, bounds) = match [args.from, to] {
+        [Bound::Sequence(first), Bound::Sequence(last)] => (first..=last, None),
+        bounds => (0..=0, Some(bounds)),
+    };
+    range::check_range(*sequences.start(), *sequences.end())?;
     let (link, config) = args.viewer.resolve_config().await?;
-    let mut config = FetchConfig {
+    let config = FetchConfig {
+        bounds,
+        requires_confirmation: true,
         allows_proxy: !args.no_proxy,
         retry_duration: RETRY_DURATION,
-        ..FetchConfig::new(&config, link.channel, 0..=0)
+        ..FetchConfig::new(&config, link.channel, sequences)
     };
-    config.sequences = resolve_range(&config, args.from, args.to).await?;
     if args.all_branches {
         return all_branches::save_all_branches(config, &args.output).await;
     }
-    let mut summary = Summary::new(&config.sequences)?;
-    let mut fetch = Fetch::start(config, Default::default())?;
     let mut shutdown = ShutdownSignal::new()?;
-
-    let describe_failure = || format!("cannot write {}", args.output.display());
-    let output = StagedOutput::create(&args.output).with_context(describe_failure)?;
-    let (sender, receiver) = mpsc::channel(WRITE_QUEUE_LENGTH);
-    let file = output.as_file().try_clone()?;
-    let writer = tokio::task::spawn_blocking(|| write_segments(file, receiver));
-    tokio::select! {
-        result = download_segments(&mut fetch, sender, &mut summary) => result?,
+    let (output, summary, control) = tokio::select! {
+        result = stage_recording(config, &args.output) => result?,
         () = shutdown.recv() => bail!("interrupted; {} is unchanged", args.output.display()),
-    }
-    let writer = writer.await?.with_context(describe_failure)?;
-    summary.check_not_empty()?;
-    summary.check_end(&fetch)?;
-    writer
-        .finish(fetch.control().to_records())
-        .and_then(|_| output.commit())
-        .with_context(describe_failure)?;
-    summary.print_results(&args.output, fetch.control());
-    summary.print_fork_warning(fetch.control());
+    };
+    output
+        .commit_until_shutdown(&mut shutdown)
+        .await
+        .with_context(|| format!("cannot write {}", args.output.display()))?;
+    summary.print_results(&args.output, &control);
+    summary.print_fork_warning(&control);
     Ok(())
 }
 
-/// Stops early, without an error, if the writer has failed.
+/// Downloads the recording for `path`, and starts again if new control records concern what it holds.
+async fn stage_recording(
+    mut config: FetchConfig,
+    path: &Path,
+) -> anyhow::Result<(StagedOutput, Summary, ChannelControl)> {
+    let describe_failure = || format!("cannot write {}", path.display());
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        let mut summary = Summary::new(&config)?;
+        let mut fetch = Fetch::start(config.clone(), Default::default())?;
+        let output = StagedOutput::create(path).with_context(describe_failure)?;
+        let (sender, receiver) = mpsc::channel(WRITE_QUEUE_LENGTH);
+        let file = output.as_file().try_clone()?;
+        let writer = tokio::task::spawn_blocking(|| write_segments(file, receiver));
+        download_segments(&mut fetch, sender, &mut summary).await?;
+        let writer = writer.await?.with_context(describe_failure)?;
+        config.records = fetch.control().to_records();
+        if let Some((sequence, sequences)) = summary.restart_sequence.zip(fetch.sequences()) {
+            let expired = MissingRange {
+                first_sequence: *sequences.start(),
+                last_sequence: sequence - 1,
+                reason: MissingReason::Expired,
+            };
+            eprintln!("note: {expired}");
+            config.sequences = sequence..=*sequences.end();
+            config.bounds = config
+                .bounds
+                .map(|[_, last]| [Bound::Sequence(sequence), last]);
+        } else if !fetch.is_outdated() {
+            summary.check_not_empty()?;
+            summary.check_records(&fetch)?;
+            writer
+                .finish(config.records)
+                .with_context(describe_failure)?;
+            return Ok((output, summary, fetch.control().clone()));
+        }
+    }
+    bail!(
+        "segments expired or were revoked or disputed during each of {MAX_ATTEMPT_COUNT} attempts"
+    )
+}
+
+/// Stops early, without an error, if the writer has failed or the fetch must start again.
 async fn download_segments(
     fetch: &mut Fetch,
     writer: mpsc::Sender<(FetchedSegment, bool)>,
     summary: &mut Summary,
 ) -> anyhow::Result<()> {
-    while let Some(item) = summary.await_item(fetch).await {
+    while let Some(item) = summary.await_item(fetch).await? {
         match item {
+            _ if fetch.is_outdated() || summary.restart_sequence.is_some() => break,
             FetchItem::Segment(segment) => {
-                if let Some(follows_omission) = summary.accept_segment(&segment)?
+                if let Some(follows_omission) = summary.accept_segment(&segment, fetch.control())?
                     && writer.send((segment, follows_omission)).await.is_err()
                 {
                     break;

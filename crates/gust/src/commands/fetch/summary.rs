@@ -8,15 +8,22 @@ use std::time::Duration;
 use anyhow::{bail, ensure};
 use gust_log::{ChannelControl, SignedHeader};
 use gust_net::client::Fetch;
-use gust_viewer::fetch::{FetchItem, FetchedSegment, MissingRange, MissingReason, is_link_broken};
+use gust_viewer::fetch::{
+    Bound, FetchConfig, FetchItem, FetchedSegment, MissingRange, MissingReason, is_link_broken,
+};
 use indicatif::{DecimalBytes, ProgressBar, ProgressStyle};
 
+use super::range::check_range;
 use crate::exit::VerificationError;
 
 const BRANCH_ADVICE: &str = "--all-branches saves every segment as evidence, and the streamer can restore its own with `gust key vouch`";
 
 pub struct Summary {
     progress: ProgressBar,
+    /// The range ends with the last show, so it names no later sequence.
+    ends_with_show: bool,
+    /// The recording must start again here, because expired sequences separate it from what a relay kept longer.
+    pub restart_sequence: Option<u64>,
     segment_count: u64,
     payload_bytes: u64,
     has_revoked_segment: bool,
@@ -24,6 +31,7 @@ pub struct Summary {
     last_header: Option<SignedHeader>,
     forked_sequences: Option<RangeInclusive<u64>>,
     unsupplied_sequence: Option<u64>,
+    unconfirmed_sequence: Option<u64>,
     /// The sequences with a segment that lacks a last part, and whether that is sealed.
     shortened_sequences: BTreeSet<(u64, bool)>,
     /// What the recording lacks without being wrong.
@@ -32,16 +40,17 @@ pub struct Summary {
 }
 
 impl Summary {
-    pub fn new(sequences: &RangeInclusive<u64>) -> anyhow::Result<Self> {
+    pub fn new(config: &FetchConfig) -> anyhow::Result<Self> {
         let style =
             ProgressStyle::with_template("{bar:30} {pos}/{len} segments, {msg}, {eta} left")?;
-        let length = (sequences.end() - sequences.start()).saturating_add(1);
-        let progress = crate::diagnostics::create_progress_bar(Some(length))
+        let progress = crate::diagnostics::create_progress_bar(None)
             .with_style(style)
             .with_message("finding holders");
         progress.tick();
         Ok(Self {
             progress,
+            ends_with_show: matches!(config.bounds, Some([_, Bound::LastBroadcast])),
+            restart_sequence: None,
             segment_count: 0,
             payload_bytes: 0,
             has_revoked_segment: false,
@@ -49,6 +58,7 @@ impl Summary {
             last_header: None,
             forked_sequences: None,
             unsupplied_sequence: None,
+            unconfirmed_sequence: None,
             shortened_sequences: BTreeSet::new(),
             omitted: Vec::new(),
             unavailable: Vec::new(),
@@ -56,11 +66,19 @@ impl Summary {
     }
 
     /// Returns the next item, and says once if busy relays delay it.
-    pub async fn await_item(&mut self, fetch: &mut Fetch) -> Option<FetchItem> {
+    pub async fn await_item(&mut self, fetch: &mut Fetch) -> anyhow::Result<Option<FetchItem>> {
         loop {
             if let Ok(item) = tokio::time::timeout(Duration::from_secs(1), fetch.next_item()).await
             {
-                return item;
+                if let Some(sequences) = fetch
+                    .sequences()
+                    .filter(|_| self.progress.length().is_none())
+                {
+                    let (first, last) = sequences.into_inner();
+                    check_range(first, last)?;
+                    self.progress.set_length((last - first).saturating_add(1));
+                }
+                return Ok(item);
             }
             if fetch.is_busy() && !std::mem::replace(&mut self.has_reported_busy, true) {
                 self.progress.suspend(|| {
@@ -72,12 +90,20 @@ impl Summary {
 
     /// Decides whether a single recording takes `segment`. If so, returns whether it links to
     /// segments that the recording omits.
-    pub fn accept_segment(&mut self, segment: &FetchedSegment) -> anyhow::Result<Option<bool>> {
+    pub fn accept_segment(
+        &mut self,
+        segment: &FetchedSegment,
+        control: &ChannelControl,
+    ) -> anyhow::Result<Option<bool>> {
         let (sequence, header) = (segment.id.sequence, segment.first_header());
         if segment.is_disputed && !segment.is_revoked {
             bail!(VerificationError(format!(
                 "the channel forked at sequence {sequence}, and nothing shows which branch is the streamer's; {BRANCH_ADVICE}"
             )));
+        }
+        if segment.is_unconfirmed {
+            self.unconfirmed_sequence = Some(sequence);
+            return Ok(None);
         }
         if segment.is_revoked || !segment.is_sealed {
             self.add_missing(MissingRange {
@@ -103,11 +129,19 @@ impl Summary {
                 "sequence {sequence} does not link to the preceding segment: the channel forked there; {BRANCH_ADVICE}"
             )));
         }
-        ensure!(
-            !follows_omission || header.broadcast != previous.broadcast,
-            "sequences {first_omitted} to {} were published, but no valid segment of them was found",
-            sequence - 1
-        );
+        if follows_omission
+            && header.broadcast == previous.broadcast
+            && !control.is_revoked(previous.serial())
+        {
+            ensure!(
+                self.omitted
+                    .last()
+                    .is_some_and(|range| range.reason == MissingReason::Expired),
+                "sequences {first_omitted} to {} were published, but no valid segment of them was found",
+                sequence - 1
+            );
+            self.restart_sequence = Some(sequence);
+        }
         Ok(Some(follows_omission))
     }
 
@@ -134,6 +168,9 @@ impl Summary {
         if !segment.rivals.is_empty() {
             let forked = self.forked_sequences.get_or_insert(sequence..=sequence);
             *forked = *forked.start()..=sequence;
+        }
+        if segment.is_unconfirmed {
+            self.unconfirmed_sequence.get_or_insert(sequence);
         }
         if segment.has_unsupplied_claim {
             self.unsupplied_sequence.get_or_insert(sequence);
@@ -165,40 +202,35 @@ impl Summary {
         }
     }
 
-    /// Fails if a sequence is unreachable.
+    /// Fails if a sequence, or a possible branch of one, is unreachable.
     pub fn check_reachable(&self, fetch: &Fetch) -> anyhow::Result<()> {
-        let ranges = &self.unavailable;
-        match fetch.last_failure() {
-            _ if ranges.is_empty() => Ok(()),
-            _ if fetch.is_busy() => bail!(
-                "{}; the relays are busy, so try again later",
-                join_ranges(ranges)
-            ),
-            Some(failure) => {
-                bail!(
-                    "{}; the last connection failure was {failure}",
-                    join_ranges(ranges)
-                )
-            }
-            None => bail!(join_ranges(ranges)),
+        let mut causes = Vec::from_iter(self.unavailable.iter().map(ToString::to_string));
+        causes.extend(self.unconfirmed_sequence.map(|sequence| {
+            format!("relays that may hold another branch of sequence {sequence} are unreachable, and the identity key has not vouched for this one")
+        }));
+        if causes.is_empty() {
+            return Ok(());
+        } else if fetch.is_busy() {
+            causes.push("the relays are busy, so try again later".into());
+        } else if let Some(failure) = fetch.last_failure() {
+            causes.push(format!("the last connection failure was {failure}"));
         }
+        if let Some((sequences, last)) = fetch.sequences().zip(self.last_header.as_ref()) {
+            causes.push(format!(
+                "--from {} --to {} fetches the part before it",
+                sequences.start(),
+                last.position.sequence
+            ));
+        }
+        bail!(causes.join("; "))
     }
 
-    /// Fails if only a revoked key's segments follow an unfinished broadcast, while the streamer's own
-    /// may be on unreachable relays.
-    pub fn check_end(&self, fetch: &Fetch) -> anyhow::Result<()> {
-        if let Some(last) = self.last_header.as_ref().filter(|last| !last.flags.is_end)
-            && let Some(range) = self.omitted.iter().find(|range| {
-                range.reason == MissingReason::Revoked
-                    && range.first_sequence > last.position.sequence
-            })
-            && fetch.may_be_partitioned()
-        {
-            bail!(MissingRange {
-                reason: MissingReason::Unreachable,
-                ..*range
-            });
-        }
+    /// Fails if the finished `fetch` may have missed a revocation.
+    pub fn check_records(&self, fetch: &Fetch) -> anyhow::Result<()> {
+        ensure!(
+            !fetch.lacks_records(),
+            "the channel's current revocations are unreachable: no relay that answered has caught up with the network"
+        );
         Ok(())
     }
 
@@ -219,7 +251,13 @@ impl Summary {
             DecimalBytes(self.payload_bytes),
             output.display()
         );
-        for range in &self.omitted {
+        let has_ended = self.ends_with_show
+            && (self.last_header.as_ref()).is_some_and(|last| last.flags.is_end);
+        for range in self
+            .omitted
+            .iter()
+            .filter(|range| !has_ended || range.reason != MissingReason::BeyondHead)
+        {
             eprintln!("note: {range}");
         }
         if self.omits_revoked() {

@@ -1,0 +1,169 @@
+//! Resolves the bounds of a range that depend on the relays: their time, and the last show.
+//!
+//! It walks backwards by probing single sequences. The fetch then runs forwards to the present, so a
+//! show that the walk missed is still either retrieved or reported as unreachable.
+
+use std::collections::BTreeSet;
+use std::ops::{ControlFlow, RangeInclusive};
+
+use gust_log::{BroadcastId, MAX_SEQUENCE};
+use gust_wire::Now;
+
+use super::search::Search;
+use super::types::{Bound, FetchedSegment};
+use super::window::Window;
+
+/// Sequences that are listed for one probe, which is the last of them.
+const PROBE_PAGE_LENGTH: u64 = 128;
+
+#[derive(Debug)]
+pub(super) struct Locator {
+    bounds: [Bound; 2],
+    /// The broadcast whose first segment is probed. Without one, the end of a broadcast is searched for.
+    broadcast: Option<BroadcastId>,
+    /// The lowest sequence that is known to belong to the show.
+    first_sequence: Option<u64>,
+    /// The highest sequence of which a segment was retrieved.
+    highest_sequence: u64,
+    /// The indices of the holders that claimed the probed sequence, and whether each called it valid.
+    claimants: Vec<(usize, bool)>,
+    /// The revocation floor when they did.
+    claim_floor: u64,
+    /// The indices of the holders whose claim was not supplied. They could prolong the walk for ever.
+    ignored_holders: BTreeSet<usize>,
+}
+
+impl Locator {
+    /// The first probe. Its listings name each relay's newest sequence, whatever the local clock says.
+    pub const FIRST_PROBE: u64 = MAX_SEQUENCE;
+
+    pub fn new(bounds: [Bound; 2]) -> Self {
+        Self {
+            bounds,
+            broadcast: None,
+            first_sequence: None,
+            highest_sequence: 0,
+            claimants: Vec::new(),
+            claim_floor: 0,
+            ignored_holders: BTreeSet::new(),
+        }
+    }
+
+    /// Returns the sequences to list for a probe of `sequence`.
+    pub fn get_page(sequence: u64) -> RangeInclusive<u64> {
+        sequence.saturating_sub(PROBE_PAGE_LENGTH - 1)..=sequence
+    }
+
+    /// Takes the result of the probe at the cursor of `window`. Returns the next probe, or the range.
+    pub fn handle_probe(
+        &mut self,
+        started_at: Now,
+        window: &Window,
+        search: &Search,
+    ) -> ControlFlow<RangeInclusive<u64>, u64> {
+        if search.config().has_show_bound()
+            && let Some(sequence) = self.find_next_probe(window, search)
+        {
+            return ControlFlow::Continue(sequence);
+        }
+        let (early_sequence, late_sequence) = search.answers().estimate_sequence(started_at);
+        let first_sequence = match self.bounds[0] {
+            Bound::Sequence(sequence) => sequence,
+            Bound::SecondsAgo(seconds) => early_sequence.saturating_sub(seconds),
+            Bound::LastBroadcast => self.first_sequence.unwrap_or(0),
+        };
+        let last_sequence = match self.bounds[1] {
+            Bound::Sequence(sequence) => sequence,
+            Bound::SecondsAgo(seconds) => late_sequence.saturating_sub(seconds),
+            Bound::LastBroadcast => {
+                let unsaved_sequence = search.answers().estimate_first_unsaved(started_at);
+                self.highest_sequence
+                    .max(unsaved_sequence.saturating_sub(1))
+            }
+        };
+        ControlFlow::Break(first_sequence..=last_sequence)
+    }
+
+    /// A show is the newest valid segment's broadcast and those that it links to, back to an end marker.
+    fn find_next_probe(&mut self, window: &Window, search: &Search) -> Option<u64> {
+        let (sequence, segment) = (window.cursor(), window.choose_branch(search));
+        self.judge_claimants(segment.as_ref(), window, search);
+        if let Some(broadcast) = self.broadcast.take() {
+            let mut headers = window
+                .get_branches(sequence)
+                .iter()
+                .map(FetchedSegment::first_header);
+            let link = headers
+                .find(|header| header.broadcast == broadcast)?
+                .previous?;
+            return Some(link.position.sequence);
+        }
+        if let Some(segment) = segment {
+            self.highest_sequence = self.highest_sequence.max(sequence);
+            let (header, is_predecessor) = (segment.last_header(), self.first_sequence.is_some());
+            if is_predecessor && header.flags.is_end {
+                return None;
+            } else if is_predecessor || !segment.is_revoked {
+                self.broadcast = Some(header.broadcast);
+                self.first_sequence = Some(header.broadcast.first_sequence);
+                return self.first_sequence;
+            }
+        } else if let Some(first_sequence) = &mut self.first_sequence {
+            if sequence < search.answers().estimate_retained_from() {
+                return None;
+            }
+            *first_sequence = sequence;
+        }
+        self.select_claim(window, search)
+    }
+
+    fn judge_claimants(
+        &mut self,
+        segment: Option<&FetchedSegment>,
+        window: &Window,
+        search: &Search,
+    ) {
+        let is_vouched = window
+            .get_judge(search)
+            .find_voucher(window.cursor())
+            .is_some();
+        let has_new_floor = search.control().floor() > self.claim_floor;
+        for (index, is_claimed_valid) in self.claimants.drain(..) {
+            let is_false = segment.is_none_or(|segment| {
+                is_claimed_valid && segment.is_revoked && !is_vouched && !has_new_floor
+            });
+            self.ignored_holders.extend(is_false.then_some(index));
+        }
+    }
+
+    /// Returns the highest sequence below the cursor that may have a valid segment.
+    fn select_claim(&mut self, window: &Window, search: &Search) -> Option<u64> {
+        let (judge, end_sequence) = (window.get_judge(search), window.cursor());
+        let page_start = *Self::get_page(end_sequence).start();
+        let holders = search.holders().iter().enumerate();
+        let claims: Vec<_> = holders
+            .filter(|(index, holder)| holder.is_usable() && !self.ignored_holders.contains(index))
+            .filter_map(|(index, holder)| {
+                let valid = holder
+                    .get_claims_from(page_start)
+                    .take_while(|id| id.sequence < end_sequence)
+                    .filter(|&id| judge.is_valid(id) || judge.find_voucher(id.sequence).is_some())
+                    .last();
+                let previous = holder
+                    .previous_sequence()
+                    .filter(|&sequence| sequence < page_start);
+                Some((
+                    valid.map(|id| id.sequence).or(previous)?,
+                    (index, valid.is_some()),
+                ))
+            })
+            .collect();
+        let &(highest, _) = claims.iter().max()?;
+        let claims = claims
+            .into_iter()
+            .filter(|&(sequence, _)| sequence == highest);
+        self.claimants = claims.map(|(_, claimant)| claimant).collect();
+        self.claim_floor = search.control().floor();
+        Some(highest)
+    }
+}

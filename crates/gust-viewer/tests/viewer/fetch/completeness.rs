@@ -1,0 +1,400 @@
+//! A fetch that succeeds has every saved segment of its range, or names it with its true reason.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use fastrand::Rng;
+use gust_log::fixtures::{create_session_key, derive_key};
+use gust_log::{
+    BroadcastId, LogWriter, Part, PartDraft, PartFlags, Payload, SessionKey, Statement,
+};
+use gust_viewer::fetch::{Bound, FetchConfig, FetchItem, MissingReason};
+
+use super::model::check_seeds;
+use super::network::{
+    FIRST, ModelNetwork, collect_parts, configure_fetch, create_relays, expect_segment,
+    sign_revocation, sign_seal,
+};
+use super::relay::{Behaviour, ModelRelay};
+
+const LAST_SHOW: [Bound; 2] = [Bound::LastBroadcast; 2];
+const PARTS_PER_SEGMENT: usize = 2;
+
+/// Signs `segment_count` segments from `FIRST + offset`, which link to the last of `previous`.
+fn sign_broadcast(
+    previous: &[Part],
+    serial: u64,
+    offset: u64,
+    segment_count: usize,
+    has_end: bool,
+) -> Vec<Part> {
+    let key = create_session_key(&derive_key("channel", 0), serial, FIRST..=FIRST + 7200);
+    let broadcast = BroadcastId {
+        first_sequence: FIRST + offset,
+        nonce: 0,
+    };
+    let mut writer = LogWriter::new(broadcast, previous.last().map(|part| part.header.link()));
+    let part_count = segment_count * PARTS_PER_SEGMENT;
+    let sign_part = |number: usize| {
+        let flags = PartFlags {
+            is_last: number.is_multiple_of(PARTS_PER_SEGMENT),
+            is_end: has_end && number == part_count,
+            ..PartFlags::default()
+        };
+        let draft = PartDraft {
+            payload: Payload::new("a"),
+            flags,
+            ..PartDraft::default()
+        };
+        writer.append_part(&key, draft).unwrap()
+    };
+    (1..=part_count).map(sign_part).collect()
+}
+
+fn sign_identity_vouches(parts: &[Part]) -> Vec<Statement> {
+    let links = parts
+        .chunks(PARTS_PER_SEGMENT)
+        .map(|parts| parts[parts.len() - 1].header.link());
+    Statement::sign_vouches(
+        &SessionKey::from_identity(&derive_key("channel", 0)),
+        &Vec::from_iter(links),
+    )
+}
+
+/// Returns relays whose homes hold `parts`, and that all know the revocation `floor`.
+fn store_on_homes(parts: &[Part], floor: u64) -> Vec<ModelRelay> {
+    let mut relays = create_relays();
+    relays[..5]
+        .iter_mut()
+        .for_each(|relay| relay.store_parts(parts));
+    let revocation = sign_revocation(floor);
+    relays
+        .iter_mut()
+        .for_each(|relay| relay.records.push(revocation.clone()));
+    relays
+}
+
+fn silence_relays(relays: &mut [ModelRelay]) {
+    relays
+        .iter_mut()
+        .for_each(|relay| relay.behaviour = Behaviour::Silent);
+}
+
+fn create_bounds(first_offset: u64, last_offset: u64) -> [Bound; 2] {
+    [first_offset, last_offset].map(|offset| Bound::Sequence(FIRST + offset))
+}
+
+/// Starts a fetch with the settings of `gust fetch`.
+fn start_fetch(relays: &[ModelRelay], bounds: [Bound; 2]) -> ModelNetwork {
+    let (sequences, bounds) = match bounds {
+        [Bound::Sequence(first), Bound::Sequence(last)] => (first..=last, None),
+        bounds => (0..=0, Some(bounds)),
+    };
+    let config = FetchConfig {
+        bounds,
+        requires_confirmation: true,
+        retry_duration: Duration::from_secs(15),
+        ..configure_fetch(sequences)
+    };
+    ModelNetwork::new(relays, config, 0)
+}
+
+fn is_failure(item: &FetchItem) -> bool {
+    match item {
+        FetchItem::Segment(segment) => {
+            segment.is_unconfirmed || segment.is_disputed && !segment.is_revoked
+        }
+        FetchItem::Missing(range) => range.reason == MissingReason::Unreachable,
+    }
+}
+
+/// Returns the parts that `gust fetch` would write, or `None` if it would fail.
+fn collect_output(mut items: Vec<FetchItem>) -> Option<Vec<Part>> {
+    let has_failed = items.iter().any(is_failure);
+    items.retain(|item| matches!(item, FetchItem::Segment(segment) if !segment.is_revoked));
+    (!has_failed).then(|| collect_parts(&items))
+}
+
+#[track_caller]
+fn assert_output(relays: &[ModelRelay], bounds: [Bound; 2], expected: Option<&[Part]>) {
+    let parts = collect_output(start_fetch(relays, bounds).finish_fetch());
+    assert_eq!(
+        parts.as_deref().map(list_positions),
+        expected.map(list_positions)
+    );
+}
+
+fn list_positions(parts: &[Part]) -> Vec<(u64, u64)> {
+    Vec::from_iter(
+        parts
+            .iter()
+            .map(|part| (part.header.position.sequence - FIRST, part.header.serial())),
+    )
+}
+
+#[test]
+fn successful_fetch_has_or_names_every_saved_segment() {
+    check_seeds(|seed| {
+        let (mut rng, mut relays) = (Rng::with_seed(seed), create_relays());
+        let (mut parts, mut offset, mut serial) = (Vec::new(), 0, 1);
+        for _ in 0..rng.usize(1..=4) {
+            let segment_count = rng.usize(1..=4);
+            parts.extend(sign_broadcast(
+                &parts,
+                serial,
+                offset,
+                segment_count,
+                rng.bool(),
+            ));
+            offset += segment_count as u64 + rng.choice([0, 1, 20, 400]).unwrap();
+            serial += rng.u64(..2);
+        }
+        let (floor, rank_count) = (rng.u64(..=serial + 1), rng.choice([5, 8]).unwrap());
+        // For each sequence: the start of its show, whether it is valid, and its ackers.
+        let (mut saved, mut show_start) = (BTreeMap::new(), None);
+        for segment in parts.chunks(PARTS_PER_SEGMENT) {
+            let (last, is_vouched) = (&segment[PARTS_PER_SEGMENT - 1].header, rng.u8(..4) > 0);
+            let ackers = rng.choose_multiple(0..rank_count, 3);
+            for &rank in &ackers {
+                relays[rank].store_parts(segment);
+                if is_vouched {
+                    relays[rank]
+                        .statements
+                        .extend(sign_identity_vouches(segment));
+                }
+            }
+            let sequence = last.position.sequence;
+            let is_valid = is_vouched || last.serial() >= floor;
+            saved.insert(
+                sequence,
+                (*show_start.get_or_insert(sequence), is_valid, ackers),
+            );
+            show_start.take_if(|_| last.flags.is_end);
+        }
+        let revocation = sign_revocation(floor);
+        for relay in &mut relays {
+            (relay.records, relay.round_trip_ms) = (vec![revocation.clone()], rng.u64(1..100));
+        }
+        // The faults hit the ackers of one segment.
+        let fault_count = rng.usize(..=3);
+        for (index, &rank) in rng.choice(saved.values()).unwrap().2[..fault_count]
+            .iter()
+            .enumerate()
+        {
+            let relay = &mut relays[rank];
+            if index > 0 && rng.bool() {
+                (relay.segments, relay.statements) = Default::default();
+                relay.started_at_sequence = FIRST + 3599;
+                relay.rebuilding_through_sequence = Some(relay.started_at_sequence);
+            } else if rng.bool() {
+                relay.behaviour = Behaviour::Silent;
+            } else {
+                relay.downtime_ms = 0..u64::MAX;
+            }
+        }
+
+        let last_show = saved.values().rfind(|(_, is_valid, _)| *is_valid);
+        let (first_offset, age) = (rng.u64(..offset), 3600 - rng.u64(..offset));
+        let last_offset = rng.u64(first_offset..=offset);
+        for (bounds, sequences) in [
+            (LAST_SHOW, last_show.map_or(0, |entry| entry.0)..=u64::MAX),
+            (
+                [Bound::SecondsAgo(age), Bound::SecondsAgo(0)],
+                FIRST + 3600 - age..=u64::MAX,
+            ),
+            (
+                create_bounds(first_offset, last_offset),
+                FIRST + first_offset..=FIRST + last_offset,
+            ),
+        ] {
+            let mut network = start_fetch(&relays, bounds);
+            let items = network.finish_fetch();
+            if let Some(item) = items.iter().find(|item| is_failure(item)) {
+                assert!(fault_count > 2, "{bounds:?} failed with {item:?}");
+                continue;
+            }
+            assert!(
+                fault_count > 2 || network.time_ms <= 10_000,
+                "{bounds:?} took {} ms",
+                network.time_ms
+            );
+            let fetched = items.iter().filter_map(|item| match item {
+                FetchItem::Segment(segment) => Some((segment.id.sequence, !segment.is_revoked)),
+                FetchItem::Missing(_) => None,
+            });
+            // A clock reading is accurate to a second.
+            let is_age = matches!(bounds[0], Bound::SecondsAgo(_));
+            let fetched =
+                fetched.filter(|(sequence, _)| !is_age || sequence + 1 != *sequences.start());
+            let expected = saved
+                .range(sequences.clone())
+                .map(|(&sequence, entry)| (sequence, entry.1));
+            assert_eq!(
+                Vec::from_iter(fetched),
+                Vec::from_iter(expected),
+                "{bounds:?}"
+            );
+        }
+    });
+}
+
+#[test]
+fn three_silent_domains_may_hide_the_rest_of_a_show_or_a_later_one() {
+    for has_end in [false, true] {
+        let parts = sign_broadcast(&[], 1, 0, 3, has_end);
+        let mut relays = store_on_homes(&parts, 0);
+        relays[0].statements = sign_identity_vouches(&parts);
+        for (silent_count, expected) in [(2, Some(&parts[..])), (3, None)] {
+            silence_relays(&mut relays[3..][..silent_count]);
+            assert_output(&relays, LAST_SHOW, expected);
+            assert_output(&relays, create_bounds(0, 20), expected);
+            assert_output(&relays, create_bounds(0, 2), Some(&parts));
+        }
+    }
+}
+
+#[test]
+fn last_show_spans_its_broadcasts_back_to_an_end_marker() {
+    let earlier = sign_broadcast(&[], 1, 0, 3, true);
+    let mut parts = sign_broadcast(&earlier, 1, 10, 3, false);
+    parts.extend(sign_broadcast(&parts, 1, 500, 3, false));
+    parts.extend(sign_broadcast(&parts, 2, 504, 3, true));
+    let mut relays = store_on_homes(&[&earlier[..], &parts].concat(), 2);
+    relays[0].statements = sign_identity_vouches(&parts);
+    assert_output(&relays, LAST_SHOW, Some(&parts));
+}
+
+#[test]
+fn revoked_broadcast_that_outlasts_the_last_show_is_named_and_hides_nothing() {
+    let earlier = sign_broadcast(&[], 2, 0, 3, true);
+    let (parts, revoked) = (
+        sign_broadcast(&earlier, 2, 20, 3, true),
+        sign_broadcast(&earlier, 1, 10, 300, true),
+    );
+    let mut relays = store_on_homes(&[&earlier[..], &parts, &revoked].concat(), 2);
+    relays[0].statements = sign_identity_vouches(&parts);
+    let items = start_fetch(&relays, LAST_SHOW).finish_fetch();
+    assert!(
+        items[3..290]
+            .iter()
+            .all(|item| expect_segment(item).is_revoked)
+    );
+    assert!(collect_output(items) == Some(parts));
+}
+
+#[test]
+fn vouch_for_a_tail_that_was_never_uploaded_does_not_hide_the_last_show() {
+    let earlier = sign_broadcast(&[], 2, 0, 3, true);
+    let parts = sign_broadcast(&earlier, 1, 10, 5, false);
+    let mut relays = store_on_homes(&[&earlier[..], &parts[..7]].concat(), 2);
+    relays[0].statements = sign_identity_vouches(&parts);
+    let items = start_fetch(&relays, LAST_SHOW).finish_fetch();
+    assert!(
+        matches!(items[3], FetchItem::Missing(range) if range.reason == MissingReason::NotStored)
+    );
+    assert!(collect_output(items).as_deref() == Some(&parts[..6]));
+}
+
+#[test]
+fn slow_local_clock_shortens_no_range() {
+    let parts = sign_broadcast(&[], 1, 3650, 40, true);
+    let mut relays = store_on_homes(&parts, 0);
+    relays
+        .iter_mut()
+        .for_each(|relay| relay.clock_offset_ms = 100_500);
+    assert_output(&relays, LAST_SHOW, Some(&parts));
+    assert_output(
+        &relays,
+        [Bound::SecondsAgo(20), Bound::SecondsAgo(0)],
+        Some(&parts[60..]),
+    );
+}
+
+#[test]
+fn unfinished_tail_is_unreachable_if_two_homes_are_silent_and_two_were_down() {
+    let parts = sign_broadcast(&[], 1, 0, 3, false);
+    let mut relays = store_on_homes(&parts, 0);
+    silence_relays(&mut relays[..2]);
+    for (rank, expected) in [(3, Some(&parts[..])), (4, None)] {
+        relays[rank].started_at_sequence = FIRST + 10;
+        assert_output(&relays, LAST_SHOW, expected);
+        assert_output(&relays, create_bounds(0, 9), expected);
+    }
+}
+
+#[test]
+fn unvouched_segment_or_seal_is_unconfirmed_while_three_domains_are_silent() {
+    let parts = sign_broadcast(&[], 1, 0, 1, false);
+    for parts in [&parts[..], &parts[..1]] {
+        let mut relays = store_on_homes(parts, 0);
+        relays[0].statements.push(sign_seal(&parts[..1], 2));
+        assert_output(&relays, create_bounds(0, 0), Some(parts));
+        silence_relays(&mut relays[5..8]);
+        assert_output(&relays, create_bounds(0, 0), None);
+    }
+}
+
+#[test]
+fn revoked_rival_disputes_an_unvouched_segment_unless_it_follows_the_revocation() {
+    let serial = (FIRST - 100) * 1000;
+    for (floor, is_disputed) in [
+        ((FIRST + 20) * 1000, true),
+        (serial + 1, true),
+        ((FIRST - 20) * 1000, false),
+    ] {
+        let [revoked, parts] =
+            [serial, floor + 1].map(|serial| sign_broadcast(&[], serial, 0, 3, true));
+        let mut relays = store_on_homes(&[&revoked[..], &parts].concat(), floor);
+        assert_output(
+            &relays,
+            create_bounds(0, 2),
+            (!is_disputed).then_some(&parts),
+        );
+        relays[0].statements = sign_identity_vouches(&parts);
+        assert_output(&relays, create_bounds(0, 2), Some(&parts));
+    }
+}
+
+#[test]
+fn revocation_during_a_fetch_makes_it_outdated() {
+    let relays = store_on_homes(&sign_broadcast(&[], 1, 0, 3, true), 0);
+    let mut network = start_fetch(&relays, create_bounds(0, 2));
+    network.fetch_next();
+    network.run_until(5000);
+    network.relays[1].records.push(sign_revocation(2));
+    network.finish_fetch();
+    assert!(network.fetcher.is_outdated());
+}
+
+#[test]
+fn segment_of_an_unsynchronized_relay_waits_for_its_records() {
+    let mut relays = store_on_homes(&sign_broadcast(&[], 1, 0, 1, true), 0);
+    relays
+        .iter_mut()
+        .for_each(|relay| relay.behaviour = Behaviour::CatchUp);
+    let mut network = start_fetch(&relays, create_bounds(0, 0));
+    network.run_until(2000);
+    assert_eq!(
+        network
+            .fetcher
+            .poll_item(network.now(), &mut network.outbox),
+        None
+    );
+    (network.relays[0].behaviour, network.relays[0].records) =
+        (Behaviour::Honest, vec![sign_revocation(2)]);
+    assert!(expect_segment(&network.finish_fetch()[0]).is_revoked);
+}
+
+#[test]
+fn relay_that_lists_slowly_in_small_pages_delays_a_fetch_once() {
+    let mut relays = store_on_homes(&sign_broadcast(&[], 1, 0, 3, true), 0);
+    for page_length in [1, 16] {
+        relays[7].behaviour = Behaviour::Paginate { page_length };
+        let mut network = start_fetch(&relays, create_bounds(0, 3000));
+        assert_eq!(
+            collect_output(network.finish_fetch()).map(|parts| parts.len()),
+            Some(6)
+        );
+        assert!(network.time_ms < 15_000, "{} ms", network.time_ms);
+    }
+}
