@@ -194,7 +194,9 @@ fn initialize_database(mut database: Database) -> Result<Database, ControlStoreE
 
 fn is_corruption(error: &ControlStoreError) -> bool {
     match error {
-        ControlStoreError::Database(redb::Error::Corrupted(_)) => true,
+        ControlStoreError::Database(
+            redb::Error::Corrupted(_) | redb::Error::UpgradeRequired(_),
+        ) => true,
         ControlStoreError::Database(redb::Error::Io(error)) => matches!(
             error.kind(),
             ErrorKind::InvalidData | ErrorKind::UnexpectedEof
@@ -214,4 +216,22 @@ fn decode_record(bytes: &[u8]) -> Option<ControlRecord> {
     postcard::from_bytes_exact(body)
         .ok()
         .filter(|_| gust_log::Hash::compute(body).0 == *checksum)
+}
+
+#[cfg(test)]
+mod tests {
+    use gust_log::fixtures::{create_relay, derive_key};
+
+    use super::*;
+
+    #[test]
+    fn copy_in_memory_has_the_records_of_a_database_that_was_not_closed() {
+        let directory = tempfile::TempDir::new().unwrap();
+        let mut store = ControlStore::open(directory.path()).unwrap();
+        let (_, relay) = create_relay(&derive_key("authority", 0), 0, "a", 1);
+        let records = [ControlRecord::Advertisement(relay)];
+        store.write_records(&records).unwrap();
+        let _open_database = store.database.take();
+        assert_eq!(store.load_records().unwrap(), records);
+    }
 }

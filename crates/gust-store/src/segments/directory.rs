@@ -148,9 +148,10 @@ fn read_record<T>(
     result.map_err(|error| {
         tracing::warn!(path = %path.display(), location.offset, %error, "cannot read a record");
         match error.kind() {
-            ErrorKind::NotFound | ErrorKind::UnexpectedEof | ErrorKind::InvalidData => {
-                DiskError::Corrupt
-            }
+            ErrorKind::NotFound
+            | ErrorKind::PermissionDenied
+            | ErrorKind::UnexpectedEof
+            | ErrorKind::InvalidData => DiskError::Corrupt,
             _ if error.raw_os_error() == Some(EIO) => DiskError::Corrupt,
             _ => DiskError::Io,
         }

@@ -51,6 +51,8 @@ pub(super) struct Writer {
     directory: Directory,
     /// The files that will not grow, oldest first.
     closed_files: VecDeque<FileSummary>,
+    /// The files to remove once the archive has been told, so that it does not take them for damaged.
+    expired_files: Vec<u32>,
     active_file: Option<ActiveFile>,
     next_file_number: u32,
     quota_bytes: Arc<AtomicU64>,
@@ -146,6 +148,7 @@ impl Writer {
             directory,
             next_file_number: closed_files.back().map_or(0, |file| file.number + 1),
             closed_files,
+            expired_files: Vec::new(),
             active_file: None,
             quota_bytes,
             unsynced_writes: Vec::new(),
@@ -216,6 +219,12 @@ impl Writer {
                 self.close_file();
             }
             self.responses.drain(..).for_each(on_response);
+            for number in self.expired_files.drain(..) {
+                // The next start tries again.
+                if let Err(error) = self.directory.remove_files(number) {
+                    tracing::warn!(number, %error, "cannot remove an expired segment file");
+                }
+            }
         }
         self.close_file();
     }
@@ -497,10 +506,7 @@ impl Writer {
             .front()
             .filter(|file| file.clock_seconds < cutoff_seconds)
         {
-            // The next start tries again. Until then the file must not hold up the expiry of the others.
-            if let Err(error) = self.directory.remove_files(file.number) {
-                tracing::warn!(file.number, %error, "cannot remove an expired segment file");
-            }
+            self.expired_files.push(file.number);
             last_file = self.closed_files.pop_front().map(|file| file.number);
         }
         self.responses

@@ -28,3 +28,18 @@ fn inaccessible_database_prevents_no_start_and_is_opened_by_a_later_write() {
     store.write_records(&records).unwrap();
     assert_eq!(store.load_records().unwrap(), records);
 }
+
+#[test]
+fn database_with_a_damaged_version_is_replaced() {
+    let directory = TempDir::new().unwrap();
+    let path = directory.path().join(CONTROL_FILE_NAME);
+    drop(ControlStore::open(directory.path()).unwrap());
+    let mut bytes = std::fs::read(&path).unwrap();
+    bytes[64] ^= 1;
+    std::fs::write(&path, bytes).unwrap();
+    ControlStore::open(directory.path())
+        .unwrap()
+        .write_records(&[])
+        .unwrap();
+    assert!(path.with_extension("corrupt").exists());
+}

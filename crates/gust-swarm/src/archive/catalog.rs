@@ -16,6 +16,7 @@ use super::disk::{
 use super::disk_queue::{DiskClass, DiskQueue};
 use super::index::{Entry, Index, has_variant_capacity};
 use super::reads::{PendingRead, ReadPurpose, Reads};
+use super::scrub::Scrubber;
 use super::settings::ArchiveSettings;
 use super::statements::{self, Statements};
 use crate::recent_set::RecentSet;
@@ -42,6 +43,7 @@ pub struct Catalog {
     statements: Statements,
     disk: DiskQueue,
     reads: Reads,
+    scrubber: Scrubber<(ChannelId, Entry)>,
     writes: BTreeMap<u64, PendingWrite>,
     next_token: u64,
     queued_bytes: u64,
@@ -116,6 +118,7 @@ impl Catalog {
             statements: Statements::new(recovered.statements),
             disk: DiskQueue::default(),
             reads: Reads::default(),
+            scrubber: Scrubber::new(settings.seed),
             writes: BTreeMap::new(),
             next_token: 0,
             queued_bytes: 0,
@@ -403,6 +406,25 @@ impl Catalog {
             .start_read(&mut self.disk, class, channel, entry, purpose);
     }
 
+    /// Starts the next reads that look for damage, once the previous ones are done.
+    pub fn scrub_segments(&mut self, now: Instant) {
+        if self.reads.is_scrubbing() {
+            return;
+        }
+        let records = self
+            .index
+            .iter_entries()
+            .map(|(channel, entry)| (entry.location, (channel, *entry)));
+        let is_indexed = |&(channel, Entry { id, .. }): &_| {
+            self.index
+                .find_entry(channel, id.sequence, id.last_hash)
+                .is_some()
+        };
+        for (_, (channel, entry)) in self.scrubber.poll_reads(now, records, is_indexed) {
+            self.read_segment(DiskClass::Background, channel, entry, ReadPurpose::Scrub);
+        }
+    }
+
     /// Starts a background read that a peer caused, and returns false if it exceeds a limit.
     pub fn try_read_segment(
         &mut self,
@@ -452,6 +474,7 @@ impl Catalog {
                         .remove_entries(channel, |entry| entry.location.file <= last_file);
                 }
                 self.last_expired_file = Some(last_file);
+                self.scrubber.expire_files(last_file);
                 self.expire_statements(now.instant);
             }
         }
@@ -581,12 +604,25 @@ impl Catalog {
                 .index
                 .remove_entries(channel, |other| other.location == entry.location)
         {
+            self.scrubber
+                .record_damage(entry.location, (channel, entry));
             self.events.push_back(CatalogEvent::Corrupt);
             if purposes.contains(&ReadPurpose::LoadHead) {
                 self.load_heads(channel);
             }
         }
         let parts = result.unwrap_or_default();
+        if let Some(last) = parts.last()
+            && self
+                .index
+                .find_entry(channel, entry.id.sequence, entry.id.last_hash)
+                .is_none()
+            && self.scrubber.take_recovered(entry.location).is_some()
+        {
+            self.index.insert_entry(channel, entry);
+            self.index.insert_head(&last.header);
+            self.report_stored(channel, entry.id, Vec::new());
+        }
         for purpose in purposes {
             match purpose {
                 ReadPurpose::LoadHead => {
@@ -606,6 +642,7 @@ impl Catalog {
                             .push_back(CatalogEvent::Conflict(ConflictProof { first, second }));
                     }
                 }
+                ReadPurpose::Scrub => {}
                 ReadPurpose::CompareVariants => {
                     for part in &parts {
                         self.compare_header(&part.header);

@@ -71,6 +71,11 @@ impl Index {
             .map_or(&[], |index| &index.entries)
     }
 
+    pub fn iter_entries(&self) -> impl Iterator<Item = (ChannelId, &Entry)> + Clone {
+        (self.channels.iter())
+            .flat_map(|(&channel, index)| index.entries.iter().map(move |entry| (channel, entry)))
+    }
+
     pub fn get_range(&self, channel: ChannelId, sequences: RangeInclusive<u64>) -> &[Entry] {
         let entries = self.get_entries(channel);
         let entries =

@@ -23,6 +23,7 @@ mod repair_job;
 mod repair_rate;
 mod replicate;
 mod save;
+mod scrub;
 mod serve;
 mod settings;
 mod shards;
@@ -304,6 +305,9 @@ impl Archive {
             protocols
                 .replication
                 .handle_tick(environment, &mut protocols.repairs);
+            if !environment.budgets.is_recovering(now) {
+                environment.catalog.scrub_segments(now);
+            }
             if environment.catalog.expire_files(now) {
                 environment.placement.remove_expired(now);
             }
@@ -557,6 +561,7 @@ impl Protocols {
                     self.shards.handle_segment(environment, token, parts)
                 }
                 ReadPurpose::LoadHead
+                | ReadPurpose::Scrub
                 | ReadPurpose::CompareHeader(_)
                 | ReadPurpose::CompareVariants => {}
             },

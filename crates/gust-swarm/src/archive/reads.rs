@@ -37,6 +37,7 @@ pub enum ReadPurpose {
     },
     CompareHeader(SignedHeader),
     CompareVariants,
+    Scrub,
     PrepareAudit(Audit),
     AnswerAudit {
         connection: ConnectionId,
@@ -63,6 +64,12 @@ impl Reads {
             }
             None => self.pending.len() < MAX_READ_COUNT / 4,
         }
+    }
+
+    pub fn is_scrubbing(&self) -> bool {
+        self.pending
+            .values()
+            .any(|read| read.purposes.contains(&ReadPurpose::Scrub))
     }
 
     pub fn start_read(

@@ -7,4 +7,5 @@ mod redundancy;
 mod repair;
 mod replays;
 mod saving;
+mod scrubbing;
 mod shards;

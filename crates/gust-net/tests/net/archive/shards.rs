@@ -4,13 +4,14 @@ use std::ops::RangeInclusive;
 
 use gust_log::fixtures::{create_session_key, derive_key};
 use gust_log::{HOME_COUNT, Part};
-use gust_swarm::archive::{DiskError, DiskRequest, DiskResponse, MemoryStore};
+use gust_swarm::archive::{DiskRequest, MemoryStore};
 use gust_viewer::fetch::FetchItem;
 use gust_wire::{Block, ConnectionId, Input, Message, Node, SHARD_COUNT, ShardMessage};
 
 use super::network::{
     START, VirtualNetwork, collect_parts, get_channel, sign_large_stream, sign_stream, sign_vouches,
 };
+use super::scrubbing::damage_files;
 
 const SEQUENCES: RangeInclusive<u64> = START - 19..=START;
 
@@ -277,15 +278,7 @@ fn corrupt_shards_are_found_and_replaced_without_a_reader() {
     spread_stream(&mut network);
     let holders = network.get_order()[HOME_COUNT..][..6].to_vec();
     for &index in &holders {
-        network.hosts[index].disk_filter = Box::new(|request| match *request {
-            DiskRequest::ReadShard { token, location } if location.file == 0 => {
-                Some(DiskResponse::ShardRead {
-                    token,
-                    result: Err(DiskError::Corrupt),
-                })
-            }
-            _ => None,
-        });
+        damage_files(&mut network, index, 0..1);
     }
     network.run_for_seconds(120);
     assert!(
@@ -319,4 +312,23 @@ fn key_outside_the_roster_cannot_read_shards() {
         },
     );
     assert!(relay.poll_disk_request().is_none());
+}
+
+#[test]
+fn one_corrupt_shard_makes_its_holder_verify_the_others() {
+    let mut network = VirtualNetwork::start(30);
+    let (order, parts) = (network.get_order(), sign_stream(1, START - 59..=START, 0));
+    network.store_parts(&order[..HOME_COUNT], &parts);
+    parts
+        .chunks(5)
+        .for_each(|block| spread_block(&mut network, block));
+    damage_files(&mut network, order[HOME_COUNT], 0..60);
+    network.run_for_seconds(30);
+    assert_eq!(
+        network
+            .get_relay(order[HOME_COUNT])
+            .archive_stats()
+            .corrupt_count,
+        60
+    );
 }

@@ -11,6 +11,7 @@ use gust_wire::{
 use super::index::ShardEntry;
 use crate::archive::disk_queue::DiskClass;
 use crate::archive::environment::Environment;
+use crate::archive::scrub::Scrubber;
 use crate::archive::settings::ROUND_INTERVAL;
 use crate::archive::{DiskError, DiskRequest, Location};
 
@@ -33,18 +34,20 @@ pub struct Holder {
     key: SecretKey,
     /// By token. A write that this relay made for itself has no sender.
     writes: BTreeMap<u64, (ShardSummary, Option<ConnectionId>)>,
-    reads: BTreeMap<u64, (Hash, Location, Reader)>,
+    reads: BTreeMap<u64, (ChannelId, Hash, Location, Reader)>,
+    scrubber: Scrubber<(ChannelId, Hash)>,
     next_token: u64,
     /// After a failed write: until when audits are told to send no shards.
     full_until: Instant,
 }
 
 impl Holder {
-    pub fn new(key: SecretKey) -> Self {
+    pub fn new(key: SecretKey, seed: u64) -> Self {
         Self {
             key,
             writes: BTreeMap::new(),
             reads: BTreeMap::new(),
+            scrubber: Scrubber::new(seed),
             next_token: 0,
             full_until: Instant::default(),
         }
@@ -168,13 +171,47 @@ impl Holder {
         else {
             return false;
         };
+        self.start_read(environment, (channel, block), location, reader);
+        true
+    }
+
+    /// Starts the next reads that look for damage, once the previous ones are done.
+    pub fn scrub_shards(&mut self, environment: &mut Environment) {
+        let (now, shards) = (environment.now.instant, &*environment.shards);
+        if environment.budgets.is_recovering(now)
+            || self
+                .reads
+                .values()
+                .any(|(.., reader)| matches!(reader, Reader::Scrub))
+        {
+            return;
+        }
+        let records = shards
+            .iter_entries()
+            .map(|entry| (entry.location, (entry.summary.channel, entry.summary.block)));
+        let is_indexed = |&(channel, block): &_| shards.find_entry(channel, block).is_some();
+        for (location, record) in self.scrubber.poll_reads(now, records, is_indexed) {
+            self.start_read(environment, record, location, Reader::Scrub);
+        }
+    }
+
+    pub fn expire_files(&mut self, last_file: u32) {
+        self.scrubber.expire_files(last_file);
+    }
+
+    fn start_read(
+        &mut self,
+        environment: &mut Environment,
+        (channel, block): (ChannelId, Hash),
+        location: Location,
+        reader: Reader,
+    ) {
         let token = self.next_token;
         self.next_token += 1;
-        self.reads.insert(token, (block, location, reader));
+        self.reads.insert(token, (channel, block, location, reader));
         environment
             .catalog
             .request_disk(DiskClass::Read, DiskRequest::ReadShard { token, location });
-        true
     }
 
     /// Returns the reader of a finished read, with its answer. A corrupt shard is forgotten, so that
@@ -185,17 +222,30 @@ impl Holder {
         token: u64,
         result: Result<Box<Shard>, DiskError>,
     ) -> Option<(Reader, ShardMessage)> {
-        let (block, location, reader) = self.reads.remove(&token)?;
+        let (channel, block, location, reader) = self.reads.remove(&token)?;
         let result = result.and_then(|shard| {
             let is_intact = shard.manifest.hash() == block
                 && shard.verify(environment.control.network_id()).is_ok();
             is_intact.then_some(shard).ok_or(DiskError::Corrupt)
         });
-        if result == Err(DiskError::Corrupt) {
+        let indexed_location = environment
+            .shards
+            .find_entry(channel, block)
+            .map(|entry| entry.location);
+        if result == Err(DiskError::Corrupt) && indexed_location == Some(location) {
             environment.stats.corrupt_count += 1;
             environment
                 .shards
                 .remove_entries(|entry| entry.location == location);
+            self.scrubber.record_damage(location, (channel, block));
+        } else if let (Ok(shard), None) = (&result, indexed_location)
+            && self.scrubber.take_recovered(location).is_some()
+        {
+            environment.shards.insert_entry(ShardEntry {
+                summary: shard.to_summary(),
+                location,
+                is_recovered: true,
+            });
         }
         Some((
             reader,

@@ -49,6 +49,10 @@ impl ShardIndex {
         });
     }
 
+    pub fn iter_entries(&self) -> impl Iterator<Item = &ShardEntry> + Clone {
+        self.channels.values().flatten()
+    }
+
     pub fn list_channels(&self) -> Vec<ChannelId> {
         self.channels.keys().copied().collect()
     }

@@ -25,7 +25,6 @@ use self::links::Links;
 use self::rebuild::{Progress, Rebuilder};
 use self::spread::Spreader;
 use super::environment::Environment;
-use super::repair::SEGMENT_OPERATION_COUNT;
 use super::{ArchiveSettings, DiskResponse};
 use crate::WorkClass;
 
@@ -61,7 +60,7 @@ impl Shards {
     pub fn new(settings: &ArchiveSettings) -> Self {
         Self {
             links: Links::default(),
-            holder: Holder::new(settings.key.clone()),
+            holder: Holder::new(settings.key.clone(), settings.seed),
             spreader: Spreader::default(),
             next_read_token: 0,
             rebuilder: Rebuilder::default(),
@@ -129,17 +128,6 @@ impl Shards {
                     .handle_shard(environment, Some(connection), block, shard)?
             }
             ShardMessage::List { channel, blocks } if is_readable(channel) => {
-                // A corrupt shard is forgotten when it is read, so the next audit finds it missing.
-                if let Some(&(_, block)) = environment.rng.choice(&blocks)
-                    && environment.budgets.try_acquire(
-                        environment.now.instant,
-                        WorkClass::Repair,
-                        SEGMENT_OPERATION_COUNT,
-                    )
-                {
-                    self.holder
-                        .read_shard(environment, channel, block, Reader::Scrub);
-                }
                 let blocks = blocks.into_iter().take(MAX_SHARD_LISTING_LENGTH);
                 let listing = ShardMessage::Listing {
                     channel,
@@ -205,6 +193,7 @@ impl Shards {
                 }
             }
             DiskResponse::Expired { last_file } | DiskResponse::ShardsEvicted { last_file } => {
+                self.holder.expire_files(last_file);
                 environment
                     .shards
                     .remove_entries(|entry| entry.location.file <= last_file);
@@ -218,6 +207,7 @@ impl Shards {
 
     pub fn handle_tick(&mut self, environment: &mut Environment) {
         self.has_changed = true;
+        self.holder.scrub_shards(environment);
         self.auditor.handle_tick(environment, &mut self.links);
         self.links.close_idle(environment, |connection| {
             self.spreader.is_awaiting(connection)
