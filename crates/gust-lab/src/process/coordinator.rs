@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::bail;
+use anyhow::{bail, ensure};
 use gust_check::{History, MILLISECOND, Record, SECOND, SiteIndex, Time, to_seconds};
 use indicatif::{ProgressBar, ProgressStyle};
 use tokio::net::{TcpListener, TcpStream};
@@ -28,6 +28,8 @@ const STARTUP_TIME_PER_RELAY: Time = 30 * MILLISECOND;
 const COLLECTION_TIMEOUT: Time = 90 * SECOND;
 /// The missing hosts are listed after this long without a new one.
 const WAIT_REPORT_INTERVAL: Duration = Duration::from_secs(10);
+/// The run fails if a host is still missing after this long.
+const JOIN_TIMEOUT: Duration = Duration::from_secs(1800);
 
 const EMULATION_NOTE: &str = "Real processes on links that are emulated in user space: delay, jitter, capacity, slow start, \
     one round trip per lost packet, and retransmission backoff while a path is cut.";
@@ -54,7 +56,7 @@ pub async fn coordinate_run(
     let (event_sender, mut events) = mpsc::unbounded_channel();
     let clock_uncertainty = layout.clock_uncertainty;
     let run = async {
-        let hosts = wait_for_hosts(&roles, &mut events).await;
+        let hosts = wait_for_hosts(&roles, &mut events, JOIN_TIMEOUT).await?;
         Coordinator::start(plan, layout, hosts)?
             .run_to_end(events)
             .await
@@ -128,11 +130,15 @@ async fn serve_host(
 async fn wait_for_hosts(
     roles: &BTreeSet<HostRole>,
     events: &mut mpsc::UnboundedReceiver<(HostRole, HostEvent)>,
-) -> BTreeMap<HostRole, Sender<CoordinatorMessage>> {
-    let mut hosts = BTreeMap::new();
+    timeout: Duration,
+) -> anyhow::Result<BTreeMap<HostRole, Sender<CoordinatorMessage>>> {
+    let (mut hosts, start) = (BTreeMap::new(), std::time::Instant::now());
     while hosts.len() < roles.len() {
-        match tokio::time::timeout(WAIT_REPORT_INTERVAL, events.recv()).await {
-            Ok(Some((role, HostEvent::Joined(sender)))) => drop(hosts.insert(role, sender)),
+        match tokio::time::timeout(WAIT_REPORT_INTERVAL.min(timeout), events.recv()).await {
+            Ok(Some((role, HostEvent::Joined(sender)))) => ensure!(
+                hosts.insert(role, sender).is_none(),
+                "two hosts joined as {role}; another run may be using this port"
+            ),
             Ok(Some((role, _))) => drop(hosts.remove(&role)),
             _ => {
                 let examples: Vec<_> = roles
@@ -141,15 +147,17 @@ async fn wait_for_hosts(
                     .take(5)
                     .map(HostRole::to_string)
                     .collect();
-                eprintln!(
+                let message = format!(
                     "waiting for {} hosts, such as {}",
                     roles.len() - hosts.len(),
                     examples.join(", ")
                 );
+                ensure!(start.elapsed() < timeout, "timed out {message}");
+                eprintln!("{message}");
             }
         }
     }
-    hosts
+    Ok(hosts)
 }
 
 struct Coordinator {
@@ -316,5 +324,30 @@ impl Coordinator {
             _ => self.spawned_sites.get(&party).copied().unwrap_or_default(),
         };
         HostRole::Load(self.assignment.layout.select_load_host(party, site))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn missing_or_duplicate_host_fails_the_run() {
+        for (join_count, expected) in [
+            (1, "timed out waiting for 1 hosts"),
+            (2, "two hosts joined"),
+        ] {
+            let (sender, mut events) = mpsc::unbounded_channel();
+            for _ in 0..join_count {
+                let event = HostEvent::Joined(Sender::spawn(tokio::io::sink()));
+                assert!(sender.send((HostRole::Relay(0), event)).is_ok());
+            }
+            let roles = [0, 1].map(HostRole::Relay).into();
+            let wait = wait_for_hosts(&roles, &mut events, Duration::from_millis(10));
+            let result = tokio::time::timeout(Duration::from_secs(30), wait)
+                .await
+                .unwrap();
+            assert!(result.err().unwrap().to_string().contains(expected));
+        }
     }
 }
