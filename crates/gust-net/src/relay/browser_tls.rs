@@ -6,6 +6,7 @@ use std::fs::DirBuilder;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -20,25 +21,56 @@ use rustls_acme::caches::DirCache;
 use tokio::sync::watch;
 use tokio::task::{JoinSet, spawn_blocking};
 
+use super::acme_cache::AcmeCache;
 use super::{RelayConfig, RelayError};
 use crate::transport::tls;
 
 /// Period at which certificate files are read again.
 const RELOAD_INTERVAL: Duration = Duration::from_secs(5);
 
+/// When the browser certificate in use expires, in Unix seconds. Clones share the value.
+#[derive(Clone)]
+pub(super) struct CertificateExpiry(Arc<AtomicI64>);
+
+impl Default for CertificateExpiry {
+    fn default() -> Self {
+        Self(Arc::new(i64::MAX.into()))
+    }
+}
+
+impl CertificateExpiry {
+    pub fn record_chain(&self, chain: &[CertificateDer]) {
+        self.0.store(parse_expiry(chain).unwrap_or(0), Relaxed);
+    }
+
+    /// Returns the time that is left at `unix_ms`.
+    pub fn get_lifetime(&self, unix_ms: u64) -> Duration {
+        Duration::from_secs(self.0.load(Relaxed).max(0) as u64)
+            .saturating_sub(Duration::from_millis(unix_ms))
+    }
+}
+
+/// Returns when the first certificate of `chain` expires, in Unix seconds.
+pub(super) fn parse_expiry(chain: &[CertificateDer]) -> Option<i64> {
+    let (_, certificate) = x509_parser::parse_x509_certificate(chain.first()?).ok()?;
+    Some(certificate.validity().not_after.timestamp())
+}
+
 /// Returns the listener's TLS configuration, or `None` if it is unencrypted. Spawns the task that
 /// keeps the certificate current on `tasks`.
 pub(super) fn start_browser_tls(
     config: &RelayConfig,
+    expiry: CertificateExpiry,
     tasks: &mut JoinSet<()>,
 ) -> Result<Option<Arc<ServerConfig>>, RelayError> {
     let resolver: Arc<dyn ResolvesServerCert> =
         if let Some(files) = CertificateFiles::from_config(config) {
             let (sender, receiver) = watch::channel(files.load_certificate()?);
-            tasks.spawn(reload_files(files, sender));
+            expiry.record_chain(&sender.borrow().cert);
+            tasks.spawn(reload_files(files, sender, expiry));
             Arc::new(LatestCertificate(receiver))
         } else if let Some(domain) = &config.browser.acme_domain {
-            start_acme(config, domain, tasks)?
+            start_acme(config, domain, expiry, tasks)?
         } else {
             return Ok(None);
         };
@@ -74,12 +106,17 @@ impl CertificateFiles {
     }
 }
 
-async fn reload_files(files: CertificateFiles, latest: watch::Sender<Arc<CertifiedKey>>) {
+async fn reload_files(
+    files: CertificateFiles,
+    latest: watch::Sender<Arc<CertifiedKey>>,
+    expiry: CertificateExpiry,
+) {
     loop {
         tokio::time::sleep(RELOAD_INTERVAL).await;
         let files = files.clone();
         match spawn_blocking(move || files.load_certificate()).await {
             Ok(Ok(certificate)) if certificate.cert != latest.borrow().cert => {
+                expiry.record_chain(&certificate.cert);
                 latest.send_replace(certificate);
                 tracing::info!("reloaded the browser certificate");
             }
@@ -103,6 +140,7 @@ impl ResolvesServerCert for LatestCertificate {
 fn start_acme(
     config: &RelayConfig,
     domain: &str,
+    expiry: CertificateExpiry,
     tasks: &mut JoinSet<()>,
 ) -> Result<Arc<dyn ResolvesServerCert>, RelayError> {
     let browser = &config.browser;
@@ -132,7 +170,10 @@ fn start_acme(
                     .iter()
                     .map(|email| format!("mailto:{}", email.trim())),
             )
-            .cache(DirCache::new(cache_directory))
+            .cache(AcmeCache {
+                files: DirCache::new(cache_directory),
+                expiry,
+            })
             .state();
     let resolver = state.resolver();
     tasks.spawn(async move {

@@ -9,6 +9,8 @@ use super::config::BYTES_PER_MB;
 pub(super) const SECONDS_PER_DAY: u64 = 86_400;
 /// An authority signs offline, so a renewal needs notice.
 pub(super) const CERTIFICATE_WARNING_DAYS: u64 = 30;
+/// ACME clients renew well before this.
+pub(super) const BROWSER_CERTIFICATE_WARNING_DAYS: u64 = 7;
 /// A relay that has no neighbour this long after its start is no longer merely starting.
 const START_UP_TIME: Duration = Duration::from_secs(5);
 /// Holds a segment at the highest bitrate.
@@ -44,10 +46,14 @@ pub(super) enum Problem {
     AtCapacity,
     #[error("the certificate expires within {CERTIFICATE_WARNING_DAYS} days; have it renewed")]
     CertificateExpiring,
+    #[error(
+        "the browser certificate has expired, or will within {BROWSER_CERTIFICATE_WARNING_DAYS} days; check its renewal"
+    )]
+    BrowserCertificateExpiring,
 }
 
 impl Problem {
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::Denied,
         Self::Expired,
         Self::CutOff,
@@ -58,6 +64,7 @@ impl Problem {
         Self::Rebuilding,
         Self::AtCapacity,
         Self::CertificateExpiring,
+        Self::BrowserCertificateExpiring,
     ];
 
     /// Returns the name in metrics and in the body of `/readyz`.
@@ -73,6 +80,7 @@ impl Problem {
             Self::Rebuilding => "rebuilding",
             Self::AtCapacity => "at_capacity",
             Self::CertificateExpiring => "certificate_expiring",
+            Self::BrowserCertificateExpiring => "browser_certificate_expiring",
         }
     }
 
@@ -96,6 +104,7 @@ pub(super) struct HealthFacts {
     pub is_denied: bool,
     /// `None` once the certificate has expired.
     pub certificate_lifetime: Option<Duration>,
+    pub browser_certificate_lifetime: Duration,
     pub is_draining: bool,
     pub is_serving: bool,
     pub has_neighbour: bool,
@@ -105,6 +114,7 @@ pub(super) struct HealthFacts {
     pub is_store_blocked: bool,
     pub is_quota_exhausted: bool,
     pub missing_segment_count: u64,
+    pub is_at_connection_limit: bool,
     pub cpu_percent: u64,
     pub bandwidth_percent: u64,
 }
@@ -130,12 +140,17 @@ impl HealthFacts {
             }
             Problem::Rebuilding => self.missing_segment_count > 0,
             Problem::AtCapacity => {
-                self.cpu_percent >= FULL_CPU_PERCENT
+                self.is_at_connection_limit
+                    || self.cpu_percent >= FULL_CPU_PERCENT
                     || self.bandwidth_percent >= FULL_BANDWIDTH_PERCENT
             }
             Problem::CertificateExpiring => self.certificate_lifetime.is_some_and(|lifetime| {
                 lifetime.as_secs() < CERTIFICATE_WARNING_DAYS * SECONDS_PER_DAY
             }),
+            Problem::BrowserCertificateExpiring => {
+                self.browser_certificate_lifetime.as_secs()
+                    < BROWSER_CERTIFICATE_WARNING_DAYS * SECONDS_PER_DAY
+            }
         };
         Problem::ALL.into_iter().filter(is_present).collect()
     }

@@ -11,6 +11,7 @@ use gust_swarm::archive::{DiskError, DiskResponse, Recovered};
 use gust_swarm::{Relay, RelayEvent, RelaySettings};
 use gust_wire::{Command, Input, Instant, Node, Now};
 
+use super::browser_tls::CertificateExpiry;
 use super::limits::Limits;
 use crate::server::{ServedNode, ServerHandle, ServerLoad};
 
@@ -33,10 +34,10 @@ pub struct RelayHost<N> {
 }
 
 /// What the host knows of a relay's condition, and its state machine does not.
-#[derive(Clone, Copy)]
 pub(super) struct HostStatus {
     pub started_at: Instant,
     pub limits: Limits,
+    pub browser_expiry: CertificateExpiry,
     pub is_draining: bool,
     /// Why the latest write of a segment failed, and the bytes that were stored then.
     pub write_failure: Option<(DiskError, u64)>,
@@ -45,10 +46,11 @@ pub(super) struct HostStatus {
 }
 
 impl HostStatus {
-    pub fn new(started_at: Instant, limits: Limits) -> Self {
+    pub fn new(started_at: Instant, limits: Limits, browser_expiry: CertificateExpiry) -> Self {
         Self {
             started_at,
             limits,
+            browser_expiry,
             is_draining: false,
             write_failure: None,
             has_control_write_failed: false,
@@ -110,8 +112,8 @@ impl<N: RelayNode> RelayHost<N> {
         self.node.borrow_mut()
     }
 
-    pub(super) fn status(&self) -> HostStatus {
-        self.status
+    pub(super) fn status(&self) -> &HostStatus {
+        &self.status
     }
 
     pub(super) fn apply_settings(&mut self, now: Now, settings: RelaySettings, limits: Limits) {

@@ -171,6 +171,16 @@ fn parse_address(
             "{key} is required, for example {example:?}"
         )));
     };
+    let uri = text.trim().parse::<axum::http::Uri>().unwrap_or_default();
+    let host = uri.host().unwrap_or_default().trim_matches(['[', ']']);
+    if host
+        .parse()
+        .is_ok_and(|host: std::net::IpAddr| host.is_unspecified())
+    {
+        return Err(RelayError::Config(format!(
+            "{key} is {text:?}, a wildcard that nobody can dial; expected the form {example:?}"
+        )));
+    }
     match text.parse::<Contact>() {
         Ok(contact) if contact.id.is_none() && contact.transport() == transport => {
             Ok(contact.address)

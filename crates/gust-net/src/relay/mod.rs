@@ -1,5 +1,6 @@
 //! A complete relay: configuration, stores, listeners and the admin server.
 
+mod acme_cache;
 mod admin;
 mod browser_tls;
 mod config;
@@ -178,7 +179,7 @@ impl<N: RelayNode> RunningRelay<N> {
         settings.retention = retention;
         settings.network.bootstrap.extend(seeded_contacts);
         server_options.limits = limits.to_server_limits();
-        let status = HostStatus::new(now.instant, limits);
+        let status = HostStatus::new(now.instant, limits, sockets.browser_expiry);
         let node = wrap_relay(Relay::new(settings, records, recovered, now));
         let create_host = |handle: &_| {
             RelayHost::new(
@@ -258,6 +259,7 @@ impl<N: RelayNode> RunningRelay<N> {
 /// A relay's bound listeners.
 struct Sockets {
     listeners: Vec<Listener>,
+    browser_expiry: browser_tls::CertificateExpiry,
     admin: tokio::net::TcpListener,
     addresses: RelayAddresses,
 }
@@ -280,8 +282,9 @@ impl Sockets {
             browser_url: None,
         };
         let mut listeners = vec![native];
+        let browser_expiry = browser_tls::CertificateExpiry::default();
         if let Some(listen) = config.browser.listen {
-            let tls = browser_tls::start_browser_tls(config, tasks)?;
+            let tls = browser_tls::start_browser_tls(config, browser_expiry.clone(), tasks)?;
             let listener = Listener::bind(listen, tls, true)
                 .map_err(RelayError::wrap_bind("browser.listen", listen))?;
             addresses.browser_url = Some(config.browser.resolve_url(listener.local_address())?);
@@ -289,6 +292,7 @@ impl Sockets {
         }
         Ok(Self {
             listeners,
+            browser_expiry,
             admin,
             addresses,
         })

@@ -16,6 +16,7 @@ use rustls::crypto::aws_lc_rs::{self, ALL_CIPHER_SUITES};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned, SupportedCipherSuite};
+use rustls_acme::AccountCache;
 use tempfile::TempDir;
 use tungstenite::WebSocket;
 
@@ -307,9 +308,14 @@ async fn acme_certificate_is_obtained_and_survives_a_restart() {
     browser.acme_domain = Some("localhost".into());
     browser.acme_directory = Some(format!("https://localhost:{}/dir", acme_address.port()));
     browser.acme_root_certificate = Some(installation.directory.path().join("chain.pem"));
+    // A failed write leaves an empty account key.
+    let cache_directory = installation.config.data_directory.join("acme");
+    rustls_acme::caches::DirCache::new(&cache_directory)
+        .store_account(&[], browser.acme_directory.as_ref().unwrap(), b"")
+        .await
+        .unwrap();
     let relay = RunningRelay::start(&installation.config).unwrap();
     assert_ping_is_answered(&mut connect_browser(address, &issuer_root));
-    let cache_directory = installation.config.data_directory.join("acme");
     let is_written = |entry: &fs::DirEntry| entry.metadata().unwrap().len() > 0;
     retry_until_some(|| {
         fs::read_dir(&cache_directory)
@@ -390,6 +396,20 @@ async fn start_up_errors_name_their_cause() {
         ),
         (
             RelayConfig {
+                public_address: Some("0.0.0.0:4100".into()),
+                ..base()
+            },
+            "a wildcard",
+        ),
+        (
+            RelayConfig {
+                public_address: Some("[::]:4100".into()),
+                ..base()
+            },
+            "a wildcard",
+        ),
+        (
+            RelayConfig {
                 certificate: running.config.certificate.clone(),
                 ..base()
             },
@@ -453,4 +473,60 @@ async fn doctor_passes_a_working_relay_and_fails_a_wrong_address() {
         list_subjects(config, Verdict::Failed).await,
         ["reachability", "browser URL"]
     );
+}
+
+fn has_problem(relay: &RunningRelay, label: &str) -> bool {
+    let stream = TcpStream::connect(relay.addresses().admin_address).unwrap();
+    request_path(stream, "/readyz").1.contains(label)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn expired_browser_certificate_is_a_problem_until_it_is_replaced() {
+    let mut installation = Installation::create(0, &[]);
+    installation.enable_certificate_files();
+    let (key, mut parameters) = (
+        rcgen::KeyPair::generate().unwrap(),
+        rcgen::CertificateParams::default(),
+    );
+    parameters.not_after = rcgen::date_time_ymd(2020, 1, 1);
+    installation.write_file("chain.pem", &parameters.self_signed(&key).unwrap().pem());
+    installation.write_file("key.pem", &key.serialize_pem());
+    let relay = RunningRelay::start(&installation.config).unwrap();
+    assert!(has_problem(&relay, "browser_certificate_expiring"));
+    installation.issue_certificate();
+    retry_until_some(|| (!has_problem(&relay, "browser_certificate_expiring")).then_some(()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn relay_at_its_connection_limit_is_at_capacity() {
+    let mut installation = Installation::create(0, &[]);
+    installation.config.limits.connections = 2.try_into().unwrap();
+    let relay = RunningRelay::start(&installation.config).unwrap();
+    assert!(!has_problem(&relay, "at_capacity"));
+    let _browsers = [(); 2].map(|()| {
+        let stream = TcpStream::connect(installation.config.browser.listen.unwrap()).unwrap();
+        tungstenite::client("ws://localhost/", stream).unwrap()
+    });
+    assert!(has_problem(&relay, "at_capacity"));
+}
+
+#[test]
+fn package_is_configured_again_after_its_data_directory_was_deleted() {
+    let root = TempDir::new().unwrap();
+    let mut script = include_str!("../../../../packaging/debian/postinst")
+        .replace("adduser", "true")
+        .replace("-o gust -g gust", "");
+    for directory in [" /etc", " /var", " /run"] {
+        script = script.replace(
+            directory,
+            &format!(" {}{}", root.path().display(), directory.trim()),
+        );
+    }
+    for _ in 0..2 {
+        let status = Command::new("sh")
+            .args(["-c", &script, "postinst", "configure"])
+            .status();
+        assert!(status.unwrap().success() && root.path().join("etc/gust/data").is_dir());
+        fs::remove_dir(root.path().join("var/lib/gust")).unwrap();
+    }
 }

@@ -41,6 +41,7 @@ impl Snapshot {
             is_denied: relay.records().is_denied(id),
             certificate_lifetime: (!certificate.is_expired(now.unix_ms))
                 .then(|| expiry.saturating_sub(Duration::from_millis(now.unix_ms))),
+            browser_certificate_lifetime: status.browser_expiry.get_lifetime(now.unix_ms),
             is_draining: status.is_draining,
             is_serving: relay.is_ready(now),
             has_neighbour: stats.neighbour_count > 0,
@@ -52,6 +53,7 @@ impl Snapshot {
             is_store_blocked: status.has_control_write_failed || archive.has_stalled_write,
             is_quota_exhausted: is_quota_exhausted(archive.stored_bytes, limits.disk_bytes),
             missing_segment_count: archive.missing_count,
+            is_at_connection_limit: transport.connections.get() >= limits.connection_count as u64,
             cpu_percent: transport.cpu_load_percent.get(),
             bandwidth_percent: stats.committed_bytes_per_second * 100
                 / limits.get_bytes_per_second(),

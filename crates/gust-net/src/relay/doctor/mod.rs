@@ -9,17 +9,18 @@ use std::path::Path;
 use gust_log::ControlRecord;
 use gust_wire::{Contact, Transport};
 
-use super::browser_tls::CertificateFiles;
+use super::browser_tls::{CertificateFiles, parse_expiry};
 use super::config::BYTES_PER_MB;
-use super::health::{CERTIFICATE_WARNING_DAYS, Problem, SECONDS_PER_DAY, is_quota_exhausted};
+use super::health::{
+    BROWSER_CERTIFICATE_WARNING_DAYS, CERTIFICATE_WARNING_DAYS, Problem, SECONDS_PER_DAY,
+    is_quota_exhausted,
+};
 use super::limits::{Limits, convert_mb};
 use super::{RelayConfig, RelayError, RelayIdentity};
 use crate::client::query_records;
 use crate::transport::socket::{bind_listener, is_bbr_permitted};
 use crate::{Clock, SystemClock};
 
-/// ACME clients renew well before this.
-const BROWSER_CERTIFICATE_WARNING_DAYS: u64 = 7;
 /// Bootstrap relays dialled.
 const MAX_PROBED_RELAYS: usize = 9;
 /// NTP keeps a clock far closer than this.
@@ -126,15 +127,8 @@ fn check_certificate_files(files: CertificateFiles) -> Outcome {
         Ok(certificate) => certificate,
         Err(error) => return (Verdict::Failed, error.to_string()),
     };
-    match certificate
-        .cert
-        .first()
-        .map(|der| x509_parser::parse_x509_certificate(der))
-    {
-        Some(Ok((_, parsed))) => check_expiry(
-            parsed.validity().not_after.timestamp(),
-            BROWSER_CERTIFICATE_WARNING_DAYS,
-        ),
+    match parse_expiry(&certificate.cert) {
+        Some(expiry) => check_expiry(expiry, BROWSER_CERTIFICATE_WARNING_DAYS),
         _ => (
             Verdict::Failed,
             "browser.certificate_chain is not an X.509 certificate".into(),
