@@ -49,11 +49,14 @@ pub struct StoredState {
     pub state: PublisherState,
     /// The spool.
     pub segments: Vec<SpooledSegment>,
+    /// The segments of the spool of which no part could be read.
+    pub unreadable_sequences: Vec<u64>,
     /// The record of signed segments.
     pub journal: Journal,
 }
 
-/// An output of [`crate::Publisher::poll_disk_request`]. Requests are executed in order.
+/// An output of [`crate::Publisher::poll_disk_request`]. Appends and reads are executed in order,
+/// and never wait for a request that needs fsync.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum DiskRequest {
     /// Replaces the state durably.
@@ -77,6 +80,8 @@ pub struct DiskResponse {
     pub sequence: u64,
     /// Its readable parts, in order from part 0.
     pub parts: Vec<Part>,
+    /// The read failed, so `parts` is empty and says nothing about the file.
+    pub has_failed: bool,
 }
 
 /// A publisher's disk, held in memory. It shares payloads instead of copying them.
@@ -118,7 +123,11 @@ impl MemoryDisk {
             DiskRequest::SyncSegment(_) => {}
             DiskRequest::ReadSegment(sequence) => {
                 let parts = self.segments.get(&sequence).cloned().unwrap_or_default();
-                return Some(DiskResponse { sequence, parts });
+                return Some(DiskResponse {
+                    sequence,
+                    parts,
+                    has_failed: false,
+                });
             }
             DiskRequest::RemoveSegment(sequence) => drop(self.segments.remove(&sequence)),
             DiskRequest::AppendJournal(entry) => {
@@ -137,6 +146,7 @@ impl MemoryDisk {
         StoredState {
             state: self.state.clone(),
             journal: self.journal.clone(),
+            unreadable_sequences: Vec::new(),
             segments: segments
                 .filter_map(|parts| SpooledSegment::from_parts(parts))
                 .collect(),

@@ -20,7 +20,8 @@ pub enum PublisherEvent {
     PushHomeChanged(RelayId),
     /// A relay's first valid receipt for a segment arrived.
     Receipt(Receipt),
-    /// Relays in three certified domains hold a segment. It follows the deciding `Receipt`.
+    /// Relays in three certified domains hold a segment, and its vouch if the publisher has the identity
+    /// key. It follows the deciding `Receipt`.
     Saved {
         /// The segment's highest part.
         last: Link,
@@ -84,6 +85,10 @@ pub enum PublisherWarning {
         "not saved: relays refuse to store segment {sequence}, most likely because their disks are full. The stream stays live; the oldest unsaved segments are dropped once the spool is full"
     )]
     StorageRefused { sequence: u64 },
+    #[error(
+        "not saved: segment {sequence} of an earlier run was cut short, and this session key is too old to seal it; it stays in the spool for a run with the identity key or a new session key"
+    )]
+    NeedsNewerKey { sequence: u64 },
     #[error(
         "the relays have no capacity for this channel; input is kept and the publisher keeps trying"
     )]
@@ -152,7 +157,7 @@ pub enum PublishError {
     )]
     ChannelRetired,
     #[error(
-        "{segment_count} segments are not saved: relays in fewer than 3 failure domains hold them"
+        "{segment_count} segments are not saved: relays in fewer than 3 failure domains have acknowledged them"
     )]
     NotSaved { segment_count: usize },
 }
@@ -186,6 +191,8 @@ pub struct PublisherStatus {
     pub spool_bytes: u64,
     /// Payload bytes signed so far.
     pub published_bytes: u64,
+    /// Input bytes that are queued and not signed.
+    pub queued_bytes: u64,
     /// Homes that acknowledge parts.
     pub home_count: usize,
     /// The last sequence, and so the Unix second, that the session key may sign.

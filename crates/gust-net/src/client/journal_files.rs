@@ -1,17 +1,18 @@
-//! A publisher's record of what it signed: `CHANNEL/journal/NUMBER.journal`.
+//! A publisher's record of what it signed: `CHANNEL/journal-NETWORK/NUMBER.journal`.
 //!
 //! A file is the magic, the version, and postcard entries, each followed by four bytes of its hash.
 //! A run never appends to the file of an earlier one, so a torn tail is only skipped.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use gust_log::{ChannelId, Hash};
+use gust_log::{ChannelId, Hash, NetworkId};
 use gust_publisher::{Journal, JournalEntry};
-use gust_store::{FileSystem, OsFileSystem};
 
 use super::get_channel_directory;
+use super::state_directory::get_spool_directory;
 
 const MAGIC: &[u8; 8] = b"GUSTJRNL";
 const VERSION: u8 = 1;
@@ -23,22 +24,39 @@ const MAX_JOURNAL_BYTES: u64 = 5 << 20;
 /// Appends to the journal of one channel.
 pub(super) struct JournalWriter {
     directory: PathBuf,
-    /// The open file and its number of entries.
-    file: Option<(File, usize)>,
+    /// The open file, its path and its number of entries.
+    file: Option<(File, PathBuf, usize)>,
 }
 
-/// Reads what the publishers that used `state_directory` recorded of `channel`. It takes no lock.
-pub fn read_journal(state_directory: &Path, channel: ChannelId) -> io::Result<Journal> {
+/// Reads what the publishers that used `state_directory` recorded of `channel` on `network`. It takes no lock.
+pub fn read_journal(
+    state_directory: &Path,
+    channel: ChannelId,
+    network: NetworkId,
+) -> io::Result<Journal> {
+    let mut files = Vec::new();
+    // Version 0.5.0 kept one journal for all the networks that have a spool.
+    if get_spool_directory(state_directory, channel, network).try_exists()? {
+        files = list_files(&get_channel_directory(state_directory, channel).join("journal"))?;
+    }
+    files.extend(list_files(&get_journal_directory(
+        state_directory,
+        channel,
+        network,
+    ))?);
     let mut journal = Journal::default();
-    for (_, path) in list_files(&get_journal_directory(state_directory, channel))? {
+    for (_, path) in files {
         let bytes = fs::read(&path)?;
         let mut remaining = match bytes.strip_prefix(MAGIC) {
             Some([VERSION, entries @ ..]) => entries,
             Some([version, ..]) if *version > VERSION => {
-                return Err(io::Error::other(format!(
-                    "{} has version {version} and this program reads version {VERSION}",
-                    path.display()
-                )));
+                return Err(io::Error::new(
+                    io::ErrorKind::Unsupported,
+                    format!(
+                        "{} has version {version} and this program reads version {VERSION}",
+                        path.display()
+                    ),
+                ));
             }
             _ => &[],
         };
@@ -55,29 +73,37 @@ pub fn read_journal(state_directory: &Path, channel: ChannelId) -> io::Result<Jo
 }
 
 impl JournalWriter {
-    pub fn new(state_directory: &Path, channel: ChannelId) -> Self {
+    pub fn new(state_directory: &Path, channel: ChannelId, network: NetworkId) -> Self {
         Self {
-            directory: get_journal_directory(state_directory, channel),
+            directory: get_journal_directory(state_directory, channel, network),
             file: None,
         }
     }
 
-    pub fn append_entry(&mut self, entry: JournalEntry) -> io::Result<()> {
+    /// Returns the paths to sync for `entry` to be durable.
+    pub fn append_entry(&mut self, entry: JournalEntry) -> io::Result<Vec<PathBuf>> {
         let mut bytes = postcard::to_vec(&entry).map_err(io::Error::other)?;
         bytes.extend(compute_checksum(&bytes));
-        let (mut file, entry_count) = match self.file.take() {
-            Some((file, count)) if count < MAX_FILE_ENTRY_COUNT => (file, count),
-            _ => (self.create_file()?, 0),
+        let mut changed_paths = Vec::new();
+        let (mut file, path, entry_count) = match self.file.take() {
+            Some(open @ (.., count)) if count < MAX_FILE_ENTRY_COUNT => open,
+            _ => {
+                changed_paths.extend(self.directory.ancestors().take(2).map(Path::to_owned));
+                let (file, path) = self.create_file()?;
+                (file, path, 0)
+            }
         };
         file.write_all(&bytes)?;
-        // The spool removes the segment later, and nothing else can then vouch for it.
-        file.sync_data()?;
-        self.file = Some((file, entry_count + 1));
-        Ok(())
+        changed_paths.push(path.clone());
+        self.file = Some((file, path, entry_count + 1));
+        Ok(changed_paths)
     }
 
-    fn create_file(&self) -> io::Result<File> {
-        OsFileSystem.create_directory(&self.directory, 0o700)?;
+    fn create_file(&self) -> io::Result<(File, PathBuf)> {
+        fs::DirBuilder::new()
+            .recursive(true)
+            .mode(0o700)
+            .create(&self.directory)?;
         let files = list_files(&self.directory)?;
         let mut byte_count = 0;
         for (_, path) in files.iter().rev() {
@@ -90,15 +116,19 @@ impl JournalWriter {
         let number = files
             .last()
             .map_or(0, |(number, _)| number.saturating_add(1));
-        let mut file = File::create_new(self.directory.join(format!("{number:010}.journal")))?;
+        let path = self.directory.join(format!("{number:010}.journal"));
+        let mut file = File::create_new(&path)?;
         file.write_all(&[&MAGIC[..], &[VERSION]].concat())?;
-        OsFileSystem.sync_path(&self.directory)?;
-        Ok(file)
+        Ok((file, path))
     }
 }
 
-fn get_journal_directory(state_directory: &Path, channel: ChannelId) -> PathBuf {
-    get_channel_directory(state_directory, channel).join("journal")
+fn get_journal_directory(
+    state_directory: &Path,
+    channel: ChannelId,
+    network: NetworkId,
+) -> PathBuf {
+    get_channel_directory(state_directory, channel).join(format!("journal-{network:.16}"))
 }
 
 /// Returns the files with their numbers, oldest first.

@@ -8,6 +8,7 @@ mod records;
 mod roster_sample;
 mod state_directory;
 mod submit;
+mod sync_thread;
 mod watch;
 
 pub use fetch::{Fetch, exchange_statements};

@@ -15,6 +15,8 @@ use crate::{ConnectionFailure, Driver, DriverOptions};
 
 /// Disk requests outstanding before input is paused: at most 256 MiB of parts.
 const MAX_PENDING_REQUEST_COUNT: usize = 4096;
+/// Outstanding requests that show a stuck disk: over 30 s of a typical stream.
+const WARNING_REQUEST_COUNT: usize = 256;
 
 /// Signs chunks, delivers them to relays and keeps them until they are saved.
 ///
@@ -46,12 +48,13 @@ enum Disk {
     Thread(DiskThread),
 }
 
-/// Executes requests off the runtime, so that an fsync never delays a part.
+/// Executes requests off the runtime, so that the disk never delays a part.
 struct DiskThread {
     requests: mpsc::UnboundedSender<DiskRequest>,
     /// One message for each request.
     completions: mpsc::UnboundedReceiver<Option<DiskResponse>>,
     pending_count: usize,
+    has_warned: bool,
 }
 
 impl Publication {
@@ -163,7 +166,14 @@ impl Publication {
                     self.deliver_response(response);
                 }
                 Disk::Thread(thread) => {
-                    thread.pending_count += usize::from(thread.requests.send(request).is_ok())
+                    thread.pending_count += usize::from(thread.requests.send(request).is_ok());
+                    if thread.pending_count >= WARNING_REQUEST_COUNT
+                        && !std::mem::replace(&mut thread.has_warned, true)
+                    {
+                        tracing::warn!(
+                            "the state directory is too slow or hangs; unsaved segments wait in memory, and input is paused after {MAX_PENDING_REQUEST_COUNT} writes"
+                        );
+                    }
                 }
             }
         }
@@ -187,12 +197,13 @@ impl DiskThread {
                 let _ = completion_sender.send(directory.execute_request(request));
             }
             // Unlocks the directory before the closed channel lets `close` return.
-            drop(directory);
+            directory.close();
         });
         Self {
             requests,
             completions,
             pending_count: 0,
+            has_warned: false,
         }
     }
 

@@ -4,14 +4,15 @@ use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use gust_log::{ChannelId, ChannelVerifier, Part, Position};
+use gust_log::{ChannelId, ChannelVerifier, NetworkId, Part, Position};
 use gust_publisher::{
-    DiskRequest, DiskResponse, MemoryDisk, PublisherState, SpooledSegment, StoredState,
+    DiskRequest, DiskResponse, Journal, MemoryDisk, PublisherState, SpooledSegment, StoredState,
 };
 use gust_store::{FileSystem, OsFileSystem};
 use gust_wire::Network;
 
 use super::journal_files::{JournalWriter, read_journal};
+use super::sync_thread::{SyncRequest, SyncThread};
 use crate::files::TomlFile;
 
 /// A segment file is this magic, the version, and the postcard encoding of each part. Signatures
@@ -45,17 +46,28 @@ pub fn get_channel_directory(state_directory: &Path, channel: ChannelId) -> Path
     state_directory.join(channel.to_string().trim_start_matches("did:key:"))
 }
 
+/// Media spooled for a private network must never be offered to another one.
+pub(super) fn get_spool_directory(
+    state_directory: &Path,
+    channel: ChannelId,
+    network: NetworkId,
+) -> PathBuf {
+    get_channel_directory(state_directory, channel).join(format!("spool-{network:.16}"))
+}
+
 /// One channel's directory, locked against other processes.
 pub(super) struct StateDirectory {
     channel: ChannelId,
     state_path: PathBuf,
     spool_directory: PathBuf,
     journal: JournalWriter,
+    sync_thread: SyncThread,
     /// Holds the parts that could not be written, so that a full disk loses nothing.
     unwritten: MemoryDisk,
     /// The segment whose write failed. Its later parts must not follow a torn record.
     failed_sequence: Option<u64>,
     has_reported_failure: bool,
+    has_reported_read_failure: bool,
     _lock: File,
 }
 
@@ -67,63 +79,107 @@ impl StateDirectory {
     ) -> Result<(Self, StoredState), OpenError> {
         let create_error = |error| OpenError::StateDirectory(root.to_owned(), error);
         let channel_directory = get_channel_directory(root, channel);
-        // Media spooled for a private network must never be offered to another one.
-        let spool_directory = channel_directory.join(format!("spool-{:.16}", network.id()));
+        let spool_directory = get_spool_directory(root, channel, network.id());
         OsFileSystem
-            .create_directory(&spool_directory, 0o700)
+            .create_directory(&channel_directory, 0o700)
             .map_err(create_error)?;
         let lock = File::open(&channel_directory).map_err(create_error)?;
         lock.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => OpenError::Locked(root.to_owned()),
             TryLockError::Error(error) => create_error(error),
         })?;
+        let journal = match read_journal(root, channel, network.id()) {
+            Err(error) if error.kind() != io::ErrorKind::Unsupported => {
+                tracing::warn!(%error, "cannot read the journal in {}; run `gust key vouch` once it is readable", channel_directory.display());
+                Journal::default()
+            }
+            result => result.map_err(create_error)?,
+        };
+        OsFileSystem
+            .create_directory(&spool_directory, 0o700)
+            .map_err(create_error)?;
+        let state_path = channel_directory.join("state.toml");
         let directory = Self {
             channel,
-            state_path: channel_directory.join("state.toml"),
+            sync_thread: SyncThread::spawn(state_path.clone()),
+            state_path,
             spool_directory,
-            journal: JournalWriter::new(root, channel),
+            journal: JournalWriter::new(root, channel, network.id()),
             unwritten: MemoryDisk::default(),
             failed_sequence: None,
             has_reported_failure: false,
+            has_reported_read_failure: false,
             _lock: lock,
         };
         let stored = StoredState {
             state: directory.read_state(),
-            segments: directory.scan_spool().map_err(create_error)?,
-            journal: read_journal(root, channel).map_err(create_error)?,
+            journal,
+            ..directory.scan_spool().map_err(create_error)?
         };
         Ok((directory, stored))
     }
 
+    /// Waits until every request is durable, and unlocks the directory.
+    pub fn close(self) {
+        self.sync_thread.finish_requests();
+    }
+
     /// Executes one request. A failure is logged once, and publishing continues from memory.
     pub fn execute_request(&mut self, request: DiskRequest) -> Option<DiskResponse> {
-        let result = match request {
-            DiskRequest::WriteState(state) => {
-                state.write_file(&self.state_path).map_err(io::Error::other)
-            }
-            DiskRequest::AppendPart(part) => self.append_part(part),
-            DiskRequest::AppendJournal(entry) => self.journal.append_entry(entry),
+        let sync_request = match request {
+            DiskRequest::WriteState(state) => Ok(Some(SyncRequest::WriteState(state))),
+            DiskRequest::AppendPart(part) => self.append_part(part).map(|()| None),
+            DiskRequest::AppendJournal(entry) => self
+                .journal
+                .append_entry(entry)
+                .map(|paths| Some(SyncRequest::SyncPaths(paths))),
             DiskRequest::SyncSegment(sequence) => {
-                [&self.get_segment_path(sequence), &self.spool_directory]
-                    .into_iter()
-                    .try_for_each(|path| File::open(path)?.sync_all())
+                let paths = vec![
+                    self.get_segment_path(sequence),
+                    self.spool_directory.clone(),
+                ];
+                Ok(Some(SyncRequest::SyncPaths(paths)))
             }
-            DiskRequest::ReadSegment(sequence) => {
-                let mut parts = self.read_segment(sequence).unwrap_or_default();
-                parts.extend(self.unwritten.execute_request(request)?.parts);
-                return Some(DiskResponse { sequence, parts });
-            }
+            DiskRequest::ReadSegment(sequence) => return self.create_response(sequence),
             DiskRequest::RemoveSegment(sequence) => {
                 self.unwritten.execute_request(request);
-                fs::remove_file(self.get_segment_path(sequence))
+                Ok(Some(SyncRequest::RemoveFile(
+                    self.get_segment_path(sequence),
+                )))
             }
         };
+        let result = sync_request
+            .map(|request| request.map(|request| self.sync_thread.submit_request(request)));
         if let Err(error) = result
             && !std::mem::replace(&mut self.has_reported_failure, true)
         {
             tracing::warn!(%error, "cannot write {}; unsaved segments stay in memory and will not survive a restart", self.spool_directory.display());
         }
         None
+    }
+
+    fn create_response(&mut self, sequence: u64) -> Option<DiskResponse> {
+        let mut response = self
+            .unwritten
+            .execute_request(DiskRequest::ReadSegment(sequence))?;
+        if response
+            .parts
+            .first()
+            .is_some_and(|part| part.header.position.part == 0)
+        {
+            return Some(response);
+        }
+        match self.read_segment(sequence) {
+            Ok(parts) => response.parts = [parts, response.parts].concat(),
+            Err(error) => {
+                response.parts.clear();
+                response.has_failed = error.kind() != io::ErrorKind::NotFound;
+                if !std::mem::replace(&mut self.has_reported_read_failure, true) {
+                    tracing::warn!(%error, "cannot read {}", self.get_segment_path(sequence).display());
+                }
+            }
+        }
+        Some(response)
     }
 
     fn read_state(&self) -> PublisherState {
@@ -135,8 +191,8 @@ impl StateDirectory {
         })
     }
 
-    fn scan_spool(&self) -> io::Result<Vec<SpooledSegment>> {
-        let mut segments = Vec::new();
+    fn scan_spool(&self) -> io::Result<StoredState> {
+        let mut stored = StoredState::default();
         for entry in fs::read_dir(&self.spool_directory)? {
             let entry = entry?;
             let name = entry.file_name();
@@ -146,18 +202,27 @@ impl StateDirectory {
             else {
                 continue;
             };
-            match SpooledSegment::from_parts(&self.read_segment(sequence)?) {
-                Some(segment) => segments.push(segment),
-                None => {
-                    tracing::warn!(
-                        "removing {}, which holds no valid part",
-                        entry.path().display()
-                    );
-                    fs::remove_file(entry.path())?;
+            let path = entry.path();
+            match self
+                .read_segment(sequence)
+                .map(|parts| SpooledSegment::from_parts(&parts))
+            {
+                Ok(Some(segment)) => {
+                    stored.segments.push(segment);
+                    continue;
+                }
+                Ok(None) => {
+                    tracing::warn!("removing {}, which holds no valid part", path.display());
+                    fs::remove_file(path)?;
+                }
+                Err(error) if error.kind() == io::ErrorKind::Unsupported => return Err(error),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot read {}; it stays for the next run", path.display())
                 }
             }
+            stored.unreadable_sequences.push(sequence);
         }
-        Ok(segments)
+        Ok(stored)
     }
 
     fn append_part(&mut self, part: Part) -> io::Result<()> {
@@ -195,10 +260,13 @@ impl StateDirectory {
         let mut remaining = match bytes.strip_prefix(SEGMENT_MAGIC) {
             Some([SEGMENT_VERSION, records @ ..]) => records,
             Some([version, ..]) => {
-                return Err(io::Error::other(format!(
-                    "{} has version {version} and this program reads version {SEGMENT_VERSION}",
-                    path.display()
-                )));
+                return Err(io::Error::new(
+                    io::ErrorKind::Unsupported,
+                    format!(
+                        "{} has version {version} and this program reads version {SEGMENT_VERSION}",
+                        path.display()
+                    ),
+                ));
             }
             _ => &[],
         };
@@ -219,3 +287,6 @@ impl StateDirectory {
             .join(format!("{sequence}{SEGMENT_SUFFIX}"))
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,5 +1,7 @@
 //! The life of a broadcast: its start, the signing of its parts, its interruption and its end.
 
+use std::time::Duration;
+
 use gust_log::{BroadcastId, Link, LogWriter, PartDraft};
 use gust_wire::{Contact, Instant, Now};
 
@@ -37,6 +39,11 @@ impl Publisher {
         }
         let jump_ms = BroadcastClock::from_wall_clock(now)
             .offset_from(BroadcastClock::from_wall_clock(previous));
+        if jump_ms >= MAX_CLOCK_JUMP_MS {
+            let jump = Duration::from_millis(jump_ms.unsigned_abs());
+            self.segmenter.backdate_chunks(jump);
+            self.spool.backdate_receipts(jump);
+        }
         if now.instant - previous.instant >= MAX_PAUSE || jump_ms >= MAX_CLOCK_JUMP_MS {
             self.close_connections(now.instant);
             self.request_tick(now.instant);
@@ -57,6 +64,7 @@ impl Publisher {
         ) else {
             return;
         };
+        self.spool.seal_unchecked(now.instant, &mut self.output);
         let starts_at = plan.clock.to_instant(plan.first_sequence);
         if now.instant < starts_at {
             self.next_part_at = Some(starts_at);
@@ -149,6 +157,7 @@ impl Publisher {
             .previous
             .into_iter()
             .chain(own_head)
+            .chain(self.recovered_head)
             .max_by_key(|link: &Link| link.position);
         self.phase = Phase::Live(Broadcast {
             clock: plan.clock,
@@ -160,6 +169,7 @@ impl Publisher {
     /// encoder can have used that segment's sequence, since each starts above its own clock.
     fn interrupt_broadcast(&mut self, now: Instant, stopped_at: Instant) {
         match &mut self.phase {
+            Phase::Starting(startup) => return startup.repeat_checks(now),
             Phase::Saving { clock, .. } => return *clock = None,
             Phase::Live(Broadcast { clock, writer }) if writer.next_position().part > 0 => {
                 let mut draft = self.segmenter.create_empty_draft(stopped_at, *clock);
@@ -183,9 +193,11 @@ impl Publisher {
             self.profile.sign_profile(key, sequence, &self.control);
         }
         let remaining_seconds = self.keys.final_sequence().map(|last| last - sequence);
-        if let Some(remaining_seconds) =
-            remaining_seconds.filter(|seconds| KEY_WARNING_SECONDS.contains(seconds))
-        {
+        let is_due = |seconds: &u64| {
+            KEY_WARNING_SECONDS.contains(seconds)
+                || self.head.is_none() && *seconds < KEY_WARNING_SECONDS[1]
+        };
+        if let Some(remaining_seconds) = remaining_seconds.filter(is_due) {
             self.output
                 .emit_warning(PublisherWarning::KeyExpiring { remaining_seconds });
         }

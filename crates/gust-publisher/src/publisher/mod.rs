@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use gust_log::{
-    ChannelControl, ChannelId, HOME_COUNT, Position, SAVED_DOMAIN_COUNT, SessionKey, SignedHeader,
+    ChannelControl, ChannelId, HOME_COUNT, Link, SAVED_DOMAIN_COUNT, SessionKey, SignedHeader,
     count_domains,
 };
 use gust_wire::{
@@ -88,7 +88,7 @@ pub struct Publisher {
     /// The newest header that this publisher signed.
     head: Option<SignedHeader>,
     /// The newest part that an earlier run left in the spool.
-    recovered_position: Option<Position>,
+    recovered_head: Option<Link>,
     segmenter: Segmenter,
     discovery: Discovery,
     homes: Homes,
@@ -157,7 +157,10 @@ impl Publisher {
             ),
             state,
             head: None,
-            recovered_position: segments.iter().map(|segment| segment.last.position).max(),
+            recovered_head: segments
+                .iter()
+                .map(|segment| segment.last)
+                .max_by_key(|last| last.position),
             segmenter: Segmenter::new(now.instant),
             discovery,
             homes: Homes::new(channel, rng.fork()),
@@ -243,6 +246,7 @@ impl Publisher {
             unsaved_segment_count: self.spool.unsaved_count(),
             spool_bytes: self.spool.byte_count(),
             published_bytes: self.published_bytes,
+            queued_bytes: self.segmenter.queued_bytes() as u64,
             home_count: self.homes.iter_responsive(self.last_call.instant).count(),
             key_last_sequence: self.session_key().map(|key| key.delegation.last_sequence),
         }
@@ -267,7 +271,7 @@ impl Publisher {
                 .handle_disk_response(now.instant, &response, order);
             publisher
                 .spool
-                .handle_disk_response(response, &mut publisher.output)
+                .handle_disk_response(now.instant, response, &mut publisher.output)
         });
     }
 

@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use gust_log::{ControlRecord, FreshnessStatement, HOME_COUNT, Hash, Rejection, SignedHeader};
+use gust_log::{
+    ControlRecord, FreshnessStatement, HOME_COUNT, Hash, Rejection, Signed, SignedHeader,
+    StorageReceipt,
+};
 use gust_wire::{
     ArchiveMessage, CloseReason, ConnectionId, ControlMessage, IngestMessage, Input, Instant,
     LiveMessage, Message, Now, ReferralReason, SHARD_COUNT, SessionMessage, ShardMessage,
@@ -144,25 +147,16 @@ impl Publisher {
                 home.reputation.record_suspicion(now.instant)
             }
             Message::Archive(ArchiveMessage::Receipt(receipt)) => {
-                let relay_count = self.discovery.directory.order().len();
-                let is_spread = self.uses_wide_storage && relay_count >= SHARD_COUNT;
-                let relay = home.relay.id();
-                home.handle_receipt(now.instant);
-                self.spool.handle_receipt(
-                    now.instant,
-                    home,
-                    receipt,
-                    HOME_COUNT.min(relay_count),
-                    is_spread.then_some(&mut self.spreading),
-                    &mut self.output,
-                )?;
-                self.homes.clear_failures(relay);
-                self.start_offers(now.instant);
+                self.count_receipt(now.instant, connection, receipt)?
             }
             Message::Archive(ArchiveMessage::StatementStored { hash, .. }) => {
                 let domain_count = self.discovery.directory.domain_count();
-                self.spool
-                    .handle_statement_stored(home, hash, domain_count, &mut self.output)
+                let receipt =
+                    self.spool
+                        .handle_statement_stored(home, hash, domain_count, &mut self.output);
+                receipt.map_or(Ok(()), |receipt| {
+                    self.count_receipt(now.instant, connection, receipt)
+                })?
             }
             Message::Archive(ArchiveMessage::PauseBacklog { delay_ms }) => home
                 .reputation
@@ -179,6 +173,38 @@ impl Publisher {
             Message::Live(message) => self.handle_home_request(now, connection, message)?,
             _ => {}
         }
+        Ok(())
+    }
+
+    fn count_receipt(
+        &mut self,
+        now: Instant,
+        connection: ConnectionId,
+        receipt: Signed<StorageReceipt>,
+    ) -> Result<(), Rejection> {
+        let Some(home) = self.homes.get_mut(connection) else {
+            return Ok(());
+        };
+        let relay_count = self.discovery.directory.order().len();
+        let is_spread = self.uses_wide_storage && relay_count >= SHARD_COUNT;
+        let relay = home.relay.id();
+        let Some(receipt) = self
+            .spool
+            .require_vouch(now, home, receipt, &mut self.output)
+        else {
+            return Ok(());
+        };
+        home.handle_receipt(now);
+        self.spool.handle_receipt(
+            now,
+            home,
+            receipt,
+            HOME_COUNT.min(relay_count),
+            is_spread.then_some(&mut self.spreading),
+            &mut self.output,
+        )?;
+        self.homes.clear_failures(relay);
+        self.start_offers(now);
         Ok(())
     }
 
@@ -298,10 +324,20 @@ impl Publisher {
                 header.delegation.check_network(self.keys.network())?;
                 header.verify(channel)?;
                 self.keys.observe_serial(serial);
-                let own_position = self.head.as_ref().map(|head| head.position);
-                let is_own = self.state.broadcast == Some(header.broadcast)
-                    && Some(header.position) <= own_position.max(self.recovered_position);
+                let own_head = self
+                    .head
+                    .as_ref()
+                    .map(|head| head.link())
+                    .or(self.recovered_head);
+                let sequence = header.position.sequence;
+                let is_own =
+                    self.state.broadcast.is_some_and(|own| {
+                        own == header.broadcast || sequence < own.first_sequence
+                    }) && (sequence <= self.state.completed_sequence
+                        || own_head.is_some_and(|own| header.position <= own.position));
                 startup.set_head(now.instant, header.clone(), is_own);
+                self.spool
+                    .compare_head(now.instant, &header, &mut self.output);
                 false
             }
             Phase::Live(Broadcast { writer, .. }) => {

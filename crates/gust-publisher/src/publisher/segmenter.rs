@@ -72,6 +72,17 @@ impl Segmenter {
             && self.chunks.len() < MAX_QUEUED_CHUNKS
     }
 
+    pub fn queued_bytes(&self) -> usize {
+        self.queued_bytes
+    }
+
+    /// Makes the queued chunks older by `duration`, which the monotonic clock has not counted.
+    pub fn backdate_chunks(&mut self, duration: Duration) {
+        for chunk in &mut self.chunks {
+            chunk.captured_at = chunk.captured_at - duration;
+        }
+    }
+
     /// Returns whether the input has been silent for so long that each segment is one empty part.
     pub fn is_idle(&self) -> bool {
         self.compute_idle_interval() == MAX_IDLE_INTERVAL

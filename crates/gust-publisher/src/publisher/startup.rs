@@ -7,9 +7,10 @@
 use std::mem::{Discriminant, discriminant};
 use std::time::Duration;
 
-use gust_log::{CLOCK_TOLERANCE_SECONDS, Link, SAVED_DOMAIN_COUNT, SignedHeader};
+use gust_log::{CLOCK_TOLERANCE_SECONDS, HOME_COUNT, Link, SAVED_DOMAIN_COUNT, SignedHeader};
 use gust_wire::{IngestMessage, Instant, Now, Outbox};
 
+use super::OUTAGE_WARNING_DELAY;
 use super::homes::Homes;
 use super::output::Output;
 use crate::clock::BroadcastClock;
@@ -47,6 +48,10 @@ pub(super) struct Startup {
     started_at: Instant,
     /// The highest verified header of an unrevoked key.
     head: Option<SignedHeader>,
+    /// This publisher, or the run that wrote its state, signed `head` or a later part.
+    is_own_head: bool,
+    /// When the homes last could not have shown another encoder's parts.
+    cut_off_at: Option<Instant>,
     /// When a head was first seen, and when it last advanced.
     head_times: Option<(Instant, Instant)>,
     next_poll_at: Instant,
@@ -58,10 +63,17 @@ impl Startup {
         Self {
             started_at: now,
             head: None,
+            is_own_head: false,
+            cut_off_at: None,
             head_times: None,
             next_poll_at: now,
             reported_warnings: Vec::new(),
         }
+    }
+
+    /// Starts over after a pause, without forgetting another encoder.
+    pub fn repeat_checks(&mut self, now: Instant) {
+        (self.started_at, self.cut_off_at) = (now, Some(now));
     }
 
     pub fn is_new_head(&self, header: &SignedHeader) -> bool {
@@ -77,7 +89,7 @@ impl Startup {
         if !is_own {
             *advanced_at = now;
         }
-        self.head = Some(header);
+        (self.head, self.is_own_head) = (Some(header), is_own);
     }
 
     /// The wait for a running encoder goes on, since it may hold the identity key and continue.
@@ -114,19 +126,25 @@ impl Startup {
         state: &PublisherState,
         output: &mut Output,
     ) -> Option<StartPlan> {
+        if !self.can_observe_head(now.instant, discovery, homes) {
+            if self.head.is_some() || now.instant - self.started_at >= OUTAGE_WARNING_DELAY {
+                self.cut_off_at = Some(now.instant);
+            }
+            return None;
+        }
         let connected_for = now.instant
             - homes
-                .iter_accepted()
+                .iter_responsive(now.instant)
                 .filter_map(|home| home.accepted_at())
                 .min()?;
         let quorum = SAVED_DOMAIN_COUNT.min(discovery.directory.order().len());
-        if !(discovery.is_complete() && homes.iter_accepted().count() >= quorum)
+        if !(discovery.is_complete() && homes.iter_responsive(now.instant).count() >= quorum)
             && connected_for < QUORUM_TIMEOUT
         {
             return None;
         }
         let clock = self.choose_clock(now, discovery, connected_for, output)?;
-        if self.is_other_encoder_possible(now.instant, clock, state, output) {
+        if self.is_other_encoder_possible(now.instant, clock, output) {
             return None;
         }
         let current_sequence = clock.to_sequence(now.instant);
@@ -185,33 +203,52 @@ impl Startup {
         consensus
     }
 
+    fn has_seen_running_encoder(&self) -> bool {
+        self.head_times.is_some_and(|(first_seen_at, advanced_at)| {
+            advanced_at - first_seen_at >= HEAD_SETTLING_TIME
+        }) && !self.head.as_ref().is_some_and(|head| head.flags.is_end)
+    }
+
+    /// Substitutes get nothing from an encoder on the homes' side of a partition, so only most of the
+    /// homes can show that a running encoder has stopped.
+    fn can_observe_head(&self, now: Instant, discovery: &Discovery, homes: &Homes) -> bool {
+        let mut responsive = homes.iter_responsive(now);
+        if !self.has_seen_running_encoder() {
+            return responsive.next().is_some();
+        }
+        let home_count = HOME_COUNT.min(discovery.directory.order().len());
+        discovery.is_confirmed()
+            && responsive.filter(|home| !home.is_substitute()).count() > home_count / 2
+    }
+
     fn is_other_encoder_possible(
         &mut self,
         now: Instant,
         clock: BroadcastClock,
-        state: &PublisherState,
         output: &mut Output,
     ) -> bool {
-        let Some((first_seen_at, advanced_at)) = self.head_times else {
+        let Some((_, advanced_at)) = self.head_times else {
             return false;
         };
-        if self.head.as_ref().is_some_and(|head| head.flags.is_end) {
-            return false;
-        }
-        if advanced_at - first_seen_at >= HEAD_SETTLING_TIME {
+        // After an outage the other encoder needs time to reconnect too.
+        let was_cut_off_within = |duration| {
+            self.cut_off_at
+                .is_some_and(|instant| now - instant < duration)
+        };
+        if self.has_seen_running_encoder() {
+            let is_possible = now - advanced_at < RUNNING_ENCODER_TIMEOUT
+                || was_cut_off_within(2 * RUNNING_ENCODER_TIMEOUT);
             if let Some(serial) = self.head.as_ref().map(SignedHeader::serial) {
                 self.warn_once(PublisherWarning::OtherEncoder { serial }, output);
             }
-            return now - advanced_at < RUNNING_ENCODER_TIMEOUT;
+            return is_possible;
         }
         self.head.as_ref().is_some_and(|head| {
-            // The run that wrote this state has stopped, unless the state was copied. A copy shows
-            // itself by media that was captured after this start.
-            let is_own = state.broadcast == Some(head.broadcast)
-                && head.capture_time_ms <= clock.to_unix_ms(self.started_at);
             let signed_by =
                 advanced_at.min(clock.to_instant(head.position.sequence + MAX_SEQUENCE_LAG));
-            !is_own && now - signed_by < MAX_PAUSE
+            !self.is_own_head
+                && !head.flags.is_end
+                && (now - signed_by < MAX_PAUSE || was_cut_off_within(RUNNING_ENCODER_TIMEOUT))
         })
     }
 

@@ -16,6 +16,8 @@ pub struct Encoder {
     pub config: PublisherConfig,
     pub publisher: Publisher,
     pub disk: MemoryDisk,
+    /// The next reads of `disk` that fail.
+    pub read_failure_count: usize,
     pub clock_offset_ms: i64,
     /// Time that the monotonic clock has not counted.
     pub suspended_duration: Duration,
@@ -45,6 +47,7 @@ impl Encoder {
             network,
             config,
             disk: MemoryDisk::default(),
+            read_failure_count: 0,
             clock_offset_ms: 0,
             suspended_duration: Duration::ZERO,
             events: Vec::new(),
@@ -179,7 +182,11 @@ impl Encoder {
 
     fn drain_output(&mut self) {
         while let Some(request) = self.publisher.poll_disk_request() {
-            if let Some(response) = self.disk.execute_request(request) {
+            if let Some(mut response) = self.disk.execute_request(request) {
+                if self.read_failure_count > 0 {
+                    self.read_failure_count -= 1;
+                    (response.parts, response.has_failed) = (Vec::new(), true);
+                }
                 self.publisher
                     .handle_disk_response(self.read_clocks(), response);
             }

@@ -320,3 +320,15 @@ fn a_run_that_stops_at_a_revocation_leaves_exactly_its_unsaved_segments() {
     assert!(encoder.publisher.status().saved_through.is_some());
     assert_eq!(encoder.disk.load_state().segments.len(), unsaved_count);
 }
+
+#[test]
+fn a_session_key_with_under_a_minute_left_warns_at_the_start() {
+    let mut encoder = start_with_session_key(0, 12);
+    encoder.run_for(Duration::from_secs(5));
+    assert_eq!(
+        encoder.list_warnings(),
+        [PublisherWarning::KeyExpiring {
+            remaining_seconds: 11
+        }]
+    );
+}

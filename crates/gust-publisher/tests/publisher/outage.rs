@@ -191,20 +191,24 @@ fn a_publisher_that_ran_late_suspects_no_home() {
 }
 
 #[test]
-fn an_idle_publisher_sends_each_home_one_message_a_second() {
+fn an_idle_publisher_sends_each_home_one_vouch_and_one_other_message_a_second() {
     let mut encoder = Encoder::start();
     encoder.run_for(Duration::from_secs(20));
     encoder.network.sent_messages.clear();
     (encoder.network.received_count, encoder.network.dials) = (0, Vec::new());
     encoder.run_for(Duration::from_secs(60));
     let network = &encoder.network;
+    let is_vouch =
+        |message: &&Message| matches!(message, Message::Archive(ArchiveMessage::Statement(_)));
+    let vouch_count = network.sent_messages.iter().filter(is_vouch).count();
+    assert!(vouch_count <= 60 * HOME_COUNT, "{vouch_count}");
     assert!(
-        network.sent_messages.len() <= 60 * (HOME_COUNT + 1),
+        network.sent_messages.len() - vouch_count <= 60 * (HOME_COUNT + 1),
         "{}",
         network.sent_messages.len()
     );
     assert!(
-        network.received_count <= 60 * (2 * HOME_COUNT + 1),
+        network.received_count - vouch_count <= 60 * (2 * HOME_COUNT + 1),
         "{}",
         network.received_count
     );

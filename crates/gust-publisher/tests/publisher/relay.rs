@@ -37,6 +37,8 @@ pub enum Behaviour {
     IgnoreLiveParts,
     DiskFull,
     OmitReceipts,
+    /// Stores segments, but no seal or vouch.
+    DropStatements,
     ForgeReceipts,
     /// Forwards parts, but signs each receipt before it acknowledges the last part.
     SignReceiptsEarly,
@@ -223,6 +225,11 @@ impl TestNetwork {
                     FAILOVER_TIMEOUT,
                     Event::Overdue(connection, header.position),
                 );
+            }
+            Message::Archive(ArchiveMessage::Statement(_))
+                if behaviour == Behaviour::DropStatements =>
+            {
+                return;
             }
             Message::Archive(ArchiveMessage::Statement(statement)) => {
                 assert!(!statement.is_void(self.control.floor()));

@@ -465,3 +465,29 @@ fn copies_that_add_no_domain_to_an_unsaved_segment_are_paced() {
     encoder.network.set_behaviour(0..20, Behaviour::Honest);
     encoder.assert_lossless_finish();
 }
+
+#[test]
+fn a_late_third_receipt_saves_a_segment_only_after_the_other_two_are_renewed() {
+    for is_suspend in [false, true] {
+        let mut encoder = Encoder::start_with(TestNetwork::new(3, 3), |_| {});
+        encoder.stream_for(3);
+        encoder.network.set_behaviour([2], Behaviour::Silent);
+        encoder.stream_for(5);
+        let sequence = encoder.publisher.status().head.unwrap().sequence - 2;
+        encoder.publisher.finish(encoder.read_clocks());
+        if is_suspend {
+            encoder.suspended_duration = Duration::from_secs(3600);
+            let resumed_at = encoder.network.now.instant + encoder.suspended_duration;
+            encoder.network.advance_to(resumed_at);
+        } else {
+            encoder.run_for(Duration::from_secs(70));
+        }
+        encoder.network.sent_messages.clear();
+        encoder.network.set_behaviour([2], Behaviour::Honest);
+        assert_eq!(encoder.finish_stream(), Some(Ok(())));
+        let uploads = encoder.network.sent_messages.iter().filter(|message| {
+            matches!(message, Message::Archive(ArchiveMessage::Store { part, is_final: true }) if part.header.position.sequence == sequence)
+        });
+        assert_eq!(uploads.count(), 3);
+    }
+}

@@ -54,12 +54,16 @@ pub struct StateDirectoryOption {
 }
 
 impl StateDirectoryOption {
-    fn read_journal(&self, key: &SessionKey) -> anyhow::Result<(PathBuf, Journal)> {
+    fn read_journal(
+        &self,
+        key: &SessionKey,
+        network: &Network,
+    ) -> anyhow::Result<(PathBuf, Journal)> {
         let directory = self
             .state_directory
             .clone()
             .map_or_else(get_state_home, Ok)?;
-        let journal = read_journal(&directory, key.delegation.channel)
+        let journal = read_journal(&directory, key.delegation.channel, network.id())
             .with_context(|| format!("cannot read the record in {}", directory.display()))?;
         Ok((directory, journal))
     }
@@ -80,18 +84,19 @@ pub async fn run_vouch(args: VouchArgs) -> anyhow::Result<()> {
             (vouch_for_recording(&key, path, is_selected)?, network)
         }
         None => {
-            let (directory, journal) = args.state_directory.read_journal(&key)?;
+            let network = args.network.read_network()?;
+            let (directory, journal) = args.state_directory.read_journal(&key, &network)?;
             let mut segments = journal.segments().to_vec();
             segments
                 .retain(|segment| is_selected(segment.last.position.sequence, segment.key_serial));
             ensure!(
                 !segments.is_empty(),
-                "{} has no record of a segment in that range that an older key of this channel signed; pass the encoder's --state-directory, or --recording FILE",
+                "{} has no record of a segment in that range that an older key of this channel signed on this network; pass the encoder's --state-directory, or --recording FILE",
                 directory.display()
             );
             (
                 SignedSegment::sign_statements(&key, &segments),
-                Some(args.network.read_network()?),
+                Some(network),
             )
         }
     };
@@ -121,7 +126,7 @@ pub async fn restore_history(
          that encoder's --state-directory, or with a --recording that you have checked"
     );
     let result = async {
-        let (_, journal) = state_directory.read_journal(key)?;
+        let (_, journal) = state_directory.read_journal(key, network)?;
         let revoked = journal
             .get_unvouched()
             .iter()

@@ -1,6 +1,8 @@
 //! Segments that await receipts.
 
 mod offers;
+mod recovery;
+mod segment;
 mod statements;
 
 use std::collections::BTreeMap;
@@ -8,12 +10,13 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use gust_log::{
-    ChannelId, Hash, Link, Part, Rejection, SAVED_DOMAIN_COUNT, Signed, StorageReceipt,
+    ChannelId, Hash, Part, Rejection, SAVED_DOMAIN_COUNT, Signed, Statement, StorageReceipt,
     count_domains,
 };
 use gust_wire::{ArchiveMessage, Instant, Priority};
 
 use self::offers::Offers;
+use self::segment::Segment;
 use self::statements::StatementQueue;
 use super::homes::{Home, Homes};
 use super::output::Output;
@@ -32,61 +35,10 @@ const WARNING_DELAY: Duration = Duration::from_secs(5);
 const MAX_REFUSAL_COUNT: u32 = 15;
 /// A saved segment that still lacks five receipts after this long is left to the relays' repair.
 const MAX_SAVED_AGE: Duration = Duration::from_secs(600);
-
-#[derive(Debug)]
-struct Segment {
-    content: SpooledSegment,
-    /// When its first part was signed, or `None` if the homes cannot have followed it live.
-    opened_at: Option<Instant>,
-    /// When its receipts are overdue, or `None` while parts are added.
-    due_at: Option<Instant>,
-    /// Its file has lost parts, so it cannot be sealed and gets no receipt.
-    is_torn: bool,
-    is_synced: bool,
-    is_overdue: bool,
-    is_saved: bool,
-    receipts: Vec<Receipt>,
-    /// Receipts from relays that were not suspected.
-    trusted_count: usize,
-    /// Offers that were refused or timed out.
-    failure_count: u32,
-}
-
-impl Segment {
-    fn new(content: SpooledSegment, opened_at: Option<Instant>, due_at: Option<Instant>) -> Self {
-        Self {
-            content,
-            opened_at,
-            due_at,
-            is_torn: false,
-            is_synced: false,
-            is_overdue: false,
-            is_saved: false,
-            receipts: Vec::new(),
-            trusted_count: 0,
-            failure_count: 0,
-        }
-    }
-
-    fn is_overdue_by(&self, now: Instant, duration: Duration) -> bool {
-        self.due_at.is_some_and(|due_at| now >= due_at + duration)
-    }
-
-    fn is_revoked(&self, floor: u64) -> bool {
-        self.content.key_serial < floor
-    }
-
-    fn is_held_by(&self, home: &Home) -> bool {
-        self.receipts
-            .iter()
-            .any(|receipt| receipt.record.relay == home.relay.id())
-    }
-
-    /// A receipt for a higher part does not count, even after a crash: it may cover another chain.
-    fn is_covered_by(&self, last: Link) -> bool {
-        self.due_at.is_some() && !self.is_torn && last == self.content.last
-    }
-}
+/// Delay before a spool file is read again after an error.
+const READ_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// After this many failed reads in a row a stopping publisher leaves the file to the next run.
+const MAX_READ_FAILURE_COUNT: u32 = 10;
 
 /// The index of the spool. The parts themselves are on disk.
 #[derive(Debug)]
@@ -95,6 +47,8 @@ pub(super) struct Spool {
     /// The revocation floor.
     floor: u64,
     segments: BTreeMap<u64, Segment>,
+    /// Open segments of an earlier run, until the start checks show whether their files are whole.
+    unchecked: Vec<SpooledSegment>,
     /// The lengths of the saved segments whose files are kept until they are spread.
     retained: BTreeMap<u64, u64>,
     retained_bytes: u64,
@@ -103,7 +57,7 @@ pub(super) struct Spool {
     byte_count: u64,
     max_bytes: u64,
     highest_saved: Option<u64>,
-    /// Segments that left the spool without being saved.
+    /// Segments that this run has given up without saving them.
     lost_count: usize,
     last_receipt_at: Instant,
     has_warned: bool,
@@ -119,41 +73,25 @@ impl Spool {
         rng: Rng,
         output: &mut Output,
     ) -> Self {
-        let mut statements = StatementQueue::new(now, &config.credentials, &stored.journal);
-        let mut segments = BTreeMap::new();
-        for content in &stored.segments {
-            let segment = Segment {
-                is_torn: is_torn(content, stored),
-                ..Segment::new(*content, None, Some(now))
-            };
-            segments.insert(content.last.position.sequence, segment);
-        }
-        for (&sequence, segment) in &segments {
-            if !segment.is_torn && stored.journal.find_segment(sequence).is_none() {
-                statements.add_segment(now, &segment.content, output);
-            }
-        }
-        statements.request_vouch(now);
-        Self {
+        let mut spool = Self {
             channel: config.credentials.channel(),
             floor: 0,
-            segments,
+            segments: BTreeMap::new(),
+            unchecked: Vec::new(),
             retained: BTreeMap::new(),
             retained_bytes: 0,
             offers: Offers::new(rng),
-            statements,
-            byte_count: stored
-                .segments
-                .iter()
-                .map(|content| content.byte_count)
-                .sum(),
+            statements: StatementQueue::new(&config.credentials, &stored.journal),
+            byte_count: 0,
             max_bytes: config.max_spool_bytes,
             highest_saved: None,
             lost_count: 0,
             last_receipt_at: now,
             has_warned: false,
             refusal_count: 0,
-        }
+        };
+        spool.recover_segments(now, stored, output);
+        spool
     }
 
     pub fn byte_count(&self) -> u64 {
@@ -185,7 +123,7 @@ impl Spool {
     }
 
     pub fn unsaved_count(&self) -> usize {
-        self.iter_unsaved().count()
+        self.iter_unsaved().count() + self.unchecked.len()
     }
 
     pub fn saved_through(&self) -> Option<u64> {
@@ -201,12 +139,12 @@ impl Spool {
     pub fn can_make_progress(&self, domain_count: usize) -> bool {
         self.refusal_count < MAX_REFUSAL_COUNT
             && self.iter_unsaved().any(|(_, segment)| {
-                domain_count >= SAVED_DOMAIN_COUNT || segment.receipts.is_empty()
+                segment.read_failure_count < MAX_READ_FAILURE_COUNT
+                    && (domain_count >= SAVED_DOMAIN_COUNT || segment.receipts.is_empty())
             })
     }
 
     pub fn add_part(&mut self, now: Instant, part: &Part, output: &mut Output) {
-        // It precedes the writes that wait for fsync, so that a kill does not lose it.
         output.request_disk(DiskRequest::AppendPart(part.clone()));
         let content = SpooledSegment::from_part(part);
         self.byte_count += content.byte_count;
@@ -223,9 +161,6 @@ impl Spool {
         if content.has_last_part {
             self.close_segment(now, output);
         }
-        if part.header.flags.is_end {
-            self.statements.request_vouch(now);
-        }
     }
 
     /// Declares that the newest segment gets no more parts.
@@ -234,20 +169,66 @@ impl Spool {
             && segment.due_at.is_none()
         {
             segment.due_at = Some(now + RECEIPT_TIMEOUT);
-            self.statements.add_segment(now, &segment.content, output);
+            self.statements.add_segment(&segment.content, output);
+            if let Some(vouch) = segment.sign_vouch(&self.statements) {
+                output.emit_event(PublisherEvent::Stated(vouch));
+            }
         }
     }
 
-    /// Records that `home` holds a statement. The network has `domain_count` domains.
+    /// Records that `home` holds a statement, and returns its receipt that waited for that. The network
+    /// has `domain_count` domains.
     pub fn handle_statement_stored(
         &mut self,
         home: &Home,
         hash: Hash,
         domain_count: usize,
         output: &mut Output,
-    ) {
+    ) -> Option<Signed<StorageReceipt>> {
         self.statements
             .handle_stored(home, hash, domain_count, output);
+        let has_vouch =
+            |segment: &&mut Segment| segment.vouch.as_ref().map(Statement::hash) == Some(hash);
+        let (segment, relay) = (
+            self.segments.values_mut().rfind(has_vouch)?,
+            home.relay.id(),
+        );
+        if !segment.vouch_holders.contains(&relay) {
+            segment.vouch_holders.push(relay);
+        }
+        segment.unvouched_receipts.remove(&home.connection)
+    }
+
+    /// Returns `record`, unless it has to wait until `home` holds the segment's vouch. A live segment's
+    /// vouch follows the receipt, so that it never names a segment that no relay has.
+    pub fn require_vouch(
+        &mut self,
+        now: Instant,
+        home: &Home,
+        record: Signed<StorageReceipt>,
+        output: &mut Output,
+    ) -> Option<Signed<StorageReceipt>> {
+        let segment = self.segments.get_mut(&record.last.position.sequence);
+        let Some(segment) = segment.filter(|segment| {
+            record.relay == home.relay.id() && segment.is_covered_by(record.last)
+        }) else {
+            return Some(record);
+        };
+        segment.receipt_times.entry(record.relay).or_insert(now);
+        let vouch = segment.sign_vouch(&self.statements);
+        let Some(vouch) = vouch.filter(|_| !segment.vouch_holders.contains(&record.relay)) else {
+            return Some(record);
+        };
+        if segment
+            .unvouched_receipts
+            .insert(home.connection, record)
+            .is_none()
+        {
+            output
+                .outbox
+                .send_control(home.connection, ArchiveMessage::Statement(vouch));
+        }
+        None
     }
 
     /// Records a receipt. The segment leaves the spool once it is saved with `copy_count` copies,
@@ -281,10 +262,10 @@ impl Spool {
         segment.receipts.push(receipt.clone());
         segment.trusted_count += usize::from(!home.reputation.is_suspected());
         output.emit_event(PublisherEvent::Receipt(receipt));
-        if !segment.is_saved
-            && count_domains(segment.receipts.iter().map(|receipt| &receipt.domain))
-                >= SAVED_DOMAIN_COUNT
-        {
+        if !segment.is_saved && segment.has_enough_domains() {
+            segment.remove_expired_receipts(now);
+        }
+        if !segment.is_saved && segment.has_enough_domains() {
             segment.is_saved = true;
             self.highest_saved = self.highest_saved.max(Some(sequence));
             if let Some(spreading) = spreading {
@@ -336,7 +317,9 @@ impl Spool {
         self.offers.adjust_window(is_behind);
         while let Some(sequence) = self.offers.start_offer(
             now,
-            self.segments.values(),
+            self.segments
+                .values()
+                .filter(|segment| now >= segment.next_read_at),
             is_filling,
             homes,
             budget.as_deref_mut(),
@@ -346,23 +329,45 @@ impl Spool {
     }
 
     /// Sends a segment that was read from disk to the homes that it is offered to.
-    pub fn handle_disk_response(&mut self, response: DiskResponse, output: &mut Output) {
-        let DiskResponse { sequence, parts } = response;
-        let Some(segment) = self.segments.get(&sequence) else {
+    pub fn handle_disk_response(
+        &mut self,
+        now: Instant,
+        response: DiskResponse,
+        output: &mut Output,
+    ) {
+        let DiskResponse {
+            sequence,
+            parts,
+            has_failed,
+        } = response;
+        let Some(segment) = self.segments.get_mut(&sequence) else {
             return;
         };
+        if has_failed {
+            segment.read_failure_count += 1;
+            segment.next_read_at = now + READ_RETRY_DELAY;
+            return self.offers.remove_segment(sequence);
+        }
+        segment.read_failure_count = 0;
         let last = segment.content.last;
         if parts.last().map(|part| part.header.link()) != Some(last) {
             return self.abandon_segment(sequence, AbandonReason::Unreadable, output);
         }
+        // Its acknowledgement then precedes the receipt.
+        segment.sign_vouch(&self.statements);
         for connection in self.offers.take_recipients(sequence) {
             let statements =
                 self.statements
                     .sign_preamble(&segment.content, segment.is_torn, self.floor);
-            let stores = parts.iter().map(|part| ArchiveMessage::Store {
-                part: part.clone(),
-                is_final: part.header.position == last.position,
-            });
+            // A relay whose receipt waits lacks only the vouch.
+            let needs_parts = !segment.unvouched_receipts.contains_key(&connection);
+            let stores = parts
+                .iter()
+                .filter(|_| needs_parts)
+                .map(|part| ArchiveMessage::Store {
+                    part: part.clone(),
+                    is_final: part.header.position == last.position,
+                });
             for message in statements
                 .into_iter()
                 .map(ArchiveMessage::Statement)
@@ -372,12 +377,10 @@ impl Spool {
             }
         }
         // The relays keep the prefix as a partial segment, in case they hold nothing longer.
-        if segment.is_torn {
-            output.emit_event(PublisherEvent::Abandoned {
-                sequence,
-                reason: AbandonReason::Unreadable,
-            });
+        if segment.is_superseded {
             self.remove_segment(sequence, output);
+        } else if segment.is_torn {
+            self.abandon_segment(sequence, AbandonReason::Unreadable, output);
         }
     }
 
@@ -388,7 +391,15 @@ impl Spool {
         if newest.is_some_and(|segment| segment.is_revoked(floor)) {
             self.close_segment(now, output);
         }
-        self.statements.request_vouch(now);
+        self.statements.request_vouch();
+    }
+
+    /// Makes the receipts older by `duration`, which the monotonic clock has not counted.
+    pub fn backdate_receipts(&mut self, duration: Duration) {
+        let segments = self.segments.values_mut();
+        for instant in segments.flat_map(|segment| segment.receipt_times.values_mut()) {
+            *instant = *instant - duration;
+        }
     }
 
     pub fn remove_saved(&mut self, output: &mut Output) {
@@ -512,9 +523,17 @@ impl Spool {
                 continue;
             }
             segment.is_overdue = true;
+            let waiting = segment
+                .unvouched_receipts
+                .keys()
+                .filter_map(|&connection| homes.get(connection));
+            let waiting_count = waiting
+                .filter(|home| !home.reputation.is_suspected())
+                .count();
             for home in homes.iter_accepted_mut() {
                 // Homes that withheld the segment must not get the others replaced.
-                if segment.trusted_count >= 2
+                if segment.trusted_count + waiting_count >= 2
+                    && !segment.unvouched_receipts.contains_key(&home.connection)
                     && !segment.is_revoked(self.floor)
                     && home.is_responsive(now)
                     && segment
@@ -532,6 +551,8 @@ impl Spool {
         self.offers.adjust_window(true);
         if let Some(segment) = self.segments.get_mut(&sequence) {
             segment.failure_count += 1;
+            // A relay refuses a vouch by not answering.
+            self.refusal_count += u32::from(!segment.unvouched_receipts.is_empty());
         }
     }
 
@@ -551,6 +572,7 @@ impl Spool {
         if let Some(segment) = self.segments.remove(&sequence) {
             self.byte_count -= segment.content.byte_count;
             self.offers.remove_segment(sequence);
+            self.statements.remove_segment(sequence, output);
             if !self.retained.contains_key(&sequence) {
                 output.request_disk(DiskRequest::RemoveSegment(sequence));
             }
@@ -571,17 +593,4 @@ impl Spool {
             .map(|(&sequence, _)| sequence)
             .collect()
     }
-}
-
-/// Returns whether an earlier run signed, or may have signed, more of a segment than its file holds.
-fn is_torn(content: &SpooledSegment, stored: &StoredState) -> bool {
-    let sequence = content.last.position.sequence;
-    if let Some(signed) = stored.journal.find_segment(sequence) {
-        return signed.last != content.last;
-    }
-    let is_next = |other: &SpooledSegment| other.last.position.sequence == sequence + 1;
-    !content.has_last_part
-        && (stored.state.completed_sequence == sequence
-            || stored.state.high_water_sequence > sequence + 1
-            || stored.segments.iter().any(is_next))
 }

@@ -1,13 +1,14 @@
 //! Seals and vouches: signing them from the publisher's own record, and storing them on the homes.
 //!
-//! The identity key vouches as the broadcast goes, so a revocation from any machine spares it. An
-//! exported key vouches only for the revoked keys that this publisher used before.
+//! The identity key vouches for each segment, and a receipt counts only with that vouch, so a
+//! revocation from any machine spares what is saved. This queue stores the statements that no receipt
+//! covers: seals, and vouches for an earlier run or a revoked key.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use gust_log::{Hash, SAVED_DOMAIN_COUNT, SessionKey, Statement, count_domains};
+use gust_log::{Hash, Link, SAVED_DOMAIN_COUNT, SessionKey, Statement, count_domains};
 use gust_wire::{ArchiveMessage, ConnectionId, Instant};
 
 use crate::publisher::homes::{Home, Homes};
@@ -16,14 +17,12 @@ use crate::{
     Credentials, DiskRequest, Journal, JournalEntry, PublisherEvent, SignedSegment, SpooledSegment,
 };
 
-/// Segments in one vouch of a running broadcast. It then adds about 60 bytes to each, and a crash
-/// leaves fewer than this many to be vouched for from the journal.
-const VOUCH_LENGTH: usize = 16;
-/// Statements that await acknowledgements at once. Each is repeated after one vouch interval.
+/// Statements that await acknowledgements at once.
 const WINDOW_LENGTH: usize = 16;
-const VOUCH_INTERVAL: Duration = Duration::from_secs(VOUCH_LENGTH as u64);
-/// A day of vouches. Older ones are dropped, and `gust key vouch` can repeat them.
-const MAX_PENDING_COUNT: usize = 86_400 / VOUCH_LENGTH;
+/// A statement that a home has not acknowledged is sent again after this long.
+const RETRY_INTERVAL: Duration = Duration::from_secs(16);
+/// More than the vouches of a whole journal. Older ones are dropped, and `gust key vouch` can repeat them.
+const MAX_PENDING_COUNT: usize = 5400;
 
 #[derive(Debug)]
 pub(super) struct StatementQueue {
@@ -31,9 +30,11 @@ pub(super) struct StatementQueue {
     has_identity: bool,
     /// Segments that `key` may come to vouch for, in ascending order.
     unvouched: Vec<SignedSegment>,
-    /// When they are vouched for, even if they are fewer than [`VOUCH_LENGTH`].
-    vouch_at: Instant,
+    /// The next [`Self::send_statements`] vouches for them.
+    is_vouch_requested: bool,
     pending: VecDeque<Pending>,
+    /// The highest sequence whose vouch relays have stored in this run.
+    highest_vouched: u64,
 }
 
 #[derive(Debug)]
@@ -46,7 +47,7 @@ struct Pending {
 }
 
 impl StatementQueue {
-    pub fn new(now: Instant, credentials: &Credentials, journal: &Journal) -> Self {
+    pub fn new(credentials: &Credentials, journal: &Journal) -> Self {
         let key = credentials.to_statement_key();
         let mut unvouched = journal.get_unvouched().to_vec();
         unvouched.retain(|segment| segment.key_serial < key.delegation.serial);
@@ -54,18 +55,29 @@ impl StatementQueue {
             key,
             has_identity: matches!(credentials, Credentials::Identity(_)),
             unvouched,
-            vouch_at: now,
+            is_vouch_requested: true,
             pending: VecDeque::new(),
+            highest_vouched: 0,
         }
     }
 
     /// Returns whether relays hold everything that is due.
     pub fn is_stored(&self) -> bool {
-        self.pending.is_empty() && (self.unvouched.is_empty() || !self.has_identity)
+        self.pending.is_empty() && !self.is_vouch_requested
+    }
+
+    /// Returns whether relays accept the end of `content` with this key's statements.
+    pub fn can_seal(&self, content: &SpooledSegment) -> bool {
+        content.has_last_part || content.key_serial <= self.key.delegation.serial
+    }
+
+    /// Returns the vouch without which a receipt for the segment that ends at `last` does not count.
+    pub fn sign_required_vouch(&self, last: Link) -> Option<Statement> {
+        Statement::sign_vouches(&self.key, self.has_identity.then_some(last).as_slice()).pop()
     }
 
     /// Records a whole segment that this publisher signed, and seals it if it lacks a last part.
-    pub fn add_segment(&mut self, now: Instant, content: &SpooledSegment, output: &mut Output) {
+    pub fn add_segment(&mut self, content: &SpooledSegment, output: &mut Output) {
         let segment = SignedSegment {
             last: content.last,
             has_last_part: content.has_last_part,
@@ -73,11 +85,8 @@ impl StatementQueue {
             has_identity: self.has_identity,
         };
         output.request_disk(DiskRequest::AppendJournal(JournalEntry::Signed(segment)));
-        if !segment.has_last_part {
+        if !segment.has_last_part && self.can_seal(content) {
             self.push_statement(Statement::sign_seal(&self.key, segment.last), output);
-        }
-        if self.unvouched.is_empty() {
-            self.vouch_at = now + VOUCH_INTERVAL;
         }
         if segment.key_serial < self.key.delegation.serial {
             self.unvouched.push(segment);
@@ -85,8 +94,19 @@ impl StatementQueue {
     }
 
     /// Makes the next [`Self::send_statements`] vouch for every recorded segment.
-    pub fn request_vouch(&mut self, now: Instant) {
-        self.vouch_at = now;
+    pub fn request_vouch(&mut self) {
+        self.is_vouch_requested = true;
+    }
+
+    /// Records that `sequence` has left the spool. Its acknowledging relays hold the required vouch.
+    pub fn remove_segment(&mut self, sequence: u64, output: &mut Output) {
+        let get_sequence = |segment: &SignedSegment| segment.last.position.sequence;
+        if self.has_identity
+            && let Ok(index) = self.unvouched.binary_search_by_key(&sequence, get_sequence)
+        {
+            self.unvouched.remove(index);
+            self.record_vouched(sequence, output);
+        }
     }
 
     /// Returns what must precede the upload of a segment to a relay that may lack it.
@@ -98,8 +118,9 @@ impl StatementQueue {
     ) -> Vec<Statement> {
         let seal = (!content.has_last_part && !is_torn)
             .then(|| Statement::sign_seal(&self.key, content.last));
-        let revoked = (content.key_serial < floor).then_some(content.last);
-        let vouches = Statement::sign_vouches(&self.key, revoked.as_slice());
+        let needs_vouch = content.key_serial < floor || self.has_identity && !is_torn;
+        let vouches =
+            Statement::sign_vouches(&self.key, needs_vouch.then_some(content.last).as_slice());
         seal.into_iter().chain(vouches).collect()
     }
 
@@ -111,8 +132,7 @@ impl StatementQueue {
         homes: &Homes,
         output: &mut Output,
     ) {
-        if now >= self.vouch_at || self.has_identity && self.unvouched.len() >= VOUCH_LENGTH {
-            self.vouch_at = now + VOUCH_INTERVAL;
+        if std::mem::take(&mut self.is_vouch_requested) {
             let is_due =
                 |segment: &mut SignedSegment| self.has_identity || segment.key_serial < floor;
             let due: Vec<_> = self.unvouched.extract_if(.., is_due).collect();
@@ -124,7 +144,7 @@ impl StatementQueue {
         for pending in unstored.take(WINDOW_LENGTH) {
             pending.requests.retain(|(connection, sent_at)| {
                 homes.get(*connection).is_some()
-                    && sent_at.is_none_or(|sent_at| now < sent_at + VOUCH_INTERVAL)
+                    && sent_at.is_none_or(|sent_at| now < sent_at + RETRY_INTERVAL)
             });
             for Home { connection, .. } in homes.iter_responsive(now) {
                 if !pending.requests.iter().any(|(sent, _)| sent == connection) {
@@ -162,10 +182,29 @@ impl StatementQueue {
             self.pending.pop_front_if(|pending| pending.is_stored)
         {
             if self.has_identity && matches!(statement, Statement::Vouch(_)) {
-                let entry = JournalEntry::VouchedThrough(*statement.sequences().end());
-                output.request_disk(DiskRequest::AppendJournal(entry));
+                self.record_vouched(*statement.sequences().end(), output);
             }
         }
+    }
+
+    /// Advances the journal's mark toward `sequence`, but not past a segment that awaits its vouch.
+    fn record_vouched(&mut self, sequence: u64, output: &mut Output) {
+        self.highest_vouched = self.highest_vouched.max(sequence);
+        let unvouched = self
+            .unvouched
+            .first()
+            .map(|segment| segment.last.position.sequence);
+        let pending = self
+            .pending
+            .iter()
+            .map(|pending| *pending.statement.sequences().start());
+        let mark = pending
+            .chain(unvouched)
+            .map(|sequence| sequence.saturating_sub(1))
+            .fold(self.highest_vouched, u64::min);
+        output.request_disk(DiskRequest::AppendJournal(JournalEntry::VouchedThrough(
+            mark,
+        )));
     }
 
     fn push_statement(&mut self, statement: Statement, output: &mut Output) {

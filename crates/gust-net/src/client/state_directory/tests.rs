@@ -1,0 +1,109 @@
+use std::process::Command;
+use std::time::Duration;
+
+use gust_log::fixtures::{create_session_key, create_stream, derive_key};
+use gust_publisher::{JournalEntry, SignedSegment};
+
+use super::*;
+
+fn create_parts() -> Vec<Part> {
+    create_stream(
+        &create_session_key(&derive_key("identity", 0), 1, 5..=5),
+        5..=5,
+        0,
+    )
+}
+
+fn open_directory(root: &Path, network_index: u8) -> (StateDirectory, StoredState) {
+    let network = Network {
+        id: Some(NetworkId([network_index; 32])),
+        ..Network::default()
+    };
+    StateDirectory::open(
+        root,
+        derive_key("identity", 0).public_key().into(),
+        &network,
+    )
+    .unwrap()
+}
+
+fn create_journal_request() -> DiskRequest {
+    DiskRequest::AppendJournal(JournalEntry::Signed(SignedSegment {
+        last: create_parts().last().unwrap().header.link(),
+        has_last_part: true,
+        key_serial: 1,
+        has_identity: true,
+    }))
+}
+
+#[test]
+fn parts_are_written_while_a_sync_hangs() {
+    let root = tempfile::tempdir().unwrap();
+    let (mut directory, _) = open_directory(root.path(), 0);
+    // Opening a named pipe to sync it blocks until it has a writer.
+    let pipe_path = directory.get_segment_path(4);
+    assert!(
+        Command::new("mkfifo")
+            .arg(&pipe_path)
+            .status()
+            .unwrap()
+            .success()
+    );
+    let (sender, receiver) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        directory.execute_request(DiskRequest::SyncSegment(4));
+        for part in create_parts() {
+            directory.execute_request(DiskRequest::AppendPart(part));
+        }
+        sender.send(directory.read_segment(5).unwrap()).unwrap();
+    });
+    assert!(receiver.recv_timeout(Duration::from_secs(30)) == Ok(create_parts()));
+    File::create(pipe_path).unwrap();
+}
+
+#[test]
+fn an_unreadable_file_is_not_taken_for_a_damaged_one_and_does_not_prevent_a_start() {
+    let root = tempfile::tempdir().unwrap();
+    let (mut directory, _) = open_directory(root.path(), 0);
+    let path = directory.get_segment_path(5);
+    fs::create_dir(&path).unwrap();
+    for (sequence, expected) in [(5, true), (6, false)] {
+        let response = directory.execute_request(DiskRequest::ReadSegment(sequence));
+        assert_eq!(response.unwrap().has_failed, expected);
+    }
+    // A new channel directory has its own lock, which no forked test process shares.
+    let copy = get_spool_directory(
+        &root.path().join("copy"),
+        directory.channel,
+        NetworkId([0; 32]),
+    )
+    .join("5.segment");
+    fs::create_dir_all(&copy).unwrap();
+    assert_eq!(
+        open_directory(&root.path().join("copy"), 0)
+            .1
+            .unreadable_sequences,
+        [5]
+    );
+    assert!(copy.exists());
+}
+
+#[test]
+fn a_journal_is_read_only_for_its_network_also_if_version_0_5_0_wrote_it() {
+    let root = tempfile::tempdir().unwrap();
+    let (mut directory, _) = open_directory(root.path(), 0);
+    let channel = directory.channel;
+    directory.execute_request(create_journal_request());
+    directory.close();
+    let count_unvouched = |index| {
+        read_journal(root.path(), channel, NetworkId([index; 32]))
+            .unwrap()
+            .get_unvouched()
+            .len()
+    };
+    assert_eq!([0, 1].map(count_unvouched), [1, 0]);
+    let path = get_channel_directory(root.path(), channel);
+    let name = format!("journal-{:.16}", NetworkId([0; 32]));
+    fs::rename(path.join(name), path.join("journal")).unwrap();
+    assert_eq!([0, 1].map(count_unvouched), [1, 0]);
+}

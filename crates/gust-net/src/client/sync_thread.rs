@@ -1,0 +1,85 @@
+//! The steps of a state directory that wait for fsync. They run on their own thread, and those that
+//! queue up are merged, so a slow disk neither delays the appends nor falls further behind.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io;
+use std::path::PathBuf;
+use std::sync::mpsc::{Receiver, Sender, channel};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use gust_publisher::PublisherState;
+
+use crate::files::TomlFile;
+
+/// A round that takes longer is reported.
+const SLOW_ROUND_DURATION: Duration = Duration::from_secs(3);
+
+pub(super) enum SyncRequest {
+    WriteState(PublisherState),
+    SyncPaths(Vec<PathBuf>),
+    /// Removes a spool file, once its journal entry is durable: nothing else can then vouch for it.
+    RemoveFile(PathBuf),
+}
+
+pub(super) struct SyncThread {
+    requests: Sender<SyncRequest>,
+    thread: JoinHandle<()>,
+}
+
+impl SyncThread {
+    pub fn spawn(state_path: PathBuf) -> Self {
+        let (requests, receiver) = channel();
+        let thread = std::thread::spawn(move || execute_requests(state_path, &receiver));
+        Self { requests, thread }
+    }
+
+    pub fn submit_request(&self, request: SyncRequest) {
+        // The thread ends only when `requests` is dropped.
+        let _ = self.requests.send(request);
+    }
+
+    /// Waits for the submitted requests.
+    pub fn finish_requests(self) {
+        drop(self.requests);
+        let _ = self.thread.join();
+    }
+}
+
+fn execute_requests(state_path: PathBuf, requests: &Receiver<SyncRequest>) {
+    let directory = state_path.parent().unwrap_or(&state_path).display();
+    let (mut has_reported_failure, mut has_reported_delay) = (false, false);
+    while let Ok(first) = requests.recv() {
+        let started_at = Instant::now();
+        let (mut state, mut synced, mut removed) = (None, BTreeSet::new(), BTreeSet::new());
+        for request in [first].into_iter().chain(requests.try_iter()) {
+            match request {
+                SyncRequest::WriteState(newer) => state = Some(newer),
+                SyncRequest::SyncPaths(paths) => synced.extend(paths),
+                SyncRequest::RemoveFile(path) => removed.extend([path]),
+            }
+        }
+        let writes = state
+            .iter()
+            .map(|state| state.write_file(&state_path).map_err(io::Error::other));
+        let syncs = synced
+            .difference(&removed)
+            .map(|path| File::open(path)?.sync_all());
+        let results = writes
+            .chain(syncs)
+            .chain(removed.iter().map(fs::remove_file));
+        for error in results.filter_map(Result::err) {
+            if !std::mem::replace(&mut has_reported_failure, true) {
+                tracing::warn!(%error, "cannot write {directory}; unsaved segments may not survive a restart");
+            }
+        }
+        if started_at.elapsed() >= SLOW_ROUND_DURATION
+            && !std::mem::replace(&mut has_reported_delay, true)
+        {
+            tracing::warn!(
+                "the disk of {directory} is slow; a power loss can take more than the last 3 s of unsaved segments"
+            );
+        }
+    }
+}

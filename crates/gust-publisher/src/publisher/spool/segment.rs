@@ -1,0 +1,119 @@
+//! The state of one segment in the spool.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use gust_log::{
+    Link, RelayId, SAVED_DOMAIN_COUNT, Signed, Statement, StorageReceipt, count_domains,
+};
+use gust_wire::{ConnectionId, Instant};
+
+use super::statements::StatementQueue;
+use crate::publisher::homes::Home;
+use crate::{Receipt, SpooledSegment};
+
+/// A relay keeps a segment for two hours and this long after its receipt. An older receipt cannot
+/// make a segment saved.
+const MAX_RECEIPT_AGE: Duration = Duration::from_secs(60);
+
+#[derive(Debug)]
+pub(super) struct Segment {
+    pub content: SpooledSegment,
+    /// When its first part was signed, or `None` if the homes cannot have followed it live.
+    pub opened_at: Option<Instant>,
+    /// When its receipts are overdue, or `None` while parts are added.
+    pub due_at: Option<Instant>,
+    /// Its file has lost parts, so it cannot be sealed and gets no receipt.
+    pub is_torn: bool,
+    /// A home holds a later part of its broadcast than its torn file does.
+    pub is_superseded: bool,
+    pub is_synced: bool,
+    pub is_overdue: bool,
+    pub is_saved: bool,
+    pub receipts: Vec<Receipt>,
+    /// The vouch that a relay must hold for its receipt to count, once it is signed.
+    pub vouch: Option<Statement>,
+    pub vouch_holders: Vec<RelayId>,
+    /// Receipts of the relays that have yet to acknowledge `vouch`.
+    pub unvouched_receipts: BTreeMap<ConnectionId, Signed<StorageReceipt>>,
+    /// When the receipts of both kinds arrived.
+    pub receipt_times: BTreeMap<RelayId, Instant>,
+    /// Receipts from relays that were not suspected.
+    pub trusted_count: usize,
+    /// Offers that were refused or timed out.
+    pub failure_count: u32,
+    pub read_failure_count: u32,
+    pub next_read_at: Instant,
+}
+
+impl Segment {
+    pub fn new(
+        content: SpooledSegment,
+        opened_at: Option<Instant>,
+        due_at: Option<Instant>,
+    ) -> Self {
+        Self {
+            content,
+            opened_at,
+            due_at,
+            is_torn: false,
+            is_superseded: false,
+            is_synced: false,
+            is_overdue: false,
+            is_saved: false,
+            receipts: Vec::new(),
+            vouch: None,
+            vouch_holders: Vec::new(),
+            unvouched_receipts: BTreeMap::new(),
+            receipt_times: BTreeMap::new(),
+            trusted_count: 0,
+            failure_count: 0,
+            read_failure_count: 0,
+            next_read_at: Instant::default(),
+        }
+    }
+
+    /// Returns the required vouch, which is signed on first use.
+    pub fn sign_vouch(&mut self, statements: &StatementQueue) -> Option<Statement> {
+        if self.vouch.is_none() && !self.is_torn {
+            self.vouch = statements.sign_required_vouch(self.content.last);
+        }
+        self.vouch.clone()
+    }
+
+    pub fn has_enough_domains(&self) -> bool {
+        count_domains(self.receipts.iter().map(|receipt| &receipt.domain)) >= SAVED_DOMAIN_COUNT
+    }
+
+    /// Their relays are then offered the segment again, which renews their copies.
+    pub fn remove_expired_receipts(&mut self, now: Instant) {
+        let is_expired = |_: &RelayId, instant: &mut Instant| now - *instant > MAX_RECEIPT_AGE;
+        for (relay, _) in self.receipt_times.extract_if(.., is_expired) {
+            self.receipts
+                .retain(|receipt| receipt.record.relay != relay);
+            self.unvouched_receipts
+                .retain(|_, record| record.relay != relay);
+            self.vouch_holders.retain(|&holder| holder != relay);
+            self.trusted_count = self.trusted_count.saturating_sub(1);
+        }
+    }
+
+    pub fn is_overdue_by(&self, now: Instant, duration: Duration) -> bool {
+        self.due_at.is_some_and(|due_at| now >= due_at + duration)
+    }
+
+    pub fn is_revoked(&self, floor: u64) -> bool {
+        self.content.key_serial < floor
+    }
+
+    pub fn is_held_by(&self, home: &Home) -> bool {
+        self.receipts
+            .iter()
+            .any(|receipt| receipt.record.relay == home.relay.id())
+    }
+
+    /// A receipt for a higher part does not count, even after a crash: it may cover another chain.
+    pub fn is_covered_by(&self, last: Link) -> bool {
+        self.due_at.is_some() && !self.is_torn && last == self.content.last
+    }
+}

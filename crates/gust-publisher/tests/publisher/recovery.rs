@@ -1,0 +1,134 @@
+//! What a restart does with the spool of an earlier run.
+
+use std::time::Duration;
+
+use gust_log::Statement;
+use gust_log::fixtures::create_session_key;
+use gust_publisher::*;
+
+use crate::encoder::Encoder;
+use crate::network::get_identity;
+use crate::relay::Behaviour;
+
+fn start_with_open_segment() -> Encoder {
+    let mut encoder = Encoder::start();
+    encoder.stream_for(3);
+    encoder.run_for(Duration::from_millis(400));
+    assert!(!encoder.parts.last().unwrap().header.flags.is_last);
+    encoder
+}
+
+#[test]
+fn a_restart_does_not_seal_a_prefix_that_the_homes_contradict() {
+    let mut encoder = start_with_open_segment();
+    let (disk, prefix) = (
+        encoder.disk.clone(),
+        encoder.parts.last().unwrap().header.link(),
+    );
+    encoder.stream_for(3);
+    encoder.disk = disk;
+    encoder.restart_publisher();
+    encoder.stream_for(5);
+    assert_eq!(encoder.finish_stream(), Some(Ok(())));
+    let names_prefix = |event: &PublisherEvent| matches!(event, PublisherEvent::Stated(statement) if statement.names_segment(prefix));
+    assert!(!encoder.events.iter().any(names_prefix));
+}
+
+#[test]
+fn a_restart_links_to_the_end_of_its_spool() {
+    let mut encoder = Encoder::start();
+    encoder.stream_for(3);
+    encoder.network.set_behaviour(0..20, Behaviour::Silent);
+    encoder.stream_for(12);
+    encoder.network.set_behaviour(0..20, Behaviour::Honest);
+    encoder.network.uplink_bytes_per_second = 600_000;
+    let part_count = encoder.parts.len();
+    encoder.restart_publisher();
+    encoder.stream_for(4);
+    assert_eq!(
+        encoder.parts[part_count].header.previous,
+        Some(encoder.parts[part_count - 1].header.link())
+    );
+}
+
+#[test]
+fn an_older_key_leaves_an_open_segment_to_the_next_run_with_the_identity_key() {
+    let mut encoder = start_with_open_segment();
+    let last = encoder.parts.last().unwrap().header.link();
+    let sequences = last.position.sequence - 60..=last.position.sequence + 3600;
+    encoder.config.credentials =
+        Credentials::Session(create_session_key(&get_identity(), 7, sequences));
+    for _ in 0..2 {
+        encoder.restart_publisher();
+        encoder.stream_for(4);
+        assert_eq!(
+            encoder.finish_stream(),
+            Some(Err(PublishError::NotSaved { segment_count: 1 }))
+        );
+    }
+    let is_seal =
+        |event: &PublisherEvent| matches!(event, PublisherEvent::Stated(Statement::Seal(_)));
+    assert!(!encoder.events.iter().any(is_seal));
+    encoder.config.credentials = Credentials::Identity(get_identity());
+    encoder.restart_publisher();
+    encoder.assert_lossless_finish();
+    let is_saved = |event: &PublisherEvent| matches!(event, PublisherEvent::Saved { last: saved, .. } if *saved == last);
+    assert!(encoder.events.iter().any(is_saved));
+}
+
+#[test]
+fn an_unsaved_segment_whose_file_is_truncated_fails_the_run() {
+    let mut encoder = Encoder::start();
+    encoder.stream_for(3);
+    encoder.network.set_behaviour(0..20, Behaviour::Silent);
+    encoder.stream_for(6);
+    let sequence = encoder.publisher.status().head.unwrap().sequence - 2;
+    let mut parts = encoder.parts.iter();
+    let part = parts
+        .find(|part| part.header.position.sequence == sequence)
+        .unwrap();
+    for request in [
+        DiskRequest::RemoveSegment(sequence),
+        DiskRequest::AppendPart(part.clone()),
+    ] {
+        encoder.disk.execute_request(request);
+    }
+    encoder.network.set_behaviour(0..20, Behaviour::Honest);
+    encoder.restart_publisher();
+    assert_eq!(
+        encoder.finish_stream(),
+        Some(Err(PublishError::NotSaved { segment_count: 1 }))
+    );
+}
+
+#[test]
+fn input_that_was_queued_before_a_suspend_keeps_its_capture_time() {
+    let mut encoder = Encoder::start();
+    let (chunk, capture_time_ms) = (encoder.create_chunk(100), encoder.network.now.unix_ms);
+    encoder.push_chunk(chunk);
+    encoder.suspended_duration = Duration::from_secs(3600);
+    encoder
+        .network
+        .advance_to(encoder.network.now.instant + encoder.suspended_duration);
+    encoder.run_for(Duration::from_secs(3));
+    assert_eq!(encoder.parts[0].header.capture_time_ms, capture_time_ms);
+}
+
+#[test]
+fn a_failed_read_is_repeated_and_never_removes_the_file() {
+    for read_failure_count in [1, usize::MAX] {
+        let mut encoder = Encoder::start();
+        encoder.stream_for(3);
+        encoder.network.set_behaviour(0..20, Behaviour::Silent);
+        encoder.stream_for(8);
+        encoder.read_failure_count = read_failure_count;
+        encoder.network.set_behaviour(0..20, Behaviour::Honest);
+        assert_eq!(
+            encoder.finish_stream().unwrap().is_ok(),
+            read_failure_count == 1
+        );
+        encoder.read_failure_count = 0;
+        encoder.restart_publisher();
+        encoder.assert_lossless_finish();
+    }
+}

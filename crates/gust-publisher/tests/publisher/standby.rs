@@ -1,0 +1,93 @@
+//! A second encoder starts only once the homes show that the first has stopped.
+
+use std::time::Duration;
+
+use gust_log::fixtures::{create_session_key, create_stream};
+use gust_publisher::*;
+
+use crate::encoder::{Encoder, PART_DURATION};
+use crate::network::get_identity;
+use crate::relay::Behaviour;
+
+fn run_primary(standby: &mut Encoder, seconds: u64) {
+    let first_sequence = standby.network.now.unix_ms / 1000;
+    let sequences = first_sequence..=first_sequence + seconds - 1;
+    let key = create_session_key(&get_identity(), 7, sequences.clone());
+    for part in create_stream(&key, sequences, 0) {
+        standby.network.insert_part(2, part);
+        standby.run_for(PART_DURATION);
+    }
+}
+
+/// The primary needs 3 s to reconnect, runs again, and then stops for good.
+#[track_caller]
+fn assert_waits_for_primary(mut standby: Encoder) {
+    standby.network.set_behaviour(0..20, Behaviour::Honest);
+    standby.run_for(Duration::from_secs(3));
+    run_primary(&mut standby, 10);
+    assert_eq!(standby.parts.len(), 0);
+    standby.run_for(Duration::from_secs(7));
+    assert_eq!(standby.publisher.status().phase, PublisherPhase::Live);
+}
+
+#[test]
+fn a_standby_does_not_start_while_all_relays_or_most_homes_are_silent() {
+    for (silent_count, observed_seconds) in [(20, 4), (5, 4), (3, 4), (20, 1)] {
+        let mut standby = Encoder::start();
+        run_primary(&mut standby, observed_seconds);
+        standby
+            .network
+            .set_behaviour(0..silent_count, Behaviour::Silent);
+        standby.run_for(Duration::from_secs(20));
+        assert_waits_for_primary(standby);
+    }
+}
+
+#[test]
+fn a_paused_standby_remembers_the_primary() {
+    let mut standby = Encoder::start();
+    run_primary(&mut standby, 4);
+    let resumed_at = standby.network.now.instant + Duration::from_secs(20);
+    standby.network.advance_to(resumed_at);
+    assert_waits_for_primary(standby);
+}
+
+#[test]
+fn an_encoder_that_starts_in_an_outage_lets_the_primary_return_first() {
+    let mut standby = Encoder::start();
+    run_primary(&mut standby, 4);
+    standby.network.set_behaviour(0..20, Behaviour::Silent);
+    standby.restart_publisher();
+    standby.run_for(Duration::from_secs(8));
+    assert_waits_for_primary(standby);
+}
+
+#[test]
+fn an_encoder_with_a_copy_of_the_primary_state_waits() {
+    // The primary's input is 3 s old, so its capture times precede the start of the copy.
+    let mut primary = Encoder::start();
+    let mut snapshots = Vec::new();
+    for _ in 0..60 {
+        let mut chunk = primary.create_chunk(100);
+        chunk.captured_at = chunk.captured_at - Duration::from_secs(3);
+        primary.push_chunk(chunk);
+        primary.run_for(PART_DURATION);
+        snapshots.push((
+            primary.network.now.instant,
+            primary.parts.len(),
+            primary.disk.clone(),
+        ));
+    }
+    for start_index in 20..35 {
+        let mut copy = Encoder::start();
+        copy.network.advance_to(snapshots[start_index].0);
+        copy.disk = snapshots[20].2.clone();
+        copy.restart_publisher();
+        for (_, part_count, _) in &snapshots[start_index..] {
+            copy.network
+                .insert_part(2, primary.parts[part_count - 1].clone());
+            copy.run_for(PART_DURATION);
+        }
+        assert_eq!(copy.parts.len(), 0, "start_index {start_index}");
+    }
+}

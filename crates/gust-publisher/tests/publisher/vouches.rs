@@ -1,0 +1,63 @@
+//! With the identity key, a saved segment survives a revocation.
+
+use std::time::Duration;
+
+use gust_publisher::*;
+
+use crate::encoder::Encoder;
+use crate::relay::Behaviour;
+
+/// Returns the number of saved segments.
+#[track_caller]
+fn assert_acknowledgers_hold_vouches(encoder: &Encoder) -> usize {
+    let mut saved_count = 0;
+    for event in &encoder.events {
+        let PublisherEvent::Saved { last, receipts } = event else {
+            continue;
+        };
+        saved_count += 1;
+        for relay in &encoder.network.relays {
+            let id = relay.advertisement.id();
+            if receipts.iter().any(|receipt| receipt.record.relay == id) {
+                let vouch = relay.statements.find_vouch(*last, u64::MAX - 1);
+                assert!(vouch.is_some(), "{} has no vouch", last.position);
+            }
+        }
+    }
+    saved_count
+}
+
+#[test]
+fn every_acknowledging_relay_holds_the_vouch_when_a_segment_is_reported_saved() {
+    let mut encoder = Encoder::start();
+    for _ in 0..500 {
+        encoder.run_for(Duration::from_millis(10));
+        assert_acknowledgers_hold_vouches(&encoder);
+    }
+    assert!(assert_acknowledgers_hold_vouches(&encoder) >= 3);
+}
+
+#[test]
+fn homes_that_drop_vouches_are_replaced() {
+    let mut encoder = Encoder::start();
+    encoder
+        .network
+        .set_behaviour(0..3, Behaviour::DropStatements);
+    encoder.stream_for(10);
+    encoder.assert_lossless_finish();
+    assert!(assert_acknowledgers_hold_vouches(&encoder) >= 9);
+}
+
+#[test]
+fn a_backlog_is_vouched_for_again_after_the_relays_dropped_its_vouches() {
+    let mut encoder = Encoder::start();
+    encoder.network.set_behaviour(0..20, Behaviour::DiskFull);
+    encoder.stream_for(20);
+    assert!(matches!(encoder.finish_stream(), Some(Err(_))));
+    for relay in &mut encoder.network.relays {
+        (relay.behaviour, relay.statements) = (Behaviour::Honest, Default::default());
+    }
+    encoder.restart_publisher();
+    assert_eq!(encoder.finish_stream(), Some(Ok(())));
+    assert!(assert_acknowledgers_hold_vouches(&encoder) >= 20);
+}
