@@ -12,4 +12,4 @@
 - **Cost.** One signature and two checks for each publisher connection. A 0.5.0 publisher sends no proof and stays
   exposed, and a 0.5.0 relay ignores it.
 - **Test.** `only_a_key_of_the_channel_displaces_an_authenticated_publisher` in
-  `crates/gust-swarm/tests/swarm/live/hostile_clients.rs`.
+  `crates/gust-swarm/tests/swarm/live/hostile_clients.rs`, and `every_link_to_a_home_or_substitute_is_authenticated`.

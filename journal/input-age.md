@@ -15,13 +15,15 @@ A pipe carries no timestamps, so the age can only be bounded.
 | Advance a virtual clock by bytes over the average rate | It understates the age whenever the rate rose during the pause |
 | Read without limit | It does not help when the process is paused |
 
-Chosen: the reader has fallen behind when the pipe was empty for less than half of a 250 ms window. From then on every byte dates from the start of that window, until a window is mostly idle and carries at most 1.5 times the average rate. That overstates the age of the backlog's end, which is the safe side.
+| Stay behind while a window exceeds 1.5 times the average rate (0.5.0) | Each keyframe does, so a backlog never ended. A slower catch-up was missed |
+
+Chosen: the reader is blocked when the pipe was empty for less than half of a 250 ms window, and input is at most as old as the blocked time. The backlog then ends once the source has made it up, or makes up less than 0.5 s in 10 s, which spans a long keyframe interval.
+
+Bytes cannot tell a catch-up at 1.05 times from a change of bitrate. MPEG-TS, the documented format, is therefore measured by its clock references, like RTMP. They count only during a backlog, so a source whose timestamps do not follow real time is not aged otherwise. Other formats use the earlier average rate, and their estimate is doubled.
 
 A regular file has no source that waits, so its bytes date from their read.
 
-The audit then saw bytes 9 s old called `live` on an overloaded machine. Probably the starved source paused inside its backlog, and one idle window ended it. A backlog now also lasts while the bytes read are over 1 s short of the earlier average rate, for up to 2 s after the last busy window. A source that dropped its bytes therefore returns to `live` 2 s later. A unit test covers the pauses; the overloaded run was not repeated.
-
-Not detected: a source that sends its backlog at under 1.5 times its rate or with pauses of over 2 s, and a delay upstream of the source.
+Not detected: a delay upstream of the source, and without MPEG-TS a catch-up that a lower bitrate hides.
 
 ## RTMP
 

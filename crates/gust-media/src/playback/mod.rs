@@ -210,7 +210,16 @@ impl FragmentAssembler {
         }
         let current = self.init.as_ref().map(|init| &init.data);
         if let Some(data) = init.filter(|data| Some(data) != current) {
-            self.init = Some(Arc::new(InitSegment::parse(data)?));
+            let init = Arc::new(InitSegment::parse(data)?);
+            // The part may be a keyframe only for a new audio format.
+            if self
+                .init
+                .as_ref()
+                .is_some_and(|previous| previous.video != init.video)
+            {
+                self.entry_time = None;
+            }
+            self.init = Some(init);
             self.has_new_init = true;
         }
         if self.init.is_none() {

@@ -16,6 +16,11 @@ use crate::transmux::{PROCESS_TIMEOUT_FACTOR, STILL_TIMEOUT, TransmuxError, Tran
 const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// Bounds a write to a client that does not read, and the wait for a client to close.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A stopped connection is still read until it has been empty for this long in total, because its
+/// socket may hold the end of a stream that the encoder has delivered.
+const STOP_TIMEOUT: Duration = Duration::from_millis(300);
+/// The most that is read from a stopped connection. It exceeds the buffers of both sockets.
+const MAX_STOP_BYTES: usize = 64 << 20;
 const READ_BUFFER_SIZE: usize = 32 << 10;
 
 /// Why a connection was closed.
@@ -27,6 +32,9 @@ pub enum ConnectionError {
     /// The stream cannot be carried.
     #[error(transparent)]
     Transmux(#[from] TransmuxError),
+    /// The encoder kept sending faster than real time after the connection was stopped.
+    #[error("it was stopped or replaced, and the rest of its stream is discarded")]
+    Discarded,
     /// The socket failed.
     #[error(transparent)]
     Io(#[from] std::io::Error),
@@ -116,6 +124,8 @@ impl Connection {
         &mut self,
         mut stop: oneshot::Receiver<()>,
     ) -> Result<(), ConnectionError> {
+        // The waiting time and the bytes since `stop` resolved.
+        let (mut is_stopped, mut idle_duration, mut byte_count) = (false, Duration::ZERO, 0);
         loop {
             while let Some(event) = self.session.poll_event()? {
                 let SessionEvent::Tag(tag) = event else {
@@ -126,17 +136,33 @@ impl Connection {
             self.feed_transcoders();
             self.emit_chunks().await;
             self.write_output().await?;
+            if byte_count >= MAX_STOP_BYTES {
+                return Err(ConnectionError::Discarded);
+            }
+            let (started_at, is_reading) = (Instant::now(), !self.transmuxer.is_backlogged());
+            let is_idle = is_stopped
+                && is_reading
+                && timeout(Duration::ZERO, self.socket.peek(&mut [0]))
+                    .await
+                    .is_err();
+            if is_idle && idle_duration >= STOP_TIMEOUT {
+                return Ok(());
+            }
             tokio::select! {
-                _ = &mut stop => return Ok(()),
+                _ = &mut stop, if !is_stopped => is_stopped = true,
                 Some((height, output)) = self.transcoders.receive_output() => {
                     self.transmuxer.push_transcoded(height, output, Instant::now());
                 }
-                length = self.socket.read(&mut self.read_buffer), if !self.transmuxer.is_backlogged() => match length? {
+                length = self.socket.read(&mut self.read_buffer), if is_reading => match length? {
                     0 => return Ok(()),
-                    length => self.session.push_input(&self.read_buffer[..length]),
+                    length => {
+                        byte_count += length * usize::from(is_stopped);
+                        self.session.push_input(&self.read_buffer[..length]);
+                    }
                 },
                 () = sleep(STILL_TIMEOUT) => self.transmuxer.handle_timeout(Instant::now()),
             }
+            idle_duration += started_at.elapsed() * u32::from(is_idle);
         }
     }
 

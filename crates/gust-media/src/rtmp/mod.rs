@@ -59,7 +59,7 @@ pub enum IngestEvent {
 }
 
 /// Serves RTMP on `listener` until `stop` completes or the returned receiver is dropped. After
-/// `stop`, the receiver yields the frames that were still pending and then closes.
+/// `stop`, the receiver yields the frames that the encoder has already sent, and then closes.
 pub fn spawn_ingest(
     listener: TcpListener,
     config: IngestConfig,
@@ -75,6 +75,11 @@ pub fn spawn_ingest(
     };
     tokio::spawn(async move {
         server.serve_until(listener, stop).await;
+        while let Some(result) = server.handshakes.try_join_next() {
+            if let Ok(Some(connection)) = result {
+                server.replace_encoder(connection).await;
+            }
+        }
         server.stop_encoder().await;
     });
     receiver

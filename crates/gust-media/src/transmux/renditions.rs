@@ -206,13 +206,19 @@ impl RenditionMuxer {
         if self.tracks.is_empty() {
             return chunk;
         }
+        // A new audio format makes a keyframe in the middle of every track's group of pictures.
+        let is_video_sync = cut.video.as_ref().is_some_and(|run| run.samples[0].is_sync);
+        let continued: Vec<Member> = (self.members.iter().map(|(member, _)| *member))
+            .filter(|_| cut.is_keyframe && !is_video_sync)
+            .collect();
         let take_run = |(&source, track): (&TrackSource, &mut SecondaryTrack)| {
-            Some((source, track.take_run(span?, cut.is_keyframe)?))
+            Some((source, track.take_run(span?, is_video_sync)?))
         };
         let runs: BTreeMap<TrackSource, Run> =
             self.tracks.iter_mut().filter_map(take_run).collect();
         let is_sync = |member: &Member| match member {
             Member::Main => cut.is_keyframe,
+            Member::Secondary(_) if continued.contains(member) => true,
             Member::Secondary(source) => runs.get(source).is_some_and(|run| run.samples[0].is_sync),
             Member::Audio => true,
         };
@@ -263,9 +269,15 @@ impl RenditionMuxer {
     }
 
     fn build_manifest(&mut self, cut: &Cut, is_included: impl Fn(&Member) -> bool) {
+        let main_resolution = cut
+            .video_format
+            .as_ref()
+            .and_then(|format| format.resolution);
+        let is_upscaled = |source: &TrackSource| matches!((source, main_resolution), (TrackSource::Transcoder(height), Some((_, main_height))) if *height >= main_height);
         let secondaries = self
             .tracks
             .iter()
+            .filter(|(source, _)| !is_upscaled(source))
             .map(|(&source, track)| (Member::Secondary(source), track.format.as_ref()));
         let has_both_kinds = cut.video_format.is_some() && cut.audio_format.is_some();
         let mut formats: Vec<_> = [(Member::Main, cut.video_format.as_ref())]

@@ -166,3 +166,17 @@ async fn ffmpeg_adds_renditions_with_frequent_keyframes() {
         assert_seamless_switches(&chunks, ["90p", "36p"], &expected);
     }
 }
+
+#[test]
+fn audio_that_starts_between_keyframes_leaves_every_rendition_whole() {
+    let mut tags = create_multitrack(&["-s 80x46"]);
+    let is_audio = |tag: &Tag| tag.kind == TagKind::Audio;
+    tags.iter_mut()
+        .find(|tag| is_audio(tag))
+        .unwrap()
+        .timestamp_ms = 2500;
+    tags.retain(|tag| !is_audio(tag) || tag.timestamp_ms >= 2500);
+    tags.sort_by_key(|tag| tag.timestamp_ms);
+    let frames = decode_frames(&play_renditions(&transmux_tags(tags), |_| "46p"));
+    assert_eq!(frames.video, decode_frames(&encode_clip("-s 80x46")).video);
+}

@@ -306,3 +306,28 @@ async fn the_encoder_closes_first_after_a_normal_end() {
         tokio::time::timeout(Duration::from_millis(100), socket.read_to_end(&mut replies));
     assert!(closing.await.is_err());
 }
+
+#[tokio::test]
+async fn a_replaced_connection_is_read_to_its_end() {
+    let mut server = Server::start().await;
+    // The chunks exceed the event queue, so the end stays in the socket.
+    let clip = encode_clip("-t 12");
+    let tags = read_tags(&clip).into_iter();
+    let messages =
+        tags.flat_map(|tag| encode_message(8 + tag.kind as u8, tag.timestamp_ms, &tag.body, &[]));
+    let stream = [encode_publish_request(), messages.collect()].concat();
+    let mut first = TcpStream::connect(server.address).await.unwrap();
+    let _writer = tokio::spawn(async move { first.write_all(&stream).await.map(|()| first) });
+    assert!(matches!(
+        server.receive_event().await,
+        IngestEvent::Connected(_)
+    ));
+    let mut second = TcpStream::connect(server.address).await.unwrap();
+    second.write_all(&encode_publish_request()).await.unwrap();
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    assert!(decode_chunks(&server.receive_stream().await.unwrap()) == decode_frames(&clip));
+    assert!(matches!(
+        server.receive_event().await,
+        IngestEvent::Connected(_)
+    ));
+}

@@ -136,6 +136,7 @@ impl Publisher {
             .iter()
             .map(|segment| segment.last.position.sequence);
         state.high_water_sequence = spooled_sequences.fold(state.high_water_sequence, u64::max);
+        let statement_key = config.credentials.to_statement_key();
         let mut network = config.network;
         let mut known_relays = state.relays.iter().cloned();
         network
@@ -146,7 +147,7 @@ impl Publisher {
         let mut publisher = Self {
             phase: Phase::Starting(Startup::new(now.instant)),
             control: ChannelControl::new(channel).with_network(network.id()),
-            spreading: Spreading::new(config.credentials.to_statement_key()),
+            spreading: Spreading::new(statement_key.clone()),
             uses_wide_storage: config.uses_wide_storage,
             keys: KeyRing::new(
                 config.credentials,
@@ -163,7 +164,7 @@ impl Publisher {
                 .max_by_key(|last| last.position),
             segmenter: Segmenter::new(now.instant),
             discovery,
-            homes: Homes::new(channel, rng.fork()),
+            homes: Homes::new(statement_key, rng.fork()),
             held_acknowledgements: Some(HeldAcknowledgements::default()),
             queue: ReplicationQueue::default(),
             profile: ProfileSender::new(config.profile),

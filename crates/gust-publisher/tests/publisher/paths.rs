@@ -109,3 +109,15 @@ fn a_home_with_a_full_disk_gets_a_substitute_on_a_saturated_uplink() {
         index >= HOME_COUNT && *relays[index].advertisement.domain() == domain
     }));
 }
+
+#[test]
+fn every_link_to_a_home_or_substitute_is_authenticated() {
+    let mut encoder = Encoder::start();
+    encoder.network.set_behaviour(0..2, Behaviour::Silent);
+    encoder.stream_for(5);
+    let relays = encoder.network.relays.iter();
+    let links = Vec::from_iter(
+        relays.filter_map(|relay| Some(relay.authenticated.contains(&relay.publisher?))),
+    );
+    assert!(links.len() >= HOME_COUNT && !links.contains(&false));
+}

@@ -58,6 +58,7 @@ pub struct ScriptedRelay {
     /// When the client's latest message arrives. Later ones cannot overtake it.
     pub receives_at: Instant,
     pub publisher: Option<ConnectionId>,
+    pub authenticated: Vec<ConnectionId>,
     pub statements: gust_log::StatementSet,
     /// Each part with its arrival time in Unix milliseconds.
     pub parts: BTreeMap<Position, (Part, u64)>,
@@ -73,6 +74,7 @@ impl ScriptedRelay {
             slow_start_round_trip_count: 0,
             receives_at: Instant::default(),
             publisher: None,
+            authenticated: Vec::new(),
             statements: Default::default(),
             parts: BTreeMap::new(),
         }
@@ -176,6 +178,11 @@ impl TestNetwork {
                     retry_after_ms: BUSY_RETRY_AFTER_MS,
                 }
                 .into()
+            }
+            Message::Ingest(IngestMessage::Authenticate(proof)) => {
+                proof.verify(channel).unwrap();
+                assert_eq!(proof.relay, self.relays[index].advertisement.id());
+                return self.relays[index].authenticated.push(connection);
             }
             Message::Ingest(IngestMessage::Publish(_)) => {
                 self.relays[index].publisher = Some(connection);

@@ -1,7 +1,7 @@
 //! `gust verify`: checks a recording or a conflict proof against a channel's identity key.
 
 use std::fs::File;
-use std::io::{BufReader, Read};
+use std::io::{BufReader, Read, Seek};
 use std::path::PathBuf;
 
 use anyhow::{Context, bail};
@@ -120,6 +120,25 @@ pub async fn run_verify(args: VerifyArgs) -> anyhow::Result<()> {
             .map_err(|error| VerificationError(error.to_string()))?;
         add_current_vouches(&mut contents, config).await?;
     }
+    let mut unvouched_sequence = None;
+    if let Some(length) = contents.find_trusted_length()
+        && !args.review
+        && clip_note.is_none()
+        && (&file).rewind().is_ok()
+    {
+        drop(writer.take());
+        if let Some(mut file) = output.as_ref().map(StagedOutput::as_file) {
+            file.set_len(0).and_then(|()| file.rewind())?;
+            writer = Some(OutputWriter::new(file.try_clone()?));
+        }
+        let (input, choice) = (
+            BufReader::new((&file).take(length)),
+            args.rendition.as_str().into(),
+        );
+        let prefix = read_recording(input, channel, writer.as_mut(), &choice)?;
+        unvouched_sequence = contents.segments.last().map(|id| id.sequence);
+        (contents.segments, contents.payload_bytes) = (prefix.segments, prefix.payload_bytes);
+    }
     let trust = contents
         .check_trust()
         .map_err(|error| VerificationError(error.to_string()));
@@ -150,6 +169,11 @@ pub async fn run_verify(args: VerifyArgs) -> anyhow::Result<()> {
         eprintln!("{note}");
     }
     print_omissions(&contents);
+    if let Some(sequence) = unvouched_sequence {
+        eprintln!(
+            "note: the partial sequence {sequence} is left out: its key is revoked, and the streamer has not vouched for it"
+        );
+    }
     if status.is_none() {
         eprintln!(
             "note: revocations issued after the recording was made were not checked; pass --network FILE"
@@ -160,6 +184,11 @@ pub async fn run_verify(args: VerifyArgs) -> anyhow::Result<()> {
 
 /// Names the signed media that `contents` lacks.
 pub fn print_omissions(contents: &RecordingContents) {
+    if contents.is_unfinished {
+        eprintln!(
+            "note: `gust publish` has not finished this recording, so it ends at its last whole part"
+        );
+    }
     for sequences in &contents.omissions {
         let (first, last) = (sequences.start(), sequences.end());
         eprintln!("note: the recording omits signed segments within sequences {first} to {last}");

@@ -1,6 +1,6 @@
 //! `gust key vouch`: countersigns the streamer's own segments, so that a revocation spares them.
 
-use std::fs::File;
+use std::fs::{self, File, TryLockError};
 use std::io::{BufReader, BufWriter};
 use std::path::{Path, PathBuf};
 
@@ -16,6 +16,7 @@ use gust_wire::Network;
 use super::verify::classify_error;
 use crate::credentials::CredentialOptions;
 use crate::options::{NetworkOption, add_known_peers, get_state_home, get_unix_ms};
+use crate::output_file::is_same_file;
 use crate::staged_output::StagedOutput;
 
 /// No relay holds older segments, so their vouches are not sent.
@@ -76,7 +77,9 @@ pub async fn run_vouch(args: VouchArgs) -> anyhow::Result<()> {
         "the session key has expired; vouch with the identity key or a newer session key"
     );
     let is_selected = |sequence, serial| {
-        (args.from..=args.to).contains(&sequence) && serial < key.delegation.serial
+        (args.from..=args.to).contains(&sequence)
+            && (key.delegation.is_for_statements() || sequence <= key.delegation.last_sequence)
+            && serial < key.delegation.serial
     };
     let (statements, network) = match &args.recording {
         Some(path) => {
@@ -145,18 +148,36 @@ pub async fn restore_history(
     }
 }
 
+/// Opens the recording at `path` once no other command writes it.
+fn lock_recording(path: &Path) -> std::io::Result<File> {
+    loop {
+        let file = File::open(path)?;
+        if let Err(TryLockError::WouldBlock) = file.try_lock() {
+            eprintln!(
+                "{} is still being written; waiting until `gust publish` ends. To vouch now, pass its --state-directory instead of --recording",
+                path.display()
+            );
+            file.lock()?;
+        }
+        // Another `gust key vouch` may have replaced it.
+        if is_same_file(&file.metadata()?, &fs::metadata(path)?) {
+            return Ok(file);
+        }
+    }
+}
+
 /// `is_selected` takes a segment's sequence and key serial.
 fn vouch_for_recording(
     key: &SessionKey,
     path: &Path,
     is_selected: impl Fn(u64, u64) -> bool,
 ) -> anyhow::Result<Vec<Statement>> {
-    let input = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
+    let input = lock_recording(path).with_context(|| format!("cannot read {}", path.display()))?;
     let describe_failure = || format!("cannot write {}", path.display());
     let output = StagedOutput::create(path).with_context(describe_failure)?;
     let (mut statements, mut floor) = (Vec::new(), 0);
     append_statements(
-        BufReader::new(input),
+        BufReader::new(&input),
         BufWriter::new(output.as_file()),
         key.delegation.channel,
         |contents| {

@@ -167,7 +167,8 @@ fn start_revoked_rewind(cluster: &Cluster) -> (Show, Process) {
     let earlier = Show::start(cluster, "earlier", IDENTITY, 61).kill();
     let line = format!("key vouch {IDENTITY} {NETWORK} --state-directory earlier");
     assert_success(run_line(cluster, &line));
-    let show = Show::start(cluster, "streamer", IDENTITY, 60).kill();
+    delegate_key(cluster, "exported.key");
+    let show = Show::start(cluster, "streamer", "--session-key exported.key", 60).kill();
     assert_success(cluster.run(REVOKE));
     let count_served = || {
         (0..5)

@@ -14,6 +14,8 @@ mod key_files;
 mod network;
 mod output_files;
 mod publish;
+mod publish_signals;
+mod recordings;
 mod relay;
 mod renditions;
 mod storage;

@@ -78,7 +78,7 @@ fn list_spool_files(cluster: &Cluster) -> BTreeSet<PathBuf> {
     };
     list_paths(cluster.path("state/gust"))
         .flat_map(list_paths)
-        .filter(|directory| !directory.ends_with("journal"))
+        .filter(|directory| !directory.to_string_lossy().contains("/journal-"))
         .flat_map(list_paths)
         .collect()
 }

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fastrand::Rng;
-use gust_log::{Advertisement, ChannelId, HOME_COUNT, RelayId, SAVED_DOMAIN_COUNT, count_domains};
+use gust_log::{Advertisement, HOME_COUNT, RelayId, SAVED_DOMAIN_COUNT, SessionKey, count_domains};
 use gust_wire::{ConnectionId, IngestMessage, Instant, Outbox, RetryBudget};
 use smallvec::SmallVec;
 
@@ -46,7 +46,8 @@ const RECOVERY_DURATION: Duration = Duration::from_secs(10);
 /// All links to homes.
 #[derive(Debug)]
 pub(super) struct Homes {
-    channel: ChannelId,
+    /// Proves to each relay that the link is the publisher's.
+    key: SessionKey,
     links: Vec<Home>,
     dialer: Dialer,
     /// The storage order as of the last walk, and the relays that the walk needed.
@@ -63,9 +64,9 @@ pub(super) struct Homes {
 }
 
 impl Homes {
-    pub fn new(channel: ChannelId, rng: Rng) -> Self {
+    pub fn new(key: SessionKey, rng: Rng) -> Self {
         Self {
-            channel,
+            key,
             links: Vec::new(),
             dialer: Dialer::new(rng),
             order: Vec::new(),
@@ -386,7 +387,12 @@ impl Homes {
             let reputation = self.reputations.remove(&id).unwrap_or_default();
             self.links
                 .push(Home::new(now, attempt, self.find_rank(id), reputation));
-            outbox.send_control(connection, IngestMessage::Publish(self.channel));
+            let proof = self.key.sign_publisher_proof(id);
+            outbox.send_control(connection, IngestMessage::Authenticate(proof));
+            outbox.send_control(
+                connection,
+                IngestMessage::Publish(self.key.delegation.channel),
+            );
         }
     }
 

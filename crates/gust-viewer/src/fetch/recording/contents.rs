@@ -22,6 +22,10 @@ pub struct RecordingContents {
     pub floor: u64,
     /// The seals and vouches.
     pub statements: StatementSet,
+    /// The publisher did not finish the file, which therefore ends at its last whole entry.
+    pub is_unfinished: bool,
+    /// Where the first part of the last segment starts in the file.
+    pub(super) last_segment_offset: u64,
     /// The networks to which the keys of the parts are restricted, without consecutive repeats.
     networks: Vec<NetworkId>,
 }
@@ -63,6 +67,8 @@ impl RecordingContents {
             control: ChannelControl::new(channel),
             floor: 0,
             statements: StatementSet::default(),
+            is_unfinished: false,
+            last_segment_offset: 0,
             networks: Vec::new(),
         }
     }
@@ -106,6 +112,16 @@ impl RecordingContents {
         self.segments.iter().filter(move |id| {
             id.serial < floor && self.statements.find_vouch(id.link(), floor).is_none()
         })
+    }
+
+    /// Returns the length of the file without its last segment, if only that is untrusted and the
+    /// publisher died before it could vouch for it.
+    pub fn find_trusted_length(&self) -> Option<u64> {
+        let [_, .., last] = &self.segments[..] else {
+            return None;
+        };
+        (self.is_unfinished && !last.is_complete && self.iter_untrusted().eq([last]))
+            .then_some(self.last_segment_offset)
     }
 
     /// Fails if the recording is empty or has an untrusted segment.

@@ -18,6 +18,8 @@ use super::branches::is_link_broken;
 pub const RECORDING_MAGIC: &[u8; 8] = b"GUSTRECD";
 /// Version of the recording format. Version 1 lacks only `Statement` and `Omission`.
 const RECORDING_VERSION: u8 = 2;
+/// Replaces the version while a file may lack its end. No single bit error turns a version into it.
+const UNFINISHED_VERSION: u8 = 4;
 
 #[derive(Serialize, Deserialize)]
 enum Entry {
@@ -73,8 +75,26 @@ pub struct RecordingWriter<W> {
 
 impl<W: Write> RecordingWriter<W> {
     /// Writes the file header.
-    pub fn new(mut output: W) -> io::Result<Self> {
-        output.write_all(&[&RECORDING_MAGIC[..], &[RECORDING_VERSION]].concat())?;
+    pub fn new(output: W) -> io::Result<Self> {
+        Self::with_version(output, RECORDING_VERSION)
+    }
+
+    /// Writes the header of a file that is valid wherever it ends, until [`Self::mark_finished`].
+    pub fn new_unfinished(output: W) -> io::Result<Self> {
+        Self::with_version(output, UNFINISHED_VERSION)
+    }
+
+    /// Makes the end entry mandatory in `output`, in which it must be durable.
+    pub fn mark_finished(mut output: W) -> io::Result<()>
+    where
+        W: Seek,
+    {
+        output.rewind()?;
+        Self::new(output).map(drop)
+    }
+
+    fn with_version(mut output: W, version: u8) -> io::Result<Self> {
+        output.write_all(&[&RECORDING_MAGIC[..], &[version]].concat())?;
         Ok(Self {
             output,
             digest: Hash::default(),
@@ -98,13 +118,8 @@ impl<W: Write> RecordingWriter<W> {
         self.write_entry(&Entry::Omission)
     }
 
-    /// Returns the output.
-    pub fn get_mut(&mut self) -> &mut W {
-        &mut self.output
-    }
-
     /// Returns the bytes that would end the file here.
-    pub fn encode_end(&self) -> Vec<u8> {
+    fn encode_end(&self) -> Vec<u8> {
         let mut bytes = Vec::new();
         encode_entry(
             &Entry::End {
@@ -141,6 +156,7 @@ impl<W: Write> RecordingWriter<W> {
 #[derive(Debug)]
 pub struct RecordingReader<R> {
     input: R,
+    may_lack_end: bool,
     offset: u64,
     verifier: ChannelVerifier,
     contents: RecordingContents,
@@ -161,12 +177,13 @@ impl<R: Read> RecordingReader<R> {
             .take(RECORDING_MAGIC.len() as u64 + 1)
             .read_to_end(&mut header)?;
         match header.strip_prefix(RECORDING_MAGIC) {
-            Some([1..=RECORDING_VERSION]) => {}
+            Some([1..=RECORDING_VERSION | UNFINISHED_VERSION]) => {}
             Some(&[version]) => return Err(RecordingError::UnsupportedVersion(version)),
             _ => return Err(RecordingError::UnknownFormat),
         }
         Ok(Self {
             input,
+            may_lack_end: header.ends_with(&[UNFINISHED_VERSION]),
             offset: header.len() as u64,
             verifier: ChannelVerifier::new(channel),
             contents: RecordingContents::new(channel),
@@ -181,11 +198,45 @@ impl<R: Read> RecordingReader<R> {
     /// Returns the next part, or `None` at the end entry. Whether its key can be trusted is
     /// known only at the end, from [`Self::into_contents`].
     pub fn read_part(&mut self) -> Result<Option<VerifiedPart>, RecordingError> {
+        match self.read_next_part() {
+            Err(RecordingError::InvalidEntry { offset, .. })
+                if self.may_lack_end && self.is_tail_zeroed()? =>
+            {
+                (self.offset, self.contents.is_unfinished) = (offset, true);
+                Ok(None)
+            }
+            result => result,
+        }
+    }
+
+    /// After a power loss, some file systems return zeros for the blocks that were not written.
+    fn is_tail_zeroed(&mut self) -> io::Result<bool> {
+        if !self.buffer.ends_with(&[0]) {
+            return Ok(false);
+        }
+        let mut bytes = io::BufReader::new(&mut self.input).bytes();
+        Ok(bytes
+            .find(|byte| !matches!(byte, Ok(0)))
+            .transpose()?
+            .is_none())
+    }
+
+    fn read_next_part(&mut self) -> Result<Option<VerifiedPart>, RecordingError> {
         let mut allows_omission = false;
         loop {
             let offset = self.offset;
             let to_error = |reason| RecordingError::InvalidEntry { offset, reason };
-            let entry = self.read_entry()?.map_err(to_error)?;
+            let result = self.read_entry();
+            if self.may_lack_end
+                && result
+                    .as_ref()
+                    .is_err_and(|error| error.kind() == ErrorKind::UnexpectedEof)
+            {
+                self.offset = offset;
+                self.contents.is_unfinished = true;
+                return Ok(None);
+            }
+            let entry = result?.map_err(to_error)?;
             if !matches!(entry, Entry::End { .. }) {
                 self.digest = extend_digest(self.digest, &entry, &self.buffer);
             }
@@ -201,12 +252,17 @@ impl<R: Read> RecordingReader<R> {
                         let omitted = previous.position.sequence + 1..=link.position.sequence;
                         self.contents.omissions.push(omitted);
                         if previous.broadcast == header.broadcast {
+                            // Only the end entry checks this omission, and no publisher writes one.
+                            self.may_lack_end = false;
                             self.inner_omission = self
                                 .inner_omission
                                 .max(Some((previous.serial(), header.position)));
                         }
                     }
                     self.previous = Some(header.clone());
+                    if header.position.part == 0 {
+                        self.contents.last_segment_offset = offset;
+                    }
                     self.contents.add_part(&part);
                     return Ok(Some(part));
                 }
@@ -298,9 +354,15 @@ pub fn append_statements(
     while reader.read_part()?.is_some() {}
     let mut statements = sign_statements(&reader.contents);
     statements.retain(|statement| !reader.contents.statements.contains(statement));
+    for statement in &statements {
+        let offset = reader.offset;
+        (statement.verify(channel))
+            .map_err(|reason| RecordingError::InvalidEntry { offset, reason })?;
+    }
     let mut writer = RecordingWriter::new(output)?;
     writer.digest = reader.digest;
-    let length = reader.offset - first_offset - writer.encode_end().len() as u64;
+    let end_length = writer.encode_end().len() * usize::from(!reader.contents.is_unfinished);
+    let length = reader.offset - first_offset - end_length as u64;
     input.seek(SeekFrom::Start(first_offset))?;
     io::copy(&mut input.take(length), &mut writer.output)?;
     writer.write_statements(&statements)?;

@@ -7,6 +7,7 @@ mod report;
 pub mod rtmp;
 mod source;
 
+use std::fs::Metadata;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -30,12 +31,15 @@ use crate::credentials::CredentialOptions;
 use crate::events::EventWriter;
 use crate::exit::UsageError;
 use crate::options::{NetworkOption, add_known_peers, get_state_home, parse_key_lifetime};
+use crate::output_file::is_same_file;
 use crate::shutdown::ShutdownSignal;
 
 /// Time in which a first home must accept the channel.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
-/// Time after a stop signal in which a broadcast may still start, to publish the queued input.
+/// Time after a stop signal in which the first broadcast may still start, to publish the queued input.
 const STOP_START_TIMEOUT: Duration = Duration::from_secs(3);
+/// Time for pending disk writes after the streamer has given up.
+const ABORT_TIMEOUT: Duration = Duration::from_secs(1);
 const STATUS_INTERVAL: Duration = Duration::from_millis(200);
 const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -111,6 +115,14 @@ pub async fn run_publish(args: PublishArgs) -> anyhow::Result<()> {
         .state_directory
         .clone()
         .map_or_else(get_state_home, Ok)?;
+    if let [Some(input), Some(events)] = [&args.input, &args.events]
+        .map(|path| path.as_ref()?.metadata().ok().filter(Metadata::is_file))
+    {
+        ensure!(
+            !is_same_file(&input, &events),
+            UsageError("--events would overwrite the --input file".into())
+        );
+    }
     let mut reporter = Reporter::new(EventWriter::create(args.events.as_deref())?)?;
     // Both steps can wait: for the writer of a named pipe, and for another encoder.
     let open_both = async {
@@ -119,7 +131,7 @@ pub async fn run_publish(args: PublishArgs) -> anyhow::Result<()> {
             open_publication(&config, &state_directory).await?,
         ))
     };
-    let (source, mut publication) = tokio::select! {
+    let (mut source, mut publication) = tokio::select! {
         result = open_both => result?,
         () = shutdown.recv() => bail!("interrupted before the broadcast started"),
     };
@@ -127,7 +139,7 @@ pub async fn run_publish(args: PublishArgs) -> anyhow::Result<()> {
     link.print_link(publication.publisher(), &reporter);
     let mut recorder = args.record.as_deref().map(Recorder::create).transpose()?;
     let result = forward_source(
-        source,
+        &mut source,
         &mut publication,
         &mut reporter,
         recorder.as_mut(),
@@ -136,7 +148,21 @@ pub async fn run_publish(args: PublishArgs) -> anyhow::Result<()> {
     )
     .await;
     let status = publication.publisher().status();
-    publication.close().await;
+    let mut unsigned_bytes = status.queued_bytes;
+    while let Ok(chunk) = source.chunks.try_recv() {
+        unsigned_bytes += chunk.map_or(0, |chunk| chunk.byte_count() as u64);
+    }
+    drop(source);
+    tokio::select! {
+        () = publication.close() => {}
+        () = sleep(ABORT_TIMEOUT), if status.phase != PublisherPhase::Stopped => {}
+        () = shutdown.recv() => {}
+    }
+    if unsigned_bytes > 0 {
+        reporter.print_line(&format!(
+            "At least {unsigned_bytes} bytes of input were read but not signed, and are discarded"
+        ));
+    }
     if status.unsaved_segment_count > 0 {
         reporter.print_line(&format!(
             "{} unsaved segments stay in {}; the next `gust publish` offers them again",
@@ -206,7 +232,7 @@ async fn open_publication(
 
 /// Runs until the publisher stops. The first signal ends the input, and the second gives up.
 async fn forward_source(
-    mut source: Source,
+    source: &mut Source,
     publication: &mut Publication,
     reporter: &mut Reporter,
     mut recorder: Option<&mut Recorder>,
@@ -242,7 +268,7 @@ async fn forward_source(
             now = status_timer.tick() => {
                 let status = publication.publisher().status();
                 let is_overdue = start_deadline.is_some_and(|deadline| now >= deadline);
-                ensure!(!(is_overdue && status.phase == PublisherPhase::Starting), "interrupted before the broadcast started");
+                ensure!(!(is_overdue && status.phase == PublisherPhase::Starting && status.head.is_none()), "interrupted before the broadcast started");
                 link.print_link(publication.publisher(), reporter);
                 reporter.show_status(&status, &source.detail.borrow());
             }

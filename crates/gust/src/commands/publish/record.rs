@@ -1,14 +1,14 @@
 //! `gust publish --record`: writes what is signed as a recording of any length.
 //!
-//! Each write includes an end entry, which the next one overwrites, so the file stays valid if the
-//! process is killed.
+//! The file is only appended to, and is marked as unfinished until the end, so it stays readable
+//! after a kill or a power loss. Its lock keeps other commands from replacing it meanwhile.
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow};
 use gust_publisher::PublisherEvent;
@@ -16,6 +16,8 @@ use gust_viewer::fetch::RecordingWriter;
 
 /// Parts that may wait for the disk: at most 256 MiB.
 const QUEUE_LENGTH: usize = 4096;
+/// The most that a power loss takes.
+const SYNC_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Writes on a thread, so that a slow or full disk never delays the broadcast.
 pub struct Recorder {
@@ -30,6 +32,8 @@ impl Recorder {
     pub fn create(path: &Path) -> anyhow::Result<Self> {
         let file = File::create_new(path)
             .with_context(|| format!("cannot create the recording {}", path.display()))?;
+        // A file system without locks can still hold a recording.
+        let _ = file.try_lock();
         let (sender, receiver) = sync_channel(QUEUE_LENGTH);
         Ok(Self {
             path: path.to_owned(),
@@ -75,31 +79,32 @@ impl Recorder {
 }
 
 fn write_events(file: &File, events: Receiver<PublisherEvent>) -> io::Result<()> {
-    let (mut writer, mut offset) = (RecordingWriter::new(Vec::new())?, 0);
-    let mut previous_end = Vec::new();
-    for event in events {
+    let mut events = events
+        .into_iter()
+        .skip_while(|event| !matches!(event, PublisherEvent::Published(_)))
+        .peekable();
+    if events.peek().is_none() {
+        return Ok(());
+    }
+    let (mut writer, mut synced_at) = (RecordingWriter::new_unfinished(file)?, Instant::now());
+    for (index, event) in events.enumerate() {
         match event {
             PublisherEvent::Published(part) => {
                 // A new broadcast may link to the segments of another encoder.
-                if part.header.is_broadcast_start() && offset > 0 {
+                if part.header.is_broadcast_start() && index > 0 {
                     writer.write_omission()?;
                 }
                 writer.write_part(&part)?;
             }
-            PublisherEvent::Stated(statement) if offset > 0 => {
-                writer.write_statements(&[statement])?
-            }
-            _ => continue,
+            PublisherEvent::Stated(statement) => writer.write_statements(&[statement])?,
+            _ => {}
         }
-        let (mut bytes, end) = (std::mem::take(writer.get_mut()), writer.encode_end());
-        let length = bytes.len() as u64;
-        bytes.extend(&end);
-        if let Err(error) = file.write_all_at(&bytes, offset) {
-            file.write_all_at(&previous_end, offset)?;
-            file.set_len(offset + previous_end.len() as u64)?;
-            return Err(error);
+        if synced_at.elapsed() >= SYNC_INTERVAL {
+            file.sync_data()?;
+            synced_at = Instant::now();
         }
-        (offset, previous_end) = (offset + length, end);
     }
+    writer.finish(Vec::new())?.sync_data()?;
+    RecordingWriter::mark_finished(file)?;
     file.sync_all()
 }

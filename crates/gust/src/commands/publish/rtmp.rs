@@ -14,9 +14,9 @@ use gust_net::{Clock, SystemClock};
 use gust_publisher::Chunk;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
-use super::capture_time::MediaClock;
+use super::capture_time::{MediaClock, POLL_INTERVAL};
 use super::source::{Source, SourceSender};
 use crate::exit::UsageError;
 use crate::listener::{bind_listener, get_local_address};
@@ -25,6 +25,8 @@ use crate::listener::{bind_listener, get_local_address};
 const LONG_KEYFRAME_INTERVAL: Duration = Duration::from_secs(4);
 /// Anyone who can reach the port can be refused, so that message is rate-limited.
 const REFUSAL_LOG_INTERVAL: Duration = Duration::from_secs(1);
+/// Input that waited while the publisher was blocked has been read this long afterwards.
+const BACKLOG_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_STREAM_KEY_LENGTH: usize = 256;
 const WAITING_DETAIL: &str = "waiting for the encoder";
 
@@ -110,10 +112,31 @@ pub async fn start_rtmp(address: &str, config: IngestConfig) -> anyhow::Result<S
             let mut events = spawn_ingest(listener, config, async { drop(stop.await) });
             let mut reporter = EncoderReporter::new(detail);
             let mut clock = MediaClock::default();
-            while let Some(event) = events.recv().await {
+            // When this task last ran, and the latest period in which it could not.
+            let mut polled_at = SystemClock.now().instant;
+            let mut blocked = polled_at..polled_at;
+            loop {
+                let result = timeout(POLL_INTERVAL, events.recv()).await;
+                let now = SystemClock.now().instant;
+                if polled_at - blocked.end >= BACKLOG_TIMEOUT {
+                    blocked = polled_at..polled_at;
+                }
+                if now - std::mem::replace(&mut polled_at, now) >= BACKLOG_TIMEOUT {
+                    blocked.end = now;
+                }
+                let event = match result {
+                    Ok(Some(event)) => event,
+                    Ok(None) => return,
+                    Err(_) => continue,
+                };
                 reporter.report_event(&event);
                 if let IngestEvent::Chunk(chunk, _) = event {
-                    let chunk = convert_chunk(chunk, &mut clock, chunks.capacity() == 0);
+                    let chunk = convert_chunk(
+                        chunk,
+                        &mut clock,
+                        chunks.capacity() == 0,
+                        blocked.end - blocked.start,
+                    );
                     if chunks.send(Ok(chunk)).await.is_err() {
                         return;
                     }
@@ -131,11 +154,17 @@ fn print_settings(address: SocketAddr, stream_key: &str) {
     );
 }
 
-fn convert_chunk(chunk: MediaChunk, clock: &mut MediaClock, is_blocking: bool) -> Chunk {
-    if chunk.is_discontinuity {
-        *clock = MediaClock::default();
-    }
+/// The first chunk of a connection has no earlier frame to show that it waited for `blocked_duration`.
+fn convert_chunk(
+    chunk: MediaChunk,
+    clock: &mut MediaClock,
+    is_blocking: bool,
+    blocked_duration: Duration,
+) -> Chunk {
     let arrived_at = SystemClock.now().instant - chunk.captured_at.elapsed();
+    if chunk.is_discontinuity {
+        *clock = MediaClock::with_reference(arrived_at - blocked_duration, chunk.media_time);
+    }
     let captured_at = clock.record_frame(arrived_at, chunk.media_time, is_blocking);
     Chunk {
         is_keyframe: chunk.is_keyframe,

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::os::fd::AsFd;
+use std::os::unix::fs::FileTypeExt;
 use std::path::Path;
 use std::time::Duration;
 
@@ -21,6 +22,10 @@ use super::capture_time::{ByteStreamClock, POLL_INTERVAL};
 const CHUNK_QUEUE_CAPACITY: usize = 4;
 /// Time for the rest of a burst to arrive after its first byte.
 const MIN_GATHER_TIME: Duration = Duration::from_millis(5);
+/// Ctrl-C reaches the source of a pipe too. It gets this long to write its last frames and close.
+const STOP_TIMEOUT: Duration = Duration::from_secs(2);
+/// The most that is read from a pipe after a stop signal.
+const MAX_STOP_BYTES: usize = 16 << 20;
 
 /// The receiving end of a source that runs as a task.
 pub struct Source {
@@ -80,7 +85,13 @@ pub async fn open_input(path: &Path, part_duration: Duration) -> anyhow::Result<
         path.display()
     );
     // No source waits behind a regular file, so its bytes date from their read.
-    let clock = (!metadata.is_file()).then(|| ByteStreamClock::new(SystemClock.now().instant));
+    let clock = (!metadata.is_file()).then(|| {
+        // Waiting bytes are no older than the pipe's access time, which is its last read or its creation.
+        let has_backlog = metadata.file_type().is_fifo() && has_unread_bytes(&file);
+        let accessed_at = metadata.accessed().ok().filter(|_| has_backlog);
+        let max_age = accessed_at.and_then(|time| time.elapsed().ok());
+        ByteStreamClock::new(SystemClock.now().instant - max_age.unwrap_or_default())
+    });
     Ok(Source::spawn(|sender| {
         forward_bytes(file, clock, part_duration, sender)
     }))
@@ -140,6 +151,10 @@ pub fn parse_bitrate(text: &str) -> anyhow::Result<u64> {
     Ok(bitrate)
 }
 
+fn has_unread_bytes(file: &File) -> bool {
+    ioctl_fionread(file).is_ok_and(|byte_count| byte_count > 0)
+}
+
 /// Sends a chunk when it is full, and otherwise at most once per `part_duration`. Bytes that follow
 /// a silence therefore leave at once.
 async fn forward_bytes(
@@ -150,27 +165,40 @@ async fn forward_bytes(
 ) {
     let mut deadline = Instant::now();
     let mut end: Option<io::Result<()>> = None;
+    // The time and the bytes that may still be spent on reads after a stop signal.
+    let mut stop_budget: Option<(Duration, usize)> = None;
     while end.is_none() {
         let mut data = Vec::with_capacity(MAX_PART_LENGTH);
         let mut captured_at = None;
         while end.is_none() && data.len() < MAX_PART_LENGTH {
             let (started_at, initial_length) = (SystemClock.now().instant, data.len());
-            let was_empty = !ioctl_fionread(&reader).is_ok_and(|byte_count| byte_count > 0);
+            let was_empty = !has_unread_bytes(&reader);
             let mut is_due = false;
             tokio::select! {
-                result = reader.read_buf(&mut data) => if let Ok(0) | Err(_) = result {
-                    end = Some(result.map(drop));
+                result = reader.read_buf(&mut data) => match result {
+                    Err(error) if error.kind() == io::ErrorKind::WouldBlock => sleep(MIN_GATHER_TIME).await,
+                    Ok(0) | Err(_) => end = Some(result.map(drop)),
+                    Ok(_) => {}
                 },
                 () = sleep_until(deadline), if captured_at.is_some() => is_due = true,
                 () = sleep(POLL_INTERVAL) => {}
-                _ = &mut sender.stop => end = Some(Ok(())),
+                _ = &mut sender.stop, if stop_budget.is_none() => {
+                    stop_budget = Some((STOP_TIMEOUT * u32::from(clock.is_some()), MAX_STOP_BYTES));
+                }
             }
             let (now, byte_count) = (SystemClock.now().instant, data.len() - initial_length);
+            if let Some((duration, length)) = &mut stop_budget {
+                *duration = duration.saturating_sub(now - started_at);
+                *length = length.saturating_sub(byte_count);
+                if duration.is_zero() || *length == 0 {
+                    end.get_or_insert(Ok(()));
+                }
+            }
             // A read from a pipe that held data waited only for the CPU.
             let started_at = if was_empty { started_at } else { now };
-            let estimate = clock
-                .as_mut()
-                .map_or(now, |clock| clock.record_read(started_at, now, byte_count));
+            let estimate = clock.as_mut().map_or(now, |clock| {
+                clock.record_read(started_at, now, &data[initial_length..])
+            });
             if is_due {
                 break;
             }
@@ -194,5 +222,42 @@ async fn forward_bytes(
     if let Some(Err(error)) = end {
         // The receiver is gone only if the command has already ended.
         let _ = sender.chunks.send(Err(error)).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::os::fd::{AsRawFd, OwnedFd};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn bytes_that_are_in_a_pipe_when_it_is_opened_date_from_before() {
+        let (reader, mut writer) = io::pipe().unwrap();
+        writer.write_all(b"old").unwrap();
+        sleep(Duration::from_secs(1)).await;
+        let opened_at = SystemClock.now().instant;
+        let path = format!("/dev/fd/{}", reader.as_raw_fd());
+        let mut source = open_input(path.as_ref(), POLL_INTERVAL).await.unwrap();
+        assert!(source.chunks.recv().await.unwrap().unwrap().captured_at < opened_at);
+    }
+
+    #[tokio::test]
+    async fn a_pipe_is_read_to_its_end_after_a_stop_request_even_if_it_is_non_blocking() {
+        for is_non_blocking in [false, true] {
+            let (reader, mut writer) = io::pipe().unwrap();
+            rustix::io::ioctl_fionbio(&reader, is_non_blocking).unwrap();
+            let file = std::fs::File::from(OwnedFd::from(reader)).into();
+            let clock = Some(ByteStreamClock::new(SystemClock.now().instant));
+            let mut source =
+                Source::spawn(|sender| forward_bytes(file, clock, POLL_INTERVAL, sender));
+            source.request_stop();
+            sleep(MIN_GATHER_TIME).await;
+            writer.write_all(b"trailer").unwrap();
+            drop(writer);
+            assert_eq!(source.chunks.recv().await.unwrap().unwrap().data, "trailer");
+            assert!(source.chunks.recv().await.is_none());
+        }
     }
 }

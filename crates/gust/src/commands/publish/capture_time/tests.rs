@@ -1,0 +1,223 @@
+use super::*;
+
+fn to_instant(millis: u64) -> Instant {
+    Instant::from_micros((1_000_000 + millis) * 1000)
+}
+
+/// Returns `(read_ms, true_age_ms, estimated_age_ms)` for a source that captures a unit every 20 ms
+/// for 60 s. The reader stops from 10 s to 20 s, and a backlog leaves at one unit per `step_ms`.
+fn replay_pause(
+    step_ms: u64,
+    mut estimate: impl FnMut(Instant, Instant, Duration) -> Instant,
+) -> Vec<(u64, u64, u64)> {
+    let mut read_ms = 0;
+    let read_unit = |capture_ms: u64| {
+        let started_at = to_instant(read_ms);
+        read_ms = capture_ms.max(read_ms + step_ms);
+        if (10_000..20_000).contains(&read_ms) {
+            read_ms = 20_000;
+        }
+        let now = to_instant(read_ms);
+        let age = now - estimate(started_at, now, Duration::from_millis(capture_ms));
+        (read_ms, read_ms - capture_ms, age.as_millis() as u64)
+    };
+    (20..60_000).step_by(20).map(read_unit).collect()
+}
+
+#[track_caller]
+fn assert_safe_and_recovered(reads: &[(u64, u64, u64)]) {
+    let (late_ms, ..) = reads.iter().rfind(|(_, age_ms, _)| *age_ms > 0).unwrap();
+    for &(read_ms, age_ms, estimated_ms) in reads {
+        assert!(estimated_ms >= age_ms, "{age_ms} ms old at {read_ms} ms");
+        let is_healthy = read_ms < 10_000 || read_ms > late_ms + 1000;
+        assert!(!is_healthy || estimated_ms == 0, "aged at {read_ms} ms");
+    }
+}
+
+#[test]
+fn bytes_are_never_dated_after_their_capture_whether_the_source_catches_up_fast_or_slowly() {
+    for step_ms in [0, 1, 5, 10] {
+        let mut clock = ByteStreamClock::new(to_instant(0));
+        assert_safe_and_recovered(&replay_pause(step_ms, |started_at, now, _| {
+            clock.record_read(started_at, now, &[0; 5000])
+        }));
+    }
+}
+
+#[test]
+fn frames_are_never_dated_after_their_capture_whether_the_encoder_catches_up_fast_or_slowly() {
+    for step_ms in [0, 1, 5, 14] {
+        let mut clock = MediaClock::default();
+        assert_safe_and_recovered(&replay_pause(step_ms, |_, now, media_time| {
+            clock.record_frame(now, media_time, false)
+        }));
+    }
+}
+
+#[test]
+fn a_backlog_outlasts_a_pause_of_its_source_and_ends_if_the_source_dropped_it() {
+    let mut clock = ByteStreamClock::new(to_instant(0));
+    let mut read_ms = 0;
+    let mut read_units = |count: u64, wait_ms: u64, byte_count| {
+        let mut age = Duration::ZERO;
+        for _ in 0..count {
+            let (started_at, now) = (to_instant(read_ms), to_instant(read_ms + wait_ms));
+            age = now - clock.record_read(started_at, now, &vec![0; byte_count]);
+            read_ms += wait_ms;
+        }
+        age
+    };
+    assert_eq!(read_units(500, 20, 5000), Duration::ZERO);
+    read_units(1, 10_000, 5000);
+    for _ in 0..4 {
+        assert!(read_units(100, 1, 5000) >= Duration::from_secs(10));
+        read_units(9, 100, 0);
+    }
+    assert_eq!(read_units(1000, 20, 5000), Duration::ZERO);
+}
+
+#[test]
+fn a_pipe_that_is_never_empty_ages() {
+    let mut clock = ByteStreamClock::new(to_instant(0));
+    for now in (200..10_000).step_by(10).map(to_instant) {
+        assert_eq!(clock.record_read(now, now, &[0; 65_536]), to_instant(0));
+    }
+}
+
+#[test]
+fn a_steady_delay_is_forgotten_only_if_the_encoder_is_not_blocked() {
+    for (is_blocking, expected_seconds) in [(false, 0), (true, 10)] {
+        let mut clock = MediaClock::default();
+        let ages = (0..10_000).step_by(200).map(|media_ms| {
+            let now = to_instant(media_ms + if media_ms < 2000 { 0 } else { 10_000 });
+            now - clock.record_frame(now, Duration::from_millis(media_ms), is_blocking)
+        });
+        let ages: Vec<_> = ages.collect();
+        assert_eq!(ages.last(), Some(&Duration::from_secs(expected_seconds)));
+    }
+}
+
+/// A source of 30 pictures a second, whose bitrate changes by up to `variation` with each keyframe.
+struct Encoder {
+    keyframe_interval: u64,
+    variation: f64,
+    is_transport_stream: bool,
+    /// The rate at which it sends a backlog, or `None` if it drops what it could not send.
+    catch_up_factor: Option<f64>,
+}
+
+impl Encoder {
+    fn encode_frame(&self, index: u64) -> Vec<u8> {
+        let mut rng = fastrand::Rng::with_seed(index / self.keyframe_interval);
+        let base = if index.is_multiple_of(self.keyframe_interval) {
+            200.0
+        } else {
+            20.0
+        };
+        let packet_count = (base * (1.0 + self.variation * (2.0 * rng.f64() - 1.0))) as usize;
+        let mut packet = [0; 188];
+        if self.is_transport_stream {
+            // The clock wraps during the pause.
+            let ticks = ((1 << 33) - 25 * 90_000 + index * 3000) % (1 << 33);
+            packet[..6].copy_from_slice(&[0x47, 1, 0, 0x30, 7, 0x10]);
+            packet[6..14].copy_from_slice(&(ticks << 31).to_be_bytes());
+        }
+        packet.repeat(packet_count)
+    }
+
+    /// Pauses the reader at 20 s. Asserts that stale input never looks live, and returns the time
+    /// for which fresh input looks stale.
+    fn measure_false_stall_ms(&self, pause_ms: u64) -> u64 {
+        let mut clock = ByteStreamClock::new(to_instant(0));
+        let (mut read_ms, mut dropped_ms, mut stall_ms) = (0.0_f64, 0.0, 0);
+        for index in 0..12_000 {
+            let started_at = to_instant(read_ms as u64);
+            if index == 600 {
+                read_ms += pause_ms as f64;
+                dropped_ms = self.catch_up_factor.map_or(pause_ms as f64, |_| 0.0);
+            }
+            let capture_ms = index as f64 * 1000.0 / 30.0 + dropped_ms;
+            read_ms = capture_ms.max(read_ms + 1000.0 / 30.0 / self.catch_up_factor.unwrap_or(9.0));
+            let now = to_instant(read_ms as u64);
+            let age = now - clock.record_read(started_at, now, &self.encode_frame(index));
+            let looks_live = age < Duration::from_millis(4500);
+            assert!(
+                !looks_live || read_ms - capture_ms < 5000.0,
+                "{age:?} at frame {index}"
+            );
+            stall_ms += 33 * u64::from(!looks_live && read_ms - capture_ms < 1000.0);
+        }
+        stall_ms
+    }
+}
+
+fn check_encoders(
+    is_transport_stream: bool,
+    variation: f64,
+    catch_up_factor: Option<f64>,
+    max_stall_ms: u64,
+) {
+    for keyframe_interval in [15, 50, 120, 300] {
+        for pause_ms in [3000, 8000, 15_000] {
+            let encoder = Encoder {
+                keyframe_interval,
+                variation,
+                is_transport_stream,
+                catch_up_factor,
+            };
+            let stall_ms = encoder.measure_false_stall_ms(pause_ms);
+            assert!(
+                stall_ms <= max_stall_ms,
+                "{stall_ms} ms with keyframe_interval {keyframe_interval} and pause_ms {pause_ms}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_source_that_dropped_its_backlog_is_live_again_at_any_keyframe_interval() {
+    check_encoders(true, 0.8, None, 5000);
+    check_encoders(false, 0.05, None, 21_000);
+}
+
+#[test]
+fn a_slowly_sent_backlog_never_looks_live() {
+    for factor in [1.05, 1.2, 2.0, 30.0] {
+        check_encoders(true, 0.8, Some(factor), 1000);
+        check_encoders(false, 0.05, Some(factor.max(1.2)), 11_000);
+    }
+}
+
+#[test]
+fn input_that_waited_before_the_start_is_stale_for_a_bounded_time() {
+    let mut clock = ByteStreamClock::new(to_instant(0));
+    for now_ms in (60_000..80_000).step_by(20) {
+        let now = to_instant(now_ms);
+        let age = now - clock.record_read(to_instant(now_ms - 20), now, &[0; 5000]);
+        assert!(now_ms > 69_000 || age >= Duration::from_secs(59));
+        assert!(now_ms < 71_000 || age.is_zero());
+    }
+}
+
+#[test]
+fn random_bytes_are_not_taken_for_a_transport_stream() {
+    let (mut reader, mut rng) = (
+        transport_stream::ClockReader::default(),
+        fastrand::Rng::with_seed(1),
+    );
+    for _ in 0..20_000 {
+        let mut bytes = vec![0; rng.usize(..1000)];
+        rng.fill(&mut bytes);
+        assert_eq!(reader.read_clock(&bytes), None);
+    }
+}
+
+#[test]
+fn frames_that_waited_before_the_first_was_read_are_dated_before_the_wait() {
+    let mut clock = MediaClock::with_reference(to_instant(0), Duration::ZERO);
+    for media_ms in (0..10_000).step_by(200) {
+        let captured_at =
+            clock.record_frame(to_instant(10_000), Duration::from_millis(media_ms), false);
+        assert_eq!(captured_at, to_instant(media_ms));
+    }
+}
