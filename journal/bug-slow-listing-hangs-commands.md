@@ -6,4 +6,4 @@
 - **Fix:** only 48 claims of a sequence count. Larger pages would still have cost minutes, so each relay may also keep a search that has a
   quorum waiting for 8 s in all.
 - **Cost:** None.
-- **Test:** `relay_that_lists_slowly_in_small_pages_delays_a_fetch_once`.
+- **Test:** `relay_that_lists_slowly_in_small_pages_delays_an_exchange_once`.

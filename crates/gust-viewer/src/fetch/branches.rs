@@ -27,6 +27,10 @@ impl BranchSet {
         !self.iter().any(|branch| branch.has_prefix(id))
     }
 
+    pub fn header_count(&self) -> usize {
+        self.headers.len()
+    }
+
     /// Returns the strongest proof that `header` conflicts with an earlier one.
     pub fn compare_header(&mut self, header: VerifiedHeader) -> Option<ConflictProof> {
         if self

@@ -42,7 +42,7 @@ pub struct RangeFetcher {
     started_at: Now,
     /// When the fetch began to wait for the sequence at the cursor.
     waiting_since: Instant,
-    /// When it last released a segment.
+    /// When it last released a segment or received a new part.
     released_at: Instant,
     /// The wait for further branches of the sequence at the cursor has timed out.
     is_rival_wait_over: bool,
@@ -344,9 +344,13 @@ impl RangeFetcher {
             outbox,
             ControlRecord::Delegation(part.header.delegation.clone()),
         )?;
+        let (sequence, part_count) = (part.id.sequence, self.window.count_parts(part.id.sequence));
         if let Some(proof) = self.window.insert_part(part, relay) {
             self.search
                 .add_record(outbox, ControlRecord::Conflict(proof))?;
+        }
+        if self.window.count_parts(sequence) > part_count {
+            self.released_at = now;
         }
         Ok(is_complete)
     }

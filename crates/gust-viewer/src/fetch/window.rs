@@ -238,6 +238,13 @@ impl Window {
         }
     }
 
+    /// Returns how many distinct parts of `sequence` have arrived.
+    pub fn count_parts(&self, sequence: u64) -> usize {
+        self.slots
+            .get(&sequence)
+            .map_or(0, |slot| slot.branches.header_count())
+    }
+
     /// Adds a part from `relay`, and returns the proof if it conflicts with an earlier one.
     pub fn insert_part(&mut self, part: ReceivedPart, relay: RelayId) -> Option<ConflictProof> {
         let branches = &mut self.slots.get_mut(&part.id.sequence)?.branches;

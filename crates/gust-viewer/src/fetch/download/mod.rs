@@ -14,7 +14,7 @@ use gust_wire::{ArchiveMessage, Instant, Outbox, SegmentDownload, SegmentId};
 
 pub use self::pipeline::BUSY_TIMEOUT;
 use self::pipeline::Pipeline;
-use super::search::Search;
+use super::search::{RESPONSE_TIMEOUT, Search};
 use super::types::{FetchConfig, FetchMode};
 
 /// The time assumed for a part before any is measured. A viewer's link carries a 200 ms part in
@@ -103,14 +103,22 @@ impl Downloads {
             .iter()
             .filter_map(Pipeline::measured_interval);
         let best_interval = measured.fold(self.assumed_interval, Duration::min);
+        // If even the best relay is slow, the client's link may be, and the homes then share it.
+        let observed = self
+            .pipelines
+            .iter()
+            .filter_map(Pipeline::observed_interval);
+        let timeout = (observed.min().unwrap_or_default() * HOME_COUNT as u32)
+            .clamp(RESPONSE_TIMEOUT, BUSY_TIMEOUT);
         // A viewer cannot wait for every relay that claims a segment and says that it is busy.
         let excuses_busy =
             search.config().mode != FetchMode::Playback || search.answers().is_overloaded(now);
         for (index, pipeline) in self.pipelines.iter_mut().enumerate() {
             pipeline.assume_interval(best_interval);
+            search.set_part_timeout(index, (!pipeline.is_empty()).then_some(timeout));
             let holder = &search.holders()[index];
             pipeline.update_connection(now, holder.epoch(), holder.round_trip());
-            if pipeline.has_failed(now, holder.busy_at().filter(|_| excuses_busy)) {
+            if pipeline.has_failed(now, timeout, holder.busy_at().filter(|_| excuses_busy)) {
                 search.fail_holder(outbox, index);
                 let holder = &search.holders()[index];
                 pipeline.update_connection(now, holder.epoch(), holder.round_trip());

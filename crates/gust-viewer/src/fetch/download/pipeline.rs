@@ -83,6 +83,11 @@ impl Pipeline {
         self.is_measured.then_some(self.part_interval)
     }
 
+    /// Returns the time that the relay takes for a part, once it has finished or abandoned a request.
+    pub fn observed_interval(&self) -> Option<Duration> {
+        (self.is_measured || self.is_suspected).then_some(self.part_interval)
+    }
+
     /// Assumes that the relay takes `interval` for a part, unless something is known of it.
     pub fn assume_interval(&mut self, interval: Duration) {
         if !self.is_measured && !self.is_suspected {
@@ -148,14 +153,14 @@ impl Pipeline {
         }
     }
 
-    /// Returns whether the relay has stopped sending, or has refused too much. `busy_at` is when it
+    /// Returns whether the relay has sent no part for `timeout`, or has refused too much. `busy_at` is when it
     /// last said that it is busy.
-    pub fn has_failed(&self, now: Instant, busy_at: Option<Instant>) -> bool {
+    pub fn has_failed(&self, now: Instant, timeout: Duration, busy_at: Option<Instant>) -> bool {
         let excused_at = busy_at
             .unwrap_or_default()
             .min(self.progressed_at + BUSY_TIMEOUT);
         self.fault_duration >= RESPONSE_TIMEOUT
-            || !self.is_empty() && now >= self.progressed_at.max(excused_at) + RESPONSE_TIMEOUT
+            || !self.is_empty() && now >= self.progressed_at.max(excused_at) + timeout
     }
 
     /// Forgets the time for which the client itself was not reading.

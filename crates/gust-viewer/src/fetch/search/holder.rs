@@ -42,6 +42,8 @@ pub struct Holder {
     pub(super) queried_at: Instant,
     /// When the relay last sent a part, behind which a listing may be queued.
     pub(super) progressed_at: Instant,
+    /// How long it may send nothing while it owes an answer.
+    pub(super) response_timeout: Duration,
     /// When the relay last said that it is busy, and the delay that it asked for.
     pub(super) busy: Option<(Instant, Duration)>,
     /// Its latest listing without the segments and statements, while it is usable.
@@ -153,6 +155,7 @@ impl Holder {
             has_reconnected: false,
             queried_at: Instant::default(),
             progressed_at: Instant::default(),
+            response_timeout: RESPONSE_TIMEOUT,
             busy: None,
             listing: None,
             has_records: false,
@@ -346,7 +349,7 @@ impl Holder {
     /// Returns when the relay fails, if it owes the search an answer.
     pub(super) fn compute_deadline(&self) -> Option<Instant> {
         self.is_searching()
-            .then(|| self.progressed_at.max(self.queried_at) + RESPONSE_TIMEOUT)
+            .then(|| self.progressed_at.max(self.queried_at) + self.response_timeout)
     }
 
     pub(super) fn is_synchronized(&self) -> bool {

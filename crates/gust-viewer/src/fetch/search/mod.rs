@@ -287,6 +287,11 @@ impl Search {
         self.holders[index].has_reconnected &= !completes_segment;
     }
 
+    /// Sets the `timeout` for a part while one is pending, since a listing may be queued behind it.
+    pub fn set_part_timeout(&mut self, index: usize, timeout: Option<Duration>) {
+        self.holders[index].response_timeout = timeout.unwrap_or(RESPONSE_TIMEOUT);
+    }
+
     pub fn remove_claim(&mut self, index: usize, id: SegmentId) {
         self.holders[index].remove_claim(id);
         self.has_changed = true;

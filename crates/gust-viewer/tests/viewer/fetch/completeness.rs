@@ -384,17 +384,3 @@ fn segment_of_an_unsynchronized_relay_waits_for_its_records() {
         (Behaviour::Honest, vec![sign_revocation(2)]);
     assert!(expect_segment(&network.finish_fetch()[0]).is_revoked);
 }
-
-#[test]
-fn relay_that_lists_slowly_in_small_pages_delays_a_fetch_once() {
-    let mut relays = store_on_homes(&sign_broadcast(&[], 1, 0, 3, true), 0);
-    for page_length in [1, 16] {
-        relays[7].behaviour = Behaviour::Paginate { page_length };
-        let mut network = start_fetch(&relays, create_bounds(0, 3000));
-        assert_eq!(
-            collect_output(network.finish_fetch()).map(|parts| parts.len()),
-            Some(6)
-        );
-        assert!(network.time_ms < 15_000, "{} ms", network.time_ms);
-    }
-}

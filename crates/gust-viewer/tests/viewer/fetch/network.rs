@@ -384,7 +384,7 @@ impl ScriptedRelays for ModelNetwork {
     }
 }
 
-fn convert_to_now(time_ms: u64) -> Now {
+pub fn convert_to_now(time_ms: u64) -> Now {
     Now {
         instant: Instant::from_micros((60_000 + time_ms) * 1000),
         unix_ms: (FIRST + 3600) * 1000 + time_ms,

@@ -95,3 +95,20 @@ fn redials_during_an_outage_stay_within_the_retry_budget() {
         network.dials.len()
     );
 }
+
+#[test]
+fn holders_that_share_a_slow_link_are_not_unreachable() {
+    let (mut relays, parts) = (create_relays(), sign_branch(&[], 1, 50, &[0; 60_000]));
+    relays[..5]
+        .iter_mut()
+        .for_each(|relay| relay.store_parts(&parts));
+    for downlink_bytes_per_ms in [50, 30] {
+        let config = FetchConfig {
+            retry_duration: Duration::from_secs(15),
+            ..configure_fetch(FIRST..=FIRST + 9)
+        };
+        let mut network = ModelNetwork::new(&relays, config, 0);
+        network.downlink_bytes_per_ms = downlink_bytes_per_ms;
+        assert!(collect_parts(&network.finish_fetch()) == parts);
+    }
+}
