@@ -61,6 +61,25 @@ impl StagedOutput {
         Ok(Self { file, destination })
     }
 
+    /// Makes a termination signal remove the temporary file and exit, for a command that blocks its runtime.
+    pub fn remove_on_shutdown(self) -> io::Result<Self> {
+        let runtime = tokio::runtime::Builder::new_current_thread()
+            .enable_io()
+            .build()?;
+        let mut shutdown = {
+            let _guard = runtime.enter();
+            ShutdownSignal::new()?
+        };
+        let path = self.file.path().to_owned();
+        std::thread::spawn(move || {
+            runtime.block_on(shutdown.recv());
+            // A committed file no longer has this path.
+            let _ = fs::remove_file(path);
+            std::process::exit(1)
+        });
+        Ok(self)
+    }
+
     /// Returns the temporary file.
     pub fn as_file(&self) -> &File {
         self.file.as_file()

@@ -410,6 +410,9 @@ impl RangeFetcher {
     fn take_item(&mut self, now: Instant, outbox: &mut Outbox) -> Option<FetchItem> {
         let cursor = self.window.cursor();
         let mut segment = self.window.choose_branch(&self.search);
+        if let Some(segment) = segment.as_mut().filter(|segment| !segment.is_sealed) {
+            segment.is_sealed = self.is_sealed_by_link(segment);
+        }
         let missing = match &segment {
             None => Some(self.explain_gap()),
             Some(segment) => self.find_defect(segment).map(|reason| MissingRange {
@@ -487,6 +490,30 @@ impl RangeFetcher {
             } else {
                 duration
             }
+    }
+
+    /// Version 0.4.0, whose keys have no added fields, saved fragments without a seal. One ends where the
+    /// next broadcast links to it, if every home has answered and no relay knows of more.
+    fn is_sealed_by_link(&self, fragment: &FetchedSegment) -> bool {
+        let (judge, last) = (self.window.get_judge(&self.search), fragment.last_header());
+        let links_to_end = |next: &FetchedSegment| {
+            let header = next.first_header();
+            judge.has_valid_prefix(next)
+                && header.is_broadcast_start()
+                && header.previous == Some(last.link())
+                && [last, header]
+                    .iter()
+                    .all(|header| header.delegation.added_fields().is_empty())
+        };
+        self.search.config().requires_confirmation
+            && !fragment.has_unsupplied_claim
+            && self
+                .window
+                .get_successors(&self.search)
+                .iter()
+                .any(links_to_end)
+            && self.search.answers().has_every_home()
+            && self.find_defect(fragment) == Some(MissingReason::Partial)
     }
 
     /// Returns why a recording cannot take `segment`, the best of the sequence at the cursor.

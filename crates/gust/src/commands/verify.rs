@@ -90,6 +90,7 @@ pub async fn run_verify(args: VerifyArgs) -> anyhow::Result<()> {
         .output
         .map(|path| {
             StagedOutput::create_with_kind(&path, OutputKind::Unsigned)
+                .and_then(StagedOutput::remove_on_shutdown)
                 .with_context(|| format!("cannot write {}", path.display()))
         })
         .transpose()?;

@@ -1,13 +1,14 @@
 //! No command replaces a file that could not be recreated.
 
 use std::fs;
+use std::io::Write;
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use gust_log::fixtures::{create_session_key, create_stream, derive_key};
 use gust_viewer::fetch::RecordingWriter;
 
-use crate::harness::{assert_failure, assert_success, create_command_in};
+use crate::harness::*;
 
 /// Writes `show.gust`, and returns the command that extracts it to `output`.
 fn create_verify_command(directory: &Path, output: &str) -> Command {
@@ -67,4 +68,33 @@ fn output_to_dev_stdout_appends_to_the_redirected_file() {
             .strip_prefix(b"earlier")
             .is_some_and(|rest| !rest.is_empty())
     );
+}
+
+#[test]
+fn interrupted_verification_leaves_no_unverified_payload() {
+    let directory = tempfile::tempdir().unwrap();
+    let key = create_session_key(&derive_key("channel", 0), 1, 100..=101);
+    let channel = key.delegation.channel.to_string();
+    let arguments = [
+        "verify",
+        "/dev/stdin",
+        "--channel",
+        &channel,
+        "--output",
+        "payload",
+    ];
+    let mut command = create_command_in(directory.path(), &arguments);
+    let mut child = command.stdin(Stdio::piped()).spawn().unwrap();
+    let mut writer = RecordingWriter::new(child.stdin.take().unwrap()).unwrap();
+    writer
+        .write_part(&create_stream(&key, 100..=100, 0)[0])
+        .unwrap();
+    writer.get_mut().flush().unwrap();
+    let list_files = || fs::read_dir(&directory).unwrap().flatten();
+    wait_until("a staged payload", TIMEOUT, || {
+        list_files().any(|file| file.metadata().unwrap().len() > 0)
+    });
+    send_signal(child.id(), Signal::TERM);
+    assert!(!child.wait().unwrap().success());
+    assert_eq!(list_files().count(), 0);
 }

@@ -149,6 +149,11 @@ impl<'a> Answers<'a> {
             && self.iter_homes().count() - answered_count < SAVED_DOMAIN_COUNT
     }
 
+    pub fn has_every_home(self) -> bool {
+        self.iter_homes()
+            .all(|home| home.is_some_and(Holder::is_synchronized))
+    }
+
     /// Returns whether a home has answered while it was catching up after a start.
     pub fn has_unsynchronized_home(self) -> bool {
         self.iter_homes()
@@ -163,7 +168,22 @@ impl<'a> Answers<'a> {
         sequences: RangeInclusive<u64>,
         is_needed: impl Fn(SegmentId) -> bool,
     ) -> bool {
-        self.is_order_confirmed() && self.has_enough_listings(sequences, is_needed)
+        self.is_order_confirmed()
+            && !self.may_conceal_members()
+            && self.has_enough_listings(sequences, is_needed)
+    }
+
+    /// Returns whether the order is too small to have saved anything, and omits enough silent contacts.
+    fn may_conceal_members(self) -> bool {
+        let is_omitted = |holder: &&Holder| {
+            holder.listing.is_none()
+                && self
+                    .order
+                    .iter()
+                    .all(|relay| Some(relay.id()) != holder.contact.id)
+        };
+        self.count_known_domains() < SAVED_DOMAIN_COUNT
+            && self.holders.iter().filter(is_omitted).count() >= SAVED_DOMAIN_COUNT
     }
 
     /// Returns whether the first ranks that are silent, busy or rebuilding span too few domains to have

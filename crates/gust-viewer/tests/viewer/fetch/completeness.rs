@@ -384,3 +384,21 @@ fn segment_of_an_unsynchronized_relay_waits_for_its_records() {
         (Behaviour::Honest, vec![sign_revocation(2)]);
     assert!(expect_segment(&network.finish_fetch()[0]).is_revoked);
 }
+
+#[test]
+fn one_relay_that_conceals_the_silent_others_shows_no_absence() {
+    let mut relays = create_relays();
+    silence_relays(&mut relays);
+    relays[24].behaviour = Behaviour::Lure { first_rank: 24 };
+    assert_output(&relays, create_bounds(0, 9), None);
+}
+
+#[test]
+fn unsealed_fragment_of_an_old_key_ends_at_the_next_link_if_every_home_answers() {
+    let mut parts = sign_broadcast(&[], 1, 0, 2, false)[..3].to_vec();
+    parts.extend(sign_broadcast(&parts, 2, 10, 1, true));
+    let mut relays = store_on_homes(&parts, 0);
+    assert_output(&relays, create_bounds(0, 1), Some(&parts[..3]));
+    silence_relays(&mut relays[..1]);
+    assert_output(&relays, create_bounds(0, 1), Some(&parts[..2]));
+}

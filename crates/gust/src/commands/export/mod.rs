@@ -52,6 +52,7 @@ pub fn run_export(args: ExportArgs) -> anyhow::Result<()> {
         .with_context(|| format!("cannot read {}", args.recording.display()))?;
     let describe_failure = || format!("cannot write {}", args.output.display());
     let output = StagedOutput::create_with_kind(&args.output, OutputKind::Clip)
+        .and_then(StagedOutput::remove_on_shutdown)
         .with_context(describe_failure)?;
     let create_scratch = || output.create_scratch_file().with_context(describe_failure);
     let mut unsigned = create_scratch()?;
