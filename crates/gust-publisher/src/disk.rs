@@ -92,6 +92,19 @@ pub struct MemoryDisk {
     journal: Journal,
 }
 
+impl PublisherState {
+    /// Returns whether a publisher can have written these sequences. Version 0.4.0 has no
+    /// `completed_sequence`.
+    pub fn is_consistent(&self) -> bool {
+        let first_sequence = self
+            .broadcast
+            .map_or(0, |broadcast| broadcast.first_sequence);
+        let sequence = self.completed_sequence.max(first_sequence);
+        self.completed_sequence == 0
+            || (sequence..=sequence.saturating_add(2)).contains(&self.high_water_sequence)
+    }
+}
+
 impl SpooledSegment {
     /// Describes the segment that consists of `parts`, or returns `None` if there are none.
     pub fn from_parts(parts: &[Part]) -> Option<Self> {

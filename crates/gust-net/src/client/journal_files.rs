@@ -1,7 +1,8 @@
 //! A publisher's record of what it signed: `CHANNEL/journal-NETWORK/NUMBER.journal`.
 //!
 //! A file is the magic, the version, and postcard entries, each followed by four bytes of its hash.
-//! A run never appends to the file of an earlier one, so a torn tail is only skipped.
+//! A run never appends to the file of an earlier one, so a torn tail is only skipped. After other
+//! damage, reading resumes at the next entry whose hash matches.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -16,6 +17,8 @@ use super::state_directory::get_spool_directory;
 
 const MAGIC: &[u8; 8] = b"GUSTJRNL";
 const VERSION: u8 = 1;
+/// A shorter tail holds no segment.
+const MIN_SIGNED_ENTRY_LENGTH: usize = 42;
 /// About an hour of a broadcast, in 200 KB.
 const MAX_FILE_ENTRY_COUNT: usize = 4096;
 /// The oldest files are removed beyond this size: about a day of broadcasts.
@@ -58,15 +61,29 @@ pub fn read_journal(
                     ),
                 ));
             }
-            _ => &[],
+            _ => &bytes,
         };
-        while let Ok((entry, rest)) = postcard::take_from_bytes(remaining)
-            && let Some(rest) = rest.strip_prefix(&compute_checksum(
-                &remaining[..remaining.len() - rest.len()],
-            ))
-        {
-            journal.apply_entry(entry);
-            remaining = rest;
+        let mut is_damaged = false;
+        while let [_, following @ ..] = remaining {
+            let result = postcard::take_from_bytes(remaining);
+            if let Ok((entry, rest)) = result
+                && let Some(rest) = rest.strip_prefix(&compute_checksum(
+                    &remaining[..remaining.len() - rest.len()],
+                ))
+            {
+                journal.apply_entry(entry);
+                remaining = rest;
+            } else if result.is_err() && remaining.len() < MIN_SIGNED_ENTRY_LENGTH {
+                break;
+            } else {
+                (remaining, is_damaged) = (following, true);
+            }
+        }
+        if is_damaged {
+            tracing::warn!(
+                "{} is damaged; segments that it lacks can be vouched for only from a recording",
+                path.display()
+            );
         }
     }
     Ok(journal)

@@ -183,12 +183,20 @@ impl StateDirectory {
     }
 
     fn read_state(&self) -> PublisherState {
-        PublisherState::read_file(&self.state_path).unwrap_or_else(|error| {
+        let state = PublisherState::read_file(&self.state_path).unwrap_or_else(|error| {
             if !error.is_not_found() {
                 tracing::warn!("{error}; starting from the relays' state");
             }
             PublisherState::default()
-        })
+        });
+        if state.is_consistent() {
+            return state;
+        }
+        tracing::warn!(
+            "{} is damaged: its sequences contradict each other; starting from the relays' state",
+            self.state_path.display()
+        );
+        PublisherState::default()
     }
 
     fn scan_spool(&self) -> io::Result<StoredState> {

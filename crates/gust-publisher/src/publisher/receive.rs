@@ -158,6 +158,18 @@ impl Publisher {
                     self.count_receipt(now.instant, connection, receipt)
                 })?
             }
+            Message::Archive(ArchiveMessage::Listing(listing)) => {
+                self.spool
+                    .handle_listing(connection, &listing, &mut self.output)
+            }
+            Message::Archive(ArchiveMessage::Data { part, .. }) => {
+                self.spool
+                    .compare_stored(now.instant, &part.header, &mut self.output)?
+            }
+            Message::Archive(ArchiveMessage::Sent { token }) => self
+                .output
+                .outbox
+                .send_control(connection, ArchiveMessage::Received { token }),
             Message::Archive(ArchiveMessage::PauseBacklog { delay_ms }) => home
                 .reputation
                 .pause_backlog(now.instant + std::time::Duration::from_millis(delay_ms.into())),

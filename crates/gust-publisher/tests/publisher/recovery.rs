@@ -132,3 +132,21 @@ fn a_failed_read_is_repeated_and_never_removes_the_file() {
         encoder.assert_lossless_finish();
     }
 }
+
+#[test]
+fn a_restored_backup_does_not_seal_a_prefix_of_a_segment_of_an_earlier_broadcast() {
+    let mut encoder = start_with_open_segment();
+    let (backup, prefix) = (
+        encoder.disk.clone(),
+        encoder.parts.last().unwrap().header.link(),
+    );
+    encoder.stream_for(3);
+    encoder.restart_publisher();
+    encoder.stream_for(4);
+    encoder.assert_lossless_finish();
+    encoder.disk = backup;
+    encoder.restart_publisher();
+    assert_eq!(encoder.finish_stream(), Some(Ok(())));
+    let names_prefix = |event: &PublisherEvent| matches!(event, PublisherEvent::Stated(statement) if statement.names_segment(prefix));
+    assert!(!encoder.events.iter().any(names_prefix));
+}

@@ -80,6 +80,11 @@ impl ScriptedRelay {
         }
     }
 
+    fn iter_segment(&self, sequence: u64) -> impl Iterator<Item = &Part> {
+        let positions = Position::new(sequence, 0)..Position::new(sequence + 1, 0);
+        self.parts.range(positions).map(|(_, (part, _))| part)
+    }
+
     fn get_head(&self) -> Option<SignedHeader> {
         self.parts
             .values()
@@ -246,6 +251,34 @@ impl TestNetwork {
                     .unwrap();
                 let hash = statement.hash();
                 ArchiveMessage::StatementStored { channel, hash }.into()
+            }
+            Message::Archive(ArchiveMessage::List { first_sequence, .. }) => {
+                let last = self.relays[index].iter_segment(first_sequence).last();
+                ArchiveMessage::Listing(Box::new(Listing {
+                    channel,
+                    segments: Vec::from_iter(
+                        last.map(|part| SegmentId::from_last_header(&part.header)),
+                    ),
+                    coded_sequences: Default::default(),
+                    statements: Default::default(),
+                    previous_sequence: Default::default(),
+                    is_truncated: Default::default(),
+                    pointers: Default::default(),
+                    retained_from_sequence: Default::default(),
+                    is_synchronized: true,
+                    rebuilding_through_sequence: Default::default(),
+                    save_ages_seconds: Default::default(),
+                    started_at_sequence: Default::default(),
+                }))
+                .into()
+            }
+            Message::Archive(ArchiveMessage::Get {
+                request, sequence, ..
+            }) => {
+                for part in Vec::from_iter(self.relays[index].iter_segment(sequence).cloned()) {
+                    self.send_reply(connection, ArchiveMessage::Data { request, part });
+                }
+                ArchiveMessage::Sent { token: 0 }.into()
             }
             Message::Archive(ArchiveMessage::Store { part, is_final }) => {
                 let sequence = part.header.position.sequence;

@@ -491,3 +491,12 @@ fn a_late_third_receipt_saves_a_segment_only_after_the_other_two_are_renewed() {
         assert_eq!(uploads.count(), 3);
     }
 }
+
+#[test]
+fn segments_are_saved_although_the_first_ten_relays_are_full() {
+    let mut encoder = Encoder::start();
+    encoder.network.set_behaviour(0..10, Behaviour::DiskFull);
+    encoder.stream_for(150);
+    assert!(encoder.publisher.status().unsaved_segment_count <= 2);
+    assert_eq!(encoder.finish_stream(), Some(Ok(())));
+}

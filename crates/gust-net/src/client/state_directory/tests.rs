@@ -107,3 +107,46 @@ fn a_journal_is_read_only_for_its_network_also_if_version_0_5_0_wrote_it() {
     fs::rename(path.join(name), path.join("journal")).unwrap();
     assert_eq!([0, 1].map(count_unvouched), [1, 0]);
 }
+
+#[test]
+fn a_flipped_bit_in_the_journal_costs_at_most_one_entry() {
+    let root = tempfile::tempdir().unwrap();
+    let (channel, network) = (create_parts()[0].header.channel, NetworkId([0; 32]));
+    let (mut writer, mut paths) = (
+        JournalWriter::new(root.path(), channel, network),
+        Vec::new(),
+    );
+    for sequence in 0..4 {
+        let DiskRequest::AppendJournal(JournalEntry::Signed(mut segment)) =
+            create_journal_request()
+        else {
+            unreachable!()
+        };
+        segment.last.position.sequence = sequence;
+        paths = writer.append_entry(JournalEntry::Signed(segment)).unwrap();
+    }
+    let intact = fs::read(&paths[0]).unwrap();
+    // Byte 8 is the version.
+    for offset in (0..intact.len()).filter(|&offset| offset != 8) {
+        let mut bytes = intact.clone();
+        bytes[offset] ^= 1;
+        fs::write(&paths[0], bytes).unwrap();
+        let journal = read_journal(root.path(), channel, network).unwrap();
+        assert!(journal.segments().len() >= 3, "offset {offset}");
+    }
+}
+
+#[test]
+fn a_high_water_mark_that_contradicts_the_rest_of_the_state_is_discarded() {
+    let root = tempfile::tempdir().unwrap();
+    let (directory, _) = open_directory(root.path(), 0);
+    for (high_water_sequence, expected) in [(12, 12), (2012, 0)] {
+        let state = PublisherState {
+            high_water_sequence,
+            completed_sequence: 10,
+            ..PublisherState::default()
+        };
+        state.write_file(&directory.state_path).unwrap();
+        assert_eq!(directory.read_state().high_water_sequence, expected);
+    }
+}

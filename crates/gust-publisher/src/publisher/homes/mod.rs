@@ -33,6 +33,8 @@ const SILENCE_TIMEOUT: Duration = Duration::from_millis(1200);
 const RESUME_DELAY: Duration = Duration::from_millis(100);
 /// Most links, each of which costs one header per part. Only a missing domain gets further ones.
 const MAX_LINK_COUNT: usize = 12;
+/// Full disks move the stream no further along the storage order than a fetch looks.
+const SEARCHED_RANK_COUNT: usize = 20;
 /// Pending dials that count as one home while most homes are out of reach, as most relays then are.
 const PARTITION_DIAL_FACTOR: usize = 3;
 /// A link stays this long after it is no longer needed, to deliver its receipts.
@@ -309,7 +311,7 @@ impl Homes {
         let is_cut_off = self.iter_responsive(now).count() < SAVED_DOMAIN_COUNT;
         let mut quorum = Quorum::default();
         let (mut link_count, mut pending_count) = (0, 0);
-        let mut has_busy_home = false;
+        let (mut has_busy_home, mut has_full_substitute) = (false, false);
         self.needed.clear();
         for (rank, relay) in order.iter().enumerate() {
             // One suspected home is tolerated, since replacing it would add a copy of the stream to
@@ -317,16 +319,29 @@ impl Homes {
             let suspected_count = quorum.suspected_count * usize::from(rank < 2 * HOME_COUNT);
             let target_count = HOME_COUNT + self.extra_count.max(suspected_count.saturating_sub(1));
             let needs_count = quorum.relay_count < target_count && link_count < MAX_LINK_COUNT;
-            // If the first relays answer and none stores, the next ones most likely have full disks too.
+            // If the first relays answer and none stores, the next ones are most likely overloaded too.
             let is_overloaded =
                 has_busy_home || !is_cut_off && link_count > HOME_COUNT && quorum.relay_count == 0;
             if !needs_count && quorum.has_enough_domains()
                 || link_count >= MAX_LINK_COUNT + HOME_COUNT
                 || is_overloaded && rank >= 2 * HOME_COUNT
+                || has_full_substitute && rank >= SEARCHED_RANK_COUNT
             {
                 return true;
             }
             if !needs_count && quorum.expected_domains.contains(&relay.domain()) {
+                continue;
+            }
+            let linked = self.links.iter().find(|home| home.relay.id() == relay.id());
+            let reputation = linked
+                .map(|home| &home.reputation)
+                .or(self.reputations.get(&relay.id()));
+            // Only a storage order that exceeds the limit on links needs those of full relays closed.
+            if rank >= HOME_COUNT
+                && order.len() > 2 * HOME_COUNT
+                && reputation.is_some_and(|reputation| reputation.is_full(now))
+            {
+                has_full_substitute = true;
                 continue;
             }
             self.needed.push(relay.id());

@@ -16,6 +16,8 @@ const STORAGE_PENALTY: Duration = Duration::from_secs(3);
 /// Shortest pause in the offers to such a relay. A full disk refuses a live segment every second,
 /// which prolongs the pause at no cost in uplink.
 const MIN_OFFER_PAUSE: Duration = Duration::from_millis(1500);
+/// A substitute that refuses to store is tried again after this long.
+const FULL_RETRY_DELAY: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug)]
 pub(in crate::publisher) struct Reputation {
@@ -23,6 +25,7 @@ pub(in crate::publisher) struct Reputation {
     suspected_since: Option<Instant>,
     judged_at: Instant,
     storage_failed_at: Option<Instant>,
+    refused_at: Instant,
     receipt_at: Instant,
     offer_backoff: Backoff,
     next_offer_at: Instant,
@@ -36,6 +39,7 @@ impl Default for Reputation {
             suspected_since: None,
             judged_at: Instant::default(),
             storage_failed_at: None,
+            refused_at: Instant::default(),
             receipt_at: Instant::default(),
             offer_backoff: Backoff::new(MIN_OFFER_PAUSE, 3 * STORAGE_PENALTY),
             next_offer_at: Instant::default(),
@@ -58,6 +62,17 @@ impl Reputation {
     pub fn is_storing(&self, now: Instant) -> bool {
         self.storage_failed_at
             .is_none_or(|instant| self.receipt_at > instant && now - instant >= STORAGE_PENALTY)
+    }
+
+    /// Returns whether the relay has lately refused a segment, and stored none since.
+    pub fn is_full(&self, now: Instant) -> bool {
+        self.refused_at > self.receipt_at
+            && now - self.refused_at < FULL_RETRY_DELAY
+            && !self.is_storing(now)
+    }
+
+    pub fn record_refusal(&mut self, now: Instant) {
+        self.refused_at = now;
     }
 
     pub fn accepts_backlog(&self, now: Instant) -> bool {
@@ -110,6 +125,10 @@ impl Reputation {
 
     pub fn has_recent_receipt(&self, now: Instant) -> bool {
         now - self.receipt_at < MIN_OFFER_PAUSE
+    }
+
+    pub fn delay_offers(&mut self, now: Instant) {
+        self.next_offer_at = self.next_offer_at.max(now + MIN_OFFER_PAUSE);
     }
 
     pub fn pause_offers(&mut self, now: Instant, rng: &mut Rng) {

@@ -10,12 +10,13 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use gust_log::{
-    ChannelId, Hash, Part, Rejection, SAVED_DOMAIN_COUNT, Signed, Statement, StorageReceipt,
-    count_domains,
+    ChannelId, HOME_COUNT, Hash, Part, Rejection, SAVED_DOMAIN_COUNT, Signed, Statement,
+    StorageReceipt, count_domains,
 };
 use gust_wire::{ArchiveMessage, Instant, Priority};
 
 use self::offers::Offers;
+use self::recovery::SealCheck;
 use self::segment::Segment;
 use self::statements::StatementQueue;
 use super::homes::{Home, Homes};
@@ -47,8 +48,9 @@ pub(super) struct Spool {
     /// The revocation floor.
     floor: u64,
     segments: BTreeMap<u64, Segment>,
-    /// Open segments of an earlier run, until the start checks show whether their files are whole.
+    /// Open segments of an earlier run, until the homes show whether their files are whole.
     unchecked: Vec<SpooledSegment>,
+    seal_check: SealCheck,
     /// The lengths of the saved segments whose files are kept until they are spread.
     retained: BTreeMap<u64, u64>,
     retained_bytes: u64,
@@ -78,6 +80,7 @@ impl Spool {
             floor: 0,
             segments: BTreeMap::new(),
             unchecked: Vec::new(),
+            seal_check: SealCheck::default(),
             retained: BTreeMap::new(),
             retained_bytes: 0,
             offers: Offers::new(rng),
@@ -104,7 +107,7 @@ impl Spool {
 
     /// Returns whether relays have acknowledged every segment and statement.
     pub fn is_empty(&self) -> bool {
-        self.segments.is_empty() && self.statements.is_stored()
+        self.segments.is_empty() && self.unchecked.is_empty() && self.statements.is_stored()
     }
 
     pub fn last_receipt_at(&self) -> Instant {
@@ -137,11 +140,12 @@ impl Spool {
     /// Returns whether waiting could save a segment or, where the network has too few domains for
     /// that, give a segment its first copy.
     pub fn can_make_progress(&self, domain_count: usize) -> bool {
-        self.refusal_count < MAX_REFUSAL_COUNT
-            && self.iter_unsaved().any(|(_, segment)| {
-                segment.read_failure_count < MAX_READ_FAILURE_COUNT
-                    && (domain_count >= SAVED_DOMAIN_COUNT || segment.receipts.is_empty())
-            })
+        !self.unchecked.is_empty()
+            || self.refusal_count < MAX_REFUSAL_COUNT
+                && self.iter_unsaved().any(|(_, segment)| {
+                    segment.read_failure_count < MAX_READ_FAILURE_COUNT
+                        && (domain_count >= SAVED_DOMAIN_COUNT || segment.receipts.is_empty())
+                })
     }
 
     pub fn add_part(&mut self, now: Instant, part: &Part, output: &mut Output) {
@@ -296,6 +300,7 @@ impl Spool {
 
     pub fn handle_refusal(&mut self, now: Instant, home: &mut Home, sequence: u64) {
         self.refusal_count += 1;
+        home.reputation.record_refusal(now);
         if self.offers.handle_failure(now, sequence, home) {
             self.record_failure(sequence);
         }
@@ -432,8 +437,15 @@ impl Spool {
         homes: &mut Homes,
         output: &mut Output,
     ) {
+        self.seal_unchecked(now, homes, output);
         self.statements
             .send_statements(now, self.floor, homes, output);
+        // While every home refuses, live segments show at no cost whether a new one stores.
+        for home in homes.iter_accepted_mut() {
+            if self.refusal_count >= HOME_COUNT as u32 && home.is_joining(now) {
+                home.reputation.delay_offers(now);
+            }
+        }
         for sequence in self.offers.expire_offers(now, homes) {
             self.record_failure(sequence);
         }

@@ -3,12 +3,33 @@
 //! A seal cannot be withdrawn, and a file may lack parts that relays have saved. An open segment is
 //! therefore sealed only if neither the disk nor the homes show a later part.
 
-use gust_log::SignedHeader;
-use gust_wire::Instant;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use gust_log::{Rejection, RenditionSet, SAVED_DOMAIN_COUNT, SignedHeader};
+use gust_wire::{ArchiveMessage, ConnectionId, Instant, Listing};
 
 use super::{Segment, Spool};
+use crate::publisher::homes::Homes;
 use crate::publisher::output::Output;
 use crate::{AbandonReason, PublisherEvent, PublisherWarning, SpooledSegment, StoredState};
+
+/// Interval at which the homes are asked what they hold of the unchecked segments.
+const QUERY_INTERVAL: Duration = Duration::from_millis(500);
+/// After this many queries three answers are enough.
+const QUORUM_QUERY_COUNT: u32 = 3;
+/// Homes that neither answer nor prove their claim delay a seal by at most this many queries.
+const MAX_QUERY_COUNT: u32 = 20;
+
+/// The progress of asking the homes about the unchecked segments.
+#[derive(Debug, Default)]
+pub(super) struct SealCheck {
+    has_compared_heads: bool,
+    /// For each link that has answered, whether it claims a longer segment.
+    claims: BTreeMap<ConnectionId, bool>,
+    next_query_at: Instant,
+    query_count: u32,
+}
 
 impl Spool {
     pub(super) fn recover_segments(
@@ -51,6 +72,63 @@ impl Spool {
             content.last.position.sequence >= head.broadcast.first_sequence
                 && content.last.position < head.position
         };
+        self.mark_superseded(now, is_superseded, output);
+    }
+
+    /// Requests the segment that a home claims to be longer, since only a signed part shows that.
+    pub fn handle_listing(
+        &mut self,
+        connection: ConnectionId,
+        listing: &Listing,
+        output: &mut Output,
+    ) {
+        let longer = listing.segments.iter().map(|id| id.link()).find(|last| {
+            self.unchecked.iter().any(|content| {
+                content.last.position.sequence == last.position.sequence
+                    && content.last.position < last.position
+            })
+        });
+        if self
+            .seal_check
+            .claims
+            .insert(connection, longer.is_some())
+            .is_none()
+            && let Some(last) = longer
+        {
+            let request = ArchiveMessage::Get {
+                request: 0,
+                channel: self.channel,
+                sequence: last.position.sequence,
+                last_hash: last.hash,
+                renditions: RenditionSet::ALL,
+            };
+            output.outbox.send_control(connection, request);
+        }
+    }
+
+    /// Compares the unchecked segments with the `header` of a stored part, whose key may be revoked.
+    pub fn compare_stored(
+        &mut self,
+        now: Instant,
+        header: &SignedHeader,
+        output: &mut Output,
+    ) -> Result<(), Rejection> {
+        let is_superseded = |content: &mut SpooledSegment| {
+            header.position.part > 0 && header.previous == Some(content.last)
+        };
+        if self.unchecked.iter_mut().any(is_superseded) {
+            header.verify(self.channel)?;
+            self.mark_superseded(now, is_superseded, output);
+        }
+        Ok(())
+    }
+
+    fn mark_superseded(
+        &mut self,
+        now: Instant,
+        is_superseded: impl FnMut(&mut SpooledSegment) -> bool,
+        output: &mut Output,
+    ) {
         for content in Vec::from_iter(self.unchecked.extract_if(.., is_superseded)) {
             let segment = Segment {
                 is_torn: true,
@@ -61,8 +139,41 @@ impl Spool {
         }
     }
 
-    /// Seals the unchecked segments, once the homes have reported their heads.
-    pub fn seal_unchecked(&mut self, now: Instant, output: &mut Output) {
+    /// Records that the start checks have seen the homes' heads.
+    pub fn finish_head_check(&mut self) {
+        self.seal_check.has_compared_heads = true;
+    }
+
+    /// Asks the homes for their listings, and seals the unchecked segments once none shows a longer one.
+    pub(super) fn seal_unchecked(&mut self, now: Instant, homes: &Homes, output: &mut Output) {
+        let (Some(first), Some(last)) = (self.unchecked.first(), self.unchecked.last()) else {
+            return;
+        };
+        let check = &mut self.seal_check;
+        let connections = homes.iter_responsive(now).map(|home| home.connection);
+        let (answered, unanswered): (Vec<_>, Vec<_>) =
+            connections.partition(|connection| check.claims.contains_key(connection));
+        if answered.is_empty() && unanswered.is_empty() {
+            return;
+        }
+        if now >= check.next_query_at {
+            (check.next_query_at, check.query_count) =
+                (now + QUERY_INTERVAL, check.query_count + 1);
+            for &connection in &unanswered {
+                let request = ArchiveMessage::List {
+                    channel: self.channel,
+                    first_sequence: first.last.position.sequence,
+                    last_sequence: last.last.position.sequence,
+                };
+                output.outbox.send_control(connection, request);
+            }
+        }
+        let has_quorum = unanswered.is_empty()
+            || answered.len() >= SAVED_DOMAIN_COUNT && check.query_count >= QUORUM_QUERY_COUNT;
+        let is_undisputed = has_quorum && !check.claims.values().any(|&is_longer| is_longer);
+        if !(check.has_compared_heads && (is_undisputed || check.query_count >= MAX_QUERY_COUNT)) {
+            return;
+        }
         for content in std::mem::take(&mut self.unchecked) {
             self.statements.add_segment(&content, output);
             self.statements.request_vouch();

@@ -10,7 +10,9 @@ mod transport_stream;
 
 use std::time::Duration;
 
+use gust_net::{Clock, SystemClock};
 use gust_wire::Instant;
+use rustix::time::{ClockId, clock_gettime};
 
 pub use self::byte_stream::ByteStreamClock;
 
@@ -20,6 +22,22 @@ pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const DELAY_WINDOW: Duration = Duration::from_secs(2);
 /// A minimum delay that changes by less from one window to the next is steady.
 const MAX_DELAY_CHANGE: Duration = Duration::from_millis(40);
+
+/// A clock that counts a suspend, during which a source on another machine goes on.
+#[cfg(target_os = "linux")]
+const INPUT_CLOCK: ClockId = ClockId::Boottime;
+#[cfg(not(target_os = "linux"))]
+const INPUT_CLOCK: ClockId = ClockId::Monotonic;
+
+/// Reads the clock on which input is dated.
+pub fn read_input_clock() -> Instant {
+    Instant::default() + Duration::try_from(clock_gettime(INPUT_CLOCK)).unwrap_or_default()
+}
+
+/// Converts an `instant` of [`read_input_clock`] to the publisher's clock.
+pub fn to_publisher_instant(instant: Instant) -> Instant {
+    SystemClock.now().instant - (read_input_clock() - instant)
+}
 
 /// Dates the frames of one encoder connection by their timestamps: a frame is as old as its delay
 /// exceeds that of the promptest frame.

@@ -10,13 +10,12 @@ use gust_log::ChannelId;
 use gust_media::rtmp::{IngestConfig, IngestEvent, check_ffmpeg, spawn_ingest};
 use gust_media::transmux::{MAX_TRANSCODED_COUNT, MediaChunk, StreamFormat};
 use gust_net::files::TomlFile;
-use gust_net::{Clock, SystemClock};
 use gust_publisher::Chunk;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
-use super::capture_time::{MediaClock, POLL_INTERVAL};
+use super::capture_time::{MediaClock, POLL_INTERVAL, read_input_clock, to_publisher_instant};
 use super::source::{Source, SourceSender};
 use crate::exit::UsageError;
 use crate::listener::{bind_listener, get_local_address};
@@ -113,11 +112,11 @@ pub async fn start_rtmp(address: &str, config: IngestConfig) -> anyhow::Result<S
             let mut reporter = EncoderReporter::new(detail);
             let mut clock = MediaClock::default();
             // When this task last ran, and the latest period in which it could not.
-            let mut polled_at = SystemClock.now().instant;
+            let mut polled_at = read_input_clock();
             let mut blocked = polled_at..polled_at;
             loop {
                 let result = timeout(POLL_INTERVAL, events.recv()).await;
-                let now = SystemClock.now().instant;
+                let now = read_input_clock();
                 if polled_at - blocked.end >= BACKLOG_TIMEOUT {
                     blocked = polled_at..polled_at;
                 }
@@ -161,7 +160,7 @@ fn convert_chunk(
     is_blocking: bool,
     blocked_duration: Duration,
 ) -> Chunk {
-    let arrived_at = SystemClock.now().instant - chunk.captured_at.elapsed();
+    let arrived_at = read_input_clock() - chunk.captured_at.elapsed();
     if chunk.is_discontinuity {
         *clock = MediaClock::with_reference(arrived_at - blocked_duration, chunk.media_time);
     }
@@ -171,7 +170,7 @@ fn convert_chunk(
         is_discontinuity: chunk.is_discontinuity,
         init: Some(chunk.init),
         renditions: chunk.renditions,
-        ..Chunk::from_bytes(chunk.data, captured_at)
+        ..Chunk::from_bytes(chunk.data, to_publisher_instant(captured_at))
     }
 }
 

@@ -16,7 +16,7 @@ use tokio::io::AsyncReadExt;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::capture_time::{ByteStreamClock, POLL_INTERVAL};
+use super::capture_time::{ByteStreamClock, POLL_INTERVAL, read_input_clock, to_publisher_instant};
 
 /// Chunks between a source and the publisher, whose own queue absorbs bursts.
 const CHUNK_QUEUE_CAPACITY: usize = 4;
@@ -90,7 +90,7 @@ pub async fn open_input(path: &Path, part_duration: Duration) -> anyhow::Result<
         let has_backlog = metadata.file_type().is_fifo() && has_unread_bytes(&file);
         let accessed_at = metadata.accessed().ok().filter(|_| has_backlog);
         let max_age = accessed_at.and_then(|time| time.elapsed().ok());
-        ByteStreamClock::new(SystemClock.now().instant - max_age.unwrap_or_default())
+        ByteStreamClock::new(read_input_clock() - max_age.unwrap_or_default())
     });
     Ok(Source::spawn(|sender| {
         forward_bytes(file, clock, part_duration, sender)
@@ -171,7 +171,7 @@ async fn forward_bytes(
         let mut data = Vec::with_capacity(MAX_PART_LENGTH);
         let mut captured_at = None;
         while end.is_none() && data.len() < MAX_PART_LENGTH {
-            let (started_at, initial_length) = (SystemClock.now().instant, data.len());
+            let (started_at, initial_length) = (read_input_clock(), data.len());
             let was_empty = !has_unread_bytes(&reader);
             let mut is_due = false;
             tokio::select! {
@@ -186,7 +186,7 @@ async fn forward_bytes(
                     stop_budget = Some((STOP_TIMEOUT * u32::from(clock.is_some()), MAX_STOP_BYTES));
                 }
             }
-            let (now, byte_count) = (SystemClock.now().instant, data.len() - initial_length);
+            let (now, byte_count) = (read_input_clock(), data.len() - initial_length);
             if let Some((duration, length)) = &mut stop_budget {
                 *duration = duration.saturating_sub(now - started_at);
                 *length = length.saturating_sub(byte_count);
@@ -212,7 +212,10 @@ async fn forward_bytes(
         if let Some(captured_at) = captured_at
             && sender
                 .chunks
-                .send(Ok(Chunk::from_bytes(data, captured_at)))
+                .send(Ok(Chunk::from_bytes(
+                    data,
+                    to_publisher_instant(captured_at),
+                )))
                 .await
                 .is_err()
         {
@@ -249,7 +252,7 @@ mod tests {
             let (reader, mut writer) = io::pipe().unwrap();
             rustix::io::ioctl_fionbio(&reader, is_non_blocking).unwrap();
             let file = std::fs::File::from(OwnedFd::from(reader)).into();
-            let clock = Some(ByteStreamClock::new(SystemClock.now().instant));
+            let clock = Some(ByteStreamClock::new(read_input_clock()));
             let mut source =
                 Source::spawn(|sender| forward_bytes(file, clock, POLL_INTERVAL, sender));
             source.request_stop();
