@@ -21,6 +21,7 @@ export type Reason =
   | "retired"
   | "not_admitted"
   | "relays_busy"
+  | "unconfirmed"
   | "unreachable"
   | "holders_unreachable"
   | "slow_connection"

@@ -37,6 +37,7 @@ const REASON_TEXTS: Record<Reason, Text> = {
     "Channel not admitted",
     "This network does not carry the channel. Check the link.",
   ],
+  unconfirmed: ["Checking the key", "Too few relays have answered to rule out a revocation."],
   relays_busy: ["Relays busy", "The relays are full. The player keeps trying."],
   unreachable: [
     "No connection",

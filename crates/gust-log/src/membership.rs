@@ -177,7 +177,22 @@ impl fmt::Display for SoftwareVersion {
     }
 }
 
+/// Issue time in Unix milliseconds, so that a corrected failure domain replaces the earlier one.
+#[derive(Serialize, Deserialize)]
+struct CertificateSerial(u64);
+
+impl Field for CertificateSerial {
+    type Record = RelayCertificate;
+    const NUMBER: u8 = 1;
+}
+
 impl RelayCertificate {
+    /// Signs the certificate. Its domain replaces that of the relay's certificates with a lower `serial`.
+    pub fn sign(self, authority: &SecretKey, serial: u64) -> Signed<Self> {
+        let fields = AddedFields::default().with_field(&CertificateSerial(serial));
+        Signed::sign_with_fields(self, fields, authority)
+    }
+
     /// Returns whether the certificate has expired at `unix_ms`.
     pub fn is_expired(&self, unix_ms: u64) -> bool {
         unix_ms / 1000 > self.expires_at_seconds
@@ -185,6 +200,18 @@ impl RelayCertificate {
 }
 
 impl Signed<RelayCertificate> {
+    /// Returns whether the authority of `other`, a certificate of the same relay, has since moved that
+    /// relay to this one's domain.
+    pub fn supersedes(&self, other: &Self) -> bool {
+        let get_serial = |certificate: &Self| {
+            let serial = certificate.get_field::<CertificateSerial>().ok().flatten();
+            serial.map(|serial| serial.0)
+        };
+        self.domain != other.domain
+            && self.authority == other.authority
+            && get_serial(self) > get_serial(other)
+    }
+
     /// Checks the field limits and the signature of one of `authorities`, but not expiry.
     pub fn verify(&self, authorities: &[PublicKey]) -> Result<(), Rejection> {
         ensure(
@@ -196,6 +223,13 @@ impl Signed<RelayCertificate> {
 }
 
 impl RelayAdvertisement {
+    /// Returns whether this entry replaces `other`, of the same relay. The relay's own serial cannot
+    /// bring back a superseded domain.
+    pub fn replaces(&self, other: &Self) -> bool {
+        self.certificate.supersedes(&other.certificate)
+            || self.serial > other.serial && !other.certificate.supersedes(&self.certificate)
+    }
+
     /// Returns the relay's ID.
     pub fn id(&self) -> RelayId {
         self.certificate.relay

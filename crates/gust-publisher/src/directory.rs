@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use gust_log::{
-    Advertisement, ChannelId, ControlRecord, Denial, PublicKey, Rejection, Signed, count_domains,
+    Advertisement, ChannelId, ControlRecord, Denial, PublicKey, Rejection, RelayId, Signed,
+    count_domains,
 };
 use gust_wire::{StorageOrder, merge_relays};
 
@@ -65,10 +66,12 @@ impl Directory {
 
     /// Verifies and stores a deny-list entry. Returns whether it newly expels its subject.
     pub fn apply_denial(&mut self, denial: &Signed<Denial>) -> Result<bool, Rejection> {
-        if self
-            .denials
-            .get(&denial.subject)
-            .is_some_and(|known| known.serial >= denial.serial)
+        // Honest relays may know an authority that the client does not.
+        if !self.authorities.contains(&denial.authority)
+            || self
+                .denials
+                .get(&denial.subject)
+                .is_some_and(|known| known.serial >= denial.serial)
         {
             return Ok(false);
         }
@@ -82,12 +85,12 @@ impl Directory {
         Ok(denial.is_denied)
     }
 
+    pub fn is_denied(&self, relay: RelayId) -> bool {
+        (self.denials.get(&relay.into())).is_some_and(|denial| denial.is_denied)
+    }
+
     fn remove_denied(&self, mut relays: Vec<Advertisement>) -> Vec<Advertisement> {
-        relays.retain(|relay| {
-            self.denials
-                .get(&relay.id().into())
-                .is_none_or(|denial| !denial.is_denied)
-        });
+        relays.retain(|relay| !self.is_denied(relay.id()));
         relays
     }
 }

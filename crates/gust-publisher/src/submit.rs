@@ -9,12 +9,13 @@ use gust_log::{
     Advertisement, ControlRecord, Rejection, RelayId, SAVED_DOMAIN_COUNT, count_domains,
 };
 use gust_wire::{
-    Command, Contact, ControlMessage, Input, Instant, MAX_RECORDS_PER_MESSAGE,
+    Command, Contact, ControlMessage, Input, Instant, MAX_CONTACT_COUNT, MAX_RECORDS_PER_MESSAGE,
     MAX_RELAYS_PER_MESSAGE, Message, Network, Node, Now, Outbox, QueuedContact, RelayQuery,
     RelayRequests, SessionMessage, SubmitRefusal, compute_search_width,
 };
 
-use crate::discovery::queue_bootstrap_relays;
+use crate::directory::Directory;
+use crate::discovery::{REQUEST_TIMEOUT, queue_bootstrap_relays};
 
 /// Relays that should hold the record. A malicious relay may acknowledge and drop it; with a fifth
 /// malicious, all eight do so in 0.0003% of submissions.
@@ -66,6 +67,8 @@ struct Candidate {
     domain: Option<Arc<str>>,
     /// Why the relay will never store the record.
     refusal: Option<SubmitRefusal>,
+    /// A denied relay cannot pass the record on, whatever it answers.
+    is_denied: bool,
 }
 
 /// Submits one record until relays in three certified domains hold it durably, and enough
@@ -77,7 +80,11 @@ pub struct Submitter {
     /// The bootstrap relays come first. A relay that has answered holds the record.
     requests: RelayRequests,
     candidates: Vec<Candidate>,
+    /// Holds the deny list.
+    directory: Directory,
     bootstrap_count: usize,
+    /// Bootstrap relays beyond the required ones have had their time to answer.
+    is_confirmation_overdue: bool,
     required_bootstrap_count: usize,
     result: Option<Result<SubmitProgress, SubmitError>>,
     started_at: Instant,
@@ -102,6 +109,8 @@ impl Submitter {
     ) -> Self {
         let requests = queue_bootstrap_relays(network, RETRY_DELAY, &mut Rng::with_seed(seed));
         let mut submitter = Self {
+            directory: Directory::new(record.key().subject.into(), network.authorities.clone()),
+            is_confirmation_overdue: false,
             record,
             preceding_records,
             candidates: vec![Candidate::default(); requests.len()],
@@ -126,6 +135,15 @@ impl Submitter {
         }
     }
 
+    /// Returns why some relay will never store the record.
+    pub fn find_refusal(&self) -> Option<SubmitRefusal> {
+        let refusals = self
+            .candidates
+            .iter()
+            .filter_map(|candidate| candidate.refusal);
+        refusals.min_by_key(|&refusal| refusal == SubmitRefusal::NotMember)
+    }
+
     /// Returns the outcome, once there is one.
     pub fn result(&self) -> Option<Result<SubmitProgress, SubmitError>> {
         self.result
@@ -134,8 +152,12 @@ impl Submitter {
     /// Returns whether nothing remains to be sent. After a successful [`Self::result`], the record is
     /// still offered to the missing bootstrap relays.
     pub fn is_finished(&self) -> bool {
-        self.result
-            .is_some_and(|result| result.is_err() || self.count_missing_bootstrap_relays() == 0)
+        self.result.is_some_and(|result| {
+            result.is_err()
+                || self.count_missing_bootstrap_relays() == 0
+                    && (self.is_confirmation_overdue
+                        || self.requests.is_confirmed(MAX_CONTACT_COUNT))
+        })
     }
 
     fn filter_candidates(
@@ -143,14 +165,19 @@ impl Submitter {
         predicate: impl Fn(&QueuedContact) -> bool + Clone,
     ) -> impl Iterator<Item = &Candidate> + Clone {
         let entries = self.requests.iter().zip(&self.candidates);
-        entries.filter_map(move |(entry, candidate)| predicate(entry).then_some(candidate))
+        entries.filter_map(move |(entry, candidate)| {
+            (predicate(entry) && !candidate.is_denied).then_some(candidate)
+        })
     }
 
     fn count_missing_bootstrap_relays(&self) -> usize {
-        let indices = 0..self.bootstrap_count;
+        let indices = (0..self.bootstrap_count).filter(|&index| {
+            let candidate = &self.candidates[index];
+            !candidate.is_denied && candidate.refusal != Some(SubmitRefusal::NotMember)
+        });
         let holders = (indices.clone()).filter(|&index| self.requests[index].has_answered());
         self.required_bootstrap_count
-            .min(count_relays(self.candidates[indices].iter()))
+            .min(count_relays(indices.map(|index| &self.candidates[index])))
             .saturating_sub(count_relays(holders.map(|index| &self.candidates[index])))
     }
 
@@ -166,9 +193,20 @@ impl Submitter {
             {
                 self.requests.complete_request(index, &mut self.outbox);
             }
+            Message::Control(ControlMessage::Records(records)) => {
+                let result = records.iter().try_for_each(|record| match record {
+                    ControlRecord::Denial(denial) => self.directory.apply_denial(denial).map(drop),
+                    _ => Ok(()),
+                });
+                if result.is_err() {
+                    self.requests.fail_request(now, index, &mut self.outbox);
+                }
+            }
             Message::Control(ControlMessage::Refused { reason, .. }) => {
-                let is_permanent =
-                    matches!(reason, SubmitRefusal::Invalid | SubmitRefusal::NotAdmitted);
+                let is_permanent = matches!(
+                    reason,
+                    SubmitRefusal::Invalid | SubmitRefusal::NotAdmitted | SubmitRefusal::NotMember
+                );
                 self.candidates[index].refusal = is_permanent.then_some(reason);
                 self.requests.fail_request(now, index, &mut self.outbox);
             }
@@ -182,7 +220,9 @@ impl Submitter {
                 (self.candidates.iter().zip(self.requests.iter())).any(|(candidate, entry)| {
                     candidate.relay.or(entry.contact().id) == Some(relay.id())
                 });
-            if self.candidates.len() < MAX_CANDIDATE_COUNT && !is_known {
+            // Honest relays may know an authority that the client does not.
+            let is_certified = (self.requests.authorities()).contains(&relay.certificate.authority);
+            if self.candidates.len() < MAX_CANDIDATE_COUNT && !is_known && is_certified {
                 relay.verify(self.requests.authorities())?;
                 if self.requests.insert_contact(Contact::from_relay(relay)) == self.candidates.len()
                 {
@@ -198,7 +238,10 @@ impl Submitter {
 
     fn advance_submission(&mut self, now: Instant) {
         if !self.is_finished() {
-            while let Some(index) = self.choose_candidate(now) {
+            while let Some(index) = self
+                .choose_candidate(now)
+                .or_else(|| self.choose_unconfirmed(now))
+            {
                 self.start_attempt(now, index);
             }
             self.result = self.result.or_else(|| self.compute_result(now));
@@ -249,6 +292,12 @@ impl Submitter {
             .min_by_key(|&index| (self.requests[index].dial_count(), !adds_domain(index)))
     }
 
+    /// Returns a further bootstrap relay to try, since the fastest ones may all collude.
+    fn choose_unconfirmed(&self, now: Instant) -> Option<usize> {
+        let index = self.requests.select_unconfirmed(now, MAX_CONTACT_COUNT);
+        index.filter(|_| !self.is_confirmation_overdue && self.requests.count_answers() > 0)
+    }
+
     fn start_attempt(&mut self, now: Instant, index: usize) {
         // Unlike a random sample, a storage order starts with three domains however small they are.
         let request = SessionMessage::GetRelays {
@@ -261,7 +310,9 @@ impl Submitter {
         let submission = (self.preceding_records.chunks(MAX_RECORDS_PER_MESSAGE))
             .map(|records| ControlMessage::Records(records.to_vec()))
             .chain([ControlMessage::Submit(self.record.clone())]);
-        let messages = std::iter::once(request.into()).chain(submission.map(Message::from));
+        let messages = [ControlMessage::GetRelayDenials.into(), request.into()]
+            .into_iter()
+            .chain(submission.map(Message::from));
         self.requests
             .start_request(now, index, messages, &mut self.outbox);
     }
@@ -278,7 +329,9 @@ impl Submitter {
         let mut refusals = self
             .candidates
             .iter()
-            .filter_map(|candidate| candidate.refusal);
+            .filter_map(|candidate| candidate.refusal)
+            // Former members say nothing about the others.
+            .filter(|&refusal| refusal != SubmitRefusal::NotMember);
         let refusal = refusals.nth(TARGET_RELAY_COUNT.min(self.candidates.len()) - 1)?;
         (progress.relay_count == 0).then_some(Err(SubmitError::Refused(refusal)))
     }
@@ -301,12 +354,20 @@ impl Node for Submitter {
             let candidate = &mut self.candidates[index];
             (candidate.relay, candidate.domain) = (Some(relay.id()), Some(relay.domain().clone()));
             self.handle_message(now.instant, index, message);
+            // The record may itself be the denial, or lift it.
+            let subject = self.record.key().subject;
+            for candidate in &mut self.candidates {
+                candidate.is_denied = (candidate.relay).is_some_and(|relay| {
+                    subject != relay.into() && self.directory.is_denied(relay)
+                });
+            }
         }
         self.advance_submission(now.instant);
     }
 
     fn handle_timeout(&mut self, now: Now) {
         self.next_tick_at = now.instant + TICK_INTERVAL;
+        self.is_confirmation_overdue = now.instant - self.started_at >= REQUEST_TIMEOUT;
         if now.instant - self.started_at >= BOOTSTRAP_TIMEOUT {
             self.required_bootstrap_count = MIN_BOOTSTRAP_COUNT;
         } else if now.instant - self.started_at >= SLOW_BOOTSTRAP_TIMEOUT {

@@ -173,6 +173,8 @@ pub enum StallReason {
     WrongClock,
     #[error("the application is not reading the stream")]
     Paused,
+    #[error("too few relays have answered to rule out that the stream's key is revoked")]
+    Unconfirmed,
 }
 
 /// The sequences of a channel that can be played, across all its broadcasts. A sequence lasts one second,
@@ -257,6 +259,7 @@ impl StallReason {
             Self::Compromised => "compromised",
             Self::NotAdmitted => "not_admitted",
             Self::RelaysBusy => "relays_busy",
+            Self::Unconfirmed => "unconfirmed",
             Self::Unreachable => "unreachable",
             Self::HoldersUnreachable => "holders_unreachable",
             Self::SlowConnection => "slow_connection",

@@ -86,7 +86,7 @@ pub fn merge_relays(
         authorities.contains(&relay.certificate.authority)
             && known
                 .iter()
-                .all(|entry| entry.id() != relay.id() || entry.serial < relay.serial)
+                .all(|entry| entry.id() != relay.id() || relay.replaces(entry))
     });
     for relay in &relays {
         relay.verify(authorities)?;

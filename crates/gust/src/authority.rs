@@ -75,7 +75,7 @@ impl Authority {
                 .saturating_add(lifetime.as_secs())
                 .min(gust_log::MAX_SEQUENCE),
         };
-        Signed::sign(certificate, &self.secret_key)
+        certificate.sign(&self.secret_key, get_unix_ms())
     }
 
     /// Signs the record that admits `channel`.
@@ -95,11 +95,11 @@ impl Authority {
     }
 
     /// Signs the record that expels `subject`, or readmits it if `is_denied` is false.
-    pub fn sign_denial(&self, subject: PublicKey, is_denied: bool) -> ControlRecord {
+    pub fn sign_denial(&self, subject: PublicKey, is_denied: bool, serial: u64) -> ControlRecord {
         let denial = Denial {
             authority: self.public_key(),
             subject,
-            serial: get_unix_ms(),
+            serial,
             is_denied,
         };
         ControlRecord::Denial(Signed::sign(denial, &self.secret_key))

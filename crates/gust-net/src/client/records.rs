@@ -1,18 +1,19 @@
 //! Looks up the control records of channels and relays.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use gust_log::{ControlRecord, PublicKey, RecordKey};
+use gust_log::{Advertisement, ControlRecord, PublicKey, RecordKey};
 use gust_wire::{
-    Command, ControlMessage, Deferral, Input, Instant, MAX_CONTACT_COUNT, Message, Network, Node,
-    Now, Outbox, RelayRequests,
+    Command, Contact, ControlMessage, Deferral, Input, Instant, MAX_CONTACT_COUNT,
+    MAX_RECORDS_PER_MESSAGE, MIN_SEARCH_WIDTH, Message, Network, Node, Now, Outbox, RelayQuery,
+    RelayRequests, SessionMessage,
 };
 
 use super::submit::{DeliveryError, explain_unreachable};
 use crate::{Driver, DriverOptions};
 
-/// Time for a handshake and the answers on a slow path.
+/// Time for a handshake and one answer on a slow path.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 const FIRST_ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
 /// Covers a walk along [`MAX_INTRODUCER_COUNT`] silent relays after a late first answer.
@@ -31,16 +32,43 @@ pub async fn query_records(
     network: &Network,
     subjects: &[PublicKey],
 ) -> Result<BTreeMap<RecordKey, ControlRecord>, DeliveryError> {
-    let query = RecordQuery::new(network, subjects, MAX_CONTACT_COUNT);
+    match subjects {
+        [] => Ok(BTreeMap::new()),
+        _ => run_query(network, Scope::Subjects(subjects.to_vec())).await,
+    }
+}
+
+/// Like [`query_records`], for every denial, grant and roster entry of the network.
+pub async fn query_membership(
+    network: &Network,
+) -> Result<BTreeMap<RecordKey, ControlRecord>, DeliveryError> {
+    run_query(network, Scope::Membership).await
+}
+
+/// Returns once a bootstrap relay has shown that it runs, which may be never.
+pub(super) async fn wait_for_running_relay(network: &Network) {
+    let scope = Scope::Subjects(vec![PublicKey(network.id().0)]);
+    let query = RecordQuery::new(network, scope, PROBE_WIDTH);
+    let mut driver = Driver::new(query, DriverOptions::default());
+    while driver.node().requests.count_answers() == 0 && !driver.node().requests.has_busy_relay() {
+        driver.step().await;
+    }
+}
+
+async fn run_query(
+    network: &Network,
+    scope: Scope,
+) -> Result<BTreeMap<RecordKey, ControlRecord>, DeliveryError> {
+    let query = RecordQuery::new(network, scope, MAX_CONTACT_COUNT);
     let mut driver = Driver::new(query, DriverOptions::default()).with_priority();
     let started_at = driver.now().instant;
-    while !subjects.is_empty() && !driver.node().requests.is_confirmed(MAX_CONTACT_COUNT) {
+    while !driver.node().requests.is_confirmed(MAX_CONTACT_COUNT) {
         let query = driver.node();
         let timeout = match query.requests.count_answers() {
             0 => FIRST_ANSWER_TIMEOUT,
             _ => QUERY_TIMEOUT,
         };
-        if driver.now().instant - started_at >= timeout {
+        if driver.now().instant - started_at.max(query.improved_at) >= timeout {
             return Err(if query.requests.has_busy_relay() {
                 DeliveryError::Busy
             } else if query.has_unsynchronized_relay {
@@ -54,92 +82,179 @@ pub async fn query_records(
     Ok(std::mem::take(&mut driver.node_mut().records))
 }
 
-/// Returns once a bootstrap relay has shown that it runs, which may be never.
-pub(super) async fn wait_for_running_relay(network: &Network) {
-    let query = RecordQuery::new(network, &[PublicKey(network.id().0)], PROBE_WIDTH);
-    let mut driver = Driver::new(query, DriverOptions::default());
-    while driver.node().requests.count_answers() == 0 && !driver.node().requests.has_busy_relay() {
-        driver.step().await;
-    }
+enum Scope {
+    Subjects(Vec<PublicKey>),
+    Membership,
+}
+
+/// How far the latest request to one relay has come.
+#[derive(Default)]
+struct Progress {
+    answered_subject_count: usize,
+    last_key: Option<RecordKey>,
+    /// Time from the dial to the latest full page.
+    page_delay: Duration,
 }
 
 struct RecordQuery {
     requests: RelayRequests,
     required_count: usize,
-    subjects: BTreeSet<PublicKey>,
-    /// For each index of `requests`, the subjects that its latest request has yet to answer.
-    unanswered: BTreeMap<usize, BTreeSet<PublicKey>>,
+    scope: Scope,
+    /// Keyed by the index in `requests`.
+    progress: BTreeMap<usize, Progress>,
     has_unsynchronized_relay: bool,
     records: BTreeMap<RecordKey, ControlRecord>,
+    improved_at: Instant,
     next_tick_at: Instant,
     outbox: Outbox,
 }
 
 impl RecordQuery {
-    fn new(network: &Network, subjects: &[PublicKey], required_count: usize) -> Self {
+    fn new(network: &Network, scope: Scope, required_count: usize) -> Self {
         let contacts = network.bootstrap.iter().take(MAX_INTRODUCER_COUNT).cloned();
         Self {
             requests: RelayRequests::new(network.authorities.clone(), contacts, RETRY_DELAY),
             required_count,
-            subjects: subjects.iter().copied().collect(),
-            unanswered: BTreeMap::new(),
+            scope,
+            progress: BTreeMap::new(),
             has_unsynchronized_relay: false,
             records: BTreeMap::new(),
+            improved_at: Instant::default(),
             next_tick_at: Instant::default(),
             outbox: Outbox::default(),
         }
     }
 
-    fn merge_records(&mut self, subject: PublicKey, records: Vec<ControlRecord>) {
-        for record in records {
-            let held_version = self.records.get(&record.key()).map(ControlRecord::version);
-            if record.key().subject == subject
-                && Some(record.version()) > held_version
-                && record.verify(self.requests.authorities()).is_ok()
+    /// Returns whether `record` is valid, or no newer than a valid one.
+    fn merge_record(&mut self, now: Instant, record: ControlRecord) -> bool {
+        if Some(record.version()) > self.records.get(&record.key()).map(ControlRecord::version) {
+            if record.verify(self.requests.authorities()).is_err() {
+                return false;
+            }
+            self.records.insert(record.key(), record);
+            self.improved_at = now;
+        }
+        true
+    }
+
+    fn handle_answer(&mut self, now: Instant, index: usize, message: ControlMessage) {
+        let mut progress = self.progress.remove(&index).unwrap_or_default();
+        let (is_complete, is_synchronized) = match (message, &self.scope) {
+            (
+                ControlMessage::Channel {
+                    channel,
+                    records,
+                    is_synchronized,
+                },
+                Scope::Subjects(subjects),
+            ) if subjects.get(progress.answered_subject_count) == Some(&channel.into()) => {
+                progress.answered_subject_count += 1;
+                let is_complete = progress.answered_subject_count == subjects.len();
+                for record in records {
+                    if record.key().subject == channel.into() {
+                        self.merge_record(now, record);
+                    }
+                }
+                (is_complete, is_synchronized)
+            }
+            (
+                ControlMessage::Membership {
+                    records,
+                    is_synchronized,
+                },
+                Scope::Membership,
+            ) => {
+                let is_complete = records.len() < MAX_RECORDS_PER_MESSAGE;
+                // Valid records in ascending order are finite, so no relay can page for ever.
+                for record in records {
+                    let key = record.key();
+                    if progress.last_key.replace(key) >= Some(key)
+                        || !self.merge_record(now, record)
+                    {
+                        return self.requests.fail_request(now, index, &mut self.outbox);
+                    }
+                }
+                let request = &self.requests[index];
+                progress.page_delay = now - request.opened_at().unwrap_or(now);
+                if let Some(connection) = request.connection().filter(|_| !is_complete) {
+                    let after = progress.last_key;
+                    (self.outbox).send_control(connection, ControlMessage::GetMembership { after });
+                }
+                (is_complete, is_synchronized)
+            }
+            _ => (false, true),
+        };
+        self.progress.insert(index, progress);
+        if !is_synchronized {
+            self.has_unsynchronized_relay = true;
+            (self.requests).defer_request(now, index, Deferral::Unsynchronized, &mut self.outbox);
+        } else if is_complete {
+            self.requests.complete_request(index, &mut self.outbox);
+        }
+    }
+
+    fn add_substitutes(&mut self, relays: &[Advertisement]) {
+        for relay in relays.iter().take(MIN_SEARCH_WIDTH) {
+            if self.requests.len() < 2 * MAX_INTRODUCER_COUNT
+                && relay.verify(self.requests.authorities()).is_ok()
             {
-                self.records.insert(record.key(), record);
+                self.requests.insert_contact(Contact::from_relay(relay));
             }
         }
+    }
+
+    /// Returns whether only relays without current records have answered. They may know members.
+    fn needs_substitutes(&self) -> bool {
+        self.has_unsynchronized_relay && self.requests.count_answers() == 0
+    }
+
+    fn select_relay(&self, now: Instant) -> Option<usize> {
+        let substitute = self
+            .requests
+            .select_next(now, |entry| entry.dial_count() == 0);
+        (self.requests.select_unconfirmed(now, self.required_count))
+            .or(substitute.filter(|_| self.needs_substitutes()))
     }
 }
 
 impl Node for RecordQuery {
     fn handle_input(&mut self, now: Now, input: Input) {
-        let now = now.instant;
-        let Some((
-            index,
-            _,
-            Message::Control(ControlMessage::Channel {
-                channel,
-                records,
-                is_synchronized,
-            }),
-        )) = self.requests.handle_input(now, input, &mut self.outbox)
-        else {
-            return;
-        };
-        let unanswered = self.unanswered.entry(index).or_default();
-        if !unanswered.remove(&channel.into()) {
-            return;
+        match (self.requests).handle_input(now.instant, input, &mut self.outbox) {
+            Some((index, _, Message::Control(message))) => {
+                self.handle_answer(now.instant, index, message)
+            }
+            Some((_, _, Message::Session(SessionMessage::Relays { relays, .. }))) => {
+                self.add_substitutes(&relays)
+            }
+            _ => {}
         }
-        if !is_synchronized {
-            self.has_unsynchronized_relay = true;
-            (self.requests).defer_request(now, index, Deferral::Unsynchronized, &mut self.outbox);
-        } else if unanswered.is_empty() {
-            self.requests.complete_request(index, &mut self.outbox);
-        }
-        self.merge_records(channel.into(), records);
     }
 
     fn handle_timeout(&mut self, now: Now) {
         let now = now.instant;
         self.next_tick_at = now + TICK_INTERVAL;
-        (self.requests).expire_requests(now, |_| REQUEST_TIMEOUT, &mut self.outbox);
-        while let Some(index) = self.requests.select_unconfirmed(now, self.required_count) {
-            let messages = (self.subjects.iter())
-                .map(|&subject| ControlMessage::GetChannel(subject.into()).into());
+        let get_timeout = |index| {
+            let progress = self.progress.get(&index);
+            REQUEST_TIMEOUT + progress.map_or(Duration::ZERO, |progress| progress.page_delay)
+        };
+        (self.requests).expire_requests(now, get_timeout, &mut self.outbox);
+        while let Some(index) = self.select_relay(now) {
+            let sample = self
+                .needs_substitutes()
+                .then_some(SessionMessage::GetRelays {
+                    query: RelayQuery::Random,
+                    count: MIN_SEARCH_WIDTH as u16,
+                });
+            let requests = match &self.scope {
+                Scope::Subjects(subjects) => (subjects.iter())
+                    .map(|&subject| ControlMessage::GetChannel(subject.into()))
+                    .collect(),
+                Scope::Membership => vec![ControlMessage::GetMembership { after: None }],
+            };
+            let messages = (sample.into_iter().map(Message::from))
+                .chain(requests.into_iter().map(Message::from));
             (self.requests).start_request(now, index, messages, &mut self.outbox);
-            self.unanswered.insert(index, self.subjects.clone());
+            self.progress.remove(&index);
         }
     }
 

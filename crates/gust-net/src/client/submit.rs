@@ -104,7 +104,10 @@ async fn run_submitter(
                 .ok_or(DeliveryError::Unconfirmed(progress));
         }
         if progress.relay_count == 0 && elapsed >= CONNECT_TIMEOUT {
-            return Err(explain_unreachable(&driver));
+            return Err(match driver.node().find_refusal() {
+                Some(refusal) => SubmitError::Refused(refusal).into(),
+                None => explain_unreachable(&driver),
+            });
         }
         if elapsed >= SUBMIT_TIMEOUT {
             return Err(SubmitError::TooFewDomains(progress).into());

@@ -11,6 +11,7 @@ mod identity;
 mod init;
 mod limits;
 mod reload;
+mod seeds;
 
 use std::io;
 use std::net::SocketAddr;
@@ -177,7 +178,7 @@ impl<N: RelayNode> RunningRelay<N> {
         let (mut settings, limits) =
             identity.build_settings(config, &sockets.addresses, now.unix_ms)?;
         settings.retention = retention;
-        settings.network.bootstrap.extend(seeded_contacts);
+        seeds::apply_seeded_contacts(&mut settings.network, &seeded_contacts);
         server_options.limits = limits.to_server_limits();
         let status = HostStatus::new(now.instant, limits, sockets.browser_expiry);
         let node = wrap_relay(Relay::new(settings, records, recovered, now));
@@ -199,7 +200,14 @@ impl<N: RelayNode> RunningRelay<N> {
         )
         .map_err(RelayError::wrap_io("cannot start the server"))?;
         let (handle, addresses) = (server.handle().clone(), sockets.addresses);
-        let reloader = Reloader::new(config.clone(), identity, addresses.clone(), handle.clone());
+        let reloader = Reloader::new(
+            config.clone(),
+            identity,
+            seeded_contacts,
+            addresses.clone(),
+            handle.clone(),
+        );
+        tasks.spawn(seeds::watch_seeds(Arc::clone(&reloader), handle.clone()));
         tasks.spawn(reload::watch_certificate(Arc::clone(&reloader)));
         tasks.spawn(limits::release_freed_memory());
         tasks.spawn(admin::serve_requests(sockets.admin, handle));

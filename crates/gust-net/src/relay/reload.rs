@@ -3,6 +3,9 @@
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
+use gust_wire::Contact;
+
+use super::seeds::apply_seeded_contacts;
 use super::{RelayAddresses, RelayConfig, RelayError, RelayHost, RelayIdentity, RelayNode};
 use crate::files::TomlFile;
 use crate::server::ServerHandle;
@@ -15,6 +18,7 @@ const CERTIFICATE_POLL_INTERVAL: Duration = Duration::from_secs(5);
 pub(super) struct Reloader<N> {
     config: RelayConfig,
     identity: RelayIdentity,
+    seeded_contacts: Vec<Contact>,
     addresses: RelayAddresses,
     handle: ServerHandle<RelayHost<N>>,
 }
@@ -23,15 +27,32 @@ impl<N: RelayNode> Reloader<N> {
     pub fn new(
         config: RelayConfig,
         identity: RelayIdentity,
+        seeded_contacts: Vec<Contact>,
         addresses: RelayAddresses,
         handle: ServerHandle<RelayHost<N>>,
     ) -> Arc<Mutex<Self>> {
         Arc::new(Mutex::new(Self {
             config,
             identity,
+            seeded_contacts,
             addresses,
             handle,
         }))
+    }
+
+    pub fn identity(&self) -> &RelayIdentity {
+        &self.identity
+    }
+
+    pub fn has_seeded_contacts(&self) -> bool {
+        !self.seeded_contacts.is_empty()
+    }
+
+    /// Gives the relay the `contacts` that its seeds named.
+    pub fn set_seeded_contacts(&mut self, contacts: Vec<Contact>) -> Result<(), RelayError> {
+        self.submit_settings(&self.config, &self.identity, &contacts)?;
+        self.seeded_contacts = contacts;
+        Ok(())
     }
 
     /// Applies what can change while running, and returns the other keys that differ. After an
@@ -72,10 +93,12 @@ impl<N: RelayNode> Reloader<N> {
         (network.id, network.admission) = (Some(old_network.id()), old_network.admission);
         network.authorities = network.authorities.iter().chain(removed).copied().collect();
 
-        let (settings, limits) =
-            identity.build_settings(config, &self.addresses, SystemClock.now().unix_ms)?;
-        self.handle.set_limits(limits.to_server_limits());
-        (self.handle).submit_task(move |host, now| host.apply_settings(now, settings, limits));
+        let seeded_contacts = match network.seeds == old_network.seeds {
+            true => self.seeded_contacts.clone(),
+            false => Vec::new(),
+        };
+        self.submit_settings(config, &identity, &seeded_contacts)?;
+        self.seeded_contacts = seeded_contacts;
         self.identity = identity;
         self.config.key.clone_from(&config.key);
         self.config.network.clone_from(&config.network);
@@ -91,12 +114,26 @@ impl<N: RelayNode> Reloader<N> {
             .collect())
     }
 
-    /// Returns whether the certificate file had changed.
-    fn apply_changed_certificate(&mut self) -> Result<bool, RelayError> {
+    fn submit_settings(
+        &self,
+        config: &RelayConfig,
+        identity: &RelayIdentity,
+        seeded_contacts: &[Contact],
+    ) -> Result<(), RelayError> {
+        let (mut settings, limits) =
+            identity.build_settings(config, &self.addresses, SystemClock.now().unix_ms)?;
+        apply_seeded_contacts(&mut settings.network, seeded_contacts);
+        self.handle.set_limits(limits.to_server_limits());
+        (self.handle).submit_task(move |host, now| host.apply_settings(now, settings, limits));
+        Ok(())
+    }
+
+    /// If the certificate file has changed, returns the changes of the network file that need a restart.
+    fn apply_changed_certificate(&mut self) -> Result<Option<Vec<&'static str>>, RelayError> {
         if self.identity.certificate == TomlFile::read_file(&self.config.certificate)? {
-            return Ok(false);
+            return Ok(None);
         }
-        self.apply_config(&self.config.clone()).map(|_| true)
+        self.apply_config(&self.config.clone()).map(Some)
     }
 }
 
@@ -111,7 +148,13 @@ pub(super) async fn watch_certificate<N: RelayNode>(reloader: Arc<Mutex<Reloader
             .apply_changed_certificate()
             .map_err(|error| error.to_string());
         match &result {
-            Ok(true) => tracing::info!("reloaded the relay certificate"),
+            Ok(Some(pending)) if pending.is_empty() => {
+                tracing::info!("reloaded the relay certificate")
+            }
+            Ok(Some(pending)) => tracing::warn!(
+                "reloaded the relay certificate, except what needs a restart: {}",
+                pending.join(", ")
+            ),
             Err(error) if logged_error.as_ref() != Some(error) => {
                 tracing::warn!("keeping the previous relay certificate: {error}");
             }

@@ -111,6 +111,7 @@ impl Publisher {
                 if welcome.advertisement != home.relay {
                     let authorities = self.discovery.directory.authorities();
                     welcome.verify(authorities, Some(home.relay.id()))?;
+                    (self.discovery.directory).extend_order(vec![welcome.advertisement.clone()])?;
                 }
                 self.discovery
                     .clock_check
@@ -292,6 +293,10 @@ impl Publisher {
         {
             self.homes
                 .remove_relay(now, denial.subject.into(), &mut self.output.outbox);
+        }
+        if let ControlRecord::Advertisement(relay) = record {
+            self.discovery.directory.extend_order(vec![relay.clone()])?;
+            self.request_tick(now);
         }
         self.control.apply_profile(record)?;
         if record.channel() != Some(self.channel()) || !self.control.apply_record(record)? {

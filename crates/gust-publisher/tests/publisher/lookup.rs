@@ -1,8 +1,11 @@
-//! Colluders that answer a publisher's first lookups.
+//! What a publisher knows of the roster: colluders that answer first, and changed entries.
 
 use std::time::Duration;
 
+use gust_log::Signed;
+use gust_log::fixtures::derive_key;
 use gust_publisher::PublisherEvent;
+use gust_wire::ControlMessage;
 
 use crate::encoder::Encoder;
 use crate::network::TestNetwork;
@@ -32,4 +35,35 @@ fn colluders_that_answer_first_never_make_a_segment_saved() {
             }
         }
     }
+}
+
+#[test]
+fn receipts_count_for_the_corrected_domain_of_a_home() {
+    let mut encoder = Encoder::start_with(TestNetwork::new(3, 3), |_| {});
+    encoder.stream_for(4);
+    let count_saved = |encoder: &Encoder| {
+        let events = encoder.events.iter();
+        events
+            .filter(|event| matches!(event, PublisherEvent::Saved { .. }))
+            .count()
+    };
+    let key = derive_key("relay", 2);
+    let index = (encoder.network.relays.iter())
+        .position(|relay| relay.advertisement.id() == key.public_key().into())
+        .unwrap();
+    let mut content = encoder.network.relays[index]
+        .advertisement
+        .content()
+        .clone();
+    let mut certificate = content.certificate.content().clone();
+    certificate.domain = "d1".into();
+    content.certificate = certificate.sign(&derive_key("authority", 0), 1);
+    let record = gust_log::ControlRecord::Advertisement(Signed::sign(content, &key));
+    encoder
+        .network
+        .send_to_publisher(index, ControlMessage::Records(vec![record]));
+    encoder.stream_for(1);
+    let saved_count = count_saved(&encoder);
+    encoder.stream_for(4);
+    assert!(saved_count > 0 && count_saved(&encoder) == saved_count);
 }

@@ -21,6 +21,8 @@ pub enum Behaviour {
     Withhold,
     /// Forwards parts only to other colluders.
     Collude,
+    /// Is on the deny list, and acts as a member.
+    Denied,
     /// Names only other such relays.
     Lure,
     /// Forwards parts a second late.
@@ -148,6 +150,28 @@ impl TestNetwork {
                 unix_ms: self.now.unix_ms,
             }
             .into(),
+            Message::Control(ControlMessage::GetRelayDenials) => {
+                let authority = derive_key("authority", 0);
+                let denied = self
+                    .relays
+                    .iter()
+                    .filter(|relay| relay.behaviour == Behaviour::Denied);
+                let records: Vec<_> = denied
+                    .map(|relay| {
+                        let denial = Denial {
+                            authority: authority.public_key(),
+                            subject: relay.advertisement.id().into(),
+                            serial: 1,
+                            is_denied: true,
+                        };
+                        ControlRecord::Denial(Signed::sign(denial, &authority))
+                    })
+                    .collect();
+                if records.is_empty() {
+                    return;
+                }
+                ControlMessage::Records(records).into()
+            }
             Message::Control(ControlMessage::GetChannel(_)) => ControlMessage::Channel {
                 channel,
                 records: self.control.to_records(),

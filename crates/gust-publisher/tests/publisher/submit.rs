@@ -207,3 +207,33 @@ fn too_few_domains_are_reported_at_once_although_a_relay_is_listed_twice() {
     let expected = Err(SubmitError::TooFewDomains(progress));
     assert_eq!(submitter.result(), Some(expected));
 }
+
+#[test]
+fn acknowledgements_of_denied_relays_do_not_count() {
+    let mut network = TestNetwork::new(6, 6);
+    network.bootstrap_count = 6;
+    network.set_behaviour(0..3, Behaviour::Denied);
+    network.set_behaviour(3..6, Behaviour::Silent);
+    let mut submitter = run_submitter(&mut network, 30);
+    assert_eq!(submitter.result(), None);
+    network.set_behaviour(3..6, Behaviour::Honest);
+    run_node(&mut network, &mut submitter, 20);
+    assert_eq!(submitter.result().unwrap().unwrap().relay_count, 3);
+}
+
+#[test]
+fn fast_colluders_do_not_end_a_submission_before_a_slow_bootstrap_relay_answers() {
+    let mut network = TestNetwork::new(20, 20);
+    network.bootstrap_count = 13;
+    network.set_behaviour(8..20, Behaviour::Lure);
+    network.relays[7].delay = Duration::from_millis(500);
+    let submitter = run_submitter(&mut network, 10);
+    assert!(submitter.is_finished() && submitter.progress().relay_count >= 13);
+}
+
+#[test]
+fn a_roster_entry_of_an_added_authority_does_not_fail_a_submission() {
+    let mut network = TestNetwork::new(8, 8);
+    network.relays[0].advertisement = create_relay(&derive_key("added", 0), 99, "new", 100).1;
+    assert!(run_submitter(&mut network, 2).result().unwrap().is_ok());
+}

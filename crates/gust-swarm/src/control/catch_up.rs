@@ -57,12 +57,19 @@ impl ControlPlane {
         self.catch_up.is_none() && !self.was_paused(now)
     }
 
-    /// Returns whether the relay has caught up on `channel`.
+    /// Returns whether the relay is neither denied nor expired. Otherwise no neighbour exchanges records
+    /// with it, so it confirms nothing.
+    pub fn is_member(&self, now: Now) -> bool {
+        !self.is_denied && !self.advertisement.certificate.is_expired(now.unix_ms)
+    }
+
+    /// Returns whether the relay is a member that has caught up on `channel`.
     pub fn is_channel_synchronized(&self, now: Now, channel: ChannelId) -> bool {
         self.catch_up
             .as_ref()
             .is_none_or(|catch_up| catch_up.synchronized_channels.contains(&channel))
             && !self.was_paused(now)
+            && self.is_member(now)
     }
 
     /// Fetches the records of `channel` ahead of the rest, if the relay is catching up.
@@ -146,7 +153,7 @@ impl ControlPlane {
         };
         self.is_isolated = catch_up.is_still_isolated(now.instant, &self.overlay);
         if self.is_isolated
-            || self.is_only_relay()
+            || self.is_only_relay() && catch_up.has_awaited_dials(now.instant)
             || catch_up.whole_set.is_reached(now.instant, &self.overlay)
         {
             self.catch_up = None;
@@ -184,8 +191,13 @@ impl CatchUp {
 
     pub fn is_still_isolated(&self, now: Instant, overlay: &Overlay) -> bool {
         self.was_isolated
-            && now - self.started_at >= ISOLATION_TIMEOUT
+            && self.has_awaited_dials(now)
             && overlay.responsive_connections().next().is_none()
+    }
+
+    /// Returns whether other relays have had time to dial this one, which may have lost its roster.
+    fn has_awaited_dials(&self, now: Instant) -> bool {
+        now - self.started_at >= ISOLATION_TIMEOUT
     }
 
     /// Returns the channels for which every neighbour is asked.

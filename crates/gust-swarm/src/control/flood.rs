@@ -135,7 +135,9 @@ impl ControlPlane {
         connection: ConnectionId,
         record: &ControlRecord,
     ) -> Result<(), SubmitRefusal> {
+        let is_own = record.key().subject == self.advertisement.id().into();
         match self.receive_record(now, outbox, connection, record, Arrival::Pushed) {
+            _ if !self.is_member(now) && !is_own => return Err(SubmitRefusal::NotMember),
             Ok(true) => {}
             Ok(false) => self.flood.acquire_verification(now.instant, connection)?,
             Err(SubmitRefusal::NotAdmitted) if !self.is_synchronized(now) => {
@@ -266,6 +268,9 @@ impl ControlPlane {
     ) {
         let key = record.key();
         self.records.insert_verified(record.clone());
+        if key.kind == RecordKind::Denial {
+            self.is_denied = self.records.is_denied(self.advertisement.id());
+        }
         if let Some(postponed) = &mut self.postponed {
             postponed.tree.insert(record.clone());
         }

@@ -61,7 +61,8 @@ pub struct ControlConfig {
     pub key: SecretKey,
     /// The relay's certificate and current addresses.
     pub advertisement: Advertisement,
-    /// The authorities, admission policy and bootstrap relays.
+    /// The authorities, admission policy and bootstrap relays. Its seeds are those that the host has yet
+    /// to resolve into bootstrap relays.
     pub network: Network,
     /// Seed of every random choice.
     pub seed: u64,
@@ -107,6 +108,8 @@ pub struct ControlPlane {
     postponed: Option<PostponedProofs>,
     /// The relay lost every neighbour while running. It serves on, and catches up on contact.
     is_isolated: bool,
+    /// The relay's own entry in the deny list, which the data path checks for every message.
+    is_denied: bool,
     /// Keys that TLS authenticated on accepted connections.
     authenticated_peers: FxHashMap<ConnectionId, RelayId>,
     shared_answer_budget: TokenBucket,
@@ -131,6 +134,7 @@ impl ControlPlane {
         let mut rng = fastrand::Rng::with_seed(seed);
         let mut plane = Self {
             overlay: Overlay::new(&advertisement, &network.bootstrap, &mut rng),
+            is_denied: records.is_denied(advertisement.id()),
             key,
             advertisement,
             network,
@@ -160,10 +164,12 @@ impl ControlPlane {
         self.network.id()
     }
 
-    /// Replaces the relay's certificate and the network's authorities, of which none may be missing.
+    /// Replaces the relay's certificate, its bootstrap relays and the authorities, of which none may be missing.
     pub fn apply_config(&mut self, now: Now, outbox: &mut Outbox, config: ControlConfig) {
         self.network.authorities = config.network.authorities;
+        self.network.seeds = config.network.seeds;
         self.advertisement = config.advertisement;
+        (self.overlay).set_bootstrap(&self.advertisement, &config.network.bootstrap);
         self.next_expiry_at = now.instant;
         self.publish_advertisement(now, outbox);
     }
@@ -213,7 +219,7 @@ impl ControlPlane {
     /// Returns whether the network lets this relay carry `channel`.
     pub fn is_admitted(&self, channel: ChannelId) -> bool {
         !self.records.is_denied(channel)
-            && !self.records.is_denied(self.advertisement.id())
+            && !self.is_denied
             && (self.network.admission == Admission::Open || self.records.is_granted(channel))
     }
 
@@ -241,7 +247,7 @@ impl ControlPlane {
                     SessionMessage::Relays {
                         query,
                         relays,
-                        is_synchronized: self.catch_up.is_none(),
+                        is_synchronized: self.catch_up.is_none() && self.is_member(now),
                     },
                 );
                 return None;
@@ -418,6 +424,14 @@ impl ControlPlane {
                     outbox.send_control(connection, ControlMessage::Records(denials));
                 }
             }
+            ControlMessage::GetMembership { after } => {
+                let records = self.records.iter_membership(after);
+                let page = ControlMessage::Membership {
+                    records: records.take(MAX_RECORDS_PER_MESSAGE).cloned().collect(),
+                    is_synchronized: self.is_synchronized(now) && self.is_member(now),
+                };
+                outbox.send_control(connection, page);
+            }
             ControlMessage::JoinOverlay(relay) => self.handle_join(now, outbox, connection, relay),
             ControlMessage::Digest(digest) => self.handle_digest(now, outbox, connection, digest),
             ControlMessage::Query { session, query } => {
@@ -426,7 +440,9 @@ impl ControlPlane {
             ControlMessage::Answer { session, answer } => {
                 self.handle_answer(now, outbox, connection, session, &answer)
             }
-            ControlMessage::Stored { .. } | ControlMessage::Refused { .. } => {}
+            ControlMessage::Stored { .. }
+            | ControlMessage::Refused { .. }
+            | ControlMessage::Membership { .. } => {}
         }
     }
 
@@ -458,6 +474,10 @@ impl ControlPlane {
                 serial: held.serial,
                 ..self.advertisement.content().clone()
             };
+            // The file may come from an old backup.
+            if held.certificate.supersedes(&content.certificate) {
+                content.certificate = held.certificate.clone();
+            }
             let fields = self.advertisement.added_fields();
             if content == *held.content() && fields == held.added_fields() {
                 self.advertisement = held.clone();
@@ -472,6 +492,7 @@ impl ControlPlane {
 
     fn is_only_relay(&self) -> bool {
         !self.overlay.has_bootstrap()
+            && self.network.seeds.is_empty()
             && self
                 .records
                 .roster()

@@ -23,6 +23,9 @@ impl ControlPlane {
             let address = link.contact.address.clone();
             self.overlay.remove_bootstrap(&address);
             self.close_link(outbox, connection);
+        } else if peer.is_some_and(|peer| self.overlay.is_banned(peer)) {
+            // A bootstrap address does not name its relay.
+            self.close_link(outbox, connection);
         }
     }
 
@@ -77,6 +80,10 @@ impl ControlPlane {
             outbox.send_control(connection, ControlMessage::Records(denials));
             return self.close_link(outbox, connection);
         };
+        if member.certificate.supersedes(&relay.certificate) {
+            let record = ControlRecord::Advertisement(member.clone());
+            outbox.send_control(connection, ControlMessage::Records(vec![record]));
+        }
         link.domain = Some(member.domain().clone());
         (link.last_heard_at, link.is_dormant) = (now.instant, false);
         if self.is_isolated {

@@ -128,16 +128,9 @@ pub(super) struct Overlay {
 
 impl Overlay {
     pub fn new(own: &Advertisement, bootstrap: &[Contact], rng: &mut fastrand::Rng) -> Self {
-        let mut bootstrap = bootstrap.to_vec();
-        bootstrap.retain(|contact| {
-            contact.transport() == Transport::Tls
-                && contact.id != Some(own.id())
-                && contact.address != own.address
-        });
-        rng.shuffle(&mut bootstrap);
         Self {
             links: BTreeMap::new(),
-            bootstrap,
+            bootstrap: shuffle_bootstrap(own, bootstrap, rng),
             preferred: Vec::new(),
             roster_generation: None,
             redial_at: BTreeMap::new(),
@@ -148,6 +141,10 @@ impl Overlay {
             rng: rng.fork(),
             cursor: rng.u32(..) as usize,
         }
+    }
+
+    pub fn set_bootstrap(&mut self, own: &Advertisement, bootstrap: &[Contact]) {
+        self.bootstrap = shuffle_bootstrap(own, bootstrap, &mut self.rng);
     }
 
     pub fn has_bootstrap(&self) -> bool {
@@ -256,6 +253,10 @@ impl Overlay {
             })
             .map(|(&other, _)| other)
             .collect()
+    }
+
+    pub fn is_banned(&self, relay: RelayId) -> bool {
+        self.banned_at.contains_key(&relay)
     }
 
     /// Removes a bootstrap address that turned out to be this relay's own.
@@ -439,4 +440,20 @@ impl Overlay {
             };
         }
     }
+}
+
+/// Returns the other relays of `bootstrap` that offer TLS, in a random order.
+fn shuffle_bootstrap(
+    own: &Advertisement,
+    bootstrap: &[Contact],
+    rng: &mut fastrand::Rng,
+) -> Vec<Contact> {
+    let mut bootstrap = bootstrap.to_vec();
+    bootstrap.retain(|contact| {
+        contact.transport() == Transport::Tls
+            && contact.id != Some(own.id())
+            && contact.address != own.address
+    });
+    rng.shuffle(&mut bootstrap);
+    bootstrap
 }

@@ -19,8 +19,8 @@ pub struct RecordSet {
     roster: Arc<Roster>,
     /// Relays that have a deny-list entry, lifted ones included.
     listed_relays: BTreeSet<PublicKey>,
-    /// Stored records of channels whose grant has gone with its authority. They stay out of the
-    /// digests, since a new relay would refuse them, and return with the next grant.
+    /// Stored records of channels whose grant has gone with its authority. They stay in force, but out
+    /// of the digests until the next grant, since a new relay would refuse them.
     ungranted: BTreeMap<PublicKey, Vec<ControlRecord>>,
     record_count: usize,
     /// The time at which certificate expiry was last evaluated.
@@ -63,6 +63,11 @@ impl RecordSet {
     /// Returns whether `record`, if valid, would change the set.
     pub fn is_improved_by(&self, record: &ControlRecord) -> bool {
         let key = record.key();
+        if let ControlRecord::Advertisement(relay) = record
+            && let Some(ControlRecord::Advertisement(held)) = self.get(key)
+        {
+            return relay.replaces(held);
+        }
         let default_version = (key.kind == RecordKind::Floor).then_some(0);
         Some(record.version())
             > self
@@ -156,6 +161,21 @@ impl RecordSet {
         self.ungranted.remove(&channel.into()).unwrap_or_default()
     }
 
+    /// Returns the denials, grants and roster entries whose keys exceed `after`.
+    pub(super) fn iter_membership(
+        &self,
+        after: Option<RecordKey>,
+    ) -> impl Iterator<Item = &ControlRecord> {
+        let kinds = [
+            RecordKind::Denial,
+            RecordKind::Grant,
+            RecordKind::Advertisement,
+        ];
+        (self.tree.iter_after(after))
+            .filter(move |entry| kinds.contains(&entry.key.kind))
+            .map(|entry| &entry.record)
+    }
+
     pub(super) fn iter_relay_denials(&self) -> impl Iterator<Item = &ControlRecord> {
         self.listed_relays
             .iter()
@@ -216,9 +236,10 @@ impl RecordSet {
         subject: impl Into<PublicKey>,
         kind: RecordKind,
     ) -> Option<&ControlRecord> {
-        self.get(RecordKey {
-            subject: subject.into(),
-            kind,
+        let subject = subject.into();
+        self.get(RecordKey { subject, kind }).or_else(|| {
+            let mut ungranted = self.ungranted.get(&subject)?.iter();
+            ungranted.find(|record| record.key().kind == kind)
         })
     }
 

@@ -78,6 +78,13 @@ impl RecordTree {
             .map(|entry| &entry.record)
     }
 
+    /// Returns the entries whose keys exceed `after`, in key order.
+    pub fn iter_after(&self, after: Option<RecordKey>) -> impl Iterator<Item = &Entry> {
+        (after.map_or(0, |key| get_bucket_index(key.subject))..FAN_OUT * FAN_OUT)
+            .flat_map(|index| self.get_bucket(index))
+            .skip_while(move |entry| Some(entry.key) <= after)
+    }
+
     pub fn root_digest(&self) -> Digest {
         *self
             .0

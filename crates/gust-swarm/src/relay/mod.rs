@@ -3,13 +3,14 @@
 mod sessions;
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use gust_log::{Advertisement, ControlRecord, Rejection, RelayId};
 use gust_wire::{
-    CheckpointMessage, CloseReason, Command, ConnectionId, IngestMessage, Input, Instant,
-    LiveMessage, MAX_CHAIN_END_COUNT, Message, Node, Now, Priority, SessionMessage, TokenBucket,
-    Welcome, measure_frame,
+    CheckpointMessage, CloseReason, Command, ConnectionId, ControlMessage, IngestMessage, Input,
+    Instant, LiveMessage, MAX_CHAIN_END_COUNT, Message, Node, Now, Priority, SessionMessage,
+    TokenBucket, Welcome, measure_frame,
 };
 
 use crate::archive::{ArchiveEvent, ArchiveStats, DiskRequest, DiskResponse, Recovered};
@@ -50,6 +51,8 @@ pub enum RelayEvent {
 pub struct Relay {
     context: Context,
     sessions: Sessions,
+    /// The failure domain that the connected peers know.
+    announced_domain: Arc<str>,
     introduction_budget: TokenBucket,
     live: Live,
     witness: Witness,
@@ -69,6 +72,7 @@ impl Relay {
         let live = Live::new(&settings);
         let mut context = Context::new(settings, records, recovered, now);
         let mut relay = Self {
+            announced_domain: context.control.advertisement().domain().clone(),
             witness: Witness::new(context.rng.u64(..)),
             context,
             sessions: Sessions::default(),
@@ -445,6 +449,19 @@ impl Relay {
         }
     }
 
+    /// Tells every peer of a changed domain, since a publisher counts receipts by it.
+    fn announce_domain(&mut self) {
+        let own = self.context.control.advertisement();
+        if *own.domain() != self.announced_domain {
+            self.announced_domain = own.domain().clone();
+            self.context.outbox.broadcast(
+                self.sessions.connections().collect(),
+                ControlMessage::Records(vec![ControlRecord::Advertisement(own.clone())]),
+                Priority::Control,
+            );
+        }
+    }
+
     fn expel_relay(&mut self, relay: RelayId) {
         let connections = self
             .sessions
@@ -519,6 +536,7 @@ impl Relay {
                 {
                     self.expel_relay(denial.subject.into());
                 }
+                self.announce_domain();
                 self.events.push_back(RelayEvent::RecordAccepted(record));
             }
             ControlEvent::Synchronized => {

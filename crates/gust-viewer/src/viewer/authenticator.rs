@@ -29,7 +29,7 @@ pub(super) enum TrustChange {
 pub(super) struct Authenticator {
     verifier: ChannelVerifier,
     control: ChannelControl,
-    records: RecordExchange,
+    records: Box<RecordExchange>,
     witness: Box<Witness>,
 }
 
@@ -39,7 +39,7 @@ impl Authenticator {
         Self {
             verifier: control.create_verifier(),
             control,
-            records: RecordExchange::new(has_records),
+            records: Box::new(RecordExchange::new(has_records)),
             witness: Box::new(Witness::new(keeps_headers)),
         }
     }
@@ -50,6 +50,10 @@ impl Authenticator {
 
     pub fn into_control(self) -> ChannelControl {
         self.control
+    }
+
+    pub fn is_awaiting_quorum(&self) -> bool {
+        self.records.is_awaiting_quorum()
     }
 
     pub fn has_records(&self) -> bool {

@@ -77,6 +77,10 @@ impl ControlLinks {
         }
     }
 
+    pub fn introduction(&self) -> Option<&Introduction> {
+        self.introduction.as_deref()
+    }
+
     pub fn handle_crowded(&mut self) {
         self.introduction
             .iter_mut()

@@ -44,6 +44,8 @@ pub(super) struct Evidence<'a> {
     pub state: ViewerState,
     pub control: &'a ChannelControl,
     pub has_records: bool,
+    /// Too few relays have sent the channel's records for anything to play.
+    pub is_awaiting_quorum: bool,
     /// No parts are requested.
     pub is_query: bool,
     /// Why the archive does not supply the next part.
@@ -187,6 +189,7 @@ impl Diagnosis {
             }
             ViewerState::Starting if is_flowing => return None,
             ViewerState::Stalled if let Some(reason) = evidence.archive_reason => reason,
+            _ if is_flowing && evidence.is_awaiting_quorum => StallReason::Unconfirmed,
             _ if is_flowing => self.explain_flowing_channel(now, evidence),
             _ => return self.explain_silent_channel(now.instant, evidence),
         })

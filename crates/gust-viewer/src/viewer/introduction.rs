@@ -140,6 +140,14 @@ impl Introduction {
                 || self.introducers.iter().all(is_asked))
     }
 
+    pub fn count_answers(&self) -> usize {
+        self.introducers.count_answers()
+    }
+
+    pub fn has_busy_introducer(&self) -> bool {
+        self.introducers.has_busy_relay()
+    }
+
     pub fn has_enough_answers(&self) -> bool {
         self.introducers.count_answers() >= self.required_count
             && self.lookup.count_confirmations() > 0

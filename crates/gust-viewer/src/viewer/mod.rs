@@ -26,6 +26,7 @@ mod liveness;
 mod pace;
 mod pool;
 mod raid;
+mod record_quorum;
 mod records;
 mod renditions;
 mod replay;

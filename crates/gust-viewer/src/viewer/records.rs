@@ -8,6 +8,7 @@ use gust_wire::{ConnectionId, ControlMessage, Instant, ReferralReason};
 
 use super::link::Link;
 use super::pool::Pool;
+use super::record_quorum::RecordQuorum;
 use super::timeline::Timeline;
 
 /// Longest wait for the control links' records before the first part plays: without it, the nearest
@@ -21,6 +22,9 @@ const SLOW_LINK_TIMEOUT: Duration = Duration::from_millis(2500);
 
 #[derive(Debug, Default)]
 pub(super) struct RecordExchange {
+    /// Present until parts may play.
+    quorum: Option<Box<RecordQuorum>>,
+    is_awaiting_quorum: bool,
     /// The control links have sent the channel's records, or have had time to.
     has_records: bool,
     /// No slower control link is awaited either.
@@ -45,6 +49,11 @@ impl RecordExchange {
         self.has_records
     }
 
+    /// Returns whether play waits for further relays, although some have sent the records.
+    pub fn is_awaiting_quorum(&self) -> bool {
+        self.is_awaiting_quorum
+    }
+
     /// Returns whether parts may play. A publisher with the identity key ends its broadcast at a
     /// revocation, so that key's freshness proof ends the wait for a slow link.
     pub fn check_play_allowed(&mut self, now: Instant, pool: &Pool, timeline: &Timeline) -> bool {
@@ -64,10 +73,18 @@ impl RecordExchange {
                 && !link.is_silent_for(now, SLOW_LINK_TIMEOUT)
                 && (link.is_connected() || !link.has_switched)
         };
-        self.may_play = self.has_records
-            && (is_proven
-                || now >= requested_at.unwrap_or(timeline.started_at()) + SLOW_LINK_TIMEOUT
-                || !pool.links.iter().any(is_awaited));
+        let has_waited = now >= requested_at.unwrap_or(timeline.started_at()) + SLOW_LINK_TIMEOUT
+            || !pool.links.iter().any(is_awaited);
+        let quorum = self.quorum.get_or_insert_default();
+        quorum.observe_links(now, pool);
+        // A rewind through relays that cannot catch up gets its records from the fetch.
+        let has_quorum = requested_at.is_none() && !quorum.has_answer() && timeline.is_rewinding()
+            || quorum.is_reached(now, pool);
+        self.may_play = self.has_records && (is_proven || has_waited && has_quorum);
+        if self.may_play {
+            self.quorum = None;
+        }
+        self.is_awaiting_quorum = self.has_records && has_waited && !self.may_play;
         self.may_play
     }
 

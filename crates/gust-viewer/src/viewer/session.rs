@@ -185,7 +185,8 @@ impl Session {
         context.pool.record_wakeup(now.instant, self.timer_due_at);
         context.events.now = now.instant;
         if is_maintenance_due {
-            let is_starved = self.judge_health(now) == Health::Starved;
+            let is_starved = self.judge_health(now) == Health::Starved
+                || self.authenticator.is_awaiting_quorum();
             context
                 .pool
                 .maintain_links(now, self.control().is_compromised(), is_starved);
@@ -228,6 +229,7 @@ impl Session {
                 state: self.liveness.state(),
                 control: self.authenticator.control(),
                 has_records: self.has_records(),
+                is_awaiting_quorum: self.authenticator.is_awaiting_quorum(),
                 is_query: self.is_query,
                 archive_reason: self.backfill.find_stall_reason(now.instant),
                 timeline: &self.timeline,

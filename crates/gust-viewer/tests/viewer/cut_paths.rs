@@ -136,6 +136,8 @@ fn viewer_insists_on_a_distant_relay_without_waiting_for_its_referral() {
 #[test]
 fn viewer_plays_a_new_session_from_its_former_source_while_no_control_link_answers() {
     let mut harness = Harness::new(6, |_| {});
+    // An exported key does not play on one relay's word.
+    crate::handover::sign_proofs_with_identity(&mut harness);
     let carrier = harness.relays[5].advertisement.clone();
     for relay in &mut harness.relays[..5] {
         relay.referrals = Some(vec![carrier.clone()]);

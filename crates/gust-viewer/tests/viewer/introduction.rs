@@ -166,12 +166,16 @@ fn create_seeded_viewer(relay_count: u64, seed_count: usize, seed: u8) -> Harnes
 
 #[test]
 fn a_cold_viewer_is_live_within_7_seconds_while_27_of_30_relays_are_silent() {
-    for seed in 0..40 {
+    for (seed, has_identity) in (0..40).flat_map(|seed| [(seed, true), (seed, false)]) {
         let mut harness = create_seeded_viewer(30, 30, seed);
+        if has_identity {
+            crate::handover::sign_proofs_with_identity(&mut harness);
+        }
         for relay in &mut harness.relays[3..] {
             relay.is_frozen = true;
         }
-        harness.watch_for(7000);
+        // An exported key waits 10 s for the silent majority, which may hold its revocation.
+        harness.watch_for(if has_identity { 7000 } else { 17_000 });
         assert_eq!(harness.viewer.state(), ViewerState::Live, "seed {seed}");
     }
 }

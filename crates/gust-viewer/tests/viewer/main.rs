@@ -16,6 +16,7 @@ mod long_parts;
 mod lossless;
 mod outage;
 mod raid;
+mod record_quorum;
 mod recovery;
 mod relay;
 mod renditions;

@@ -38,6 +38,13 @@ define_messages! {
         Answer { session: u32, answer: RecordAnswer } = 9,
         /// Requests the deny-list entries of relays. Answered by `Records` if there are any.
         GetRelayDenials = 10,
+        /// Requests the denials, grants and roster entries that follow the key `after`, in key order.
+        GetMembership { after: Option<RecordKey> } = 11,
+        /// Answers `GetMembership` with one page. The last has fewer than [`MAX_RECORDS_PER_MESSAGE`].
+        Membership {
+            records: Vec<ControlRecord>,
+            is_synchronized: bool,
+        } = 12,
     }
 }
 
@@ -89,4 +96,6 @@ pub enum SubmitRefusal {
     StorageFailed,
     #[error("the relay does not list the record's authority, or is on another network")]
     OtherNetwork,
+    #[error("the relay is denied, or its certificate has expired")]
+    NotMember,
 }

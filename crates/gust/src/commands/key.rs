@@ -8,10 +8,10 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::ensure;
 use clap::{Args, Subcommand};
 use gust_log::{
-    CLOCK_TOLERANCE_SECONDS, ChannelId, ControlRecord, Revocation, SecretKey, SessionKey, Signed,
-    delegate_key, restrict_key,
+    CLOCK_TOLERANCE_SECONDS, ChannelId, ControlRecord, RecordKind, Revocation, SecretKey,
+    SessionKey, Signed, delegate_key, restrict_key,
 };
-use gust_net::client::{get_channel_directory, query_status};
+use gust_net::client::{get_channel_directory, query_network_time, query_records, query_status};
 use gust_net::files::{TomlFile, generate_secret_key};
 use gust_viewer::{ChannelStatus, ViewerConfig};
 use gust_wire::Network;
@@ -21,7 +21,12 @@ use super::vouch::{StateDirectoryOption, VouchArgs, restore_history, run_vouch};
 use crate::credentials::{
     IdentityOption, create_identity_file, read_session_key, write_session_key,
 };
-use crate::options::{NetworkOption, get_state_home, get_unix_ms, parse_key_lifetime};
+use crate::options::{
+    NetworkOption, add_known_peers, get_state_home, get_unix_ms, parse_key_lifetime,
+};
+
+/// Longest that an unreachable network delays a delegation.
+const SERIAL_QUERY_TIMEOUT: Duration = Duration::from_secs(8);
 
 #[derive(Subcommand)]
 pub enum KeyCommand {
@@ -89,23 +94,31 @@ pub async fn run_key_command(command: KeyCommand) -> anyhow::Result<()> {
             create_identity_file(&output, identity)?;
             Ok(writeln!(std::io::stdout(), "{channel}")?)
         }
-        KeyCommand::Delegate(args) => run_delegate(args),
+        KeyCommand::Delegate(args) => run_delegate(args).await,
         KeyCommand::Revoke(args) => run_revoke(args).await,
         KeyCommand::Vouch(args) => run_vouch(args).await,
     }
 }
 
-fn run_delegate(args: DelegateArgs) -> anyhow::Result<()> {
+async fn run_delegate(args: DelegateArgs) -> anyhow::Result<()> {
     let identity = args.identity.read_identity()?;
     let channel = identity.public_key().into();
-    let serial = compute_next_serial(channel, get_unix_ms());
+    let network = args.network.find_network()?;
+    let query = tokio::time::timeout(
+        SERIAL_QUERY_TIMEOUT,
+        query_min_serial(network.clone(), channel),
+    );
+    let serial = compute_next_serial(
+        channel,
+        query.await.ok().flatten().unwrap_or_else(get_unix_ms),
+    );
     let sequence = get_unix_ms() / 1000;
     let last_sequence = sequence + args.valid_for.as_secs();
     // The range starts early in case this machine's clock is fast.
     let sequences = sequence.saturating_sub(CLOCK_TOLERANCE_SECONDS)..=last_sequence;
     let mut key = delegate_key(&identity, generate_secret_key()?, sequences, serial, 0);
     let mut scope = "on every network; pass --network FILE to restrict it".to_owned();
-    if let Some(network) = args.network.find_network()? {
+    if let Some(network) = network {
         key = restrict_key(key, &identity, &network.id());
         scope = format!("on network {:.16}", network.id());
     }
@@ -117,6 +130,23 @@ fn run_delegate(args: DelegateArgs) -> anyhow::Result<()> {
         args.output.display()
     );
     Ok(())
+}
+
+/// Returns the network's time or the channel's floor, whichever is higher, if relays are reachable.
+async fn query_min_serial(network: Option<Network>, channel: ChannelId) -> Option<u64> {
+    let network = add_known_peers(network?).await.ok()?;
+    let unix_ms = query_network_time(&network, channel).await.ok()??;
+    let records = query_records(&network, &[channel.into()])
+        .await
+        .unwrap_or_default();
+    let floors = records
+        .iter()
+        .filter(|(key, _)| key.kind == RecordKind::Floor);
+    Some(
+        floors
+            .map(|(_, record)| record.version())
+            .fold(unix_ms, u64::max),
+    )
 }
 
 async fn run_revoke(args: RevokeArgs) -> anyhow::Result<()> {
@@ -151,14 +181,14 @@ async fn revoke_keys(
         return submit_revocation(identity, network, delegation.serial + 1).await;
     }
     // A slow clock would miss keys, and a fast one would revoke keys that are not yet issued.
-    let unix_ms = gust_net::client::query_network_time(network, channel)
+    let unix_ms = query_network_time(network, channel)
         .await?
         .unwrap_or_else(|| {
             tracing::warn!("too few relays answered to check this machine's clock");
             get_unix_ms()
         });
-    // The status shows afterwards whether the floor was high enough.
-    let floor = compute_next_serial(channel, unix_ms);
+    // An offline issuer's clock may be ahead. The status shows afterwards whether the floor was high enough.
+    let floor = compute_next_serial(channel, unix_ms + CLOCK_TOLERANCE_SECONDS * 1000);
     record_serial(channel, floor);
     let mut submission = pin!(submit_revocation(identity, network, floor));
     let mut query = pin!(query_status(ViewerConfig::new(network), channel));

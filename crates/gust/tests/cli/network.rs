@@ -32,7 +32,7 @@ pub fn reserve_port() -> TcpSocket {
     socket
 }
 
-fn list_ledger(directory: &Path, authority: &str) -> Value {
+pub fn list_ledger(directory: &Path, authority: &str) -> Value {
     let output = run_line(directory, &format!("network list --json {authority}"));
     serde_json::from_str(&assert_success(output)).unwrap()
 }
@@ -280,7 +280,7 @@ fn renewal_and_a_new_authority_key_keep_what_the_ledger_lists() {
         "network grant {channel} {AUTHORITY} --output grant.toml"
     ));
 
-    run("network init --replace network.toml --directory new".into());
+    run("network init --replace network.toml --directory new --unlisted drop".into());
     let new_authority = "--authority new/authority.key";
     run(format!("network reissue {new_authority} --output reissued"));
     let read_toml = |name: &str| -> toml::Table {

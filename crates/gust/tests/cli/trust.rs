@@ -118,7 +118,9 @@ fn a_new_authority_key_voids_the_leaked_one_and_keeps_every_revocation() {
     )));
 
     relays.clear();
-    assert_success(run("network init --replace network.toml --directory new"));
+    assert_success(run(
+        "network init --unlisted drop --replace network.toml --directory new",
+    ));
     for name in ["network.toml", "authority.key", "authority.ledger"] {
         fs::rename(directory.join("new").join(name), directory.join(name)).unwrap();
     }

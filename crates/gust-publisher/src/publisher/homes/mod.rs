@@ -253,6 +253,10 @@ impl Homes {
             let rank = self.find_rank(self.links[index].relay.id());
             let home = &mut self.links[index];
             home.set_rank(rank);
+            // Its certified domain may have changed.
+            if let Some(relay) = order.get(rank).filter(|relay| relay.replaces(&home.relay)) {
+                home.relay = relay.clone();
+            }
             home.reputation.expire_evidence(now);
             // A home that lacks the parts has nothing to acknowledge, and is not silent for that.
             if home.is_accepted() && home.measure_silence(now) >= SILENCE_TIMEOUT / 2 {

@@ -1,4 +1,5 @@
 mod evolution;
 mod harness;
+mod membership;
 mod overlay;
 mod record_set;

@@ -323,8 +323,11 @@ fn start_single_relay(admission: Admission) -> (ControlPlane, Outbox) {
         ControlPlane::new(create_config(0, admission), RecordSet::default(), START),
         Outbox::default(),
     );
+    // Skips the wait for relays that dial in.
+    plane.catch_up = None;
     plane.handle_timeout(START, &mut outbox, &mut Budgets::default());
-    assert!(drain_events(&mut plane, &mut outbox, true).contains(&ControlEvent::Synchronized));
+    drain_events(&mut plane, &mut outbox, true);
+    assert!(plane.is_synchronized(START));
     (plane, outbox)
 }
 

@@ -107,10 +107,13 @@ pub fn reissue_records(args: ReissueArgs) -> anyhow::Result<()> {
         ledger.path().display()
     );
     // Denials come first, so that a denied channel is never admitted in between.
-    let denials = ledger
-        .denial_times()
-        .keys()
-        .map(|subject| authority.sign_denial(subject.to_key(), true));
+    let denials = ledger.denial_times().keys().map(|subject| {
+        authority.sign_denial(
+            subject.to_key(),
+            true,
+            ledger.compute_denial_serial(*subject),
+        )
+    });
     let grants = ledger
         .grant_times()
         .keys()

@@ -10,7 +10,7 @@ use anyhow::{Context, bail, ensure};
 use clap::Args;
 use gust_log::{ChannelId, ControlRecord, TierShape};
 use gust_net::DriverOptions;
-use gust_net::client::{query_records, submit_batch};
+use gust_net::client::{DeliveryError, query_records, submit_batch};
 use gust_wire::{Admission, Network};
 
 use super::authority_options::AuthorityOptions;
@@ -118,8 +118,10 @@ pub async fn grant_channels(args: GrantArgs) -> anyhow::Result<()> {
     let records = channels
         .iter()
         .map(|&channel| authority.sign_grant(channel));
-    destination.deliver_records(records.collect()).await?;
-    ledger.record_actions(channels.into_iter().map(Action::Grant));
+    let update_ledger = || ledger.record_actions(channels.iter().copied().map(Action::Grant));
+    destination
+        .deliver_records(records.collect(), update_ledger)
+        .await?;
     for channel in &denied {
         eprintln!("{channel} is denied; run `gust network deny --undo {channel}`");
     }
@@ -142,14 +144,28 @@ pub async fn deny_subject(args: DenyArgs) -> anyhow::Result<()> {
             }
         }
     }
-    let record = authority.sign_denial(subject.to_key(), !args.undo);
-    destination.deliver_records(vec![record]).await?;
-    ledger.record_actions([if args.undo {
-        Action::UndoDenial(subject)
-    } else {
-        Action::Deny(subject)
-    }]);
-    Ok(())
+    let mut serial = ledger.compute_denial_serial(subject);
+    if let Destination::Network(network) = &destination {
+        // Denied relays have no current records, and must still receive the record that readmits them.
+        let held = match query_records(network, &[subject.to_key()]).await {
+            Err(DeliveryError::Unsynchronized | DeliveryError::Busy) => Default::default(),
+            result => result?,
+        };
+        for record in held.values() {
+            if let ControlRecord::Denial(denial) = record {
+                serial = serial.max(denial.serial.saturating_add(1));
+            }
+        }
+    }
+    let record = authority.sign_denial(subject.to_key(), !args.undo, serial);
+    let action = match args.undo {
+        true => Action::UndoDenial(subject),
+        false => Action::Deny(subject),
+    };
+    let update_ledger = || ledger.record_actions_at(serial, [action]);
+    destination
+        .deliver_records(vec![record], update_ledger)
+        .await
 }
 
 pub async fn schedule_tiers(args: TiersArgs) -> anyhow::Result<()> {
@@ -166,13 +182,14 @@ pub async fn schedule_tiers(args: TiersArgs) -> anyhow::Result<()> {
     args.issue
         .resolve_destination()
         .await?
-        .deliver_records(vec![record])
+        .deliver_records(vec![record], || {})
         .await
 }
 
 pub async fn submit_file(path: &Path, network: &NetworkOption) -> anyhow::Result<()> {
     let records = read_record_file(path)?;
-    send_records(&network.discover_network().await?, records).await
+    let destination = Destination::Network(network.discover_network().await?);
+    destination.deliver_records(records, || {}).await
 }
 
 /// An open network keeps no record of its channels, so any of them may exist.
@@ -199,17 +216,57 @@ impl IssueOptions {
 }
 
 impl Destination {
-    async fn deliver_records(self, records: Vec<ControlRecord>) -> anyhow::Result<()> {
+    /// A record takes effect once any relay has it, so `update_ledger` runs before it is sent.
+    async fn deliver_records(
+        self,
+        records: Vec<ControlRecord>,
+        update_ledger: impl FnOnce(),
+    ) -> anyhow::Result<()> {
         match self {
-            Self::File(path) => Ok(create_record_file(records, &path)?),
-            Self::Network(network) => send_records(&network, records).await,
+            Self::File(path) => Ok(create_record_file(records, &path).map(|()| update_ledger())?),
+            Self::Network(network) => {
+                for record in &records {
+                    (record.verify(&network.authorities))
+                        .context("the network would reject this record")?;
+                }
+                update_ledger();
+                send_records(&network, records.clone()).await?;
+                check_denials_in_force(&network, &records).await
+            }
         }
     }
 }
 
+/// A relay acknowledges a denial also if it holds a newer record with the opposite value.
+async fn check_denials_in_force(
+    network: &Network,
+    records: &[ControlRecord],
+) -> anyhow::Result<()> {
+    let get_value = |record: &ControlRecord| match record {
+        ControlRecord::Denial(denial) => Some((record.key(), denial.is_denied)),
+        _ => None,
+    };
+    let values: Vec<_> = records.iter().filter_map(get_value).collect();
+    for chunk in values.chunks(MAX_QUERIED_COUNT) {
+        let subjects: Vec<_> = chunk.iter().map(|(key, _)| key.subject).collect();
+        let held = (query_records(network, &subjects).await)
+            .context("cannot check that the denial is in force")?;
+        for (key, is_denied) in chunk {
+            ensure!(
+                held.get(key).and_then(get_value) != Some((*key, !is_denied)),
+                "the record for {} has no effect, because the relays hold a newer one with the opposite value; \
+                 repeat `gust network deny` without --output",
+                key.subject
+            );
+        }
+    }
+    Ok(())
+}
+
 async fn send_records(network: &Network, records: Vec<ControlRecord>) -> anyhow::Result<()> {
-    for record in &records {
-        (record.verify(&network.authorities)).context("the network would reject this record")?;
+    if records.is_empty() {
+        eprintln!("The file holds no record, so nothing was sent");
+        return Ok(());
     }
     let records = match <[_; 1]>::try_from(records) {
         Ok([record]) => return crate::submit::submit_with_progress(network, record).await,

@@ -70,9 +70,12 @@ struct Entry<A> {
 #[derive(Default)]
 pub struct Ledger {
     path: PathBuf,
+    first_time_ms: Option<u64>,
     certificates: BTreeMap<RelayId, RelayCertificate>,
     grant_times: BTreeMap<ChannelId, u64>,
     denial_times: BTreeMap<Subject, u64>,
+    /// The highest time of each subject's denials, lifted ones included.
+    denial_serials: BTreeMap<Subject, u64>,
 }
 
 impl Ledger {
@@ -87,10 +90,10 @@ impl Ledger {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(ledger),
             result => result.with_context(describe_failure)?,
         };
-        for (line, number) in BufReader::new(file).lines().zip(1..) {
+        for (line, number) in BufReader::new(file).split(b'\n').zip(1..) {
             let result = line
                 .map_err(Into::into)
-                .and_then(|line| ledger.apply_line(&line));
+                .and_then(|line| ledger.apply_line(&String::from_utf8_lossy(&line)));
             result.with_context(|| format!("{}, line {number}", describe_failure()))?;
         }
         Ok(ledger)
@@ -98,6 +101,11 @@ impl Ledger {
 
     pub fn path(&self) -> &Path {
         &self.path
+    }
+
+    /// Returns the time of the first entry.
+    pub fn first_time_ms(&self) -> Option<u64> {
+        self.first_time_ms
     }
 
     pub fn certificates(&self) -> &BTreeMap<RelayId, RelayCertificate> {
@@ -112,6 +120,12 @@ impl Ledger {
         &self.denial_times
     }
 
+    /// Returns a serial above that of each recorded denial of `subject`, even if the clock went back.
+    pub fn compute_denial_serial(&self, subject: Subject) -> u64 {
+        let serial = self.denial_serials.get(&subject);
+        get_unix_ms().max(serial.map_or(0, |serial| serial.saturating_add(1)))
+    }
+
     /// Returns whether any entry in force concerns `subject`.
     pub fn contains(&self, subject: Subject) -> bool {
         self.denial_times.contains_key(&subject)
@@ -121,16 +135,31 @@ impl Ledger {
             }
     }
 
-    /// Appends `actions` durably. They have already taken effect, so a failure is only a warning.
+    /// Appends `actions` durably. A failure must not prevent a denial, so it is only a warning.
     pub fn record_actions(&self, actions: impl IntoIterator<Item = Action>) {
-        if let Err(error) = self.append_entries(actions) {
+        self.record_actions_at(get_unix_ms(), actions);
+    }
+
+    /// Like [`Self::record_actions`], for records with the serial `time_ms`.
+    pub fn record_actions_at(&self, time_ms: u64, actions: impl IntoIterator<Item = Action>) {
+        if !self.path.exists() {
+            let path = self.path.display();
+            eprintln!(
+                "warning: starting the new ledger {path}; if this key has one elsewhere, pass --ledger FILE"
+            );
+        }
+        if let Err(error) = self.append_entries(time_ms, actions) {
             let path = self.path.display();
             eprintln!("warning: cannot write the ledger {path}: {error}; pass --ledger FILE");
         }
     }
 
-    fn append_entries(&self, actions: impl IntoIterator<Item = Action>) -> io::Result<()> {
-        let (version, time_ms, mut bytes) = (LEDGER_VERSION, get_unix_ms(), Vec::new());
+    pub fn append_entries(
+        &self,
+        time_ms: u64,
+        actions: impl IntoIterator<Item = Action>,
+    ) -> io::Result<()> {
+        let (version, mut bytes) = (LEDGER_VERSION, Vec::new());
         // Each entry starts its own line, so one that a crash cut short does not damage the next.
         for action in actions {
             bytes.push(b'\n');
@@ -151,7 +180,7 @@ impl Ledger {
     }
 
     fn apply_line(&mut self, line: &str) -> anyhow::Result<()> {
-        let line = line.trim_start_matches('\u{feff}');
+        let line = line.trim_start_matches('\u{feff}').trim_end_matches('\0');
         let Entry {
             version,
             time_ms,
@@ -164,7 +193,13 @@ impl Ledger {
             version == LEDGER_VERSION,
             "its version is {version} and this program reads version {LEDGER_VERSION}"
         );
-        match serde_json::from_value(action)? {
+        let action = serde_json::from_value(action)?;
+        self.first_time_ms.get_or_insert(time_ms);
+        if let Action::Deny(subject) | Action::UndoDenial(subject) = action {
+            let serial = self.denial_serials.entry(subject).or_default();
+            *serial = time_ms.max(*serial);
+        }
+        match action {
             Action::Certify(certificate) => {
                 drop(self.certificates.insert(certificate.relay, certificate))
             }
@@ -179,6 +214,18 @@ impl Ledger {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_tail_of_zeros_or_half_a_character_is_skipped() {
+        let path = tempfile::NamedTempFile::new().unwrap().into_temp_path();
+        let ledger = Ledger::open(&path).unwrap();
+        ledger.record_actions([Action::Deny(Subject::Relay(RelayId([1; 32])))]);
+        let bytes = std::fs::read(&path).unwrap();
+        for tail in [&b"\0\0\0"[..], b"\n{\"version\":\"\xc3"] {
+            std::fs::write(&path, [&bytes, tail].concat()).unwrap();
+            assert_eq!(Ledger::open(&path).unwrap().denial_times.len(), 1);
+        }
+    }
 
     #[test]
     fn write_cut_short_at_any_byte_loses_no_other_entry() {

@@ -6,6 +6,7 @@ mod issue;
 mod ledger;
 mod list;
 mod record_file;
+mod unlisted;
 
 use std::path::PathBuf;
 
@@ -15,8 +16,10 @@ use gust_net::files::{Overwrite, TomlFile, write_atomically};
 use gust_wire::{Admission, Contact, Network, PlayerAddress, Seed};
 
 use crate::authority::Authority;
-use crate::options::NetworkOption;
+use crate::options::{NetworkOption, get_unix_ms};
 use authority_options::{AUTHORITY_FILE_NAME, AuthorityOptions, derive_ledger_path};
+use ledger::Ledger;
+use unlisted::{UnlistedPolicy, import_unlisted};
 
 #[derive(Subcommand)]
 pub enum NetworkCommand {
@@ -67,14 +70,20 @@ pub struct InitArgs {
     /// Carry any channel without a grant. Anyone who can reach the relays can fill their disks
     #[arg(long)]
     open: bool,
-    /// Give the network in this file a new authority key, after a leak. Copies the ledger beside it
+    /// Give the network in this file a new authority key, after a leak
     #[arg(long, value_name = "FILE")]
     replace: Option<PathBuf>,
+    /// With --replace: the old key's ledger, which is copied [default: authority.ledger beside that file]
+    #[arg(long, env = "GUST_LEDGER", value_name = "FILE")]
+    ledger: Option<PathBuf>,
+    /// With --replace: what becomes of the records that the relays hold and the ledger lacks
+    #[arg(long, requires = "replace", value_name = "POLICY")]
+    unlisted: Option<UnlistedPolicy>,
 }
 
 pub async fn run_network_command(command: NetworkCommand) -> anyhow::Result<()> {
     match command {
-        NetworkCommand::Init(args) => create_network(args),
+        NetworkCommand::Init(args) => create_network(args).await,
         NetworkCommand::Certify(args) => certify::certify_relay(args),
         NetworkCommand::Grant(args) => issue::grant_channels(args).await,
         NetworkCommand::Deny(args) => issue::deny_subject(args).await,
@@ -93,7 +102,7 @@ pub async fn run_network_command(command: NetworkCommand) -> anyhow::Result<()> 
     }
 }
 
-fn create_network(args: InitArgs) -> anyhow::Result<()> {
+async fn create_network(args: InitArgs) -> anyhow::Result<()> {
     let key_path = args.directory.join(AUTHORITY_FILE_NAME);
     let (network_path, ledger_path) = (
         args.directory.join("network.toml"),
@@ -112,14 +121,16 @@ fn create_network(args: InitArgs) -> anyhow::Result<()> {
         Vec::new(),
     );
     network.id = Some(network.id());
+    let mut imported = Vec::new();
     if let Some(old_path) = &args.replace {
         let old = Network::read_file(old_path)?;
         network = Network {
             id: Some(old.id()),
             authorities: network.authorities,
-            ..old
+            ..old.clone()
         };
-        let old_ledger_path = derive_ledger_path(&old_path.with_file_name(AUTHORITY_FILE_NAME));
+        let old_ledger_path = (args.ledger)
+            .unwrap_or_else(|| derive_ledger_path(&old_path.with_file_name(AUTHORITY_FILE_NAME)));
         match std::fs::read(&old_ledger_path) {
             Ok(bytes) => ledger_bytes = bytes,
             Err(error) => eprintln!(
@@ -128,6 +139,7 @@ fn create_network(args: InitArgs) -> anyhow::Result<()> {
                 ledger_path.display()
             ),
         }
+        imported = import_unlisted(old, &Ledger::open(&old_ledger_path)?, args.unlisted).await?;
     }
     network.bootstrap.extend(args.bootstrap);
     network.seeds.extend(args.seed);
@@ -138,6 +150,8 @@ fn create_network(args: InitArgs) -> anyhow::Result<()> {
     authority.create_file(&key_path)?;
     write_atomically(&ledger_path, &ledger_bytes, 0o644, Overwrite::Refuse)
         .with_context(|| format!("cannot create {}", ledger_path.display()))?;
+    (Ledger::open(&ledger_path)?.append_entries(get_unix_ms(), imported))
+        .with_context(|| format!("cannot write {}", ledger_path.display()))?;
     network.create_file(&network_path)?;
     eprintln!(
         "Publish {}. Back up {} and {}, and keep the key off every relay.",

@@ -1,0 +1,104 @@
+//! Compares the ledger with the relays before a change of authority, which ends every record that the
+//! ledger lacks. Such a record may be the authority's own or a thief's, so the operator decides.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, ensure};
+use clap::ValueEnum;
+use gust_log::{ControlRecord, RecordKey, RecordKind};
+use gust_net::client::query_membership;
+use gust_wire::Network;
+
+use super::ledger::{Action, Ledger, Subject};
+use crate::options::{add_known_peers, get_unix_ms};
+
+/// What becomes of the denials, grants and certificates that the relays hold and the ledger lacks.
+#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
+pub enum UnlistedPolicy {
+    /// Add them to the new ledger
+    Keep,
+    /// Let them end with the old key, and contact no relay
+    Drop,
+}
+
+/// Returns the entries to add to the new ledger, and prints each.
+pub async fn import_unlisted(
+    network: Network,
+    ledger: &Ledger,
+    policy: Option<UnlistedPolicy>,
+) -> anyhow::Result<Vec<Action>> {
+    if policy == Some(UnlistedPolicy::Drop) {
+        return Ok(Vec::new());
+    }
+    let query = async { anyhow::Ok(query_membership(&add_known_peers(network).await?).await?) };
+    let records = query.await.context(
+        "cannot compare the ledger with the relays, which must be newer than 0.5.0; \
+         if the ledger is complete, pass --unlisted drop",
+    )?;
+    let (mut actions, mut undecided_count) = (Vec::new(), 0);
+    for record in records.values() {
+        if let Some((action, description)) = find_missing_action(record, &records, ledger) {
+            eprintln!("Not in the ledger: {description}");
+            // The ledger cannot list what precedes it. A backdated denial admits nobody.
+            let is_old_denial = matches!(action, Action::Deny(_))
+                && (ledger.first_time_ms()).is_some_and(|time_ms| record.version() < time_ms);
+            undecided_count += usize::from(policy.is_none() && !is_old_denial);
+            actions.push(action);
+        }
+    }
+    ensure!(
+        undecided_count == 0,
+        "the relays hold {} records that {} lacks. Pass --unlisted keep if they are yours, or --unlisted drop if \
+         a thief signed them. To keep only some, first repeat their commands with the old key",
+        actions.len(),
+        ledger.path().display()
+    );
+    if !actions.is_empty() {
+        eprintln!("Added these {} records to the new ledger", actions.len());
+    }
+    Ok(actions)
+}
+
+fn find_missing_action(
+    record: &ControlRecord,
+    records: &BTreeMap<RecordKey, ControlRecord>,
+    ledger: &Ledger,
+) -> Option<(Action, String)> {
+    match record {
+        ControlRecord::Denial(denial) if denial.is_denied => {
+            let key = RecordKey {
+                subject: denial.subject,
+                kind: RecordKind::Advertisement,
+            };
+            let subjects = [
+                Subject::Channel(key.subject.into()),
+                Subject::Relay(key.subject.into()),
+            ];
+            let subject =
+                subjects[usize::from(records.contains_key(&key) || ledger.contains(subjects[1]))];
+            (subjects.iter())
+                .all(|subject| !ledger.denial_times().contains_key(subject))
+                .then(|| (Action::Deny(subject), format!("the denial of {subject}")))
+        }
+        ControlRecord::Grant(grant) if !ledger.grant_times().contains_key(&grant.channel) => {
+            Some((
+                Action::Grant(grant.channel),
+                format!("the grant of {}", grant.channel),
+            ))
+        }
+        ControlRecord::Advertisement(relay)
+            if !ledger.contains(Subject::Relay(relay.id()))
+                && !relay.certificate.is_expired(get_unix_ms()) =>
+        {
+            Some((
+                Action::Certify(relay.certificate.content().clone()),
+                format!(
+                    "the certificate of {} in domain {:?}",
+                    relay.id(),
+                    relay.domain()
+                ),
+            ))
+        }
+        _ => None,
+    }
+}

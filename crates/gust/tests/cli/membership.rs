@@ -1,0 +1,147 @@
+//! Denials and revocations that must be in force when their command succeeds, and stay so.
+
+use std::fs;
+use std::process::Output;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use gust_net::files::TomlFile;
+use gust_wire::Network;
+use serde_json::Value;
+
+use crate::first_contact::serve_responses;
+use crate::harness::*;
+use crate::network::{list_ledger, reserve_port, run_line, start_relay};
+
+const AUTHORITY: &str = "--authority cluster-authority.key";
+const NETWORK: &str = "--network network.toml";
+
+fn run_command(cluster: &Cluster, line: &str) -> Output {
+    run_line(&cluster.path("."), line)
+}
+
+fn count_entries(cluster: &Cluster, authority: &str) -> [usize; 3] {
+    let listing = list_ledger(&cluster.path("."), authority);
+    ["relays", "grants", "denials"].map(|name| listing[name].as_array().unwrap().len())
+}
+
+#[test]
+fn a_denial_overrides_a_record_from_a_fast_clock_or_fails() {
+    let cluster = Cluster::start(3, 3);
+    let channel = &cluster.channel;
+    let entry = serde_json::json!({"version": 1, "time_ms": 1_u64 << 42, "action": {"deny": {"channel": channel}}});
+    fs::write(cluster.path("fast.ledger"), entry.to_string()).unwrap();
+    let deny = format!("network deny {channel} {AUTHORITY} {NETWORK}");
+    assert_success(run_command(&cluster, &format!("{deny} --output old.toml")));
+    assert_success(run_command(
+        &cluster,
+        &format!("{deny} --undo --ledger fast.ledger"),
+    ));
+    assert_failure(
+        run_command(&cluster, &format!("network submit old.toml {NETWORK}")),
+        1,
+        "has no effect",
+    );
+    assert_success(run_command(&cluster, &deny));
+    assert_failure(
+        run_command(&cluster, &format!("status {channel} {NETWORK}")),
+        1,
+        "do not admit",
+    );
+}
+
+#[test]
+fn an_unconfirmed_denial_is_in_the_ledger() {
+    let cluster = Cluster::start(2, 2);
+    let deny = format!("network deny {} {AUTHORITY} {NETWORK}", cluster.channel);
+    assert_failure(run_command(&cluster, &deny), 1, "failure domains");
+    assert_eq!(count_entries(&cluster, AUTHORITY)[2], 1);
+}
+
+#[test]
+fn a_change_of_authority_drops_no_record_that_the_ledger_lacks_unless_told_to() {
+    let cluster = Cluster::start(3, 3);
+    let run = |line: String| assert_success(run_command(&cluster, &line));
+    let unrecorded = format!("{AUTHORITY} {NETWORK} --ledger lost.ledger");
+    run(format!("network deny {} {unrecorded}", cluster.channel));
+    for RelayEntry { id, domain, .. } in &cluster.relays {
+        run(format!(
+            "network certify {id} {AUTHORITY} --domain {domain} --output {id}.toml"
+        ));
+    }
+    let replace =
+        "network init --replace network.toml --ledger cluster-authority.ledger --directory";
+    run(format!("{replace} first"));
+    assert_eq!(
+        count_entries(&cluster, "--authority first/authority.key"),
+        [3, 0, 1]
+    );
+
+    // These fill several pages.
+    let keys = (0..300).map(|index| gust_log::fixtures::derive_key("channel", index).public_key());
+    let channels: Vec<_> = keys
+        .map(|key| gust_log::ChannelId::from(key).to_string())
+        .collect();
+    run(format!("network grant {} {unrecorded}", channels.join(" ")));
+    run(format!("network deny {} {unrecorded}", channels[0]));
+    assert_failure(
+        run_command(&cluster, &format!("{replace} keep")),
+        1,
+        "302 records",
+    );
+    for (policy, expected) in [("keep", [3, 300, 2]), ("drop", [3, 0, 0])] {
+        run(format!("{replace} {policy} --unlisted {policy}"));
+        assert_eq!(
+            count_entries(&cluster, &format!("--authority {policy}/authority.key")),
+            expected
+        );
+    }
+}
+
+#[test]
+fn a_revocation_covers_a_fast_clock_and_a_later_key_from_another_machine_works() {
+    let cluster = Cluster::start(3, 3);
+    let unix_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    assert_success(cluster.run(REVOKE));
+    let status = run_command(
+        &cluster,
+        &format!("status {} {NETWORK} --json", cluster.channel),
+    );
+    let status: Value = serde_json::from_str(&assert_success(status)).unwrap();
+    assert!(status["revocation_floor"].as_u64() > Some(unix_ms + 59_000));
+    fs::remove_dir_all(cluster.path("state")).unwrap();
+    assert_success(run_command(
+        &cluster,
+        &format!("key delegate --identity identity.key {NETWORK} --output new.key"),
+    ));
+    assert_success(run_command(
+        &cluster,
+        &format!("publish --session-key new.key {NETWORK} --synthetic --duration 1s"),
+    ));
+}
+
+#[test]
+fn a_relay_joins_when_its_seed_returns() {
+    let cluster = Cluster::start(3, 3);
+    let (is_available, address) = (
+        Arc::new(AtomicBool::new(false)),
+        cluster.relays[0].address.clone(),
+    );
+    let flag = Arc::clone(&is_available);
+    let seed = serve_responses(move || address.repeat(flag.load(Ordering::Relaxed).into()));
+    let (directory, port) = (cluster.path("newcomer"), reserve_port());
+    let mut network = Network::read_file(&cluster.path("network.toml")).unwrap();
+    (network.bootstrap, network.seeds) = (Vec::new(), vec![seed.parse().unwrap()]);
+    network.write_file(&directory.join("network.toml")).unwrap();
+    fs::copy(
+        cluster.path("cluster-authority.key"),
+        directory.join("authority.key"),
+    )
+    .unwrap();
+    let _relay = start_relay(&directory, "relay", &port);
+    is_available.store(true, Ordering::Relaxed);
+    wait_until("a roster of four", TIMEOUT, || {
+        (cluster.request_admin(0, "/metrics"))
+            .is_ok_and(|text| text.contains("\ngust_roster_relays 4\n"))
+    });
+}
