@@ -204,7 +204,10 @@ impl ViewingClient {
     fn remove_link(&mut self, time: Time, connection: ConnectionId) {
         if let Some(index) = self.links.iter().position(|link| link.0 == connection) {
             let (_, relay) = self.links.swap_remove(index);
-            self.record_link(time, relay, false);
+            // A rewind has a second connection to some relays, and the checker takes a closure for the last.
+            if self.links.iter().all(|link| link.1 != relay) {
+                self.record_link(time, relay, false);
+            }
         }
     }
 
