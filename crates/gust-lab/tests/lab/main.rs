@@ -2,6 +2,7 @@
 
 mod compare;
 mod explore;
+mod known_issues;
 mod lossless_recovery;
 mod renditions;
 mod scenario_file;

@@ -1,0 +1,140 @@
+//! Expected failures: the timing promises that are known to be broken. Each test passes only if its
+//! final assertion fails. Where a fault shows on some seeds only, the first such seed ends the test.
+
+use gust_check::{Property, Report};
+use gust_lab::explore::{generate_scenario, simulate_scenario};
+use gust_lab::simulator::SimulatorOptions;
+
+/// Simulates `text`, whose run must keep every safety property.
+fn simulate_text(text: &str) -> Report {
+    let report = simulate_scenario(text, &SimulatorOptions::default()).unwrap();
+    let is_unsafe = [Property::P1, Property::P2, Property::P5a]
+        .into_iter()
+        .any(|property| is_violated(&report, property));
+    assert!(!is_unsafe && report.figures.played_bytes > 0, "{report}");
+    report
+}
+
+fn simulate_seeds(name: &str, seed_count: u32) -> impl Iterator<Item = Report> {
+    let path = format!("{}/../../scenarios/{name}.toml", env!("CARGO_MANIFEST_DIR"));
+    let text = std::fs::read_to_string(path).unwrap();
+    (1..=seed_count).map(move |seed| {
+        simulate_text(&text.replace("\nseed = 1\n", &format!("\nseed = {seed}\n")))
+    })
+}
+
+fn is_violated(report: &Report, property: Property) -> bool {
+    report
+        .violations
+        .iter()
+        .any(|violation| violation.property == property)
+}
+
+fn assert_promise(reports: impl Iterator<Item = Report>, is_kept: impl Fn(&Report) -> bool) {
+    reports.for_each(|report| assert!(is_kept(&report), "known issue: {report}"));
+}
+
+fn simulate_random_faults() -> impl Iterator<Item = Report> {
+    (70_000..70_200).map(|seed| simulate_text(&generate_scenario(seed, true)))
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_cpu_overload_delays_a_revocation() {
+    assert_promise(simulate_seeds("resilience/viewers-over-cpu", 8), |report| {
+        report.figures.revocation_max_ms.unwrap() <= 10_000.0
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_cold_start_overloads_the_seeds() {
+    assert_promise(simulate_seeds("known-issues/cold-start", 2), |report| {
+        !is_violated(report, Property::P8)
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_small_relays_stall_established_viewers() {
+    assert_promise(simulate_seeds("known-issues/small-relays", 2), |report| {
+        report.figures.established_live_share.unwrap() >= 0.999
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_reduced_bandwidth_delays_saves() {
+    assert_promise(
+        simulate_seeds("known-issues/reduced-bandwidth", 2),
+        |report| !is_violated(report, Property::P4),
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_recovery_near_cpu_saturation_is_slow() {
+    assert_promise(
+        simulate_seeds("known-issues/pause-saturated", 4),
+        |report| report.figures.recovery_s.unwrap() <= 5.0,
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_one_way_partition_stalls_viewers() {
+    assert_promise(
+        simulate_seeds("known-issues/one-way-partition", 4),
+        |report| !is_violated(report, Property::P5b),
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_long_round_trips_stall_viewers() {
+    assert_promise(
+        simulate_seeds("known-issues/long-round-trips", 2),
+        |report| !is_violated(report, Property::P5b),
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_step_down_in_quality_skips_media() {
+    assert_promise(simulate_seeds("renditions", 2), |report| {
+        report.figures.live_share.unwrap() >= 0.9999
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_random_faults_stall_viewers() {
+    assert_promise(simulate_random_faults(), |report| {
+        report.figures.live_share.is_none_or(|share| share >= 0.999)
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_faults_multiply_the_streamers_traffic() {
+    assert_promise(simulate_random_faults(), |report| {
+        !is_violated(report, Property::P7)
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_overload_exceeds_the_bound_on_work() {
+    assert_promise(
+        simulate_seeds("resilience/viewers-over-bandwidth", 8),
+        |report| report.figures.work_ratio.unwrap() <= 1.0,
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_colluders_delay_the_start_of_a_rewind() {
+    assert_promise(simulate_seeds("wide-storage", 3), |report| {
+        report.figures.rewind_start_p99_ms.unwrap() <= 2000.0
+    });
+}
