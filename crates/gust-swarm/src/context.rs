@@ -138,6 +138,21 @@ impl Context {
             .cloned()
     }
 
+    /// Returns the same for a viewer, or else the newest stored header if an unrevoked key vouches for it.
+    pub fn get_playable_head(&self, channel: ChannelId) -> Option<SignedHeader> {
+        self.get_stored_head(channel).or_else(|| {
+            let (head, floor) = (
+                self.archive.head(channel, 0)?,
+                self.control.records().floor(channel),
+            );
+            let vouch = self
+                .archive
+                .statements(channel)?
+                .find_vouch(head.link(), floor);
+            vouch.map(|_| head.clone())
+        })
+    }
+
     /// Returns whether both the network and the operator admit `channel`.
     pub fn is_carriable(&self, channel: ChannelId) -> bool {
         self.control.is_admitted(channel) && self.channel_policy.is_allowed(channel)

@@ -27,7 +27,7 @@ pub enum ViewerEvent {
     Profile(ChannelProfile),
     /// A message was rejected.
     Rejected {
-        /// The sender, if it has identified itself.
+        /// The sender, if it has identified itself. A revoked or expired key or a broken link names none.
         relay: Option<RelayId>,
         /// Why.
         reason: Rejection,
@@ -64,6 +64,14 @@ pub struct Play {
 }
 
 impl Play {
+    /// Returns whether the played rendition has bytes here. An empty part shows only that the publisher runs.
+    pub fn has_media(&self) -> bool {
+        let index = self.rendition.as_ref().map_or(0, |played| played.index);
+        self.part
+            .get_media(index)
+            .is_some_and(|media| !media.is_empty())
+    }
+
     /// Returns the serial of the newest key that signed or vouches for the part. A higher revocation floor
     /// withdraws the part.
     pub fn get_trusted_serial(&self) -> u64 {

@@ -27,6 +27,7 @@ const FIRST_SEGMENT_TIMEOUT: Duration = Duration::from_secs(15);
 pub struct HlsGateway {
     /// The first keyframe decides them, since players read a master playlist only once.
     variants: watch::Sender<Vec<Variant>>,
+    is_rewind: bool,
 }
 
 #[derive(Debug, Default)]
@@ -41,6 +42,26 @@ struct Variant {
 type Variants = watch::Receiver<Vec<Variant>>;
 
 impl HlsGateway {
+    /// Creates a gateway whose players start at the first segment. Add no parts while it [`Self::is_full`].
+    pub fn for_rewind() -> Self {
+        Self {
+            is_rewind: true,
+            ..Self::default()
+        }
+    }
+
+    /// Returns whether a rewind must wait for its players to request more segments.
+    pub fn is_full(&self) -> bool {
+        let variants = self.variants.borrow();
+        let mut playable = variants
+            .iter()
+            .filter(|variant| variant.playlist.is_playable())
+            .peekable();
+        self.is_rewind
+            && playable.peek().is_some()
+            && playable.all(|variant| variant.playlist.is_full())
+    }
+
     /// Returns the HTTP routes of the playlist and its segments.
     pub fn build_router(&self) -> axum::Router {
         axum::Router::new()
@@ -135,6 +156,7 @@ impl HlsGateway {
                 variants.extend((0..renditions.len().max(1)).map(create_variant));
             }
             for (index, variant) in variants.iter_mut().enumerate() {
+                variant.playlist.is_rewind = self.is_rewind;
                 match variant.assembler.push_part(select_part(index, variant)) {
                     Ok(fragments) => (fragments.into_iter())
                         .filter_map(|fragment| variant.adapter.adapt_fragment(fragment))

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::fmt;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -35,6 +36,10 @@ pub(super) struct Playlist {
     first_listed_number: u64,
     mime_type: String,
     is_ended: bool,
+    /// The number after the highest segment that a player has requested.
+    next_requested_number: AtomicU64,
+    /// Players start at the oldest listed segment instead of near the newest.
+    pub is_rewind: bool,
 }
 
 #[derive(Debug, Default, Clone)]
@@ -125,7 +130,19 @@ impl Playlist {
             .segments
             .iter()
             .find(|(info, _)| info.number == number)?;
+        self.next_requested_number
+            .fetch_max(number + 1, Ordering::Relaxed);
         Some(data.clone())
+    }
+
+    /// Returns whether more media could remove a segment that no player has reached from the playlist.
+    pub fn is_full(&self) -> bool {
+        let next_number = self.next_requested_number.load(Ordering::Relaxed);
+        let unrequested = self
+            .list_segments()
+            .filter(|info| info.number >= next_number);
+        // The end of the stream can close two segments at once.
+        unrequested.count() + 2 >= MIN_LISTED_COUNT
     }
 
     pub fn get_init(&self, number: u64) -> Option<Bytes> {
@@ -196,7 +213,11 @@ impl fmt::Display for Playlist {
             "#EXT-X-DISCONTINUITY-SEQUENCE:{}",
             first.discontinuity_number
         )?;
-        if let Some(entry) = self.find_entry_segment().filter(|_| !self.is_ended) {
+        let entry = match self.is_rewind {
+            true => self.list_segments().find(|info| info.starts_with_keyframe),
+            false => self.find_entry_segment(),
+        };
+        if let Some(entry) = entry.filter(|_| !self.is_ended) {
             // Without this tag a player may start between keyframes, where nothing decodes.
             let earlier = self
                 .list_segments()

@@ -7,7 +7,10 @@ use tokio::net::{TcpListener, TcpStream};
 use crate::support::*;
 
 async fn start_gateway() -> (HlsGateway, SocketAddr) {
-    let gateway = HlsGateway::default();
+    serve_gateway(HlsGateway::default()).await
+}
+
+async fn serve_gateway(gateway: HlsGateway) -> (HlsGateway, SocketAddr) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
     tokio::spawn(axum::serve(listener, gateway.build_router()).into_future());
@@ -165,4 +168,22 @@ async fn a_revocation_withdraws_only_the_segments_of_its_keys() {
     assert!(fetch_response(address, "/4.m4s").await.contains("200 OK"));
     let playlist = fetch_response(address, PLAYLIST_PATH).await;
     assert!(playlist.contains("MEDIA-SEQUENCE:4\n"), "{playlist}");
+}
+
+#[tokio::test]
+async fn a_rewind_waits_for_its_player() {
+    let (mut gateway, address) = serve_gateway(HlsGateway::for_rewind()).await;
+    let parts = split_into_parts(&transmux_tags(read_tags(&encode_clip("-t 30"))));
+    for part in parts {
+        if !gateway.is_full() {
+            gateway.push_part(part).unwrap();
+        }
+    }
+    let playlist = fetch_response(address, PLAYLIST_PATH).await;
+    assert!(
+        playlist.contains("MEDIA-SEQUENCE:0\n") && playlist.contains("TIME-OFFSET=0."),
+        "{playlist}"
+    );
+    fetch_response(address, "/0.m4s").await;
+    assert!(!gateway.is_full());
 }

@@ -1,6 +1,10 @@
 //! Watches a channel, or queries its state.
 
+use std::future::poll_fn;
 use std::io;
+use std::pin::pin;
+use std::task::Poll;
+use std::time::Duration;
 
 use gust_log::{ChannelId, ConflictProof, ControlRecord, Manifest, RecordKind};
 use gust_viewer::{
@@ -12,6 +16,9 @@ use gust_wire::Network;
 use super::{DeliveryError, PeerCache, query_records};
 use crate::random::{generate_seed, generate_short_seed};
 use crate::{ConnectionFailure, Driver, DriverOptions};
+
+/// Queued events are returned for at most this long before the connections are read again.
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Watches one channel at a time, and yields its verified parts in order.
 ///
@@ -40,6 +47,7 @@ use crate::{ConnectionFailure, Driver, DriverOptions};
 pub struct Watcher {
     driver: Driver<Viewer>,
     peer_cache: Option<PeerCache>,
+    polled_at: gust_wire::Instant,
 }
 
 /// Why [`query_status`] has no result.
@@ -66,6 +74,7 @@ impl Watcher {
     pub fn with_options(config: ViewerConfig, options: DriverOptions) -> io::Result<Self> {
         let driver = Driver::new(Viewer::new(config, generate_seed()?), options);
         Ok(Self {
+            polled_at: driver.now().instant,
             driver,
             peer_cache: None,
         })
@@ -84,6 +93,13 @@ impl Watcher {
 
     /// Performs I/O until there is an event. Cancel-safe.
     pub async fn next_event(&mut self) -> ViewerEvent {
+        // A revocation may have arrived while the application consumed the previous part.
+        if self.driver.now().instant - self.polled_at >= MAX_POLL_INTERVAL {
+            // The runtime updates the readiness of sockets only while no task runs.
+            tokio::task::yield_now().await;
+            poll_fn(|context| Poll::Ready(pin!(self.driver.step()).poll(context).is_ready())).await;
+            self.polled_at = self.driver.now().instant;
+        }
         loop {
             if let Some(cache) = &self.peer_cache
                 && let Some(sample) = self.driver.node_mut().take_peer_sample()
@@ -94,6 +110,7 @@ impl Watcher {
                 return event;
             }
             self.driver.step().await;
+            self.polled_at = self.driver.now().instant;
         }
     }
 

@@ -329,7 +329,7 @@ impl Channel {
         let head = latest.map(|latest| latest.to_signed()).or_else(|| {
             scope
                 .context
-                .get_stored_head(channel)
+                .get_playable_head(channel)
                 .filter(|_| subscriber.role == Role::Viewer)
         });
         let offered = feed.and_then(Feed::get_offered_head).filter(|offered| {

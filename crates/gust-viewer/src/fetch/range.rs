@@ -51,6 +51,7 @@ pub struct RangeFetcher {
     /// Until then, the relays are polled for a segment that is absent or partial.
     upload_deadline: Instant,
     next_tick_at: Option<Instant>,
+    received_at: Option<Instant>,
 }
 
 impl RangeFetcher {
@@ -76,6 +77,7 @@ impl RangeFetcher {
             is_retrying: false,
             upload_deadline: now.instant,
             next_tick_at: None,
+            received_at: None,
         };
         fetcher.update_requests(now.instant, outbox);
         fetcher
@@ -260,6 +262,11 @@ impl RangeFetcher {
         self.update_requests(now, outbox);
     }
 
+    /// Returns when a requested part last arrived.
+    pub(crate) fn received_at(&self) -> Option<Instant> {
+        self.received_at
+    }
+
     /// Returns when [`Self::handle_timeout`] is next due.
     pub fn poll_timeout(&self) -> Option<Instant> {
         self.next_tick_at
@@ -338,6 +345,7 @@ impl RangeFetcher {
         else {
             return Ok(false);
         };
+        self.received_at = Some(now);
         let is_complete = part.parts.is_some();
         self.search.record_part(now, index, is_complete);
         self.search.add_record(

@@ -3,13 +3,13 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use gust_log::{ChannelControl, ControlRecord, Position, RelayId, VerifiedPart};
+use gust_log::{ChannelControl, ControlRecord, Position, RelayId, VerifiedHeader, VerifiedPart};
 use gust_wire::schedule::Want;
 use gust_wire::{Contact, Input, Instant, Now};
 
 use super::events::EventQueue;
 use super::hole_timer::{HoleTimer, MAX_OUTAGE_DURATION, UPLOAD_TIMEOUT};
-use super::link::Link;
+use super::link::{Link, REPLY_TIMEOUT};
 use super::pool::Pool;
 use super::revoked_range::RevokedRange;
 use super::timeline::{HOLE_TIMEOUT, Timeline};
@@ -22,6 +22,8 @@ use crate::{GapReason, StallReason, StartAt};
 const SAVED_SEQUENCES: u64 = 2;
 /// Time for a vouch to follow the revocation that makes it necessary.
 const VOUCH_TIMEOUT: Duration = Duration::from_secs(2);
+/// Time for relays that store an earlier broadcast to show the head of a running one.
+const HEAD_TIMEOUT: Duration = Duration::from_secs(1);
 /// Segments fetched ahead of a player, and of a file or pipe.
 const PLAYER_WINDOW_SEGMENTS: usize = 3;
 const LOSSLESS_WINDOW_SEGMENTS: usize = 48;
@@ -36,8 +38,8 @@ pub(super) struct SavedPart {
 
 #[derive(Debug)]
 pub(super) struct Backfill {
-    /// How far before the edge the session starts, until the edge is known.
-    offset: Option<Duration>,
+    /// How far before the edge the session starts, and when the relays first answered, until the edge is known.
+    offset: Option<(Duration, Option<Instant>)>,
     fetch: Option<Box<Fetch>>,
     /// When the end of a silent broadcast is next searched for.
     next_search_at: Instant,
@@ -67,7 +69,7 @@ impl Backfill {
     pub fn new(start: StartAt) -> Self {
         Self {
             offset: match start {
-                StartAt::Behind(offset) => Some(offset),
+                StartAt::Behind(offset) => Some((offset, None)),
                 _ => None,
             },
             fetch: None,
@@ -103,14 +105,42 @@ impl Backfill {
         }
     }
 
-    /// Returns why the archive neither supplies nor denies the next segment.
+    /// Returns why the archive does not supply the next segment in time.
     pub fn find_stall_reason(&self, now: Instant) -> Option<StallReason> {
         let fetch = self.fetch.as_ref()?;
-        match fetch.fetcher.is_busy(now) {
-            true => Some(StallReason::RelaysBusy),
-            false => fetch
+        // A relay also says that it is busy while its parts queue on the viewer's own link.
+        let is_receiving =
+            (fetch.fetcher.received_at()).is_some_and(|time| now - time < REPLY_TIMEOUT);
+        if is_receiving && !fetch.needs_retry {
+            Some(StallReason::SlowConnection)
+        } else if fetch.fetcher.is_busy(now) {
+            Some(StallReason::RelaysBusy)
+        } else {
+            fetch
                 .is_inconclusive
-                .then_some(StallReason::HoldersUnreachable),
+                .then_some(StallReason::HoldersUnreachable)
+        }
+    }
+
+    /// Sets the start of a rewind by a duration, once `newest` is fresh or the relays have had time to show a
+    /// later header. Call it only after the control links have answered.
+    pub fn resolve_offset(
+        &mut self,
+        now: Now,
+        timeline: &mut Timeline,
+        newest: Option<&VerifiedHeader>,
+    ) {
+        let Some((offset, answered_at)) = &mut self.offset else {
+            return;
+        };
+        let is_overdue = now.instant - *answered_at.get_or_insert(now.instant) >= HEAD_TIMEOUT;
+        if is_overdue || newest.is_some_and(|head| timeline.is_fresh(now, head)) {
+            let time_ms = newest.map_or(now.unix_ms, |head| timeline.estimate_time_ms(now, head));
+            let sequence = (timeline.get_session_start(now, time_ms).sequence)
+                .min(newest.map_or(u64::MAX, |head| head.position.sequence));
+            let start = Position::new(sequence.saturating_sub(offset.as_secs()), 0);
+            timeline.skip_to(start, GapReason::Unavailable);
+            self.offset = None;
         }
     }
 
@@ -120,19 +150,10 @@ impl Backfill {
         now: Now,
         timeline: &mut Timeline,
         control: &ChannelControl,
-        has_records: bool,
         pool: &mut Pool,
     ) {
         let has_resumed =
             (self.timer).detect_outage(now.instant, timeline, pool.is_isolated(now.instant));
-        let is_edge_known = timeline.window.has_slots() && has_records
-            || now.instant - timeline.started_at() >= HOLE_TIMEOUT;
-        if let Some(offset) = self.offset.take_if(|_| is_edge_known) {
-            let sequence = timeline
-                .get_edge_sequence(now)
-                .saturating_sub(offset.as_secs());
-            timeline.skip_to(Position::new(sequence, 0), GapReason::Unavailable);
-        }
         let Some(missing) = timeline
             .get_first_missing()
             .filter(|_| timeline.is_lossless())
@@ -164,6 +185,7 @@ impl Backfill {
                 LOSSLESS_WINDOW_SEGMENTS
             };
             let mut fetcher = RangeFetcher::new(now, config, pool.rng.u64(..), &mut pool.outbox);
+            fetcher.set_renditions(timeline.renditions.get_saved_selection());
             fetcher.add_records(&mut pool.outbox, control);
             self.fetch = Some(Box::new(Fetch {
                 fetcher,
@@ -325,15 +347,18 @@ impl Backfill {
         let saved = fetch
             .parts
             .pop_front_if(|saved| timeline.is_due(now.instant, &saved.part.header))?;
-        let renditions = timeline.renditions.get_saved_selection(&saved.part);
-        // The choice or the manifest has changed. The next fetch starts with every rendition.
-        if !saved.part.renditions().is_superset(renditions) {
+        let is_next = Some(saved.part.header.position) >= timeline.next_position();
+        timeline.renditions.observe_part(&saved.part, is_next);
+        let renditions = timeline.renditions.get_saved_selection();
+        // The choice or the manifest has changed, so the segments that were read ahead are of no use.
+        if is_next
+            && timeline.renditions.has_init(&saved.part)
+            && !saved.part.renditions().is_superset(renditions)
+        {
             self.stop_fetch(pool);
             return None;
         }
-        if timeline.is_rewinding() && saved.part.header.rendition_count() > 0 {
-            fetch.fetcher.set_renditions(renditions);
-        }
+        fetch.fetcher.set_renditions(renditions);
         Some(saved)
     }
 }

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use gust_log::ChannelId;
 use gust_wire::{Backoff, ConnectionId, Instant, LiveMessage, Now};
 
 use super::delivery::Delivery;
@@ -51,7 +52,11 @@ impl Challenger {
         pool: &mut Pool,
     ) {
         let edge = timeline.find_edge(now.instant);
-        let edge = edge.filter(|edge| !edge.header.flags.is_end && !timeline.is_far_behind(now));
+        // A session that is far behind needs a proof only if a wrong wall clock may be why it seems so.
+        let edge = edge.filter(|edge| {
+            !(edge.header.flags.is_end
+                || timeline.is_far_behind(now) && timeline.is_fresh(now, &edge.header))
+        });
         let now = now.instant;
         let clock = &timeline.clock;
         let is_tight = edge.is_none_or(|edge| has_tight_proof(edge, timeline));
@@ -101,6 +106,22 @@ impl Challenger {
             self.backoff.reset();
         }
         self.backoff.draw_delay(&mut pool.rng)
+    }
+}
+
+/// Challenges the link at `index`, which sent a header beyond the proven clock, at most once in `REPLY_TIMEOUT`.
+pub(super) fn recheck_clock(
+    now: Instant,
+    channel: ChannelId,
+    index: usize,
+    timeline: &Timeline,
+    pool: &mut Pool,
+) {
+    if now >= pool.links[index].next_clock_check_at && pool.try_retry(now) {
+        let (link, nonce) = (&mut pool.links[index], timeline.clock.create_nonce(now));
+        link.next_clock_check_at = now + REPLY_TIMEOUT;
+        pool.outbox
+            .send_control(link.connection, LiveMessage::Challenge { channel, nonce });
     }
 }
 

@@ -111,6 +111,7 @@ impl PublisherClock {
         }
         let gain_ms = current.get_upper_bound_ms(now) - offered.get_upper_bound_ms(now);
         gain_ms >= MIN_IMPROVEMENT_MS
+            || offered.publisher_time_ms > current.get_upper_bound_ms(now) + MIN_IMPROVEMENT_MS
             || offered.challenged_at - current.challenged_at >= RENEWAL_INTERVAL
     }
 
@@ -152,6 +153,13 @@ impl PublisherClock {
                 })
                 .is_some()
         })
+    }
+
+    /// Returns whether `header` was captured after the proven bound. Either a thief postdated it, or both of
+    /// the viewer's clocks stopped, as in a paused virtual machine. Only a new proof tells which.
+    pub fn exceeds_bound(&self, now: Instant, header: &PartHeader) -> bool {
+        self.get_upper_bound_ms(now, header.broadcast)
+            .is_some_and(|bound_ms| header.capture_time_ms as i64 > bound_ms + MIN_IMPROVEMENT_MS)
     }
 
     /// Forgets the proofs of revoked keys: a thief can sign any time.

@@ -14,6 +14,8 @@ use crate::{AvailableRange, StallReason, ViewerEvent, ViewerState, ViewerWarning
 /// A channel without a new header for this long is not being broadcast. It leaves time for a relay to
 /// fetch the channel.
 const OFFLINE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Time for a stream that resumes to deliver its backlog and a proof. Until then no link or relay is blamed.
+const RESUMPTION_TIMEOUT: Duration = Duration::from_secs(4);
 /// The relays' default retention, assumed unless one reports its oldest segment.
 const DEFAULT_RETENTION_SEQUENCES: u64 = 7200;
 /// Relays' reports of their oldest segment that are kept. The median counts.
@@ -25,6 +27,10 @@ pub(super) struct Diagnosis {
     /// The highest header of an unrevoked key, however old.
     newest: Option<VerifiedHeader>,
     newest_at: Instant,
+    /// The highest header of a revoked key that a relay gave as its stored head, as it does for vouched video.
+    revoked_head: Option<VerifiedHeader>,
+    /// When the stream, its media or every relay was last absent.
+    interrupted_at: Option<Instant>,
     /// Headers that have risen above `newest`. Relays' stored heads account for the first few.
     rise_count: u8,
     /// When a part last arrived, with its sequence.
@@ -55,6 +61,23 @@ pub(super) struct Evidence<'a> {
 }
 
 impl Diagnosis {
+    /// Takes over what the `previous` session of the same channel learned about the stored range. A relay
+    /// that already carries the channel may not repeat it.
+    pub fn inherit_range(&mut self, previous: &Self) {
+        self.oldest_sequences.clone_from(&previous.oldest_sequences);
+    }
+
+    pub fn record_revoked_head(&mut self, head: VerifiedHeader) {
+        if (self.revoked_head.as_ref()).is_none_or(|known| known.position < head.position) {
+            self.revoked_head = Some(head);
+        }
+    }
+
+    /// Returns the header at which the video that a rewind can play ends.
+    pub fn find_stored_head(&self) -> Option<&VerifiedHeader> {
+        self.newest.as_ref().or(self.revoked_head.as_ref())
+    }
+
     pub fn reason(&self) -> Option<StallReason> {
         self.reason
     }
@@ -88,8 +111,14 @@ impl Diagnosis {
         self.oldest_sequences.push(sequence);
     }
 
-    pub fn remove_revoked(&mut self, floor: u64) {
-        self.newest.take_if(|newest| newest.serial() < floor);
+    pub fn remove_revoked(&mut self, now: Instant, floor: u64) {
+        if self
+            .newest
+            .take_if(|newest| newest.serial() < floor)
+            .is_some()
+        {
+            self.interrupted_at = Some(now);
+        }
     }
 
     /// Returns whether a header with a payload has arrived within `duration`.
@@ -105,7 +134,7 @@ impl Diagnosis {
     }
 
     pub fn get_available_range(&self) -> Option<AvailableRange> {
-        let newest = self.newest.as_ref()?;
+        let newest = self.find_stored_head()?;
         let last_sequence = newest.position.sequence;
         let mut reports = self.oldest_sequences.clone();
         reports.sort_unstable();
@@ -133,7 +162,27 @@ impl Diagnosis {
             .iter()
             .any(|link| link.is_carrying() && link.is_responsive(now.instant));
         self.carried_since = is_carried.then(|| self.carried_since.unwrap_or(now.instant));
-        let reason = self.find_reason(now, evidence, events.is_paused);
+        let is_resuming =
+            (self.interrupted_at).is_some_and(|time| now.instant - time < RESUMPTION_TIMEOUT);
+        let reason =
+            match self.find_reason(now, evidence, events.is_paused) {
+                reason @ Some(
+                    StallReason::NotLiveYet
+                    | StallReason::Ended
+                    | StallReason::StreamerOffline
+                    | StallReason::EncoderStopped
+                    | StallReason::Revoked
+                    | StallReason::Unreachable
+                    | StallReason::Compromised,
+                ) => {
+                    self.interrupted_at = Some(now.instant);
+                    reason
+                }
+                Some(
+                    StallReason::SlowConnection | StallReason::Delayed | StallReason::RelaysBusy,
+                ) if is_resuming && !evidence.is_query && !self.has_busy_relay(now.instant) => None,
+                reason => reason,
+            };
         let previous = std::mem::replace(&mut self.reason, reason);
         let Some(reason) = reason.filter(|_| reason != previous) else {
             return;
@@ -183,6 +232,8 @@ impl Diagnosis {
                     StallReason::RelaysBusy
                 } else if state == ViewerState::Starting {
                     return None;
+                } else if evidence.archive_reason == Some(StallReason::SlowConnection) {
+                    StallReason::SlowConnection
                 } else {
                     StallReason::Unreachable
                 }
@@ -214,7 +265,10 @@ impl Diagnosis {
         let is_awaiting = timeline.find_awaited(now).is_some();
         if self.is_receiving_backlog(now.instant) {
             StallReason::SlowConnection
-        } else if !self.has_recent_media(now.instant, OFFLINE_TIMEOUT) {
+        } else if !self.has_recent_media(now.instant, OFFLINE_TIMEOUT)
+            || timeline.released_at() - timeline.media_released_at() >= OFFLINE_TIMEOUT
+                && now.instant - timeline.released_at() < OFFLINE_TIMEOUT
+        {
             StallReason::EncoderStopped
         } else if is_query {
             StallReason::Delayed

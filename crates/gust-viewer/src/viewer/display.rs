@@ -47,11 +47,8 @@ impl Display {
         }
     }
 
-    /// Records the release of a part whose `header` first arrived at `seen_at`.
+    /// Records the release of a part with media, whose `header` first arrived at `seen_at`.
     pub fn handle_release(&mut self, now: Instant, header: &PartHeader, seen_at: Instant) {
-        if is_placeholder(header) {
-            return;
-        }
         let capture_ms = header.capture_time_ms as i64;
         let queueing_ms = self.get_queueing_ms(now, header);
         self.arrivals.push_part(Arrival {
@@ -125,9 +122,4 @@ impl Display {
         };
         Some(displayed_ms.min(released_ms))
     }
-}
-
-/// Returns whether `header` is an empty part, which shows only that the publisher runs.
-pub(super) fn is_placeholder(header: &PartHeader) -> bool {
-    header.length == 0
 }

@@ -5,7 +5,6 @@ use std::collections::VecDeque;
 use gust_log::{ControlRecord, Rejection, RelayId, VerifiedHeader};
 use gust_wire::Instant;
 
-use super::display::is_placeholder;
 use crate::{Gap, GapReason, Play, ViewerEvent, ViewerState};
 
 /// Capacity kept after a burst. Steady playback queues one event at a time.
@@ -28,7 +27,13 @@ impl EventQueue {
         self.events.push_back((self.now, event));
     }
 
+    /// Reports a rejection. It names `relay` unless an honest one forwards such messages too.
     pub fn push_rejection(&mut self, relay: Option<RelayId>, reason: Rejection) {
+        let is_excused = matches!(
+            reason,
+            Rejection::Revoked | Rejection::Expired | Rejection::BrokenLink
+        );
+        let relay = relay.filter(|_| !is_excused);
         self.push(ViewerEvent::Rejected { relay, reason });
     }
 
@@ -52,7 +57,7 @@ impl EventQueue {
         let (queued_at, mut event) = self.events.remove(index)?;
         if let ViewerEvent::Play(play) = &mut event {
             play.lag_ms += (self.now - queued_at).as_millis() as u64;
-            if !is_placeholder(&play.part.header) {
+            if play.has_media() {
                 self.read_capture_ms = Some(play.part.header.capture_time_ms);
             }
         }

@@ -38,6 +38,8 @@ pub(super) struct Link {
     /// The relay has delivered a part that was needed: in any session, and in the current one.
     pub has_served: bool,
     pub has_delivered: bool,
+    /// When a header beyond the proven clock may next cause a challenge.
+    pub next_clock_check_at: Instant,
     pub subscription: SubscriptionState,
     pub replays: ReplayFilter,
     is_connected: bool,
@@ -77,6 +79,7 @@ impl Link {
             has_introduced: false,
             has_served: false,
             has_delivered: false,
+            next_clock_check_at: Instant::default(),
             subscription: SubscriptionState::default(),
             replays: ReplayFilter::default(),
             is_connected: false,

@@ -103,6 +103,9 @@ impl Viewer {
                     .find_preparation(now.instant, channel, &self.pool)
             })
             .map(|has_records| (self.pool.find_source(), has_records));
+        let previous = (self.session.as_mut())
+            .filter(|session| session.channel() == channel)
+            .map(|session| std::mem::take(session.diagnosis_mut()));
         self.end_session();
         let control = self.controls.remove(&channel);
         let control = control.map_or_else(|| ChannelControl::new(channel), |control| *control);
@@ -117,7 +120,10 @@ impl Viewer {
         self.pool.begin_session(now.instant);
         let (pool, events) = (&mut self.pool, &mut self.events);
         let context = &mut Context { now, pool, events };
-        let session = Session::start(context, control, timeline, start, raid, is_query);
+        let mut session = Session::start(context, control, timeline, start, raid, is_query);
+        if let Some(previous) = previous {
+            session.diagnosis_mut().inherit_range(&previous);
+        }
         self.session.insert(session).advance(context);
     }
 

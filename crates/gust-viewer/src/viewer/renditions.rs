@@ -44,10 +44,11 @@ struct Switch {
 }
 
 impl Renditions {
-    pub fn new(choice: RenditionChoice) -> Self {
+    pub fn new(choice: RenditionChoice, is_rewind: bool) -> Self {
         Self {
             index: match choice {
                 RenditionChoice::Highest | RenditionChoice::All => 0,
+                RenditionChoice::Auto | RenditionChoice::AutoBelow(_) if is_rewind => 0,
                 _ => JOIN_INDEX,
             },
             choice,
@@ -107,14 +108,10 @@ impl Renditions {
         }
     }
 
-    /// Returns what a rewind needs of `part` and of those after it.
-    pub fn get_saved_selection(&self, part: &Part) -> RenditionSet {
-        match self.get_selection().filter(|_| self.has_init(part)) {
-            Some(selection) => selection.union(RenditionSet::from_index(
-                self.next_index().unwrap_or(self.index),
-            )),
-            None => RenditionSet::ALL,
-        }
+    /// Returns what the archive should send.
+    pub fn get_saved_selection(&self) -> RenditionSet {
+        let next = RenditionSet::from_index(self.next_index().unwrap_or(self.index));
+        (self.get_selection()).map_or(RenditionSet::ALL, |selection| selection.union(next))
     }
 
     /// Returns whether `part` has the rendition that plays.

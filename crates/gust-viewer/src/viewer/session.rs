@@ -12,6 +12,7 @@ use gust_wire::{
 
 use super::authenticator::{Authenticator, TrustChange};
 use super::backfill::{Backfill, SavedPart};
+use super::challenge::recheck_clock;
 use super::clock::Proof;
 use super::context::Context;
 use super::delivery::Delivery;
@@ -34,7 +35,7 @@ pub(super) struct Session {
     authenticator: Authenticator,
     timeline: Timeline,
     supply: Box<Supply>,
-    backfill: Backfill,
+    backfill: Box<Backfill>,
     raids: Raids,
     liveness: Liveness,
     diagnosis: Box<Diagnosis>,
@@ -66,7 +67,7 @@ impl Session {
                 context.pool.config.keeps_headers,
             ),
             timeline,
-            backfill: Backfill::new(start),
+            backfill: Box::new(Backfill::new(start)),
             raids: Raids::default(),
             liveness: Liveness::new(),
             diagnosis: Box::default(),
@@ -119,6 +120,10 @@ impl Session {
 
     pub fn liveness(&self) -> &Liveness {
         &self.liveness
+    }
+
+    pub fn diagnosis_mut(&mut self) -> &mut Diagnosis {
+        &mut self.diagnosis
     }
 
     pub fn diagnosis(&self) -> &Diagnosis {
@@ -205,12 +210,15 @@ impl Session {
         }
         if is_maintenance_due {
             self.timeline.discard_stale(now.instant);
-            let has_records = self.has_records();
+            if self.has_records() {
+                let newest = self.diagnosis.find_stored_head();
+                self.backfill
+                    .resolve_offset(now, &mut self.timeline, newest);
+            }
             self.backfill.maintain_fetch(
                 now,
                 &mut self.timeline,
                 self.authenticator.control(),
-                has_records,
                 context.pool,
             );
         }
@@ -302,7 +310,7 @@ impl Session {
         } = saved;
         let header = part.to_verified_header();
         self.compare_header(context, &header, Relevance::Saved);
-        // A saved part has every rendition anyway.
+        // The adaptation measures only live delivery, so a rewind takes the highest rendition.
         if self.timeline.is_rewinding() && self.timeline.renditions.is_auto() {
             self.timeline.renditions.switch_at_keyframe(0);
         }
@@ -433,6 +441,15 @@ impl Session {
                 self.supply
                     .record_acceptance(now.instant, link, mode, head.is_some());
                 self.request_maintenance();
+                if let Some(head) = head
+                    .clone()
+                    .filter(|head| self.control().is_revoked(head.serial()))
+                {
+                    let head = self.authenticator.verify_header(head, &self.timeline)?;
+                    if !self.timeline.clock.is_premature(now, &head) {
+                        self.diagnosis.record_revoked_head(head);
+                    }
+                }
                 // An old head is no fault: the channel may be offline.
                 if let Some(Err(error)) = head.map(|head| self.handle_header(context, index, head))
                     && error.is_misbehaviour()
@@ -558,6 +575,15 @@ impl Session {
             self.authenticator.send_records(context.pool, connection);
             return Err(Rejection::Revoked);
         }
+        if self.timeline.clock.exceeds_bound(now.instant, header) {
+            recheck_clock(
+                now.instant,
+                self.channel(),
+                index,
+                &self.timeline,
+                context.pool,
+            );
+        }
         if is_premature {
             return Err(Rejection::FutureSequence);
         }
@@ -626,7 +652,7 @@ impl Session {
             }
             Some(TrustChange::Revocation { floor }) => {
                 self.backfill.handle_revocation(now, &self.timeline, pool);
-                self.diagnosis.remove_revoked(floor);
+                self.diagnosis.remove_revoked(now, floor);
                 self.liveness.start_handover(now, &self.timeline, events);
                 self.timeline.remove_revoked(now, floor, events);
                 if !self.is_query {

@@ -105,3 +105,31 @@ fn a_conflict_of_the_revoked_key_ends_the_live_state_at_once() {
     harness.run_for(20);
     assert_eq!(harness.viewer.state(), ViewerState::Revoked);
 }
+
+#[test]
+fn proof_is_replaced_after_both_clocks_of_the_viewer_have_stopped() {
+    for pause_ms in [1500, 20_000] {
+        let mut harness = Harness::new(5, |config| config.playback = Playback::Streamed);
+        sign_proofs_with_identity(&mut harness);
+        harness.watch_for(3000);
+        harness.elapsed_ms += pause_ms;
+        (harness.suspended_ms, harness.clock_error_ms) = (pause_ms, -(pause_ms as i64));
+        harness.run_for(6000);
+        assert_eq!(harness.viewer.state(), ViewerState::Live);
+        assert!(harness.get_max_latency_ms(1000) < 500);
+        assert!(harness.viewer.lag_ms(harness.now()) >= Some(200));
+    }
+}
+
+#[test]
+fn relay_that_has_yet_to_learn_of_a_revocation_is_not_named() {
+    let mut harness = revoke_live_key(Playback::Paced, false);
+    harness.run_for(1000);
+    let relays: Vec<_> = (harness.events.iter())
+        .filter_map(|(_, event)| match event {
+            ViewerEvent::Rejected { relay, .. } => Some(*relay),
+            _ => None,
+        })
+        .collect();
+    assert!(!relays.is_empty() && relays.iter().all(Option::is_none));
+}

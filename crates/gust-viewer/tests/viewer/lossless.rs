@@ -8,6 +8,7 @@ use gust_log::{
     Position, SessionKey, Statement,
 };
 use gust_viewer::{GapReason, Playback, StallReason, StartAt, ViewerEvent, ViewerState};
+use gust_wire::{ArchiveMessage, Message};
 
 use crate::harness::{BASE, Harness, create_key, create_revocation, get_channel, get_identity};
 use crate::raid::create_notice;
@@ -215,7 +216,6 @@ fn rewind_continues_after_an_outage_of_every_relay() {
 
 #[test]
 fn rewind_waits_for_holders_that_list_a_segment_and_time_out() {
-    use gust_wire::{ArchiveMessage, Message};
     let mut show = start_paused_rewind(70);
     for relay in &mut show.harness.relays {
         relay.filter = Some(Box::new(|message| match message {
@@ -550,4 +550,67 @@ fn video_from_the_time_of_a_compromise_is_played_after_the_revocation() {
     show.set_paused(false);
     show.revoke_keys(2);
     show.assert_complete(55_000);
+}
+
+#[test]
+fn rewind_catches_up_with_a_wrong_wall_clock() {
+    for clock_error_ms in [-45_000, 8000, 45_000] {
+        let mut show = start_recording(15..=50);
+        show.harness.clock_error_ms = clock_error_ms;
+        let start = StartAt::Behind(std::time::Duration::from_secs(10));
+        show.harness
+            .viewer
+            .watch(show.harness.now(), get_channel(), start);
+        show.assert_complete(53_000);
+        assert!(show.harness.has_state(ViewerState::Live));
+    }
+}
+
+#[test]
+fn rewind_by_a_duration_counts_from_the_head_of_an_ended_broadcast() {
+    let start = StartAt::Behind(std::time::Duration::from_secs(3));
+    let mut show = Show::start(
+        create_broadcast(&create_key(1), 0..=9),
+        Playback::Lossless,
+        start,
+    );
+    show.run_until(25_000);
+    assert_eq!(show.harness.list_plays().len(), 20);
+    assert_eq!(show.harness.viewer.state(), ViewerState::Ended);
+}
+
+#[test]
+fn slow_download_from_the_archive_is_a_slow_connection() {
+    let mut show = Show::start(
+        create_broadcast(&create_key(1), 0..=9),
+        Playback::Lossless,
+        StartAt::Sequence(BASE),
+    );
+    for relay in &mut show.harness.relays {
+        let mut data_count = 0;
+        relay.filter = Some(Box::new(move |message| {
+            let is_data = matches!(message, Message::Archive(ArchiveMessage::Data { .. }));
+            data_count += u64::from(is_data);
+            vec![(2000 * data_count * u64::from(is_data), message)]
+        }));
+    }
+    show.run_until(30_000);
+    assert_eq!(
+        show.harness.viewer.stall_reason(),
+        Some(StallReason::SlowConnection)
+    );
+}
+
+#[test]
+fn return_of_the_publisher_is_not_blamed_on_the_link_or_the_relays() {
+    let mut show = start_recording(25..=50);
+    show.outage_ms = 30_000..40_000;
+    show.assert_complete(53_000);
+    for reason in [
+        StallReason::SlowConnection,
+        StallReason::RelaysBusy,
+        StallReason::Delayed,
+    ] {
+        assert_eq!(show.harness.find_event(&ViewerEvent::Stall(reason)), None);
+    }
 }

@@ -184,11 +184,14 @@ impl Relay {
                 vec![ArchiveMessage::Listing(Box::new(listing)).into()]
             }
             ArchiveMessage::Get {
-                request, sequence, ..
+                request,
+                sequence,
+                renditions,
+                ..
             } => archive
                 .iter()
                 .filter(|part| part.header.position.sequence == sequence)
-                .cloned()
+                .filter_map(|part| part.select_renditions(renditions))
                 .map(|part| ArchiveMessage::Data { request, part }.into())
                 .collect(),
             _ => Vec::new(),

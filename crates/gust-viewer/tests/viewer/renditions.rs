@@ -7,6 +7,9 @@ use gust_wire::{LiveMessage, Message, SubscriptionMode};
 use crate::delivery::assert_uninterrupted;
 use crate::harness::{BASE, Harness, get_channel};
 
+/// A rendition of this height has no bytes from 25 s on.
+const STOPPED_HEIGHT: u16 = 90;
+
 /// Returns a player of a stream with renditions of these `heights`, 0 being audio. All but the first
 /// have a keyframe every 400 ms.
 fn create_player(heights: &[u16], choice: RenditionChoice) -> Harness {
@@ -41,7 +44,12 @@ fn create_player_with(
             .iter()
             .enumerate()
             .map(|(index, &height)| RenditionChunk {
-                data: vec![0; 1 + usize::from(height)].into(),
+                data: vec![
+                    0;
+                    (1 + usize::from(height))
+                        * usize::from(height != STOPPED_HEIGHT || time_ms < 25_000)
+                ]
+                .into(),
                 is_keyframe: offset == 0 && time_ms % if index == 0 { 2000 } else { 400 } == 0,
             });
         PartDraft {
@@ -254,4 +262,35 @@ fn choice_of_video_after_audio_is_not_cancelled_by_the_low_delivery_rate() {
         .set_rendition(harness.now(), "highest".into());
     harness.run_for(5000);
     assert_eq!(list_played(&harness).last(), Some(&0));
+}
+
+#[test]
+fn rendition_without_bytes_is_not_live() {
+    let mut harness = create_player(&[720, STOPPED_HEIGHT], RenditionChoice::Lowest);
+    harness.watch_for(9300);
+    assert!(harness.has_state(gust_viewer::ViewerState::Live));
+    assert_eq!(
+        harness.viewer.stall_reason(),
+        Some(gust_viewer::StallReason::EncoderStopped)
+    );
+}
+
+#[test]
+fn archive_is_asked_only_for_the_chosen_rendition() {
+    let mut harness = create_player(&[720, 360], RenditionChoice::Lowest);
+    for relay in &mut harness.relays {
+        relay.archive = Some(relay.parts.clone());
+    }
+    let start = gust_viewer::StartAt::Sequence(BASE + 10);
+    harness.viewer.watch(harness.now(), get_channel(), start);
+    harness.run_for(5000);
+    assert_eq!(
+        (list_played(&harness), harness.list_gaps()),
+        (vec![1], vec![])
+    );
+    for (_, message) in &harness.sent {
+        if let Message::Archive(gust_wire::ArchiveMessage::Get { renditions, .. }) = message {
+            assert!(!renditions.contains(0));
+        }
+    }
 }

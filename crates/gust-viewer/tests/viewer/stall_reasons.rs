@@ -169,3 +169,35 @@ fn empty_parts_of_a_byte_stream_are_not_live() {
         );
     }
 }
+
+#[test]
+fn range_of_a_revoked_broadcast_is_available_and_outlasts_a_seek() {
+    let mut harness = Harness::new(5, |_| {});
+    let parts = [
+        create_parts(1, 0..=3, 0),
+        append_end(create_parts(1, 5..=9, 0)),
+    ]
+    .concat();
+    for relay in &mut harness.relays {
+        (relay.parts, relay.records) = (parts.clone(), vec![create_revocation(2)]);
+    }
+    for _ in 0..2 {
+        harness.watch_for(1000);
+        let range = harness.viewer.available_range().unwrap();
+        assert_eq!(
+            (range.first_sequence, range.last_sequence, range.has_ended),
+            (BASE, BASE + 10, true)
+        );
+        for relay in &mut harness.relays {
+            relay.filter = Some(Box::new(|mut message| {
+                if let Message::Live(LiveMessage::Subscribed {
+                    oldest_sequence, ..
+                }) = &mut message
+                {
+                    *oldest_sequence = None;
+                }
+                vec![(0, message)]
+            }));
+        }
+    }
+}

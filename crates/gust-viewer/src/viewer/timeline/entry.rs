@@ -78,7 +78,7 @@ impl Timeline {
     }
 
     /// Returns the segment in which the session started, by a clock that now reads `time_ms`.
-    fn get_session_start(&self, now: Now, time_ms: u64) -> Position {
+    pub fn get_session_start(&self, now: Now, time_ms: u64) -> Position {
         let session_ms = (now.instant - self.started_at).as_millis() as u64;
         Position::new(time_ms.saturating_sub(session_ms) / 1000, 0)
     }

@@ -12,7 +12,7 @@ use gust_log::{
 use gust_wire::{Instant, Now};
 
 use super::clock::PublisherClock;
-use super::display::{Display, is_placeholder};
+use super::display::Display;
 use super::events::EventQueue;
 use super::pace::Pace;
 use super::renditions::Renditions;
@@ -118,7 +118,10 @@ impl Timeline {
             key_changes: Vec::new(),
             is_rewinding: start != StartAt::Live,
             pace: Pace::default(),
-            renditions: Box::new(Renditions::new(config.resolve_rendition())),
+            renditions: Box::new(Renditions::new(
+                config.resolve_rendition(),
+                start != StartAt::Live,
+            )),
             margin_ms: 0,
             is_live: false,
         }
@@ -272,12 +275,6 @@ impl Timeline {
             events.push(ViewerEvent::Gap(gap));
         }
         (self.advanced_at, self.released_at) = (now.instant, now.instant);
-        if !is_placeholder(&header) {
-            self.media_released_at = now.instant;
-        }
-        let slot = self.window.get_slot(header.position);
-        let seen_at = slot.map_or(now.instant, |slot| slot.seen_at);
-        self.display.handle_release(now.instant, &header, seen_at);
         let play = Play {
             rendition: self.renditions.to_played(&part),
             part,
@@ -285,6 +282,12 @@ impl Timeline {
             lag_ms: lag_ms.max(0) as u64,
             voucher_serial,
         };
+        if play.has_media() {
+            self.media_released_at = now.instant;
+            let slot = self.window.get_slot(header.position);
+            let seen_at = slot.map_or(now.instant, |slot| slot.seen_at);
+            self.display.handle_release(now.instant, &header, seen_at);
+        }
         self.record_serial(now.instant, &play);
         self.advance_past(header);
         events.push(ViewerEvent::Play(play));

@@ -11,14 +11,20 @@ use crate::shutdown::ShutdownSignal;
 /// Players run three target durations behind the playlist, and need that time after the end.
 const DRAIN_DURATION: Duration = Duration::from_secs(10);
 
+/// How often a rewind that waits for its players checks their requests.
+pub const REQUEST_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
 pub struct HlsOutput {
     gateway: HlsGateway,
     has_warned: bool,
 }
 
 impl HlsOutput {
-    pub async fn start(address: &str) -> anyhow::Result<Self> {
-        let gateway = HlsGateway::default();
+    pub async fn start(address: &str, is_rewind: bool) -> anyhow::Result<Self> {
+        let gateway = match is_rewind {
+            true => HlsGateway::for_rewind(),
+            false => HlsGateway::default(),
+        };
         let url = spawn_http_server("--hls", address, gateway.build_router()).await?;
         eprintln!("HLS playlist: {url}{PLAYLIST_PATH}");
         Ok(Self {
@@ -44,6 +50,11 @@ impl HlsOutput {
             ViewerEvent::State(ViewerState::Ended) => self.gateway.end_stream(),
             _ => {}
         }
+    }
+
+    /// Returns whether a rewind must wait for its players.
+    pub fn is_full(&self) -> bool {
+        self.gateway.is_full()
     }
 
     pub fn handle_gap(&mut self) {

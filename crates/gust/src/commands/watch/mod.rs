@@ -68,7 +68,9 @@ pub async fn run_watch(args: WatchArgs) -> anyhow::Result<()> {
         (path, _) => Output::open(path.as_deref())?,
     };
     let mut hls = match &args.hls {
-        Some(address) => Some(HlsOutput::start(address).await?),
+        Some(address) => {
+            Some(HlsOutput::start(address, args.from.is_some() && args.output.is_none()).await?)
+        }
         None => None,
     };
     if !args.lossless && !output.is_regular_file() {
@@ -90,13 +92,15 @@ pub async fn run_watch(args: WatchArgs) -> anyhow::Result<()> {
     }
     watcher.watch(link.channel, args.from.unwrap_or_default());
     loop {
-        watcher.set_paused(output.is_writing());
+        let is_hls_full = hls.as_ref().is_some_and(HlsOutput::is_full);
+        watcher.set_paused(output.is_writing() || is_hls_full);
         let event = tokio::select! {
             event = watcher.next_event() => event,
             outcome = output.finish_write() => match outcome? {
                 WriteOutcome::Written => continue,
                 WriteOutcome::ReaderClosed => break,
             },
+            () = tokio::time::sleep(hls::REQUEST_POLL_INTERVAL), if is_hls_full => continue,
             () = shutdown.recv() => break output.close().await?,
         };
         reporter.report_event(&event, &watcher)?;

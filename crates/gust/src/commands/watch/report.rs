@@ -162,7 +162,9 @@ impl Reporter {
         let is_startup =
             self.played_bytes.is_none() && self.started_at.elapsed() < STARTUP_DURATION;
         let is_final = match warning {
-            ViewerWarning::Unreachable => self.is_pinned && !watcher.has_silent_relay(),
+            ViewerWarning::Unreachable => {
+                self.is_pinned && watcher.last_failure().is_some() && !watcher.has_silent_relay()
+            }
             warning => warning == ViewerWarning::NotAdmitted,
         };
         if is_startup && is_final {
