@@ -80,7 +80,7 @@ impl OutputWriter {
         }
         buffers
             .iter()
-            .try_for_each(|buffer| self.file.write_all(buffer))
+            .try_for_each(|buffer| write_when_ready(&mut self.file, buffer))
     }
 
     /// Reports that parts are missing before the next one.
@@ -104,6 +104,26 @@ impl OutputWriter {
             None => Ok(()),
         }
     }
+}
+
+/// Writes all of `buffer`, also to an inherited pipe in non-blocking mode.
+fn write_when_ready(file: &mut File, mut buffer: &[u8]) -> io::Result<()> {
+    while !buffer.is_empty() {
+        match file.write(buffer) {
+            Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
+            Ok(length) => buffer = &buffer[length..],
+            Err(error)
+                if matches!(
+                    error.kind(),
+                    io::ErrorKind::WouldBlock | io::ErrorKind::Interrupted
+                ) =>
+            {
+                std::thread::sleep(std::time::Duration::from_millis(2))
+            }
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(())
 }
 
 /// Produces the bytes for a pipe, without I/O.

@@ -29,6 +29,8 @@ pub(super) struct Supply {
     search: Search,
     challenger: Challenger,
     thinning: Thinning,
+    /// The application has been warned that the stream lacks the chosen rendition.
+    lacks_choice: bool,
     /// Only headers are requested, for a status query.
     is_query: bool,
 }
@@ -46,6 +48,7 @@ impl Supply {
             search: Search::new(&mut context.pool.rng),
             challenger: Challenger::new(context.now.instant),
             thinning: Thinning::new(channel),
+            lacks_choice: false,
             is_query,
         }
     }
@@ -278,7 +281,7 @@ impl Supply {
     ) {
         let (now, header) = (context.now, part.to_verified_header());
         let link = &mut context.pool.links[index];
-        let (copy, lacked_choice) = (part.clone(), timeline.renditions.lacks_choice());
+        let copy = part.clone();
         let is_new = link.advertisement.clone().is_some_and(|relay| {
             timeline.insert_part(
                 now,
@@ -300,7 +303,9 @@ impl Supply {
         self.adaptation.check_overlap(now.instant, rate, renditions);
         self.adaptation
             .record_part(now.instant, &copy, is_new, link.round_trip(), renditions);
-        if renditions.lacks_choice() && !lacked_choice {
+        // A publisher that awaits its encoder signs empty parts without a manifest.
+        let lacks_choice = renditions.lacks_choice() && (self.lacks_choice || header.length > 0);
+        if !std::mem::replace(&mut self.lacks_choice, lacks_choice) && lacks_choice {
             context
                 .events
                 .push(ViewerEvent::Warning(ViewerWarning::UnknownRendition));

@@ -294,3 +294,23 @@ fn archive_is_asked_only_for_the_chosen_rendition() {
         }
     }
 }
+
+#[test]
+fn stream_that_awaits_its_encoder_causes_no_warning_about_the_choice() {
+    let mut harness = Harness::new(5, |config| config.rendition = "audio".into());
+    harness.set_drafts((10_000..30_000).step_by(200).map(|time_ms| PartDraft {
+        flags: PartFlags {
+            is_keyframe: time_ms % 1000 == 0,
+            is_last: time_ms % 1000 == 800,
+            ..Default::default()
+        },
+        capture_time_ms: BASE * 1000 + time_ms,
+        ..Default::default()
+    }));
+    harness.watch_for(3000);
+    assert!(!harness.list_plays().is_empty());
+    assert_eq!(
+        harness.find_event(&ViewerEvent::Warning(ViewerWarning::UnknownRendition)),
+        None
+    );
+}

@@ -25,4 +25,5 @@ mod trust;
 mod upgrade;
 mod video;
 mod watch;
+mod watch_output;
 mod wide_storage;

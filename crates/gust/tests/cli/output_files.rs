@@ -1,7 +1,6 @@
 //! No command replaces a file that could not be recreated.
 
 use std::fs;
-use std::io::Write;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
@@ -89,7 +88,6 @@ fn interrupted_verification_leaves_no_unverified_payload() {
     writer
         .write_part(&create_stream(&key, 100..=100, 0)[0])
         .unwrap();
-    writer.get_mut().flush().unwrap();
     let list_files = || fs::read_dir(&directory).unwrap().flatten();
     wait_until("a staged payload", TIMEOUT, || {
         list_files().any(|file| file.metadata().unwrap().len() > 0)

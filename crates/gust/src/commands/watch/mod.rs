@@ -121,6 +121,7 @@ pub async fn run_watch(args: WatchArgs) -> anyhow::Result<()> {
                 if let Some(hls) = &hls {
                     hls.drain_players(&mut shutdown).await;
                 }
+                output.check_file()?;
                 break;
             }
             ViewerEvent::Raid { target } if !args.ignore_raids => {

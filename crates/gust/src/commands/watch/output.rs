@@ -96,6 +96,13 @@ impl Output {
         }
     }
 
+    /// Fails if a regular file lacks some of the media that it was given. No write may be in flight.
+    pub fn check_file(self) -> anyhow::Result<()> {
+        (self.writer.filter(|_| self.is_regular_file))
+            .map_or(Ok(()), OutputWriter::finish_output)
+            .context("the output file is incomplete")
+    }
+
     pub async fn close(mut self) -> anyhow::Result<()> {
         if self.is_writing()
             && let Ok(result) = tokio::time::timeout(CLOSE_TIMEOUT, self.finish_write()).await

@@ -1,0 +1,49 @@
+//! Outputs of `gust watch` that cannot take a stream as it comes.
+
+use std::io::Read;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+
+use crate::harness::{Cluster, Signal, assert_success};
+use crate::video::{run_ffmpeg, wait_for_setting};
+
+#[test]
+fn file_that_mixes_bytes_and_video_is_an_error() {
+    let cluster = Cluster::start(3, 3);
+    let mut viewer = cluster.spawn_viewer("viewer", &[]);
+    let mut publisher = cluster.spawn_publisher("bytes", &["--input", "-"]);
+    publisher.feed_stdin(&[1; 1_000_000], 10_000);
+    publisher.wait_for_events("saved", 3);
+    viewer.wait_for_state("live", crate::harness::TIMEOUT);
+    drop(publisher);
+    let publisher = cluster.spawn_publisher("video", &["--rtmp", "127.0.0.1:0"]);
+    let [server, key] = ["Server:", "Stream key:"].map(|label| wait_for_setting(&publisher, label));
+    publisher.wait_for_events("saved", 1);
+    let arguments = format!(
+        "-re -f lavfi -i testsrc2=s=160x90 -t 2 -pix_fmt yuv420p -c:v libx264 -f flv {server}/{key}"
+    );
+    assert_success(run_ffmpeg(&cluster.path("."), &arguments));
+    crate::harness::send_signal(publisher.child.id(), Signal::INT);
+    assert_eq!(viewer.wait_for_exit(), Some(1));
+    assert!(
+        viewer
+            .read_stderr()
+            .contains("both video and a byte stream")
+    );
+}
+
+#[test]
+fn full_nonblocking_output_is_waited_for() {
+    let (writer, mut reader) = UnixStream::pair().unwrap();
+    writer.set_nonblocking(true).unwrap();
+    let part = gust_media::PlayedPart {
+        payload: vec![1; 16 << 20].into(),
+        ..Default::default()
+    };
+    let write = std::thread::spawn(|| {
+        gust_media::OutputWriter::new(OwnedFd::from(writer).into()).write_part(part)
+    });
+    std::thread::sleep(std::time::Duration::from_millis(100));
+    assert_eq!(reader.read_to_end(&mut Vec::new()).unwrap(), 16 << 20);
+    write.join().unwrap().unwrap();
+}
