@@ -48,7 +48,7 @@ time. Of these, 62 matched within 70 ms. Chromium then played 36 of the inputs, 
 | Several raw AAC frames in a message | Files match; Chromium shows one frame; no warning | A warning. Splitting them needs a full AAC parser |
 | Video whose timestamps are all 0 | 1.6 s out of sync, with a warning | The same |
 | A step of +2 s or -0.8 s in the timestamps (three inputs) | Every frame, at the stated times | The same: a step is not distinguishable from a pause |
-| One picture at time 0, then a distant clock, with B-frames | 299 of 300 frames | The same |
+| One picture at time 0, then a distant clock, with B-frames | 299 of 300 frames | Carried. The step after the first picture was assumed to be 1 ms, which gave two pictures one presentation time |
 | Video sent 3 s after its audio | Files match; Chromium decodes 82 frames and stalls | The same |
 
 The original still picture, sent by ffmpeg without `-max_interleave_delta`, stalls the player for 4 s:

@@ -34,6 +34,15 @@ pub(super) struct Cut {
     pub media_time: Duration,
 }
 
+impl Cut {
+    /// Returns whether its first picture is a sync picture.
+    pub fn has_sync_picture(&self) -> bool {
+        self.video
+            .as_ref()
+            .is_some_and(|run| run.samples[0].is_sync)
+    }
+}
+
 /// What the encoder is sending, for status displays.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct StreamFormat {

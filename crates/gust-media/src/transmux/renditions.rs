@@ -23,6 +23,9 @@ pub(crate) const PROCESS_TIMEOUT_FACTOR: u32 = 3;
 const RETRY_INTERVAL_MS: u64 = 10_000;
 /// Pictures of two tracks are simultaneous within this margin.
 const MARGIN_MS: u64 = 8;
+/// While the main track pauses, the others are published this far behind their newest picture, so
+/// that a keyframe still waits for that of the main track.
+const PAUSE_DELAY_MS: u64 = 1000;
 /// Bounds what waits, in either direction, when input is faster than real time or one track leads.
 const MAX_WAITING_CUTS: usize = 64;
 const MAX_PENDING_SIZE: usize = 64 << 20;
@@ -180,8 +183,48 @@ impl RenditionMuxer {
             let Some(cut) = self.cuts.pop_front() else {
                 return;
             };
+            if let Some(span) = span.filter(|_| cut.has_sync_picture()) {
+                self.encode_remainders(&cut, span);
+            }
             let chunk = self.encode_cut(cut, span, warnings);
             self.chunks.push_back(chunk);
+        }
+    }
+
+    /// Emits the pictures that precede a keyframe which a track shares with `cut`, as a chunk of their own.
+    fn encode_remainders(&mut self, cut: &Cut, span: Span) {
+        let encode_remainder = |(&source, track): (&TrackSource, &mut SecondaryTrack)| {
+            let run = track.take_remainder(span)?;
+            Some((
+                source,
+                encode_fragment(cut.sequence_number.wrapping_sub(1), &[run]),
+            ))
+        };
+        let mut fragments: BTreeMap<_, _> = self
+            .tracks
+            .iter_mut()
+            .filter_map(encode_remainder)
+            .collect();
+        let renditions = Vec::from_iter(self.members.iter().map(|(member, _)| RenditionChunk {
+            data: match member {
+                Member::Secondary(source) => fragments.remove(source).unwrap_or_default(),
+                _ => Bytes::new(),
+            },
+            is_keyframe: false,
+        }));
+        if renditions
+            .iter()
+            .any(|rendition| !rendition.data.is_empty())
+        {
+            self.chunks.push_back(MediaChunk {
+                data: Bytes::new(),
+                renditions,
+                init: self.init.clone(),
+                is_keyframe: false,
+                is_discontinuity: false,
+                captured_at: cut.captured_at,
+                media_time: cut.media_time,
+            });
         }
     }
 
@@ -207,12 +250,13 @@ impl RenditionMuxer {
             return chunk;
         }
         // A new audio format makes a keyframe in the middle of every track's group of pictures.
-        let is_video_sync = cut.video.as_ref().is_some_and(|run| run.samples[0].is_sync);
+        let is_video_sync = cut.has_sync_picture();
         let continued: Vec<Member> = (self.members.iter().map(|(member, _)| *member))
             .filter(|_| cut.is_keyframe && !is_video_sync)
             .collect();
         let take_run = |(&source, track): (&TrackSource, &mut SecondaryTrack)| {
-            Some((source, track.take_run(span?, is_video_sync)?))
+            let span = span.or_else(|| track.find_paused_span(cut.media_time))?;
+            Some((source, track.take_run(span)?))
         };
         let runs: BTreeMap<TrackSource, Run> =
             self.tracks.iter_mut().filter_map(take_run).collect();
@@ -415,35 +459,49 @@ impl SecondaryTrack {
                 .is_none_or(|time_ms| time_ms + MARGIN_MS < span.last_ms)
     }
 
+    /// Returns what is due in a cut at `media_time` that has no picture of the main track.
+    fn find_paused_span(&self, media_time: Duration) -> Option<Span> {
+        let end_ms = self
+            .progress_ms?
+            .checked_sub(PAUSE_DELAY_MS)?
+            .min(media_time.as_millis() as u64);
+        Some(Span {
+            first_ms: self.pending.front()?.order_time_ms,
+            last_ms: end_ms,
+            end_ms,
+            is_still: false,
+        })
+    }
+
+    /// Removes the pictures before a keyframe at the start of `span`.
+    fn take_remainder(&mut self, span: Span) -> Option<Run> {
+        let count = self.pending.iter().position(|picture| {
+            picture.sample.is_sync && picture.order_time_ms.abs_diff(span.first_ms) <= MARGIN_MS
+        })?;
+        self.take_pictures(count, span)
+    }
+
     /// Removes the pictures up to the end of `span`. If a keyframe lies inside it, the run stops there,
     /// so that viewers can switch to the track at the next cut.
-    fn take_run(&mut self, span: Span, is_main_keyframe: bool) -> Option<Run> {
+    fn take_run(&mut self, span: Span) -> Option<Run> {
         let due_count = self
             .pending
             .partition_point(|picture| picture.order_time_ms + MARGIN_MS < span.end_ms);
-        let is_shared_keyframe = |picture: &PendingPicture| {
-            picture.sample.is_sync && picture.order_time_ms.abs_diff(span.first_ms) <= MARGIN_MS
-        };
-        // At a shared keyframe, the pictures that an earlier run left behind are dropped.
-        let first_index = self
-            .pending
-            .range(..due_count)
-            .position(is_shared_keyframe)
-            .filter(|_| is_main_keyframe)
-            .unwrap_or(0);
         let is_switch_point = |&index: &usize| {
             self.pending[index].sample.is_sync
                 && self.pending[index].order_time_ms > span.first_ms + MARGIN_MS
         };
-        let count = (first_index + 1..due_count)
-            .rfind(is_switch_point)
-            .unwrap_or(due_count);
+        let count = (1..due_count).rfind(is_switch_point).unwrap_or(due_count);
+        self.take_pictures(count, span)
+    }
+
+    fn take_pictures(&mut self, count: usize, span: Span) -> Option<Run> {
         let mut pictures: Vec<_> = self.pending.drain(..count).collect();
         self.pending_size -= pictures
             .iter()
             .map(|picture| size_of::<PendingPicture>() + picture.sample.data.len())
             .sum::<usize>();
-        let first = pictures.get_mut(first_index)?;
+        let first = pictures.first_mut()?;
         let start = first.decode_time;
         self.format = first.format.take().or(self.format.take());
         self.format.as_ref()?;
@@ -456,10 +514,7 @@ impl SecondaryTrack {
             (last.sample.duration, last.sample.is_still) =
                 (last.sample.duration.max(remainder_ms), span.is_still);
         }
-        let samples = pictures
-            .drain(first_index..)
-            .map(|picture| picture.sample)
-            .collect();
+        let samples = pictures.into_iter().map(|picture| picture.sample).collect();
         Some(Run {
             track_id: VIDEO_TRACK_ID,
             start,

@@ -170,7 +170,9 @@ impl Timeline {
             offset,
             time_ms,
             step_ms: own
-                .map_or(0, |last| time_ms - last.time_ms)
+                .map_or(DEFAULT_FRAME_DURATION_MS as i64, |last| {
+                    time_ms - last.time_ms
+                })
                 .clamp(1, MAX_FRAME_DURATION_MS as i64),
             progress_ms: self.progress_ms,
             received_at: now,

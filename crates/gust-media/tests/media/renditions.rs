@@ -180,3 +180,30 @@ fn audio_that_starts_between_keyframes_leaves_every_rendition_whole() {
     let frames = decode_frames(&play_renditions(&transmux_tags(tags), |_| "46p"));
     assert_eq!(frames.video, decode_frames(&encode_clip("-s 80x46")).video);
 }
+
+#[test]
+fn a_track_keeps_every_frame_while_the_main_track_pauses() {
+    let mut tags = create_multitrack(&["-s 80x46"]);
+    let is_main = |tag: &Tag| tag.kind == TagKind::Video && tag.body[0] & 0x80 == 0;
+    tags.retain(|tag| !(is_main(tag) && (1000..3000).contains(&tag.timestamp_ms)));
+    let frames = decode_frames(&play_renditions(&transmux_tags(tags), |_| "46p"));
+    assert!(
+        frames == decode_frames(&encode_clip("-s 80x46")),
+        "{} frames",
+        frames.video.len()
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_transcoded_rendition_keeps_every_frame_of_open_groups_of_pictures() {
+    let mut server = Server::start_transcoding(vec![36]).await;
+    let clip = encode_clip("-bf 16 -x264-params open-gop=1:b-adapt=0");
+    server.publish_clip(clip.clone(), "", STREAM_KEY);
+    let chunks = server.receive_stream().await.unwrap();
+    assert_eq!(
+        decode_frames(&play_renditions(&chunks, |_| "36p"))
+            .video
+            .len(),
+        120
+    );
+}

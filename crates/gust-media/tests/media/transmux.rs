@@ -144,3 +144,25 @@ fn corrupted_tags_never_cause_a_panic() {
     }
     assert!(error_count > 0);
 }
+
+#[test]
+fn a_first_picture_at_time_zero_before_a_distant_clock_loses_no_frame() {
+    let clip = encode_clip("-an -bf 3 -x264-params b-adapt=0");
+    let mut tags = read_tags(&clip);
+    for tag in tags.iter_mut().filter(|tag| tag.timestamp_ms > 0) {
+        tag.timestamp_ms += 5_000_000;
+    }
+    let file = write_file(&split_into_parts(&transmux_tags(tags))).0;
+    let [video, _] = decode_timed_frames("-i -", &file);
+    assert!(
+        video
+            .iter()
+            .map(|(_, hash)| hash)
+            .eq(&decode_frames(&clip).video)
+    );
+    assert!(
+        video.is_sorted_by(|first, second| (30..=36).contains(&(second.0 - first.0))),
+        "{:?}",
+        &video[..3]
+    );
+}
