@@ -9,7 +9,7 @@ use gust_log::{ControlRecord, RelayId};
 use gust_store::{ControlStore, SegmentStore, SegmentStoreError, StoreOptions};
 use gust_swarm::archive::{DiskError, DiskResponse, Recovered};
 use gust_swarm::{Relay, RelayEvent, RelaySettings};
-use gust_wire::{Command, Input, Instant, Node, Now};
+use gust_wire::{Command, ConnectionId, Input, Instant, Node, Now};
 
 use super::browser_tls::CertificateExpiry;
 use super::limits::Limits;
@@ -178,6 +178,10 @@ impl<N: RelayNode> Node for RelayHost<N> {
 impl<N: RelayNode> ServedNode for RelayHost<N> {
     fn is_certified_relay(&self, peer: RelayId) -> bool {
         self.relay().records().roster().get(peer).is_some()
+    }
+
+    fn is_protected(&self, connection: ConnectionId) -> bool {
+        self.relay().is_relay_or_publisher(connection)
     }
 
     fn handle_load(&mut self, now: Now, load: ServerLoad) {

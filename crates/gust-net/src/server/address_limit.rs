@@ -36,13 +36,22 @@ impl AddressLimiter {
         !self.largest_holders.is_empty()
     }
 
-    /// Releases and returns the newest connection of the address that has the most, if it still has
-    /// more than `address` afterwards.
-    pub fn release_surplus(&mut self, address: IpAddr) -> Option<ConnectionId> {
+    /// Releases and returns the newest unprotected connection of the address that has the most, if
+    /// it still has more than `address` afterwards.
+    pub fn release_surplus(
+        &mut self,
+        address: IpAddr,
+        is_protected: impl Fn(ConnectionId) -> bool,
+    ) -> Option<ConnectionId> {
         let own_ids = derive_key(address).and_then(|key| self.connections.get(&key));
-        let &(_, holder) = (self.largest_holders.last())
-            .filter(|(count, _)| *count > own_ids.map_or(0, BTreeSet::len) + 1)?;
-        self.update_connections(holder, BTreeSet::pop_last)?
+        let (holder, id) = (self.largest_holders.iter().rev())
+            .take_while(|(count, _)| *count > own_ids.map_or(0, BTreeSet::len) + 1)
+            .find_map(|&(_, holder)| {
+                let mut ids = self.connections[&holder].iter();
+                Some((holder, *ids.rfind(|&&id| !is_protected(id))?))
+            })?;
+        self.release(holder, id);
+        Some(id)
     }
 
     fn update_connections<T>(

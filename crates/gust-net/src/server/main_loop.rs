@@ -309,7 +309,8 @@ impl<N: ServedNode> MainLoop<N> {
 
     /// Closes a connection of an address that has more than `address`, and returns whether it did.
     fn displace_connection(&mut self, address: IpAddr) -> bool {
-        let id = self.address_limiter.release_surplus(address);
+        let is_protected = |id| self.node.is_protected(id);
+        let id = self.address_limiter.release_surplus(address, is_protected);
         id.inspect(|&id| self.route_to_worker(id, WorkerCommand::Displace(id)))
             .is_some()
     }

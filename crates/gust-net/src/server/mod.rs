@@ -54,6 +54,11 @@ pub trait ServedNode: Node + Send + 'static {
     /// get a relay's message rate and scheduling: anyone can make a key.
     fn is_certified_relay(&self, peer: RelayId) -> bool;
 
+    /// Returns whether a connection serves others, and so never gives way at the connection limit.
+    fn is_protected(&self, _connection: gust_wire::ConnectionId) -> bool {
+        false
+    }
+
     /// Reports the server's load. It is called before each batch of input.
     fn handle_load(&mut self, now: Now, load: ServerLoad);
 }

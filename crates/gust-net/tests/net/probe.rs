@@ -21,6 +21,7 @@ pub struct Probe {
     pub deadline: Option<Instant>,
     pub is_echoing: bool,
     pub certified_relay: Option<RelayId>,
+    pub protected_connection: Option<ConnectionId>,
     pub max_input_delay: Duration,
 }
 
@@ -71,6 +72,10 @@ impl Node for Probe {
 impl ServedNode for Probe {
     fn is_certified_relay(&self, peer: RelayId) -> bool {
         self.certified_relay == Some(peer)
+    }
+
+    fn is_protected(&self, connection: ConnectionId) -> bool {
+        self.protected_connection == Some(connection)
     }
 
     fn handle_load(&mut self, _: Now, load: ServerLoad) {

@@ -76,6 +76,9 @@ async fn address_with_the_most_connections_gives_way_at_the_limit() {
     let mut browsers = vec![connect_browser(&server, "192.0.2.1")];
     browsers.extend((0..40).map(|_| connect_browser(&server, "192.0.2.2")));
     server.wait_until(|probe| probe.inputs.len() == 41).await;
+    server
+        .update(|probe| probe.protected_connection = probe.list_accepted().pop())
+        .await;
     browsers.push(connect_browser(&server, "192.0.2.3"));
     server.wait_until(|probe| probe.inputs.len() == 43).await;
     let (accepted, inputs) = server
@@ -84,7 +87,7 @@ async fn address_with_the_most_connections_gives_way_at_the_limit() {
     let closed = inputs
         .iter()
         .find(|input| matches!(input, Input::Closed { .. }));
-    assert_eq!(closed.map(Input::connection), Some(accepted[40]));
+    assert_eq!(closed.map(Input::connection), Some(accepted[39]));
 }
 
 #[test]

@@ -106,6 +106,12 @@ impl Live {
         !self.memberships.get_channels(connection).is_empty()
     }
 
+    pub fn is_publisher(&self, connection: ConnectionId) -> bool {
+        let ids = self.memberships.get_channels(connection).iter();
+        ids.filter_map(|&id| self.table.get_feed(id))
+            .any(|feed| feed.iter_publishers().any(|link| link == connection))
+    }
+
     /// Returns whether any peer still sends or receives payloads here.
     pub fn has_media_peers(&self) -> bool {
         let total = self.table.load.total();

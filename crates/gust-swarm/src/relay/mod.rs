@@ -152,6 +152,13 @@ impl Relay {
         self.context.control.is_synchronized(now) && !self.context.is_draining
     }
 
+    /// Returns whether `connection` is a roster relay's, or one of a channel's few publisher links.
+    pub fn is_relay_or_publisher(&self, connection: ConnectionId) -> bool {
+        let key = self.sessions.get_key(connection);
+        key.is_some_and(|key| self.records().roster().get(key).is_some())
+            || self.live.is_publisher(connection)
+    }
+
     /// Tells every peer to move elsewhere, and refuses new subscriptions.
     pub fn begin_drain(&mut self, now: Now) {
         if !std::mem::replace(&mut self.context.is_draining, true) {

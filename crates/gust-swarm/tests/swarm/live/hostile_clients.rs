@@ -199,6 +199,8 @@ fn is_encoder_kept(
     network.send_message(link, IngestMessage::Publish(network.channel));
     let viewer = network.add_viewer(0);
     network.stream_for(&mut encoder, 1);
+    let is_protected = |client: Client| network.relays[0].is_relay_or_publisher(client.0.1);
+    assert!(is_protected(link) && !is_protected(viewer));
     for _ in 0..16 {
         let client = network.connect_client(0);
         replayed_proof

@@ -31,7 +31,7 @@ pub type Reachability = fn(usize, usize) -> bool;
 
 /// The relay's end of a client's connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Client(Endpoint);
+pub struct Client(pub Endpoint);
 
 /// The host of every scripted client.
 const CLIENTS: usize = usize::MAX;
