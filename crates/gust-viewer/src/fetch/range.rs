@@ -595,7 +595,10 @@ impl RangeFetcher {
         (is_search_over || self.is_rival_wait_over)
             && self
                 .window
-                .list_awaited(&self.search, !self.is_rival_wait_over)
+                .list_awaited(
+                    &self.search,
+                    !self.is_rival_wait_over && self.locator.is_none(),
+                )
                 .is_empty()
     }
 

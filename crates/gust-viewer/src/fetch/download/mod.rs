@@ -115,6 +115,9 @@ impl Downloads {
             search.config().mode != FetchMode::Playback || search.answers().is_overloaded(now);
         for (index, pipeline) in self.pipelines.iter_mut().enumerate() {
             pipeline.assume_interval(best_interval);
+            let timeout = pipeline
+                .observed_interval()
+                .map_or(RESPONSE_TIMEOUT, |_| timeout);
             search.set_part_timeout(index, (!pipeline.is_empty()).then_some(timeout));
             let holder = &search.holders()[index];
             pipeline.update_connection(now, holder.epoch(), holder.round_trip());

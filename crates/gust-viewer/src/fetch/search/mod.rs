@@ -195,7 +195,10 @@ impl Search {
     pub fn restart(&mut self, now: Instant, outbox: &mut Outbox) {
         self.start = (now, *self.sequences.start());
         for index in 0..self.holders.len() {
-            let state = self.holders[index].state;
+            let holder = &self.holders[index];
+            let state = holder.state;
+            let is_redial =
+                state == HolderState::Failed || holder.is_polled && holder.listing.is_none();
             self.holders[index].invalidate_listing();
             match state {
                 HolderState::AwaitingListing { .. } => {
@@ -204,11 +207,11 @@ impl Search {
                 HolderState::Listed => self.query_holder(now, outbox, index),
                 HolderState::Failed if self.try_redial(now, index) => {
                     self.query_holder(now, outbox, index);
-                    // A fetch that retries waits for this relay only if it has no quorum without it.
-                    self.holders[index].is_polled = !self.config.retry_duration.is_zero();
                 }
                 HolderState::Failed | HolderState::Banned => {}
             }
+            // A fetch that retries waits for a relay that has failed only if it has no quorum without it.
+            self.holders[index].is_polled = is_redial && !self.config.retry_duration.is_zero();
         }
     }
 

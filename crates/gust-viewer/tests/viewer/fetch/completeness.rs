@@ -9,13 +9,14 @@ use gust_log::{
     BroadcastId, LogWriter, Part, PartDraft, PartFlags, Payload, SessionKey, Statement,
 };
 use gust_viewer::fetch::{Bound, FetchConfig, FetchItem, MissingReason};
+use gust_wire::SegmentId;
 
 use super::model::check_seeds;
 use super::network::{
     FIRST, ModelNetwork, collect_parts, configure_fetch, create_relays, expect_segment,
     sign_revocation, sign_seal,
 };
-use super::relay::{Behaviour, ModelRelay};
+use super::relay::{Behaviour, ModelRelay, get_segment_id};
 
 const LAST_SHOW: [Bound; 2] = [Bound::LastBroadcast; 2];
 const PARTS_PER_SEGMENT: usize = 2;
@@ -401,4 +402,55 @@ fn unsealed_fragment_of_an_old_key_ends_at_the_next_link_if_every_home_answers()
     assert_output(&relays, create_bounds(0, 1), Some(&parts[..3]));
     silence_relays(&mut relays[..1]);
     assert_output(&relays, create_bounds(0, 1), Some(&parts[..2]));
+}
+
+#[test]
+fn colluders_change_neither_the_start_nor_the_end_of_the_last_show() {
+    let earlier = sign_broadcast(&[], 1, 0, 3, true);
+    let mut parts = sign_broadcast(&earlier, 1, 10, 4, false);
+    parts.extend(sign_broadcast(&parts, 2, 400, 4, true));
+    let stored = [&earlier[..], &parts].concat();
+    let mut honest = store_on_homes(&stored, 2);
+    let vouches = sign_identity_vouches(&stored);
+    honest[..5]
+        .iter_mut()
+        .for_each(|relay| relay.statements = vouches.clone());
+    for seed in 0..300 {
+        let (mut rng, mut relays) = (Rng::with_seed(seed), honest.clone());
+        relays
+            .iter_mut()
+            .for_each(|relay| relay.round_trip_ms = rng.u64(1..200));
+        for rank in rng.choose_multiple(0..7, 4) {
+            let (relay, delay_ms) = (&mut relays[rank], rng.u64(..2000));
+            let behaviours = [
+                Behaviour::Honest,
+                Behaviour::Withhold,
+                Behaviour::Alter,
+                Behaviour::Refuse { delay_ms },
+                Behaviour::Delay { delay_ms },
+                Behaviour::Drip {
+                    interval_ms: delay_ms,
+                },
+            ];
+            relay.behaviour = rng.choice(behaviours).unwrap();
+            (relay.records, relay.statements) = Default::default();
+            relay.segments.retain(|_, _| rng.bool());
+            for _ in 0..rng.usize(..4) {
+                let id = SegmentId {
+                    sequence: FIRST + rng.u64(..5000),
+                    serial: 2,
+                    ..get_segment_id(&parts[..1])
+                };
+                relay.segments.insert(id, parts[..1].to_vec());
+            }
+        }
+        let items = start_fetch(&relays, LAST_SHOW).finish_fetch();
+        let failure = items.iter().find(|item| is_failure(item)).cloned();
+        let positions = collect_output(items).as_deref().map(list_positions);
+        assert_eq!(
+            positions,
+            Some(list_positions(&parts)),
+            "seed {seed}: {failure:?}"
+        );
+    }
 }
