@@ -155,6 +155,9 @@ impl Connection {
         if let Some(range) = frame.get_cancelled_parts() {
             self.queue.remove_parts(range, OutgoingFrame::get_part);
         }
+        if let OutgoingFrame::Deferred { message, .. } = &frame {
+            self.queue.protect_saved_data(message, priority);
+        }
         let (length, is_shared) = (frame.len(), frame.is_shared());
         self.queue
             .push_frame(read_monotonic_clock(), frame, length, priority, is_shared)

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use gust_wire::{Instant, MAX_FRAME_LENGTH, PartRange, Priority};
+use gust_wire::{ArchiveMessage, Instant, MAX_FRAME_LENGTH, Message, PartRange, Priority};
 
 use super::TransportError;
 
@@ -110,6 +110,16 @@ impl<F> SendQueue<F> {
         Ok(PushOutcome::Overflowed)
     }
 
+    /// Call this before pushing `message`. A saved segment is useful at any age, and nothing would send its
+    /// rest again, so a live queue that it overtakes in is not stale until it has left.
+    pub fn protect_saved_data(&mut self, message: &Message, priority: Priority) {
+        if let Message::Archive(ArchiveMessage::Data { .. } | ArchiveMessage::Sent { .. }) = message
+        {
+            let queue = &mut self.queues[priority as usize];
+            queue.protected_count = queue.entries.len() + 1;
+        }
+    }
+
     /// Drops each live queue that [`Self::push`] would, and returns whether there was one. Calling
     /// it before a write saves encrypting what a pause has made useless.
     pub fn drop_stale_media(&mut self, now: Instant) -> bool {
@@ -165,6 +175,8 @@ struct FrameQueue<F> {
     byte_count: usize,
     exclusive_bytes: usize,
     popped_bytes: u64,
+    /// The leading entries that end with the last frame of a saved segment.
+    protected_count: usize,
 }
 
 struct Entry<F> {
@@ -182,6 +194,7 @@ impl<F> FrameQueue<F> {
             byte_count: 0,
             exclusive_bytes: 0,
             popped_bytes: 0,
+            protected_count: 0,
         }
     }
 
@@ -189,6 +202,10 @@ impl<F> FrameQueue<F> {
         let entry = self.entries.pop_front()?;
         self.byte_count -= entry.cost;
         self.exclusive_bytes -= entry.cost * usize::from(entry.is_exclusive);
+        self.protected_count = self
+            .protected_count
+            .saturating_sub(1)
+            .min(self.entries.len());
         self.popped_bytes += entry.cost as u64;
         if self.entries.is_empty() {
             self.entries.shrink_to(IDLE_CAPACITY);
@@ -203,6 +220,7 @@ impl<F> FrameQueue<F> {
             let age = now - oldest.queued_at;
             let drained_bytes = u128::from(self.popped_bytes - oldest.popped_bytes_at_push);
             age > limit
+                && self.protected_count == 0
                 && self.byte_count as u128 * age.as_micros() > drained_bytes * limit.as_micros()
         })
     }
@@ -278,6 +296,20 @@ mod tests {
         assert!(queue.drop_stale_media(Instant::from_micros(10_000_000)));
         let remaining: Vec<_> = std::iter::from_fn(|| queue.pop(Priority::Bulk)).collect();
         assert_eq!(remaining, [Priority::Control, Priority::Bulk]);
+    }
+
+    #[test]
+    fn saved_data_is_not_dropped_as_stale() {
+        let (mut queue, late) = (SendQueue::default(), Instant::from_micros(10_000_000));
+        queue.protect_saved_data(&ArchiveMessage::Sent { token: 0 }.into(), Priority::Viewer);
+        for frame in ["saved", "live"] {
+            queue
+                .push(Instant::default(), frame, 100, Priority::Viewer)
+                .unwrap();
+        }
+        assert!(!queue.drop_stale_media(late));
+        assert_eq!(queue.pop(Priority::Bulk), Some("saved"));
+        assert!(queue.drop_stale_media(late));
     }
 
     #[test]

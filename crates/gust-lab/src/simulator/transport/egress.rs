@@ -99,6 +99,7 @@ impl Transport {
         if let Message::Live(LiveMessage::Cancelled(range)) = frame.content.0 {
             queue.remove_parts(range, |frame| PartRange::from_message(&frame.content.0));
         }
+        queue.protect_saved_data(&frame.content.0, priority);
         // The queue's limit on one frame excludes TLS overhead.
         let length = (frame.length as usize).min(MAX_FRAME_LENGTH);
         match queue.push(convert_to_instant(now), frame, length, priority) {
