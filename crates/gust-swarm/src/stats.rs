@@ -64,13 +64,13 @@ pub struct ChannelStats {
     pub has_publisher: bool,
     /// Position of the newest header.
     pub head: Option<Position>,
-    /// Measured media rate.
+    /// Measured media rate, or 0 while no media arrives.
     pub bytes_per_second: u64,
     /// Viewer subscriptions that receive payloads.
     pub viewer_count: usize,
     /// Relay subscriptions that receive payloads.
     pub child_count: usize,
-    /// Relays that this one subscribes to.
+    /// Relays that this one subscribes to, and that answer.
     pub upstream_count: usize,
 }
 

@@ -12,6 +12,7 @@ use gust_wire::{
     Transport, format_seed_list, parse_seed_list,
 };
 use tokio::sync::mpsc;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout_at};
 use ureq::tls::TlsConfig;
 
@@ -27,6 +28,8 @@ const FALLBACK_TIMEOUT: Duration = Duration::from_millis(1500);
 const GRACE_PERIOD: Duration = Duration::from_millis(250);
 /// The same for [`discover_all_peers`]: as long as a relay has for its answer.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(3);
+/// Mean interval of a [`SeedRefresh`].
+const REFRESH_INTERVAL: Duration = Duration::from_secs(15);
 
 /// The relays that this client's earlier lookups found on one network.
 #[derive(Clone, Debug)]
@@ -65,6 +68,32 @@ impl PeerCache {
                 tracing::debug!(%error, "cannot write the peer cache {}", path.display());
             }
         });
+    }
+}
+
+/// Resolves a network's seeds again while its client reaches no relay.
+pub(super) struct SeedRefresh {
+    network: Network,
+    lookup: JoinSet<KnownPeers>,
+}
+
+impl SeedRefresh {
+    pub fn new(network: Network) -> Self {
+        let lookup = JoinSet::new();
+        Self { network, lookup }
+    }
+
+    /// Returns the result of a finished lookup, and starts one if none is running.
+    pub fn poll_peers(&mut self) -> Option<KnownPeers> {
+        if self.lookup.is_empty() {
+            let network = self.network.clone();
+            let mut rng = fastrand::Rng::with_seed(generate_short_seed().unwrap_or_default());
+            self.lookup.spawn(async move {
+                tokio::time::sleep(REFRESH_INTERVAL.mul_f64(0.5 + rng.f64())).await;
+                collect_peers(&network, None, SEED_TIMEOUT).await
+            });
+        }
+        self.lookup.try_join_next()?.ok()
     }
 }
 

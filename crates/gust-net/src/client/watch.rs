@@ -13,6 +13,7 @@ use gust_viewer::{
 };
 use gust_wire::Network;
 
+use super::peers::SeedRefresh;
 use super::{DeliveryError, PeerCache, query_records};
 use crate::random::{generate_seed, generate_short_seed};
 use crate::{ConnectionFailure, Driver, DriverOptions};
@@ -48,6 +49,7 @@ pub struct Watcher {
     driver: Driver<Viewer>,
     peer_cache: Option<PeerCache>,
     polled_at: gust_wire::Instant,
+    seed_refresh: Option<SeedRefresh>,
 }
 
 /// Why [`query_status`] has no result.
@@ -77,12 +79,18 @@ impl Watcher {
             polled_at: driver.now().instant,
             driver,
             peer_cache: None,
+            seed_refresh: None,
         })
     }
 
     /// Saves the relays that the watcher finds in `cache`.
     pub fn set_peer_cache(&mut self, cache: PeerCache) {
         self.peer_cache = Some(cache);
+    }
+
+    /// Resolves the seeds of `network` again, in a task, whenever no relay is reachable.
+    pub fn enable_seed_refresh(&mut self, network: Network) {
+        self.seed_refresh = Some(SeedRefresh::new(network));
     }
 
     /// Starts a session, ending the current one. Connections and revocation state are kept.
@@ -105,6 +113,11 @@ impl Watcher {
                 && let Some(sample) = self.driver.node_mut().take_peer_sample()
             {
                 cache.save_sample(&sample);
+            }
+            if self.stall_reason() == Some(StallReason::Unreachable)
+                && let Some(peers) = self.seed_refresh.as_mut().and_then(SeedRefresh::poll_peers)
+            {
+                self.driver.node_mut().add_known_peers(peers);
             }
             if let Some(event) = self.driver.node_mut().poll_event() {
                 return event;

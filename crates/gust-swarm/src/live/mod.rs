@@ -22,9 +22,7 @@ mod table;
 
 use std::time::Duration;
 
-use gust_log::{
-    ChannelId, ControlRecord, Delegated, RaidNotice, Rejection, RelayId, RenditionSet, SignedHeader,
-};
+use gust_log::{ChannelId, ControlRecord, Delegated, RaidNotice, Rejection, RelayId, SignedHeader};
 use gust_wire::{
     ConnectionId, IngestMessage, Instant, LiveMessage, Message, Priority, ReferralReason,
 };
@@ -136,7 +134,7 @@ impl Live {
         }
     }
 
-    pub fn channel_stats(&self) -> Vec<ChannelStats> {
+    pub fn channel_stats(&self, context: &Context) -> Vec<ChannelStats> {
         let attached = self
             .table
             .iter_carried()
@@ -146,12 +144,10 @@ impl Live {
             tier: feed.tier(),
             has_publisher: feed.has_publisher(),
             head: feed.head().map(|head| head.position),
-            bytes_per_second: feed
-                .head()
-                .map_or(0, |_| feed.rates().get_rate(RenditionSet::ALL)),
+            bytes_per_second: feed.get_current_rate(context.now.instant),
             viewer_count: entry.usage.viewer_count,
             child_count: entry.usage.child_count,
-            upstream_count: feed.upstream_count(),
+            upstream_count: feed.count_working_upstreams(context.now.instant, &context.links),
         });
         let mut stats: Vec<_> = stats.collect();
         stats.sort_unstable_by_key(|stats| stats.channel);

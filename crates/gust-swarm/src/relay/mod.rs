@@ -206,7 +206,7 @@ impl Relay {
 
     /// Returns the carried channels, sorted by ID.
     pub fn channel_stats(&self) -> Vec<ChannelStats> {
-        self.live.channel_stats()
+        self.live.channel_stats(&self.context)
     }
 
     /// Passes every header to fork detection, since no other handler has to accept it.

@@ -7,12 +7,14 @@ use std::time::Duration;
 
 use gust_log::{Advertisement, Rejection};
 use gust_wire::{
-    CHECKPOINT_INTERVAL, ConnectionId, Contact, Instant, Now, RelayQuery, SessionMessage, Transport,
+    CHECKPOINT_INTERVAL, ConnectionId, Contact, Instant, KnownPeers, Now, RelayQuery,
+    SessionMessage, Transport,
 };
 
 use super::introduction::Introduction;
 use super::link::{AddressKey, Link, REPLY_TIMEOUT};
 use super::pool::{DIAL_BURST, Pool, REDIAL_DELAY, REJECTION_BACKOFF};
+use super::source_check::SourceCheck;
 use crate::ViewerConfig;
 
 /// An idle link is pinged with every third checkpoint. The two in between reveal a restarted relay.
@@ -41,6 +43,8 @@ const MAX_DISCOVERED_COUNT: usize = 8;
 pub(super) struct ControlLinks {
     /// Present while further introducers may be asked.
     introduction: Option<Box<Introduction>>,
+    /// Present while some source of relays has yet to be heard.
+    source_check: Option<Box<SourceCheck>>,
     /// The replaced bootstrap relays. They are dialled again only in a partition or an outage.
     introducers: Vec<Contact>,
     /// Since when the viewer has been starved or has awaited a record.
@@ -71,8 +75,15 @@ pub(super) struct ControlLinks {
 
 impl ControlLinks {
     pub fn new(config: &mut ViewerConfig, rng: &mut fastrand::Rng) -> Self {
+        let (listed, seeded) = (config.bootstrap.clone(), config.known_peers.seeded.clone());
+        let sources: Vec<_> = seeded
+            .iter()
+            .map(|list| &list[..])
+            .chain([&listed[..]])
+            .collect();
         Self {
             introduction: Introduction::begin(config, rng),
+            source_check: SourceCheck::begin(&sources, config, &mut rng.clone()),
             ..Self::default()
         }
     }
@@ -163,6 +174,28 @@ impl ControlLinks {
 }
 
 impl Pool {
+    /// Advances the [`SourceCheck`], and returns whether play must wait for it.
+    pub fn poll_source_check(&mut self, now: Instant) -> bool {
+        let Some(mut check) = self.control_links.source_check.take() else {
+            return false;
+        };
+        let is_waiting = check.poll_answers(now, self);
+        self.control_links.source_check = Some(check).filter(|check| !check.is_finished());
+        is_waiting
+    }
+
+    /// Asks the relays of `peers` for an introduction, and after them the present ones.
+    pub fn restart_introduction(&mut self, peers: KnownPeers) {
+        if !self.config.is_pinned && peers != KnownPeers::default() {
+            self.config
+                .bootstrap
+                .append(&mut self.control_links.introducers);
+            self.config.bootstrap.truncate(MAX_REDIALLED_COUNT);
+            self.config.known_peers = peers;
+            self.control_links.introduction = Introduction::begin(&mut self.config, &mut self.rng);
+        }
+    }
+
     pub fn control_link_target(&self) -> usize {
         let count = usize::from(self.config.control_relay_count).max(1);
         if self.config.is_pinned {

@@ -33,6 +33,7 @@ mod replay;
 mod revoked_range;
 mod search;
 mod session;
+mod source_check;
 mod status;
 mod subscription;
 mod supply;
@@ -136,6 +137,11 @@ impl Viewer {
             .or_insert_with(|| Box::new(ChannelControl::new(channel).with_network(network)))
             .apply_record(record)
             .map(drop)
+    }
+
+    /// Starts the first contact again with `peers`, for a viewer that reaches none of its relays.
+    pub fn add_known_peers(&mut self, peers: gust_wire::KnownPeers) {
+        self.pool.restart_introduction(peers);
     }
 
     /// Ends the session and closes every connection. Revocation state is kept.

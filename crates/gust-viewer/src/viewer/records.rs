@@ -18,7 +18,7 @@ const RECORDS_TIMEOUT: Duration = Duration::from_millis(1500);
 const MAJORITY_RECORDS_TIMEOUT: Duration = Duration::from_millis(900);
 /// The same for the last control link, unless the identity key proves the broadcast. It covers a lost
 /// packet on a long path, and leaves time to become `Live` within 5 s.
-const SLOW_LINK_TIMEOUT: Duration = Duration::from_millis(2500);
+pub(super) const SLOW_LINK_TIMEOUT: Duration = Duration::from_millis(2500);
 
 #[derive(Debug, Default)]
 pub(super) struct RecordExchange {

@@ -203,7 +203,12 @@ impl Session {
         if !self.is_query && self.diagnosis.reason() == Some(StallReason::Unreachable) {
             self.timeline.enter_unannounced_broadcast(now);
         }
-        if may_play && !self.is_query {
+        let has_exported_key = (self.timeline.window.head())
+            .is_some_and(|head| head.header.delegation.may_sign_freshness());
+        let is_checking_sources = (has_exported_key || self.timeline.is_rewinding())
+            && !self.is_query
+            && context.pool.poll_source_check(now.instant);
+        if may_play && !is_checking_sources && !self.is_query {
             let newest = self.diagnosis.newest_header().map(|header| &**header);
             self.timeline.enter_missed_broadcast(now, newest);
             self.release_parts(context);

@@ -4,7 +4,7 @@ use gust_viewer::{ViewerConfig, ViewerEvent, ViewerState};
 use gust_wire::{KnownPeers, Message, SessionMessage};
 
 use crate::delivery::assert_uninterrupted;
-use crate::harness::{Harness, create_revocation};
+use crate::harness::{BASE, Harness, create_key, create_revocation, get_identity};
 
 const RELAY_COUNT: usize = 16;
 /// The link names the relays below this index, and every answer names only later ones.
@@ -124,8 +124,8 @@ fn a_viewer_that_only_one_slow_colluder_answered_soon_asks_the_others() {
     );
 }
 
-#[test]
-fn a_viewer_whose_seeds_answer_never_dials_the_relays_of_its_link() {
+/// Creates a viewer whose link names the first two of 30 relays, and whose seed names the others.
+fn create_viewer_with_link_and_seed() -> Harness {
     let mut harness = Harness::new(30, |_| {});
     let contacts: Vec<_> = (harness.relays.iter())
         .map(|relay| gust_wire::Contact::from_relay(&relay.advertisement))
@@ -141,6 +141,32 @@ fn a_viewer_whose_seeds_answer_never_dials_the_relays_of_its_link() {
         .iter_mut()
         .for_each(|relay| relay.latency_ms = 20);
     harness.viewer = gust_viewer::Viewer::new(config, [7; 32]);
+    harness
+}
+
+#[test]
+fn a_seed_of_colluders_cannot_make_a_revoked_exported_key_play() {
+    let mut harness = create_viewer_with_link_and_seed();
+    harness.relays[0].is_frozen = true;
+    harness.relays[1].records.push(create_revocation(2));
+    harness.watch_for(10_000);
+    assert_eq!(harness.list_plays(), []);
+    assert_eq!(harness.viewer.state(), ViewerState::Revoked);
+}
+
+#[test]
+fn a_viewer_whose_seeds_answer_never_dials_the_relays_of_its_link() {
+    let mut harness = create_viewer_with_link_and_seed();
+    let key = gust_log::restrict_key(create_key(1), &get_identity(), &gust_log::IdentityFreshness);
+    for relay in &mut harness.relays {
+        relay.keys.push(key.clone());
+    }
+    harness.set_parts(&gust_log::fixtures::create_stream(
+        &key,
+        BASE..=BASE + 30,
+        0,
+    ));
+    crate::handover::sign_proofs_with_identity(&mut harness);
     harness.watch_for(1000);
     assert_eq!(harness.viewer.state(), ViewerState::Live);
     assert_eq!(harness.dialled.len(), 5);

@@ -97,6 +97,22 @@ fn a_slow_seed_is_used_when_the_cached_relays_are_dead() {
 }
 
 #[test]
+fn a_viewer_plays_once_its_seed_returns() {
+    let cluster = Cluster::start(3, 3);
+    let _publisher = cluster.spawn_publisher("publisher", &["--synthetic"]);
+    let (list_path, closed_port) = (cluster.path("seeds.txt"), reserve_port());
+    let seed = serve_responses(move || fs::read_to_string(&list_path).unwrap_or_default());
+    let link = create_link(
+        &cluster,
+        &format!("seed={seed}&relay={}", closed_port.local_addr().unwrap()),
+    );
+    let viewer = cluster.spawn_client("viewer", &["watch", &link, "--output", "-"]);
+    viewer.wait_for_state("stalled", TIMEOUT);
+    fs::write(cluster.path("seeds.txt"), &cluster.relays[0].address).unwrap();
+    viewer.wait_for_state("live", TIMEOUT);
+}
+
+#[test]
 fn a_new_viewer_plays_when_only_one_seeded_relay_is_alive() {
     let cluster = Cluster::start(5, 5);
     let _publisher = cluster.spawn_publisher("publisher", &["--synthetic"]);

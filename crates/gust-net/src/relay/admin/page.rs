@@ -79,7 +79,7 @@ fn render_gauges(snapshot: &Snapshot, monitor: &Monitor) -> Markup {
         ("CPU", format!("{cpu}%"), Some(cpu as f64 / 100.0), "taken by live delivery".into()),
         ("Storage", format_size(stored), Some(stored / quota), format!("of {}", format_size(quota))),
         ("Connections", connection_count.to_string(), Some(connection_count as f64 / max_count as f64), format!("of {max_count}")),
-        ("Viewers", stats.viewer_count.to_string(), None, format!("and {} streams to other relays", stats.child_count)),
+        ("Live viewers", stats.viewer_count.to_string(), None, format!("and {} streams to other relays", stats.child_count)),
         ("Live channels", live_count.to_string(), None, format!("{} with saved segments", archive.channel_count)),
         ("Control links", stats.neighbour_count.to_string(), None, format!("in a network of {} relays", stats.roster_size)),
         ("Certificate", lifetime.clone().unwrap_or("Expired".into()), None, lifetime.map_or("renew it", |_| "until it expires").into()),

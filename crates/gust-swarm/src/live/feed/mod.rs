@@ -27,6 +27,7 @@ use super::load::Usage;
 use super::scope::Scope;
 use super::subscribers::{Group, Peer};
 use crate::Budgets;
+use crate::links::Links;
 use challenges::Challenges;
 use fanout::Fanout;
 use fetcher::{EXCHANGE_TIMEOUT, Fetcher, LINGER_DURATION, Sources};
@@ -111,6 +112,22 @@ impl Feed {
 
     pub fn upstream_count(&self) -> usize {
         self.upstreams.iter().len()
+    }
+
+    /// Returns how many upstreams have accepted their subscription and still answer.
+    pub fn count_working_upstreams(&self, now: Instant, links: &Links) -> usize {
+        let accepted = self
+            .upstreams
+            .iter()
+            .filter(|upstream| upstream.has_accepted);
+        accepted
+            .filter(|upstream| !links.is_unresponsive(now, upstream.connection))
+            .count()
+    }
+
+    /// Returns the bytes a second of the media that is arriving.
+    pub fn get_current_rate(&self, now: Instant) -> u64 {
+        self.rates().get_rate(RenditionSet::ALL) * u64::from(self.window.has_recent_media(now))
     }
 
     /// Returns whether parts arrive, or would if the channel were live.

@@ -407,6 +407,12 @@ impl Window {
         (span_ms >= MIN_RATE_SPAN_MS).then(|| bytes * 1000 / span_ms)
     }
 
+    /// Returns whether a header with a payload has arrived lately.
+    pub fn has_recent_media(&self, now: Instant) -> bool {
+        let newest = self.slots.iter().rfind(|slot| slot.header.length > 0);
+        newest.is_some_and(|slot| now - slot.seen_at < Duration::from_secs(LIVE_SEQUENCES))
+    }
+
     /// Returns the oldest position that a live viewer can need.
     fn get_live_start(&self) -> Position {
         self.head().map_or_else(Position::default, |head| {

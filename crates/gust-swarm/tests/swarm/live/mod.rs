@@ -12,5 +12,6 @@ mod hostile_clients;
 mod network;
 mod outage;
 mod renditions;
+mod stats;
 mod substitutes;
 mod thinning;

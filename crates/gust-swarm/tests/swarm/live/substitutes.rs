@@ -290,3 +290,13 @@ fn replays_do_not_keep_a_recent_header_from_a_viewer() {
             .any(|message| *message == expected)
     );
 }
+
+#[test]
+#[should_panic(expected = "known issue: branches do not meet on a side without witnesses")]
+fn known_issue_branches_meet_during_a_partition_without_witnesses() {
+    let proof_count = count_proofs_in_partition(64, |from, to| (from < 56) == (to < 56));
+    assert_eq!(
+        proof_count, 8,
+        "known issue: branches do not meet on a side without witnesses"
+    );
+}

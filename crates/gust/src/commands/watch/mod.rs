@@ -90,6 +90,7 @@ pub async fn run_watch(args: WatchArgs) -> anyhow::Result<()> {
     if let Some(cache) = open_peer_cache(&link.network) {
         watcher.set_peer_cache(cache);
     }
+    watcher.enable_seed_refresh(link.network.clone());
     watcher.watch(link.channel, args.from.unwrap_or_default());
     loop {
         let is_hls_full = hls.as_ref().is_some_and(HlsOutput::is_full);

@@ -1,0 +1,19 @@
+//! The figures of a relay's status page.
+
+use super::network::TestNetwork;
+
+#[test]
+fn a_channel_has_no_rate_without_media_and_no_upstream_that_is_silent() {
+    let mut network = TestNetwork::new(5);
+    let mut encoder = network.add_encoder(0..5, 0);
+    let get_figures = |network: &TestNetwork| {
+        let stats = &network.relays[0].channel_stats()[0];
+        (stats.bytes_per_second > 0, stats.upstream_count)
+    };
+    network.stream_for(&mut encoder, 3);
+    assert_eq!(get_figures(&network), (true, 4));
+    encoder.payload = Default::default();
+    network.paused.extend(1..5);
+    network.stream_for(&mut encoder, 15);
+    assert_eq!(get_figures(&network), (false, 0));
+}
