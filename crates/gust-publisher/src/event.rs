@@ -141,7 +141,7 @@ pub enum PublishError {
     )]
     NotAdmitted,
     #[error(
-        "the session key is revoked; create a new one with `gust key delegate` and publish with it"
+        "the session key is revoked; create a new one with `gust key delegate --network FILE` and publish with it"
     )]
     KeyRevoked,
     #[error(

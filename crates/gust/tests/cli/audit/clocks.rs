@@ -85,7 +85,13 @@ fn a_revocation_from_a_wrong_clock_kills_the_live_key_and_no_later_key() {
         command.env("XDG_STATE_HOME", cluster.path("revoker-state"));
         assert_success(command.output().unwrap());
         assert_eq!(leaked.process.wait_for_exit(), Some(1));
-        delegate_key(&cluster, "new.key");
+        // The floor covers the clock tolerance, and no more.
+        let line = format!("status {} --network network.toml --json", cluster.channel);
+        let status = assert_success(cluster.run(&split_arguments(&line)));
+        let floor = get_number(&serde_json::from_str(&status).unwrap(), "revocation_floor");
+        assert!(floor <= std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + 60_000);
+        let line = format!("key delegate {IDENTITY} --network network.toml --output new.key");
+        assert_success(cluster.run(&split_arguments(&line)));
         let mut restored = Broadcast::start(&cluster, "restored", "--session-key new.key", 2);
         restored.spooled_sequences =
             &leaked.read_sequences("published") - &leaked.read_sequences("saved");
@@ -98,7 +104,14 @@ fn a_revocation_from_a_wrong_clock_kills_the_live_key_and_no_later_key() {
 fn a_key_from_a_fast_clock_is_revoked_although_most_bootstrap_relays_are_down() {
     let cluster = Cluster::start(9, 3);
     let line = format!("key delegate {IDENTITY} --valid-for 1h --output leaked.key");
-    assert_success(create_skewed_command(&cluster, &line, 50).output().unwrap());
+    // The first key raises this machine's serials beyond the tolerance that the first floor covers.
+    for offset_s in [3600, 50] {
+        assert_success(
+            create_skewed_command(&cluster, &line, offset_s)
+                .output()
+                .unwrap(),
+        );
+    }
     let mut leaked = Broadcast::start(&cluster, "leaked", "--session-key leaked.key", 20);
     leaked.process.wait_for_events("saved", 1);
 
